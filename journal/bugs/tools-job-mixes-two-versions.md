@@ -33,7 +33,7 @@ Linux discards an ignored signal, unless its target is traced. An [earlier entry
 
 Reading the kernel's pipe code suggested a worse case, which the first version missed: a blocked `write` that has made progress returns
 early, and a program that ignores the count loses data. A test confirmed it: 65,536 of 1.3 million bytes were written. The tracer now makes the thread write the rest before it returns
-(`launcher/interruptions.py`). Other calls that may return a part, such as `sendfile` or `recv` with `MSG_WAITALL`, are not completed.
+(`launcher/interruptions.py`). [Other calls followed](tracer-shortens-transfers.md).
 
 ## Listed directories
 

@@ -9,7 +9,6 @@ Linux sends SIGCHLD for a tracee only when its tracer reaps it. The supervisor n
 threads of the parent that run or write. A trap is always reported, so their writes are completed. Trapping all threads was rejected, because it would
 restart every timeout of `epoll_wait`. Each event costs one more system call, which was not measured.
 
-An ignored signal that another process sends to a multithreaded writer can still shorten its write, as can a SIGCHLD in the microseconds after the
-check. Calls such as `sendfile` are not completed either.
+[A later fix](tracer-shortens-transfers.md) covers the signals of other processes, and calls such as `sendfile`.
 
 Test: `test_exits_of_children_do_not_shorten_a_write_beside_other_threads` in `tests/unit/executor/test_tracing.py`.

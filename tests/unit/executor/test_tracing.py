@@ -301,7 +301,6 @@ def test_slow_samples_of_memory_leave_time_for_traced_calls(worker):
     assert worker.read_stdout(command, timeout_s=60) == "done\n"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the tracer completes only write and writev")
 def test_ignored_signal_does_not_shorten_a_receive(worker):
     code = """
 import socket, subprocess

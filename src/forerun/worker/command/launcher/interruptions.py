@@ -1,28 +1,30 @@
 """Undoes the effects of ignored signals on a tracee. Linux discards them for any other process, but wakes a tracee."""
 
+import ctypes
 import errno
 import os
 import signal
-import struct
 from contextlib import suppress
 from typing import NamedTuple
 
-from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RDX, RIP, RSI
+from forerun.worker.command.launcher import linux, seccomp, transfers
+from forerun.worker.command.launcher.linux import ORIG_RAX, R8, R10, RAX, RDI, RDX, RIP, RSI
+from forerun.worker.command.launcher.process_tree import ProcessTree
+from forerun.worker.command.launcher.transfers import Call
 
-_WRITE, _WRITEV = 1, 20
+_R9 = 8
+_ARGUMENT_REGISTERS = (RDI, RSI, RDX, R10, R8, _R9)
 _ERESTARTSYS, _ERESTARTNOINTR = 512, 513  # The first restarts a call only for a handler with SA_RESTART.
 _ERESTARTNOHAND = 514  # Restarts the call, unless a handler runs first.
 _IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT)
 _RAISED_BY_WRITES = (signal.SIGPIPE, signal.SIGXFSZ)  # These mean that the rest cannot be written.
 _PTRACE_INTERRUPT = 0x4207
-_IOVEC = struct.Struct("2q")
 
 
-class _Write(NamedTuple):
-    """The rest of a partial write, for which the thread makes calls that its program does not see."""
+class _Transfer(NamedTuple):
+    """The rest of a partial transfer, for which the thread makes calls that its program does not see."""
 
-    registers: list[int]  # At the end of the program's own call. RAX counts the bytes that are written so far.
+    registers: list[int]  # At the end of the program's own call. RAX counts the bytes that are transferred so far.
     has_entered: bool = False
 
 
@@ -30,90 +32,114 @@ class InterruptedCalls:
     """Each method takes a stopped thread. If one returns True, the thread must be resumed with PTRACE_SYSCALL."""
 
     def __init__(self) -> None:
-        self._writes: dict[int, _Write] = {}
+        self._transfers: dict[int, _Transfer] = {}
 
     def handle_signal(self, pid: int, signal_number: int | None) -> bool:
         """Call this before the signal is delivered, or with None after a trap. With True, discard the signal."""
-        self.cancel_write(pid)
+        self.cancel_transfer(pid)
         registers = linux.read_registers(pid)
-        number, result = registers[ORIG_RAX], registers[RAX]
-        if result == -_ERESTARTSYS and number in seccomp.ANSWERED_CALLS and linux.is_native_call(registers):
+        call, result = _get_call(registers), registers[RAX]
+        if result == -_ERESTARTSYS and call.number in seccomp.ANSWERED_CALLS and linux.is_native_call(registers):
             registers[RAX] = -_ERESTARTNOINTR  # It waited for the supervisor. The kernel's own call never blocks.
             linux.write_registers(pid, registers)
             return False
-        is_write = number in (_WRITE, _WRITEV) and result > 0 and linux.is_native_call(registers)
-        if not (is_write or (number >= 0 and result == -errno.EINTR)):
+        is_transfer = result > 0 and linux.is_native_call(registers) and transfers.is_transfer(pid, call)
+        if not (is_transfer or (call.number >= 0 and result == -errno.EINTR)):
             return False
         if signal_number and not _is_ignored(linux.read_process_file(pid, "status"), signal_number):
             return False
-        if is_write:
-            return signal_number not in _RAISED_BY_WRITES and self._start_write(pid, registers)
+        if is_transfer and not transfers.is_peek(call):
+            return signal_number not in _RAISED_BY_WRITES and self._start_transfer(pid, registers)
         registers[RAX] = -_ERESTARTNOHAND
         linux.write_registers(pid, registers)
         return False
 
-    def continue_write(self, pid: int) -> bool:
+    def continue_transfer(self, pid: int) -> bool:
         """Call this at the entry and at the exit of a system call."""
-        write = self._writes.pop(pid)
-        if not write.has_entered:
-            self._writes[pid] = write._replace(has_entered=True)
+        transfer = self._transfers.pop(pid)
+        if not transfer.has_entered:
+            self._transfers[pid] = transfer._replace(has_entered=True)
             return True
         result = linux.read_registers(pid)[RAX]
-        write.registers[RAX] += max(result, 0)
-        linux.write_registers(pid, write.registers)
-        # If a signal has ended the call, its stop follows and decides whether the write goes on.
-        return (result > 0 or result == -_ERESTARTSYS) and self._start_write(pid, write.registers)
+        transfer.registers[RAX] += max(result, 0)
+        linux.write_registers(pid, transfer.registers)
+        # If a signal has ended the call, its stop follows and decides whether the transfer goes on.
+        return (result > 0 or result in (-_ERESTARTSYS, -errno.EINTR)) and self._start_transfer(pid, transfer.registers)
 
-    def cancel_write(self, pid: int) -> None:
-        """Let the program see the partial write, because something else interrupts it."""
-        if write := self._writes.pop(pid, None):
-            linux.write_registers(pid, write.registers)
+    def cancel_transfer(self, pid: int) -> None:
+        """Let the program see the partial transfer, because something else interrupts it."""
+        if transfer := self._transfers.pop(pid, None):
+            linux.write_registers(pid, transfer.registers)
 
     def forget_thread(self, pid: int) -> None:
-        self._writes.pop(pid, None)
+        self._transfers.pop(pid, None)
 
-    def _start_write(self, pid: int, registers: list[int]) -> bool:
-        buffers = [(registers[RSI], registers[RDX])]
-        if registers[ORIG_RAX] == _WRITEV:
-            buffers = list(_IOVEC.iter_unpack(linux.read_memory(pid, registers[RSI], registers[RDX] * _IOVEC.size)))
-        offset = registers[RAX]
-        for address, size in buffers:
-            if offset < size:
-                call = registers.copy()
-                call[RAX], call[ORIG_RAX], call[RIP] = _WRITE, -1, registers[RIP] - linux.SYSCALL_INSTRUCTION_BYTES
-                call[RDI], call[RSI], call[RDX] = registers[RDI], address + offset, size - offset
-                linux.write_registers(pid, call)
-                self._writes[pid] = _Write(registers)
-                return True
-            offset -= size
+    def _start_transfer(self, pid: int, registers: list[int]) -> bool:
+        if (call := transfers.build_continuation(pid, _get_call(registers), registers[RAX])) is None:
+            return False
+        changes = {RAX: call.number, ORIG_RAX: -1, RIP: registers[RIP] - linux.SYSCALL_INSTRUCTION_BYTES}
+        changes.update(zip(_ARGUMENT_REGISTERS, call.arguments, strict=True))
+        linux.write_registers(pid, [changes.get(index, value) for index, value in enumerate(registers)])
+        self._transfers[pid] = _Transfer(registers)
+        return True
+
+
+def prepare_signal(pid: int, registers: list[int]) -> bool:
+    """Call this when pid enters one of seccomp.SIGNALLING_CALLS. With True, resume no trap before the call's exit."""
+    target, signal_number = (ctypes.c_int(registers[each]).value for each in (RDI, RSI))
+    if not 0 < signal_number <= signal.SIGRTMAX or signal_number == signal.SIGCONT:  # That one traps every thread.
         return False
+    with suppress(OSError):
+        has_same_ids = os.readlink(f"/proc/{pid}/ns/pid") == os.readlink("/proc/thread-self/ns/pid")
+        has_one_target = registers[ORIG_RAX] != seccomp.PIDFD_SEND_SIGNAL and target > 0 and has_same_ids
+        process_ids = [target] if has_one_target else ProcessTree().list_descendants()
+        return sum(_trap_transfers(each, signal_number) for each in process_ids) > 0
+    return False
 
 
 def trap_writers_of_parent(pid: int) -> None:
-    """Call this before the exited tracee pid is reaped, which sends SIGCHLD to its parent.
-
-    The signal may wake one thread and be taken by another. A trap makes the first stop nevertheless.
-    """
+    """Call this before the exited tracee pid is reaped, which sends SIGCHLD to its parent."""
     with suppress(OSError):
         status = linux.read_process_file(pid, "status")
-        if _read_field(status, "Tgid") != str(pid) or (parent := int(_read_field(status, "PPid"))) == os.getpid():
-            return
-        thread_ids = os.listdir(f"/proc/{parent}/task")
-        if len(thread_ids) > 1 and _is_ignored(linux.read_process_file(parent, "status"), signal.SIGCHLD):
+        if _read_field(status, "Tgid") == str(pid) and (parent := int(_read_field(status, "PPid"))) != os.getpid():
+            _trap_transfers(parent, signal.SIGCHLD)
+
+
+def _trap_transfers(process_id: int, signal_number: int) -> int:
+    """A signal may wake one thread and be taken by another. A trap makes the first stop nevertheless.
+
+    Returns the number of traps.
+    """
+    trap_count = 0
+    with suppress(OSError):
+        thread_ids = os.listdir(f"/proc/{process_id}/task")
+        if len(thread_ids) > 1 and _is_ignored(linux.read_process_file(process_id, "status"), signal_number):
             for thread_id in map(int, thread_ids):
                 with suppress(OSError):
-                    if linux.read_process_file(thread_id, "syscall").startswith(
-                        ("running", f"{_WRITE} ", f"{_WRITEV} ")
-                    ):
+                    if _may_be_transferring(thread_id):
                         linux.call_ptrace(_PTRACE_INTERRUPT, thread_id, 0, 0)
+                        trap_count += 1
+    return trap_count
+
+
+def _may_be_transferring(thread_id: int) -> bool:
+    number, *fields = linux.read_process_file(thread_id, "syscall").split()
+    arguments = [ctypes.c_long(int(each, 16)).value for each in fields]
+    return number == "running" or transfers.is_transfer(thread_id, Call(int(number), arguments))
+
+
+def _get_call(registers: list[int]) -> Call:
+    return Call(registers[ORIG_RAX], [registers[each] for each in _ARGUMENT_REGISTERS])
 
 
 def _read_field(status: str, name: str) -> str:
     return status.partition(f"\n{name}:")[2].split()[0]
 
 
+def _has_signal(status: str, name: str, signal_number: int) -> bool:
+    return bool(int(_read_field(status, name), 16) >> (signal_number - 1) & 1)
+
+
 def _is_ignored(status: str, signal_number: int) -> bool:
-    is_ignored, is_caught = (
-        int(_read_field(status, name), 16) >> (signal_number - 1) & 1 for name in ("SigIgn", "SigCgt")
-    )
-    return bool(is_ignored) or (signal_number in _IGNORED_BY_DEFAULT and not is_caught)
+    is_ignored, is_caught = (_has_signal(status, name, signal_number) for name in ("SigIgn", "SigCgt"))
+    return is_ignored or (signal_number in _IGNORED_BY_DEFAULT and not is_caught)

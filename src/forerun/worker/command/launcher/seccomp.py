@@ -48,6 +48,8 @@ _REMAPPING_CALLS = (155, 161, 165, 429)  # After pivot_root, chroot, mount or mo
 RENAMING_CALLS = (82, 264, 316)  # rename, renameat, renameat2.
 # These may free disk space: truncate, ftruncate, rmdir, creat, unlink, unlinkat, fallocate, and an open with O_TRUNC.
 FREEING_CALLS = (76, 77, 84, 85, 87, 263, 285, *RENAMING_CALLS)
+PIDFD_SEND_SIGNAL = 424
+SIGNALLING_CALLS = (62, 129, PIDFD_SEND_SIGNAL)  # kill, rt_sigqueueinfo. Any thread of the target may take the signal.
 OPEN_FLAGS_REGISTERS = {2: RSI, 257: RDX}
 _JUMP_IF_AT_LEAST, _JUMP_IF_SET, _TRACE, _X32_CALL_BIT = 0x35, 0x45, 0x7FF0_0000, 0x4000_0000
 _ARGUMENT_OFFSETS = {RSI: 24, RDX: 32}
@@ -78,7 +80,11 @@ def build_filter(has_memory_limit: bool, can_notify: bool = True) -> bytes:
 
 def _build_trace_filter(records_paths: bool) -> bytes:
     """With records_paths it also stops every call of another ABI, which makes the tracer's record incomplete."""
-    calls = (*FREEING_CALLS, *((*PATH_CALLS, *LISTING_CALLS, *_REMAPPING_CALLS) if records_paths else ()))
+    calls = (
+        *FREEING_CALLS,
+        *SIGNALLING_CALLS,
+        *((*PATH_CALLS, *LISTING_CALLS, *_REMAPPING_CALLS) if records_paths else ()),
+    )
     allow, trace = (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _TRACE)
     instructions = [
         *((_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, _AUDIT_ARCHITECTURES["x86_64"])),

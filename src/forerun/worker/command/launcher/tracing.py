@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.interruptions import InterruptedCalls
+from forerun.worker.command.launcher.interruptions import InterruptedCalls, prepare_signal
 from forerun.worker.command.launcher.path_recorder import PathRecorder, Trace
 from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.renames import DirectoryRenames
@@ -32,6 +32,8 @@ class Tracer:
         self._recorder = PathRecorder(launch.traced_roots)
         self._renames = DirectoryRenames(launch.working_directory, check_space)
         self._interrupted_calls = InterruptedCalls()
+        self._senders: set[int] = set()  # The threads that are sending a signal for which others were trapped.
+        self._deferred_stops: dict[int, int] = {}  # By thread, the wait status of a trap during those calls.
         self._error_fd: int | None = None  # Receives the reason for which the child could not execute its program.
         self._last_paths: dict[int, tuple[str, int]] = {}  # By thread, with the number of calls in a row that named it.
 
@@ -77,21 +79,32 @@ class Tracer:
         self._last_paths.pop(pid, None)
         self._interrupted_calls.forget_thread(pid)
         self._renames.forget_thread(pid)
+        self._deferred_stops.pop(pid, None)
+        self._finish_signal(pid)
 
     def resume_tracee(self, pid: int, wait_status: int) -> None:
         event, signal_number = wait_status >> 16, os.WSTOPSIG(wait_status)
         request, delivered_signal = _CONTINUE, 0
+        if self._senders and event == _EVENT_STOP and pid not in self._senders:
+            self._deferred_stops[pid] = wait_status
+            return
         try:
-            if signal_number == _SYSCALL_STOP and pid in self._renames:
+            if signal_number == _SYSCALL_STOP and pid in self._senders:
+                self._finish_signal(pid)
+            elif signal_number == _SYSCALL_STOP and pid in self._renames:
                 self._renames.finish_call(pid)
             elif signal_number == _SYSCALL_STOP:
-                request = _SYSCALL if self._interrupted_calls.continue_write(pid) else _CONTINUE
+                request = _SYSCALL if self._interrupted_calls.continue_transfer(pid) else _CONTINUE
             elif event == _EVENT_SECCOMP:
                 registers = linux.read_registers(pid)
                 if _may_free_space(registers) and self._check_space():
                     return
                 if linux.is_native_call(registers) and registers[linux.ORIG_RAX] in seccomp.FREEING_CALLS:
                     request = _SYSCALL if self._renames.start_call(pid, registers) else _CONTINUE
+                elif linux.is_native_call(registers) and registers[linux.ORIG_RAX] in seccomp.SIGNALLING_CALLS:
+                    if prepare_signal(pid, registers):
+                        self._senders.add(pid)
+                        request = _SYSCALL
                 elif self._records_paths:
                     self._record_call(pid, registers)
             elif event == _EVENT_EXEC:
@@ -102,7 +115,7 @@ class Tracer:
                 request = _SYSCALL if self._interrupted_calls.handle_signal(pid, None) else _CONTINUE
             elif event == _EVENT_STOP:
                 request = _LISTEN
-                self._interrupted_calls.cancel_write(pid)
+                self._interrupted_calls.cancel_transfer(pid)
             elif not event:
                 delivered_signal = signal_number
                 if self._interrupted_calls.handle_signal(pid, signal_number):
@@ -112,6 +125,11 @@ class Tracer:
                 self._recorder.mark_incomplete()
         with suppress(ProcessLookupError):
             linux.call_ptrace(request, pid, 0, delivered_signal)
+
+    def _finish_signal(self, pid: int) -> None:
+        self._senders.discard(pid)
+        while self._deferred_stops and not self._senders:
+            self.resume_tracee(*self._deferred_stops.popitem())
 
     def _record_call(self, pid: int, registers: list[int]) -> None:
         number, fd = registers[linux.ORIG_RAX], registers[linux.RDI] & 0xFFFF_FFFF

@@ -1,0 +1,22 @@
+# An ignored signal shortened a receive, a sendfile or a read of /dev/zero
+
+A model-run check of [tracing](tools-job-mixes-two-versions.md) saw `recv` with `MSG_WAITALL` return one of two bytes when a child exited. Tests written for
+the fix showed the same for `send`, `sendmsg`, `sendfile`, `pwritev2`, `recvmsg`, `getrandom` and reads of `/dev/zero` and `/dev/urandom`, which is how `dd`
+can write a short file. Linux discards an ignored signal unless its target is traced, and the tracer completed only `write` and `writev`.
+
+The rule is now that every call that would have transferred all its bytes is completed. `launcher/transfers.py` says where each such call has its buffers, and on
+which files it is one: a `read` of a pipe, or a `recv` of a datagram, is short by itself, and continuing it would block.
+
+With several threads, the signal may wake one and be taken by another, so that the first returns without a stop. The tracer already trapped such threads before
+a SIGCHLD. It now also stops `kill`, `sigqueue` and `pidfd_send_signal`, traps the targets' threads, and keeps them stopped until the signal is sent.
+
+| Option, rejected on paper | Problem |
+| --- | --- |
+| Keep ignored signals blocked in each tracee | It needs a stop at every `sigprocmask`, `sigaction`, `sigsuspend` and `sigreturn`, to hide the mask. |
+| Discard the signal at its sender | The kernel sends SIGCHLD itself, and `sigtimedwait` hides that the target has blocked the signal. |
+| Seccomp notifications instead of ptrace | A handled signal then makes `open` and `stat` fail with EINTR. |
+
+Each `kill` costs one more stop, which was not measured. Not covered, by reading: 32-bit programs; `splice`, `sendmmsg` and `recvmmsg`; and a
+program with several threads that ignores a signal of its own timer, or the SIGCHLD of a child that stops.
+
+Tests: `tests/unit/executor/test_ignored_signals.py`.
