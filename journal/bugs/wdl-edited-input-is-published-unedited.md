@@ -15,6 +15,7 @@ the command, and fails the call if they differ. miniwdl mounts inputs read-only,
 was not checked makes a further job execute the call with the check. Rejected on paper: comparing mtimes refuses `touch` and misses
 `cp -p`; ctimes refuse a hard link; collecting only a changed file makes the value unknown until the commit.
 
-**Cost.** Each execution reads such an input twice more, also for `size`, and its image needs `cksum`. Not measured.
+**Cost.** Each execution reads such an input twice more, also for `size`. Not measured. At first,
+[its image needed `cksum`](wdl-image-without-cksum-fails.md).
 
 **Test.** `test_changed_input_that_an_output_names_fails_the_call` in `tests/wdl/test_task_outputs.py`.

@@ -11,8 +11,8 @@ whether it could fail.
 `preconditions.py` derives conditions that the wrapper checks: a file or a glob's match exists, and a number or a Boolean
 parses. Deferring every group with a `read_` function was rejected, because most workflows would take another job and lose their
 early releases. The first version deferred too much, as the job counts of existing tests showed: an index into a gathered array
-of known length, and `read_lines` as numbers. Still open: the wrapper checks neither that text is UTF-8 nor that a `File` is no
-directory.
+of known length, and `read_lines` as numbers. It also missed
+[encodings and file types](wdl-sample-with-wrong-encoding-or-type-is-released.md).
 
 **Cost.** A sample with any other expression over a result is released by a further job that only reuses results. Not measured.
 

@@ -119,6 +119,25 @@ def test_repetition_resolves_the_image_of_a_refused_further_job(client, tmp_path
     assert refusal.type is ForerunError  # InvalidInputError would say that nothing ran.
 
 
+def test_image_without_cksum_accepts_only_unchanged_inputs(client, tmp_path, push_image):
+    text = """task t { input { File f Directory d String image String edit }
+        command <<< file=~{f} directory=~{d}; ~{edit} >>> runtime { container: image }
+        output { File same = f Float size = size(d) } }"""
+    (path := tmp_path / "main.wdl").write_text(f"version 1.2\n{text}")
+    (directory := tmp_path / "directory").mkdir()
+    for file in tmp_path / "file", directory / "a":
+        file.write_bytes(b"a\0\xff\0b")
+    inputs = {"f": str(tmp_path / "file"), "d": str(directory), "image": push_image(b"")}
+
+    def run_edit(edit):
+        return run_wdl(path, inputs | {"edit": edit}, tmp_path / "runs", client=client)
+
+    assert run_edit(r"printf 'a\0\377\0b' >$file").outputs == {"t.same": inputs["f"], "t.size": 5}
+    for edit in r"printf '\0' >>$file", r"printf 'a\0\377' >$file", r"printf 'a\0\376\0b' >$directory/a":
+        with pytest.raises(ForerunError, match="changed the input /forerun"):
+            run_edit(edit)
+
+
 def test_truncated_archive_is_pulled_again(tmp_path, push_image):
     reference = push_image(b"1")
     archive = ImageTable(tmp_path / "images.json", keeps_pins=True).fetch_image(reference)

@@ -131,14 +131,37 @@ def test_sample_whose_output_fails_is_never_released(list_releases, outputs, dec
     assert set(releases[-1]) == {"good"} and not any("bad" in each for each in releases)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the call checks neither encodings nor file types")
-@pytest.mark.parametrize("outputs", ['String text = read_string("latin1")', 'File f = "directory"'])
-def test_sample_whose_output_has_the_wrong_encoding_or_type_is_never_released(list_releases, outputs):
-    releases = list_releases(rf"""task t {{ command <<< printf '\351' > latin1; mkdir directory >>>
+@pytest.mark.parametrize(
+    ("outputs", "body"),
+    [
+        ('String text = read_string("text")', ""),
+        ("Array[String] lines = read_lines(stdout())", ""),
+        ('Int count = length(read_lines(glob("tex*")[0]))', ""),
+        ('Int number = read_int("number")', ""),
+        ('Array[Int] numbers = read_lines("number")', ""),
+        ('String text = read_string("file")', ""),
+        ('File f = "file"', ""),
+        ('File? f = "file"', ""),
+        ('Array[File?] files = ["absent", "file"]', ""),
+        ('Pair[File, Float] pair = ("file", size("directory"))', ""),
+        ('Directory d = "directory"', ""),
+        ('Directory? d = "directory"', ""),
+        ('File f = "text" Directory d = "tree"', 'File chosen = if s == "bad" then "~{t.d}" else "~{t.f}"'),
+        ('Directory d = "tree"', "call pick { d = t.d } File picked = pick.f"),
+    ],
+)
+def test_sample_whose_output_has_the_wrong_encoding_or_type_is_never_released(list_releases, outputs, body):
+    releases = list_releases(rf"""task t {{ input {{ String s }}
+        command <<<
+          if [ ~{{s}} = bad ]; then printf '\351' > text; printf '1\0' > number; mkdir file; touch directory file/a
+          else echo é > text; echo 1 > number; mkdir directory; touch file directory/a; fi
+          cat text; mkdir tree; cp -r file tree
+        >>>
         output {{ {outputs} }} }}
-      workflow w {{ scatter (s in ["a"]) {{ call t }} }}""")
+      task pick {{ input {{ Directory d }} command <<< >>> output {{ File f = "~{{d}}/file" }} }}
+      workflow w {{ scatter (s in ["good", "bad"]) {{ call t {{ s }} {body} }} {"output {}" if body else ""} }}""")
 
-    assert not any(releases)
+    assert set(releases[-1]) == {"good"} and not any("bad" in each for each in releases)
 
 
 @pytest.mark.parametrize("member", ["vcf", "pair.left"])

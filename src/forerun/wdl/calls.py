@@ -15,7 +15,7 @@ from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.kept_files import find_named_outputs, list_inspected_arguments, list_own_outputs
 from forerun.wdl.manifests import iterate_referenced_outputs
 from forerun.wdl.paths import SANDBOX_LINK, STATUS_PATH, CallOutput, get_staged_path, list_ancestors, parse_output_path
-from forerun.wdl.preconditions import Precondition, UncheckableError, list_preconditions
+from forerun.wdl.preconditions import Precondition, UncheckableError, list_path_preconditions, list_preconditions
 from forerun.wdl.runtime import IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
 from forerun.wdl.script import iterate_input_lines, render_script
 from forerun.wdl.task_scope import TaskScope, has_source_relative_paths
@@ -82,10 +82,6 @@ class TaskCall:
             else:
                 kept.setdefault(output, False)
         evaluator.files.declare_outputs(task_id, kept, verified)
-        outputs = format_outputs(kept)
-        required = (*filter(None, self._discarded.values()), *(output for output in kept if kept[output]))
-        declared_paths = {each for each in outputs if isinstance(each, str)}
-        checks = [*(Precondition(output) for output in required if output.path not in declared_paths), *preconditions]
         inputs_by_task: dict[str, list[str]] = {}
         for output in filter(None, map(parse_output_path, input_paths)):
             inputs_by_task.setdefault(output.task_id, []).append(output.format_path())
@@ -97,9 +93,9 @@ class TaskCall:
             "id": task_id,
             "inputs": list(inputs_by_task),
             "command": render_script(
-                self.command, input_lines, kept, checks, verified_paths, runtime.return_codes, postprocess
+                self.command, input_lines, kept, preconditions, verified_paths, runtime.return_codes, postprocess
             ),
-            "outputs": outputs,
+            "outputs": format_outputs(kept),
             "files": {
                 name: {"path": path, "in_place": True} if options.in_place_paths(path) else path
                 for name, path in external_files.items()
@@ -205,14 +201,17 @@ class TaskCall:
         return discarded
 
     def _find_preconditions(self) -> list[Precondition]:
-        preconditions = []
-        for name in (each for each in self._unknowns if isinstance(self._scope.get_value(each), Unknown)):
-            output = self._scope.get_output_expression(name)
-            assert output
+        evaluator, scope = self._evaluator, self._scope
+        preconditions = [Precondition(output, is_directory=None) for output in self._discarded.values() if output]
+        for declaration in (each for each in self._task.outputs if each.name not in self._discarded):
+            assert declaration.expr
+            if not isinstance(value := scope.get_value(declaration.name), Unknown):
+                preconditions += list_path_preconditions(evaluator, scope, value, declaration.type)
+                continue
             try:
-                preconditions += list_preconditions(self._evaluator, self._scope, *output)
+                preconditions += list_preconditions(evaluator, scope, declaration.expr, declaration.type)
             except UncheckableError:
-                self._unchecked_names.add(name)
+                self._unchecked_names.add(declaration.name)
         return preconditions
 
     def _find_kept_outputs(self) -> dict[CallOutput, bool]:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial, reduce
 from itertools import chain
+from pathlib import Path
 from typing import IO, cast
 
 from WDL import Env, Error, Expr, StdLib, Tree, Type, Value
@@ -145,6 +146,10 @@ class _Library(StdLib.Base):
 
     def _devirtualize_filename(self, filename: str) -> str:
         return self._files.fetch_file(self._scopes[-1].resolve_path(filename))
+
+    def _read(self, parse: Callable[[str], Value.Base]) -> Callable[[Value.File], Value.Base]:
+        """miniwdl's method uses the encoding of the client's locale."""
+        return lambda file: parse(Path(self._devirtualize_filename(file.value)).read_text("utf-8"))
 
     def _resolve_source_relative_path(self, filename: str) -> str:
         scope = self._scopes[-1]

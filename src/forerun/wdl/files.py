@@ -38,7 +38,7 @@ class RunFiles:
         host_paths.add_path(str(directory))
         self._results = results
         self._listings: dict[str, dict[str, list[OutputFile]]] = {}
-        self._expected_outputs: set[CallOutput] = set()
+        self._expected_outputs: set[tuple[CallOutput, bool]] = set()  # Each with whether it is a directory.
         self._kept_outputs: dict[str, Collection[CallOutput]] = {}  # By task id.
         self._verified_inputs: dict[str, Collection[CallOutput]] = {}  # Likewise.
         self._source_ids: dict[str, None] = {}
@@ -86,9 +86,9 @@ class RunFiles:
         finally:
             self._hidden_task_id = None
 
-    def expect_output(self, output: CallOutput) -> None:
+    def expect_output(self, output: CallOutput, is_directory: bool) -> None:
         """Let output exist before its task is committed, because the task fails without it."""
-        self._expected_outputs.add(output)
+        self._expected_outputs.add((output, is_directory))
 
     def declare_outputs(self, task_id: str, outputs: Collection[CallOutput], inputs: Collection[CallOutput]) -> None:
         """inputs are those whose change fails the task."""
@@ -170,7 +170,7 @@ class RunFiles:
     def has_path(self, path: str, is_directory: bool) -> bool:
         if output := parse_output_path(path):
             self.require_collected([output])
-            if output not in self._expected_outputs:
+            if (output, is_directory) not in self._expected_outputs:
                 entries = self.list_entries(output)
             elif self.is_committed(output.task_id):
                 entries = self._get_listing(output.task_id).get(output.path, [])

@@ -7,6 +7,7 @@ other path is one of the client's host.
 import os
 import re
 from functools import lru_cache
+from shlex import quote
 from typing import NamedTuple
 
 SANDBOX_DIRECTORY = "/forerun/work"
@@ -18,6 +19,7 @@ STDOUT_PATH = "@streams/stdout.txt"
 STDERR_PATH = "@streams/stderr.txt"
 STATUS_PATH = "@streams/status.txt"
 
+_PATTERN_LITERAL = re.compile(r"[^*?\[\]!^-]+")
 _URI = re.compile(r"[a-z][a-z0-9+]*://")
 
 
@@ -37,6 +39,11 @@ class CallOutput(NamedTuple):
 def get_staged_path(output: CallOutput) -> str:
     """Return the path of output in its task's sandbox, without SANDBOX_LINK."""
     return f"{SANDBOX_DIRECTORY}/{output.path.removeprefix(f'{SANDBOX_LINK}/')}"
+
+
+def format_word(output: CallOutput) -> str:
+    """Quote the path of output for bash, except for the wildcards of a pattern."""
+    return _PATTERN_LITERAL.sub(lambda match: quote(match[0]), output.path) if output.is_pattern else quote(output.path)
 
 
 def select_match(outputs: list[CallOutput], index: object) -> list[CallOutput]:

@@ -10,9 +10,17 @@ from WDL import Error, Expr, Type, Value
 
 from forerun.wdl.evaluation import Evaluator, Scope, list_items
 from forerun.wdl.kept_files import list_literal_parts
-from forerun.wdl.paths import CallOutput, select_match
+from forerun.wdl.paths import WORK_DIRECTORY, CallOutput, select_match
 from forerun.wdl.task_scope import TaskScope
-from forerun.wdl.values import PartialValue, PathValue, Unknown, has_paths, iterate_required_paths, require_value
+from forerun.wdl.values import (
+    PartialValue,
+    PathValue,
+    Unknown,
+    has_paths,
+    iterate_paths,
+    iterate_required_paths,
+    require_value,
+)
 
 _DIGITS = "[0-9]+(_[0-9]+)*"
 # Extended regular expressions for what miniwdl parses, without case and the surrounding whitespace.
@@ -26,9 +34,11 @@ _TOTAL_FUNCTIONS = {"defined", "flatten", "length", "select_all", "basename"}
 
 
 class Precondition(NamedTuple):
-    output: CallOutput  # It exists.
-    function_name: str = ""  # A key of CONTENT_SYNTAX, if that function parses it.
-    is_line_wise: bool = False  # The syntax is that of each line.
+    output: CallOutput
+    function_name: str = ""  # The `read_` function that must accept its content.
+    is_line_wise: bool = False  # The function parses each line.
+    is_directory: bool | None = False  # None allows both a file and a directory.
+    is_required: bool = True  # Otherwise output may be absent.
 
 
 class UncheckableError(Exception):
@@ -41,8 +51,7 @@ def list_preconditions(
     """Return the conditions under which expression has a value of value_type, or raise UncheckableError."""
     try:
         if not isinstance(value := evaluator.evaluate(expression, scope), Unknown):
-            paths = iterate_required_paths(value.coerce(value_type), value_type)
-            return [Precondition(output) for output in filter(None, map(scope.find_own_output, paths))]
+            return list_path_preconditions(evaluator, scope, value.coerce(value_type), value_type)
         if parts := list_literal_parts(expression, value_type):
             return [each for part in parts for each in list_preconditions(evaluator, scope, *part)]
         match expression, value_type:
@@ -56,6 +65,20 @@ def list_preconditions(
     except Error.RuntimeError:
         pass
     raise UncheckableError
+
+
+def list_path_preconditions(
+    evaluator: Evaluator, scope: TaskScope, value: Value.Base, value_type: Type.Base
+) -> list[Precondition]:
+    """Return the conditions on the task's own paths in value. Raises PendingError if another call decides on one."""
+    required_paths, preconditions = set(iterate_required_paths(value, value_type)), []
+    for path in iterate_paths(value):
+        is_directory, is_required = isinstance(path, Value.Directory), path.value in required_paths
+        if not (output := scope.find_own_output(path.value)):
+            evaluator.files.check_path_type(scope.resolve_path(path.value), is_directory)
+        elif is_required or output.path != WORK_DIRECTORY:  # An optional "" is None.
+            preconditions.append(Precondition(output, is_directory=is_directory, is_required=is_required))
+    return preconditions
 
 
 def can_fail(evaluator: Evaluator, scope: Scope, expression: Expr.Base, value_type: Type.Base) -> bool:
@@ -105,7 +128,8 @@ def _list_operand_preconditions(evaluator: Evaluator, scope: TaskScope, expressi
                 raise UncheckableError
             if name == "size" and has_paths(file.type):
                 return list_preconditions(evaluator, scope, file, file.type)
-            return [Precondition(_find_file(evaluator, scope, file), name if name in CONTENT_SYNTAX else "")]
+            output = _find_file(evaluator, scope, file)
+            return [Precondition(output, is_directory=None) if name == "size" else Precondition(output, name)]
         case Expr.Apply(function_name=name, arguments=[argument]) if name in _TOTAL_FUNCTIONS:
             return list_preconditions(evaluator, scope, argument, argument.type)
     raise UncheckableError

@@ -7,8 +7,8 @@ from shlex import quote
 
 from forerun.outputs import FileSet
 from forerun.wdl.calls import TaskLine, format_outputs
-from forerun.wdl.paths import CallOutput
-from forerun.wdl.script import format_word, iterate_glob_filters
+from forerun.wdl.paths import CallOutput, format_word
+from forerun.wdl.script import iterate_glob_filters
 
 _SUFFIX = re.compile(r"\+publish\d*$")
 

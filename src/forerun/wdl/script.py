@@ -1,29 +1,27 @@
 """The bash script that runs a WDL command as WDL specifies: in an empty directory, and without shell options."""
 
 import posixpath
-import re
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from itertools import product
 from shlex import join, quote
 
 from forerun.wdl.paths import (
-    SANDBOX_DIRECTORY,
     SANDBOX_LINK,
     STATUS_PATH,
     STDERR_PATH,
     STDOUT_PATH,
     WORK_DIRECTORY,
     CallOutput,
-    get_staged_path,
+    format_word,
     list_ancestors,
 )
-from forerun.wdl.preconditions import CONTENT_SYNTAX, Precondition
+from forerun.wdl.preconditions import Precondition
+from forerun.wdl.script_checks import VERIFY_INPUTS, iterate_check_lines, render_input_snapshot
 
 # More directories than this with one prefix are the shards of a scatter, not a file and its indexes.
 MAX_COMPANION_DIRECTORIES = 8
 
-_PATTERN_LITERAL = re.compile(r"[^*?\[\]!^-]+")
 _REMOVE_MATCH = '[[ ! -e $match && ! -L $match ]] || rm -rf "$match" || :'
 # Deletes each entry of $directories that is not among $given. A batch of 500 paths fits on a command line.
 _REMOVE_OTHERS = (
@@ -31,17 +29,6 @@ _REMOVE_OTHERS = (
     'for directory in "${directories[@]}"; do for path in "$directory"/*; do '
     '[[ ${kept[$path]-} ]] || others+=("$path"); done; done; '
     'for ((index = 0; index < ${#others[@]}; index += 500)); do rm -rf "${others[@]:index:500}"; done'
-)
-_CHECKSUM_FUNCTIONS = (
-    '_list_checksums() { if [[ -f $1 ]]; then cksum <"$1"; elif [[ -d $1 ]]; then '
-    'for _entry in "$1"/*; do echo "$_entry"; _list_checksums "$_entry"; done; fi; }; '
-    '_compute_checksum() (set -e; shopt -s nullglob dotglob; _list_checksums "$1")'
-)
-_RECORD_INPUTS = '_checksums=(); for _path in "${_inputs[@]}"; do _checksums+=("$(_compute_checksum "$_path")"); done'
-_VERIFY_INPUTS = (
-    'for _index in "${!_inputs[@]}"; do _path=${_inputs[_index]}; '
-    '[[ $(_compute_checksum "$_path") == "${_checksums[_index]}" ]] || { echo "the command changed the input $_path, '
-    'which the output section names; change a copy in the working directory instead" >&2; exit 1; }; done'
 )
 
 
@@ -54,16 +41,16 @@ def render_script(
     return_codes: list[int] | None,
     postprocess: str | None,
 ) -> str:
-    """kept says whether each output is required. preconditions are those that the job file cannot state.
+    """kept says whether each output is required.
 
     verified_paths are the inputs whose content the command must not change.
     """
     kept_paths = {output.path for output in kept}
     final_lines = [f"(eval {quote(postprocess)})"] if postprocess else []
     if verified_paths:
-        input_lines = [*input_lines, _CHECKSUM_FUNCTIONS, f"_inputs=({join(verified_paths)})", _RECORD_INPUTS]
-        final_lines.append(_VERIFY_INPUTS)
-    final_lines += filter(None, map(_render_check, dict.fromkeys(preconditions)))
+        input_lines = [*input_lines, render_input_snapshot(verified_paths)]
+        final_lines.append(VERIFY_INPUTS)
+    final_lines += iterate_check_lines(preconditions)
     final_lines += [*_iterate_link_copies(kept), *iterate_glob_filters(kept, "../"), *_iterate_link_filters(kept)]
     streams = [path for path in (STDOUT_PATH, STDERR_PATH, STATUS_PATH) if path in kept_paths]
     redirections = f" >>../{STDOUT_PATH}" * (STDOUT_PATH in streams) + f" 2>>../{STDERR_PATH}" * (
@@ -86,31 +73,6 @@ def render_script(
     if STATUS_PATH in streams:
         lines.append(f"echo $_status >../{STATUS_PATH}")
     return "\n".join(lines + final_lines)
-
-
-def _render_check(precondition: Precondition) -> str | None:
-    output, function_name, is_line_wise = precondition
-    path = get_staged_path(output).removeprefix(f"{SANDBOX_DIRECTORY}/")
-    word = f"../{format_word(output._replace(path=path))}"
-    if output.match_index is None:
-        if not (function_name or path.startswith(WORK_DIRECTORY) or output.path.startswith(SANDBOX_LINK)):
-            return None
-        test, message = f"_file={word}; [[ -e $_file ]]", f"output {path!r} was not created"
-    else:
-        matches = f'LC_ALL=C _matches=(); for _file in {word}; do [[ ! -f $_file ]] || _matches+=("$_file"); done'
-        test = f"{matches}; _file=${{_matches[{output.match_index}]-}}; [[ $_file ]]"
-        message = f"index {output.match_index} is out of bounds for the matches of {path!r}"
-    commands = [f"{test} || {{ echo {quote(message)} >&2; exit 1; }}"]
-    if function_name:
-        syntax = quote(f"^[[:space:]]*({CONTENT_SYNTAX[function_name]})[[:space:]]*$")
-        failure = f'echo "{function_name} cannot parse ${{_file#../}}: ${{_text:0:100}}" >&2; exit 1'
-        check = f"[[ $_text =~ $_syntax ]] || {{ {failure}; }}"
-        loop = f'while read -r _text || [[ $_text ]]; do {check}; done <"$_file"'
-        commands += [
-            f"_syntax={syntax}; shopt -s nocasematch",
-            loop if is_line_wise else f'_text=$(<"$_file"); {check}',
-        ]
-    return f"({'; '.join(commands)})"
 
 
 def iterate_input_lines(input_paths: Collection[str], partial_paths: Collection[str]) -> Iterator[str]:
@@ -177,11 +139,6 @@ def _iterate_link_filters(kept: Mapping[CallOutput, bool]) -> Iterator[str]:
         words = ["./**"]
     if words:
         yield f"for match in {' '.join(words)}; do [[ -f $match || -d $match ]] || {_REMOVE_MATCH}; done"
-
-
-def format_word(output: CallOutput) -> str:
-    """Quote the path of output for bash, except for the wildcards of a pattern."""
-    return _PATTERN_LITERAL.sub(lambda match: quote(match[0]), output.path) if output.is_pattern else quote(output.path)
 
 
 def _get_stem(name: str) -> str:

@@ -190,10 +190,12 @@ class TaskScope(Scope):
         value = self._evaluate_expression(declaration)
         if isinstance(value, Unknown) or not has_paths(declaration.type) or self._substitutes_patterns:
             return value
-        outputs = list(filter(None, (self.find_own_output(path.value) for path in iterate_paths(value))))
-        if not has_optional_paths(declaration.type):
-            for output in outputs:
-                self._evaluator.files.expect_output(output)
+        outputs = []
+        for path in iterate_paths(value):
+            if output := self.find_own_output(path.value):
+                outputs.append(output)
+                if not has_optional_paths(declaration.type):
+                    self._evaluator.files.expect_output(output, isinstance(path, Value.Directory))
         try:
             self._evaluator.files.require_collected(outputs)
             return self._evaluator.check_paths(value, declaration.type, self)
