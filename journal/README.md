@@ -4,7 +4,8 @@ One entry for each design decision: the problem, the options with their numbers,
 describes the code of its time; [architecture.md](../docs/architecture.md) describes today's.
 
 [bugs/](bugs) has one entry for each bug: how it showed, its cause, the fixes that failed, and the cost.
-[loosened-checks.md](loosened-checks.md) reviews the tests that were changed.
+[loosened-checks.md](loosened-checks.md) reviews the tests that were changed, and [documented-limits.md](documented-limits.md) the
+places where the manual promised less than the README.
 
 ## Method and measurements
 
