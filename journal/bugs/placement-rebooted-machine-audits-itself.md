@@ -12,8 +12,14 @@ A result kept only the name of its domain. A new boot id with a new hostname got
 
 Each result keeps its hostname and a reference to its kernel, which therefore lasts as long as the result. Two results verify
 each other only if their workers, domains, hostnames and kernels differ, and the scheduler has seen both kernels running at once.
-Otherwise the attempt is superseded and both executions run again. A kernel with a responsive worker counts as running, unless
-one of its hostnames has appeared on the other kernel, because a connection outlasts a power cut by seconds.
+Otherwise the attempt is superseded and both executions run again.
+
+The first version counted a kernel with a responsive worker as running, unless one of its hostnames had appeared on the other
+kernel. A connection outlasts a power cut by seconds, so a machine that returned under a new worker name and hostname in that
+time still audited itself. That was thought unfixable, because nothing that it reports links the two boots. But no link is
+needed: the verdict now waits until the earlier kernel has answered a ping that was sent after the later one connected
+(`partition/failures/reboots.py`). If it times out instead, the attempt is superseded. Other messages prove nothing, because a paused
+scheduler reads them long after they were sent.
 
 ## Rejected designs
 
@@ -22,7 +28,8 @@ All on paper:
 - Joining every hostname and boot id ever seen together. It misses a container that finishes its audit before the host's worker
   connects, and it is what [merged two machines for good](placement-failure-domains-merge-permanently.md).
 - Requiring a message from the first kernel after the second had connected. An idle worker is pinged only every 5 s, so a
-  restarted scheduler would have discarded finished pairs whose workers reconnect in the wrong order.
+  restarted scheduler would have discarded finished pairs whose workers reconnect in the wrong order. The final design
+  is this one, except that it waits instead of discarding, and pings at the next liveness check.
 - Trusting the kernel's uptime. A restored snapshot of a virtual machine reports a long one.
 
 The first tests passed without the fix. Their auditor had been given another task's audit, which a positive control exposed.
@@ -30,10 +37,8 @@ The first tests passed without the fix. Their auditor had been given another tas
 ## Cost
 
 If a primary's machine leaves before its auditor's machine first connects, the audit is wasted and the attempt runs again. Workers
-with `--failure-domain` are not affected. Each connection regroups all present workers. Neither cost was measured.
-
-A machine that reboots, reconnects under a new worker name and hostname, and finishes the audit before its old connection has
-timed out still looks like two. Nothing that it reports links them.
+with `--failure-domain` are not affected. Each connection regroups all present workers. A new machine costs one ping of every worker,
+and its first verdicts can wait 0.25 s for those. None of these costs was measured.
 
 ## Tests
 

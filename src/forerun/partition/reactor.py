@@ -23,6 +23,7 @@ from forerun.partition.activity import ShortExecutionMeter
 from forerun.partition.commit.retention import RETENTION_BATCH_ID
 from forerun.partition.components import Components, StoredPartition
 from forerun.partition.edges.handler import apply_envelope
+from forerun.partition.failures.reboots import RebootChecks
 from forerun.partition.failures.retries import Site
 from forerun.partition.failures.survey import StepSurvey
 from forerun.partition.forecast import Forecaster
@@ -43,6 +44,7 @@ class PartitionReactor:
         self.forecaster = Forecaster(self.parts, claim.job.speculation)
         self.short_executions = ShortExecutionMeter()
         self._instructions = instructions
+        self._reboots = RebootChecks(self.parts.rollbacks)
         self._survey = StepSurvey(claim.partition, self.parts, instructions)
         self._reuse = ResultReuse(claim, stored.reuse_plan, self.parts, instructions) if stored.reuse_plan else None
 
@@ -169,6 +171,8 @@ class PartitionReactor:
             durations_s = [each.duration_s and min(each.duration_s, limit - each.launched_at) for each in produced]
             parts.costs.record_outputs(vertices, durations_s, outputs)
             self._announce_produced(produced, vertices)
+        if site.kernel:
+            compared = self._reboots.select_decidable(compared)
         if compared := parts.tools.select_decidable(compared):
             self._apply_verdicts(compared, now)
         if parts.failures.held.errors:
@@ -384,6 +388,8 @@ class PartitionReactor:
 
     def run_tick(self, now: float, reachable_schedulers: Container[str | None]) -> None:
         parts = self.parts
+        if released := parts.tools.select_decidable(self._reboots.take_released()):
+            self._apply_verdicts(released, now)
         parts.imports.send_subscriptions(reachable_schedulers)
         parts.imports.send_consumed()
         if aliases := parts.tasks.hub_table.take_unannounced_aliases():

@@ -88,7 +88,7 @@ class WorkerRegistry:
         self._domains: dict[str, str] = {}  # The latest, by kernel id and by hostname.
         self._are_domains_outdated = False
         self._kernels: WeakValueDictionary[str, Kernel] = WeakValueDictionary()  # Each lasts as long as its results.
-        self._contact_count = 0
+        self._newest_kernel_at = -inf  # The latest Kernel.connected_at.
         self.reconnecting_until = -inf
         self._has_had_outage = False
         self._check_count = 0
@@ -149,8 +149,9 @@ class WorkerRegistry:
     # Membership
 
     def connect_worker(self, hello: Hello) -> Worker:
-        self._contact_count += 1
-        kernel = self._kernels.setdefault(hello.kernel_id, Kernel(self._contact_count)) if hello.kernel_id else None
+        kernel = self._kernels.setdefault(hello.kernel_id, Kernel(self._get_time())) if hello.kernel_id else None
+        if kernel:
+            self._newest_kernel_at = max(self._newest_kernel_at, kernel.connected_at)
         site = Site(hello.name, hello.host, hello.host, kernel)
         worker = self.workers.setdefault(hello.name, Worker(hello, site))
         self._forget_address(worker)
@@ -242,9 +243,6 @@ class WorkerRegistry:
     def record_contact(self, worker: Worker) -> bool:
         """Returns whether the worker had timed out."""
         worker.silent_checks = 0
-        if worker.site.kernel:
-            self._contact_count += 1
-            worker.site.kernel.record_contact(self._contact_count)
         if worker.is_responsive:
             return False
         logger.info("worker %s responds again", worker.name)
@@ -255,6 +253,8 @@ class WorkerRegistry:
     def record_pong(self, worker: Worker, pong: Pong) -> None:
         worker.clock.record_round_trip(pong.sent_at, pong.worker_time, self._get_time())
         worker.timeout_checks = max(worker.timeout_checks - 1, TIMEOUT_CHECKS)
+        if worker.site.kernel:
+            worker.site.kernel.record_answered_ping(pong.sent_at)
 
     def check_liveness(self, is_busy: Callable[[str], bool]) -> None:
         """Ping silent workers, and time out those that stay silent. Call every LIVENESS_INTERVAL_S."""
@@ -268,6 +268,8 @@ class WorkerRegistry:
                 worker.fault = ""
                 self._version += 1
             is_ping_due = (self._check_count + index) % PERIODIC_PING_CHECKS == 0
+            if kernel := worker.site.kernel:  # Site.has_overlapped needs the answer.
+                is_ping_due |= kernel.running_at < self._newest_kernel_at
             if worker.silent_checks or has_suspect or is_ping_due or is_busy(worker.name):
                 worker.silent_checks += 1
             if worker.silent_checks == BUSY_PING_CHECKS or is_ping_due:

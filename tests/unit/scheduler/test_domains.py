@@ -2,8 +2,8 @@
 
 import pytest
 
-from forerun.messages.worker import AUDIT, PRIMARY, Dispatch, Hello, Pong
-from forerun.placement.registry import MEMBERSHIP_EXPIRY_S
+from forerun.messages.worker import AUDIT, PRIMARY, Dispatch, Hello, Ping, Pong
+from forerun.placement.registry import LIVENESS_INTERVAL_S, MEMBERSHIP_EXPIRY_S, TIMEOUT_CHECKS
 from tests.unit.scheduler.test_core import SchedulerHarness
 
 
@@ -27,8 +27,21 @@ def start_with_unaudited_result(host="host-a", kernel_id="boot-a"):
 
 def connect_worker(harness, name, host, kernel_id):
     harness.sent[name].clear()
+    harness.effects.get_time.return_value += 0.01
     harness.core.add_worker(create_hello(name, host, kernel_id))
     harness.send_message(name, Pong(0, 0, False))
+
+
+def run_liveness_check(harness, *responding_names):
+    harness.effects.get_time.return_value += LIVENESS_INTERVAL_S
+    for reactor, _ in harness.core.partitions.active.values():
+        if reactor.is_appending:
+            harness.core.confirm_commit(reactor.claim)
+    harness.core.run_tick()
+    harness.core.run_step()
+    for name in responding_names:
+        sent_at = max(message.sent_at for message in harness.sent[name] if isinstance(message, Ping))
+        harness.send_message(name, Pong(sent_at, 0, False))
 
 
 def audit_result(harness, name):
@@ -75,11 +88,37 @@ def test_new_container_does_not_verify_a_result_of_its_kernel_after_the_first_ha
 def test_machine_that_joins_beside_the_first_verifies_its_result(is_first_gone):
     harness = start_with_unaudited_result()
     connect_worker(harness, "w2", "host-c", "boot-c")
+    run_liveness_check(harness, "w0")
     if is_first_gone:
-        harness.send_message("w0", Pong(0, 0, False))
         harness.core.remove_worker("w0")
 
     assert audit_result(harness, "w2") == "verified"
+
+
+@pytest.mark.parametrize("has_delayed_message", [False, True])
+def test_machine_that_reboots_under_new_names_does_not_verify_its_result_before_its_timeout(has_delayed_message):
+    harness = start_with_unaudited_result()
+    connect_worker(harness, "w2", "host-c", "boot-c")
+    if has_delayed_message:  # Sent before the reboot, and read after it.
+        harness.send_message("w0", Pong(100, 0, False))
+
+    assert list_roles(harness, "w2") == [AUDIT]
+    assert audit_result(harness, "w2") != "verified"
+    connect_worker(harness, "w3", "host-d", "boot-d")
+    for _ in range(2 * TIMEOUT_CHECKS):
+        run_liveness_check(harness, "w2", "w3")
+    assert harness.list_task_states()[0] == ("running", 2)
+
+
+def test_verdict_follows_once_the_first_machine_answers_a_later_ping():
+    harness = start_with_unaudited_result()
+    connect_worker(harness, "w2", "host-c", "boot-c")
+    assert audit_result(harness, "w2") != "verified"
+
+    for _ in range(2):
+        run_liveness_check(harness, "w0", "w2")
+
+    assert harness.list_task_states()[0] == ("verified", 1)
 
 
 def test_audit_on_the_primarys_worker_in_another_domain_is_not_repeated():

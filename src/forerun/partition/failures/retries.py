@@ -34,10 +34,11 @@ MAX_RETRY_DELAY_S = 16.0
 
 
 class Kernel:
-    """One boot of a machine, as one scheduler has seen it. The registry numbers its contacts with all workers."""
+    """One boot of a machine, as one scheduler has seen it. Times are on that scheduler's clock."""
 
-    def __init__(self, contact_number: int) -> None:
-        self._first_contact_number = self._last_contact_number = contact_number
+    def __init__(self, connected_at: float) -> None:
+        self.connected_at = connected_at  # It had booted by then.
+        self.running_at = connected_at  # It had not stopped by then.
         self._hosts: set[str] = set()
         self._responsive_count = 0
 
@@ -48,13 +49,14 @@ class Kernel:
     def remove_worker(self) -> None:
         self._responsive_count -= 1
 
-    def record_contact(self, contact_number: int) -> None:
-        self._last_contact_number = contact_number
+    def record_answered_ping(self, sent_at: float) -> None:
+        """Any other message may have been sent long before it is read."""
+        self.running_at = max(self.running_at, sent_at)
 
     def may_precede(self, other: "Kernel") -> bool:
-        """Return whether other may be a later boot of this machine. Connections outlast a power cut for seconds."""
+        """Return whether this kernel seems to have stopped before other booted, possibly on the same machine."""
         has_ended = not self._responsive_count or not self._hosts.isdisjoint(other._hosts)
-        return has_ended and self._last_contact_number < other._first_contact_number
+        return has_ended and self.running_at < other.connected_at
 
 
 class Site(Struct, frozen=True, gc=False):
@@ -66,11 +68,18 @@ class Site(Struct, frozen=True, gc=False):
     kernel: Kernel | None = None  # None with --failure-domain.
 
     def is_independent(self, other: "Site") -> bool:
-        """Return whether a result of one site can verify one of the other. Only kernels that ran at once differ."""
+        """Return whether a result of one site can verify one of the other, once has_overlapped holds too."""
         if self.worker == other.worker or self.domain == other.domain or self.host == other.host:
             return False
         first, second = self.kernel, other.kernel
         return not (first and second and (first is second or first.may_precede(second) or second.may_precede(first)))
+
+    def has_overlapped(self, other: "Site") -> bool:
+        """Return whether both kernels are known to have run at the same time. True with --failure-domain."""
+        first, second = self.kernel, other.kernel
+        if first is None or second is None:
+            return True
+        return first.running_at >= second.connected_at and second.running_at >= first.connected_at
 
 
 class CapableWorker(NamedTuple):
