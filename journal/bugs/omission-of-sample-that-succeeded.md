@@ -10,10 +10,13 @@ Every rollback also records the input digest of each command that had a result, 
 A plain flag would not do, because a success on a corrupt input says nothing of the true one. The first version kept the
 digests in memory and lost them in a failover. The second logged them only with the supersession, but a result is kept while its
 audit is retried, so a restart of the whole cluster during those retries lost it. They are now logged at the first error too, at
-about 40 bytes each. A success is still lost if its scheduler and its worker both die before that entry.
+about 40 bytes each. That missed `cancel`, which discards unaudited results without a rollback, so that the task could be omitted
+after `retry`. Nothing can be logged once a job is cancelled. So a job with `max_failed_inputs` logs every result of a command with the
+next entry, unless that entry commits it. This cost was not measured. A success is still lost if the job is cancelled, or its scheduler
+and its worker both die, before that entry, which normally follows within a second. No log or result shows such a success.
 
-**Tests.** `test_status_65_after_a_success_on_unverified_inputs_is_not_omitted` and
-`test_success_beside_failing_audits_outlasts_its_worker_and_scheduler`.
+**Tests.** `test_status_65_after_a_success_on_unverified_inputs_is_not_omitted`,
+`test_success_beside_failing_audits_outlasts_its_worker_and_scheduler` and `test_success_before_a_cancellation_prevents_an_omission_after_retry`.
 
 **The original case no longer sets itself up.** It breaks a host by changing a file in `/usr/local/share`, which tracing now pins, so the task waits
 for its tools instead of failing. A copy that differs only in naming that file `site.jsa`, which is not pinned, kept the sample with exit status 1

@@ -18,6 +18,7 @@ from tests.simulation.scenarios import (
     wait_for_commit,
     wait_for_dispatch,
 )
+from tests.simulation.test_hung_executions import HANG, script_executions
 
 LAYOUTS = pytest.mark.parametrize("partitions", [None, [0, 1, 2, 1, 2]], ids=["one partition", "three partitions"])
 
@@ -463,6 +464,23 @@ def test_success_beside_failing_audits_outlasts_its_worker_and_scheduler():
         cluster.restart_node(name)
 
     finish_job(cluster, job, "failed")
+
+    assert job.get_failures().get("cohort") == NOT_OMISSIBLE_MESSAGE
+
+
+@pytest.mark.parametrize("hung_role", [PRIMARY, AUDIT])
+def test_success_before_a_cancellation_prevents_an_omission_after_retry(hung_role):
+    cluster = start_cluster(make_workers(2), tick_interval_s=0.1)
+    script_executions(cluster, {hung_role: [HANG]})
+    sample = make_command("call", [], Program(duration_s=5))
+    job = cluster.submit_job([sample, make_synthetic("cohort", ["call"], max_failed_inputs=1)])
+    cluster.run_for(6.5)
+    cluster.sink.cancel_job(job)
+    cluster.run_for(5)
+    job["call"].program = Program(Behavior.ALWAYS_FAILS, exit_status=65, is_command=True)
+    cluster.sink.retry_job(job)
+
+    cluster.run_until(lambda: not job.is_running)
 
     assert job.get_failures().get("cohort") == NOT_OMISSIBLE_MESSAGE
 

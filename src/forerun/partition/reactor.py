@@ -44,6 +44,7 @@ class PartitionReactor:
         self.forecaster = Forecaster(self.parts, claim.job.speculation)
         self.short_executions = ShortExecutionMeter()
         self._instructions = instructions
+        self._may_omit_inputs = stored.manifest.may_omit_inputs
         self._reboots = RebootChecks(self.parts.rollbacks)
         self._survey = StepSurvey(claim.partition, self.parts, instructions)
         self._reuse = ResultReuse(claim, stored.reuse_plan, self.parts, instructions) if stored.reuse_plan else None
@@ -151,6 +152,8 @@ class PartitionReactor:
         produced, outputs, compared, unrecorded = parts.attempts.record_results(
             site, valid_executions, results, parts.outputs.values, now
         )
+        if self._may_omit_inputs:  # A cancellation discards the results without a rollback.
+            parts.rollbacks.record_successes([each.attempt for each in valid_executions if each])
         if has_file_sets := FileSet in {type(result.output) for result in results}:
             outputs = list(map(self._name_output, produced, outputs))
         vertices = [attempt.vertex for attempt in produced]
@@ -372,7 +375,8 @@ class PartitionReactor:
         self.parts.commits.append_entry(now)
 
     def confirm_entry(self) -> None:
-        self.parts.redo_costs.record_commits(self.parts.commits.confirm_entry())
+        self.parts.redo_costs.record_commits(vertices := self.parts.commits.confirm_entry())
+        self.parts.rollbacks.forget_successes((vertices + self.parts.tasks.first_task).data)
 
     def start_publications(self) -> None:
         self.parts.publisher.start_batches()

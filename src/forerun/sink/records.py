@@ -126,7 +126,7 @@ class CommitBatch(Struct):
     domains: dict[str, str] = {}  # Name in workers or auditors -> its failure domain. Empty in version 1.
     mount_fingerprints: dict[str, bytes] = {}  # Mount path -> what the commands of this batch saw there.
     superseded: list[int] = []  # Attempt ids that can never commit.
-    # (task index, input digest) of a command's result that is superseded or disputed. No failure on those is omissible.
+    # (task index, input digest) of a command's result that is not committed yet. No failure on those is omissible.
     successes: list[tuple[int, bytes]] = []
     adoption_epoch: int = 0  # If set, every attempt of an earlier epoch that adopted omits is superseded.
     adopted: list[int] = []  # Attempt ids.

@@ -245,6 +245,7 @@ class CommitPipeline:
         reused_from: dict[str, list[int]] = {}
         for attempt in reused:
             reused_from.setdefault(attempt.reused_from, []).append(first_task + attempt.vertex)
+        committing = set(vertices.tolist() if self._successes else ())
         commands, tool_sets = split_tool_sets(commands)
         return CommitBatch(
             run=self._claim.job.run,
@@ -260,7 +261,7 @@ class CommitPipeline:
             domains=domains,
             mount_fingerprints=self._mount_fingerprints,
             superseded=[attempt.id for attempt in self._superseded],
-            successes=self._successes,
+            successes=[each for each in self._successes if each[0] - first_task not in committing],
             adoption_epoch=0 if self._adopted_ids is None else self._claim.ownership.epoch,
             adopted=self._adopted_ids or [],
             commands=commands,

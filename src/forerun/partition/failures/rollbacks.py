@@ -1,5 +1,7 @@
 """Supersedes attempts, and carries that to the workers, the other partitions and the log."""
 
+from collections.abc import Iterable
+
 from forerun.job.format.graph import COMMAND_FLAG, HUB_FLAG
 from forerun.lineage.tags import encode_hub
 from forerun.lineage.tasks import TaskTable
@@ -38,21 +40,34 @@ class Rollbacks:
         self._commits = commits
         self._statistics = statistics
         self._instructions = instructions
-        self._successes = {each for batch in batches for each in batch.successes}
+        self._successes: dict[int, tuple[bytes, ...]] = {}  # The input digests, by uncommitted task.
+        for batch in batches:
+            for success in batch.successes:
+                self._add_success(*success)
+            self.forget_successes(batch.tasks)
 
     def record_successes(self, attempts: list[Attempt]) -> None:
         """Log the inputs on which those of attempts that may never commit have a command's result."""
         for attempt in attempts:
             if self._tasks.flags[attempt.vertex] & COMMAND_FLAG and (attempt.worker or attempt.auditor):
                 success = self._tasks.get_task(attempt.vertex), attempt.input_digest
-                if success not in self._successes:
-                    self._successes.add(success)
+                if self._add_success(*success):
                     self._commits.add_success(*success)
+
+    def _add_success(self, task: int, input_digest: bytes) -> bool:
+        """Returns whether it is new."""
+        if is_new := input_digest not in (known := self._successes.get(task, ())):
+            self._successes[task] = *known, input_digest
+        return is_new
+
+    def forget_successes(self, committed_tasks: Iterable[int]) -> None:
+        for task in committed_tasks if self._successes else ():
+            self._successes.pop(task, None)
 
     def has_success(self, vertex: int) -> bool:
         """Return whether record_successes has seen a result on the task's present inputs, which must be verified."""
         input_digest = combine_input_digests(map(self._outputs.get_digest, self._tasks.get_inputs(vertex)))
-        return (self._tasks.get_task(vertex), input_digest) in self._successes
+        return input_digest in self._successes.get(self._tasks.get_task(vertex), ())
 
     def supersede_attempt(self, attempt: Attempt) -> None:
         """Roll back a live attempt of this partition and everything that descends from it."""
