@@ -21,7 +21,7 @@ Sampling covers the rest: unconfined commands, hosts without tracing, the closin
 time, the disk counts as full once a sixteenth of the space that was free at the command's start is left, within 1 MiB and 1 GiB, and the interval shrinks from
 100 ms to 1 ms as that nears. Inodes are treated alike. A fixed share of the total was rejected, because a large disk that is always 96% full would have run nothing.
 
-Not covered: a user quota or exhausted Btrfs metadata, which `statvfs` does not show, and a full `/dev/shm` without `memory_mb`. They still count only if stderr names them.
+[Quotas](full-quota-commits-truncated-output.md) and [`/dev/shm`](full-shared-memory-commits-truncated-output.md) were fixed later.
 
 ## Cost
 

@@ -1,11 +1,14 @@
 # A command that ignores a full `/dev/shm` yields a truncated output
 
-**Open. No fix has been tried.**
-
 [The fix for full disks](disk-full-commits-truncated-output.md) left this case out. A command without `memory_mb` fills `/dev/shm`, ignores the failed write and exits with 0. The worker accepts its output.
 Workers with equally much memory would truncate at the same size, so an audit need not notice.
 
-**Cause.** The sandbox's tmpfs has the kernel's default size, half of the host's memory. `DiskMonitor` watches only the worker's disk.
+**Cause.** The sandbox's tmpfs has the kernel's default size, half of the host's memory. `DiskMonitor` watched only the worker's disk.
 
-**Test.** `test_command_that_hides_full_shared_memory_yields_no_truncated_output` in `tests/unit/executor/test_full_disk.py` is expected to fail.
-It shrinks the tmpfs to 1 MiB by patching the launcher. The bug has not been shown at the real size.
+**Fix.** It measures the tmpfs at the same moments and with the same reserve. That also covers changes to an image under the method `copy`, which lie in the same tmpfs.
+The tmpfs is private, so no other command is stopped. The error is an ordinary failure, since twice the `memory_mb` would not enlarge it.
+
+**Cost.** A command cannot use the last sixteenth, up to 1 GiB. Each check makes one more `statvfs` call; that was not measured.
+
+**Test.** `test_command_that_hides_full_shared_memory_yields_no_truncated_output` in `tests/unit/executor/test_full_disk.py`.
+It shrinks the tmpfs by patching the launcher: to 8 MiB, because the first version's 1 MiB is all reserve. The bug has not been shown at the real size.

@@ -5,18 +5,20 @@ import functools
 import os
 import subprocess
 import sys
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from forerun.messages.worker import ErrorKind
+from forerun.worker.command import share_lock
 from forerun.worker.request import ExecutionError
 from tests.images import create_base_layer, create_image
 from tests.unit.executor.harness import create_command
 
 NAMESPACE_VARIABLE = "FORERUN_TEST_NAMESPACE"
 FILL_BLOCKS = "cat /dev/zero > filler 2> /dev/null || :"
+ALLOCATE = "head -c {}M /dev/zero > filler; touch out"
+HIDE_DISK_SIZE = "disk_space.measure_free_space = lambda _: (1 << 50, 1 << 40)"
 FILL_INODES = "for ((index = 0; index < 3000; index++)); do { echo -n > filler$index; } 2> /dev/null || break; done"
 
 
@@ -117,11 +119,8 @@ def test_commands_that_fit_only_a_few_at_a_time_all_succeed(harness):
     assert all(kinds.count(ErrorKind.OUT_OF_SPACE) < 4 for kinds in harness.runner.run(run_tasks()))
 
 
-SHARED_DISK_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="DiskShares knows only its own worker")
-
-
 @use_small_disk
-@pytest.mark.parametrize("worker_count", [1, pytest.param(2, marks=SHARED_DISK_XFAIL)])
+@pytest.mark.parametrize("worker_count", [1, 2])
 def test_commands_that_fit_a_shared_disk_only_singly_use_no_attempt(harness, worker_count):
     path = mount_disk(harness)
     workers = [harness.start_worker(path / f"worker-{index}") for index in range(worker_count)]
@@ -135,22 +134,81 @@ def test_commands_that_fit_a_shared_disk_only_singly_use_no_attempt(harness, wor
     assert task.exception().kind == ErrorKind.WORKER_FAULT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DiskMonitor does not watch the tmpfs of /dev/shm")
-def test_command_that_hides_full_shared_memory_yields_no_truncated_output(harness, monkeypatch):
-    """The sandbox's tmpfs gets 1 MiB instead of the kernel's default, which is half of the host's memory."""
-    code = """
-from forerun.worker.command.launcher import confinement, linux
-def mount_filesystem(kind, path, options=None, mount=linux.mount_filesystem):
-    mount(kind, path, "size=1m" if path == confinement._MEMORY else options)
-linux.mount_filesystem = mount_filesystem
-serve_worker(sys"""
+@use_small_disk
+@pytest.mark.parametrize("sizes_mb", [(20, 20), (52, 1)], ids=["even", "one-blamed"])
+def test_repetitions_on_workers_that_share_a_disk_run_one_at_a_time(harness, sizes_mb):
+    path = mount_disk(harness)
+    workers = [harness.start_worker(path / f"worker-{index}") for index in range(2)]
+    tasks = [
+        harness.start_task(worker.executor.run_request(create_command(f"{ALLOCATE.format(size_mb)}; sleep 600")))
+        for worker, size_mb in zip(workers, sizes_mb, strict=True)
+    ]
+    harness.wait_until(lambda: all(worker.find_files("out") for worker in workers))
+    subprocess.run(FILL_BLOCKS, shell=True, cwd=path, check=True)
+    harness.runner.run(asyncio.wait(tasks))
+    assert all("No space left" in str(task.exception()) for task in tasks)
+    (path / "filler").unlink()
+    command = f"{ALLOCATE.format(52)}; sleep 1; rm filler"
+    tasks = [harness.start_task(worker.executor.run_request(create_command(command))) for worker in workers]
+    harness.runner.run(asyncio.wait(tasks))
+    assert [task.exception() for task in tasks] == [None, None]
+
+
+def test_share_of_a_disk_blocks_others_only_while_its_holder_runs(tmp_path, monkeypatch):
+    monkeypatch.setattr(share_lock, "HEARTBEAT_TIMEOUT_S", 3)
+    monkeypatch.setattr(share_lock, "get_cache_root", lambda: tmp_path)
+    locks = [share_lock.ShareLock(tmp_path) for _ in range(4)]
+    with asyncio.Runner() as holder:
+        for lock in locks[:2]:
+            holder.run(asyncio.wait_for(lock.acquire_share(0.5), 30))
+        with pytest.raises(TimeoutError):
+            holder.run(asyncio.wait_for(locks[2].acquire_share(0.1), 4))
+        asyncio.run(asyncio.wait_for(locks[3].acquire_share(1), 30))  # The holder's event loop is stopped.
+        for lock in locks:
+            lock.release_share()
+
+
+def patch_launcher(monkeypatch, code):
+    imports = "from forerun.worker.command.launcher import confinement, disk_space, linux"
     launcher_code = sys.modules["forerun.worker.command.process"]._LAUNCHER_CODE
-    monkeypatch.setattr(
-        "forerun.worker.command.process._LAUNCHER_CODE", launcher_code.replace("serve_worker(sys", code)
-    )
+    launcher_code = launcher_code.replace("serve_worker(sys", f"{imports}\n{code}\nserve_worker(sys")
+    monkeypatch.setattr("forerun.worker.command.process._LAUNCHER_CODE", launcher_code)
+
+
+@pytest.mark.parametrize("release", ["true", "rm /dev/shm/file"])
+def test_command_that_hides_full_shared_memory_yields_no_truncated_output(harness, monkeypatch, release):
+    """The sandbox's tmpfs gets 8 MiB instead of the kernel's default, which is half of the host's memory."""
+    code = """
+def mount_filesystem(kind, path, options=None, mount=linux.mount_filesystem):
+    mount(kind, path, "size=8m" if path == confinement._MEMORY else options)
+linux.mount_filesystem = mount_filesystem
+disk_space.DiskMonitor.sample_space = int"""
+    patch_launcher(monkeypatch, code)
     worker = harness.start_worker()
-    command = "head -c {} /dev/zero > /dev/shm/file || :; wc -c < /dev/shm/file"
-    if (output := worker.read_stdout(command.format(1000))) != "1000\n":
-        pytest.fail(f"expected 1000 bytes to fit /dev/shm, got {output!r}")
-    with suppress(ExecutionError):
-        assert worker.read_stdout(command.format(2 << 20)) == f"{2 << 20}\n"
+    command = f"head -c {{}} /dev/zero > /dev/shm/file || :; wc -c < /dev/shm/file; {release}"
+    assert worker.read_stdout(command.format(6 << 20)) == f"{6 << 20}\n"
+    with (
+        harness.pause_command(worker, "touch out", task=1) as other_task,
+        pytest.raises(ExecutionError, match="No space left in /dev/shm"),
+    ):
+        worker.read_stdout(command.format(16 << 20))
+    assert other_task.exception() is None
+
+
+@use_small_disk
+@pytest.mark.parametrize("fill", [FILL_BLOCKS, FILL_INODES], ids=["blocks", "inodes"])
+def test_command_that_hides_an_exceeded_quota_yields_no_result(harness, monkeypatch, confined, fill):
+    """A real quota needs root. As under one, statvfs reports far more space than the command can use."""
+    patch_launcher(monkeypatch, HIDE_DISK_SIZE)
+    monkeypatch.setattr("forerun.worker.command.disk_shares.measure_free_space", lambda _: (1 << 50, 1 << 40))
+    worker = start_worker(harness)
+    error = worker.get_error(f": > out; {fill}; {'rm filler*' if confined else ':'}", confined=confined)
+    assert (error.kind, "Disk quota exceeded" in str(error)) == (ErrorKind.OUT_OF_SPACE, True)
+    assert worker.read_stdout("head -c 50M /dev/zero | tee filler | wc -c", confined=confined) == f"{50 << 20}\n"
+
+
+@use_small_disk
+def test_refused_write_that_leaves_some_of_the_quota_yields_no_result(harness, monkeypatch):
+    patch_launcher(monkeypatch, HIDE_DISK_SIZE)
+    error = start_worker(harness).get_error(f"{ALLOCATE.format(62)}; fallocate -l 3M out || :; rm filler")
+    assert "Disk quota exceeded" in str(error)

@@ -327,12 +327,7 @@ def test_report_of_an_idle_loop_names_a_program_that_has_just_ended(worker, monk
     assert "'sleep'" in str(worker.get_error("mkfifo fifo; (sleep 3; read < fifo) & touch out")).splitlines()[0]
 
 
-EXIT_ZERO_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="stderr is not read for a missing output"
-)
-
-
-@pytest.mark.parametrize("exit_status", [1, pytest.param(0, marks=EXIT_ZERO_XFAIL)])
+@pytest.mark.parametrize("exit_status", [1, 0])
 def test_missing_output_after_a_full_java_heap_is_out_of_memory(worker, exit_status):
     """A JVM exits with status 0 if the error ends a thread other than the main one."""
     message = 'Exception in thread "Thread-0" java.lang.OutOfMemoryError: Java heap space'

@@ -42,9 +42,16 @@ def classify_failure(result: ProcessResult, launch: Launch) -> ExecutionError:
             is_full = any(message in result.detail for message in FULL_DISK_MESSAGES)
             kind = ErrorKind.OUT_OF_SPACE if is_full else ErrorKind.WORKER_FAULT
             return ExecutionError(kind, f"I/O error on the worker: {result.detail}")
+        case "shared-memory-full":
+            reason = "No space left in /dev/shm, which holds at most half of the worker's memory; write to /tmp instead"
+            return ExecutionError(ErrorKind.TASK_FAILED, reason, is_inconclusive=True)
+        case "disk-full" if result.is_over_quota:
+            return ExecutionError(ErrorKind.OUT_OF_SPACE, "Disk quota exceeded on the worker while the command ran")
         case "disk-full":
             return ExecutionError(ErrorKind.OUT_OF_SPACE, "No space left on the worker's disk while the command ran")
         case "invalid-outputs":
+            if reason := _describe_full_heap(result, launch):  # A JVM exits with 0 unless its main thread failed.
+                return ExecutionError(ErrorKind.OUT_OF_MEMORY, f"{reason}; {result.detail}")
             return ExecutionError(ErrorKind.TASK_FAILED, result.detail)
         case "not-started":
             return ExecutionError(ErrorKind.TASK_FAILED, f"cannot start the command: {result.detail}")
@@ -67,6 +74,14 @@ def classify_failure(result: ProcessResult, launch: Launch) -> ExecutionError:
             return _classify_exit_status(result, launch)
 
 
+def _describe_full_heap(result: ProcessResult, launch: Launch) -> str:
+    """Return an empty string unless a JVM has reported a full heap that a larger memory_mb would enlarge."""
+    text = f"{result.stderr_text}\n{result.stdout_text}"
+    if launch.memory_mb and any(message in text for message in _FULL_HEAP_MESSAGES):
+        return f"out of memory: a JVM filled its heap under memory_mb={launch.memory_mb}"
+    return ""
+
+
 def _classify_exit_status(result: ProcessResult, launch: Launch) -> ExecutionError:
     fatal_signal = _SIGNALS_BY_EXIT_STATUS.get(result.exit_status)
     text = f"{result.stderr_text}\n{result.stdout_text}"  # A script may redirect either stream to the other.
@@ -79,8 +94,7 @@ def _classify_exit_status(result: ProcessResult, launch: Launch) -> ExecutionErr
         return ExecutionError(
             ErrorKind.TERMINATED, f"the command got a {fatal_signal.name} that the worker did not send"
         )
-    if launch.memory_mb and any(message in text for message in _FULL_HEAP_MESSAGES):
-        reason = f"out of memory: a JVM filled its heap under memory_mb={launch.memory_mb}"
+    if reason := _describe_full_heap(result, launch):
         return ExecutionError(ErrorKind.OUT_OF_MEMORY, reason)
     if any(message in text for message in FULL_DISK_MESSAGES):  # A quota leaves the disk with space.
         return ExecutionError(ErrorKind.OUT_OF_SPACE, "the worker's disk is full")

@@ -95,7 +95,7 @@ class CommandRunner:
     ) -> AsyncIterator[ProducedOutput]:
         """The caller holds what Stager.stage_files needs. After a success, leaving the context does not suspend."""
         directory = self._root / next(self._directory_names)
-        claim = DiskClaim(request.job_key)
+        claim = DiskClaim(request.job_key, request.spec.id)
         try:
             async with AsyncExitStack() as holds:
                 yield await self._run_command(request, layouts, method, directory, claim, holds)
@@ -161,7 +161,7 @@ class CommandRunner:
                     self._trees.retire_trees()
                 elif result.outcome == "disk-full":
                     byte_count, entry_count = await run_blocking(measure_tree, directory)
-                    claim.record_usage(byte_count + result.freed_bytes, entry_count)
+                    claim.record_usage(byte_count + result.freed_bytes, entry_count, result.is_over_quota)
                 result = await run_blocking(append_redirected_log, result, spec.command, launch)
                 raise classify_failure(result, launch)
             files = [OutputFile(*fields) for fields in result.files]

@@ -1,8 +1,12 @@
 """Notices a full disk, whose errors a command may hide. See journal/bugs/disk-full-commits-truncated-output.md."""
 
+import errno
 import os
 import time
 from contextlib import suppress
+
+from forerun.worker.command.launcher import linux
+from forerun.worker.command.launcher.trees import write_file
 
 MARKER_NAME = "disk-full"  # Beside the scratch directory. A supervisor that finds the disk full sets its mtime.
 
@@ -14,6 +18,14 @@ _MAX_USE_PER_S = (8 << 30, 200_000)
 _MIN_SAMPLE_INTERVAL_S = 0.001
 _UNLIMITED = 1 << 62
 
+_PROBE_NAME = "probe"
+_MIN_PROBE_BYTES = 128 << 10
+_MAX_PROBE_BYTES = 4 << 20  # A filesystem may refuse this much of a write at once, and leave that quota unused.
+_MAX_PROBE_FRACTION = 1 / 256  # Of the free space, which the probes of all commands must not fill.
+# Probes above _MIN_PROBE_BYTES take at most this time, plus this share of the command's.
+_PROBE_BUDGET_S, _PROBE_BUDGET_FRACTION = 0.1, 0.05
+_PROBE_INTERVAL_S = 0.1
+
 
 def measure_free_space(path: int | str | os.PathLike[str]) -> tuple[int, int]:
     """Return the free bytes and inodes. A filesystem that reports no total has no limit."""
@@ -24,44 +36,91 @@ def measure_free_space(path: int | str | os.PathLike[str]) -> tuple[int, int]:
     )
 
 
+class _SpaceGauge:
+    """Compares the free space of the filesystem of fd with a reserve, which depends on what is free now."""
+
+    def __init__(self, fd: int) -> None:
+        self._fd = fd
+        self.free_space = measure_free_space(fd)
+        self._reserves = [
+            min(max(free * _RESERVE_FRACTION, minimum), maximum)
+            for free, minimum, maximum in zip(self.free_space, _MIN_RESERVES, _MAX_RESERVES, strict=True)
+        ]
+
+    def measure_remaining_s(self) -> float:
+        """Return the shortest time in which the reserve can be reached. It is negative once that has happened."""
+        self.free_space = measure_free_space(self._fd)
+        return min(
+            (free - reserve) / rate
+            for free, reserve, rate in zip(self.free_space, self._reserves, _MAX_USE_PER_S, strict=True)
+        )
+
+
 class DiskMonitor:
     """Call check_space before anything frees space. is_full then tells whether a write may have failed."""
 
-    def __init__(self, scratch_directory: str) -> None:
+    def __init__(self, execution_directory: str) -> None:
+        scratch_directory = os.path.dirname(execution_directory)
         os.makedirs(path := f"{os.path.dirname(scratch_directory)}/{MARKER_NAME}", exist_ok=True)
         self._fd = os.open(path, os.O_RDONLY)
+        self._directory_fd = os.open(execution_directory, os.O_PATH)
+        self._may_have_quota = linux.may_have_quota(self._fd)
+        self._memory_gauge: _SpaceGauge | None = None
         self.restart()
+
+    def watch_shared_memory(self, path: str) -> None:
+        """Also watch the tmpfs at path, which no other command uses."""
+        self._memory_gauge = _SpaceGauge(os.open(path, os.O_PATH))
 
     def restart(self) -> None:
         """Forget everything before this moment."""
         self.is_full = False
+        self.is_shared_memory_full = False  # These two imply is_full.
+        self.is_over_quota = False
         self.sample_interval_s = _MIN_SAMPLE_INTERVAL_S
         self._marked_at_ns = os.stat(self._fd).st_mtime_ns
-        self._free_space = measure_free_space(self._fd)
-        self._reserves = [
-            min(max(free * _RESERVE_FRACTION, minimum), maximum)
-            for free, minimum, maximum in zip(self._free_space, _MIN_RESERVES, _MAX_RESERVES, strict=True)
-        ]
+        self._started_at = self._probed_at = time.monotonic()
+        self._large_probes_s = 0.0
+        self._disk_gauge = _SpaceGauge(self._fd)
 
-    def check_space(self) -> bool:
+    def check_space(self, is_sample: bool = False) -> bool:
         """Return is_full. The marker is read last, because another supervisor sets it before it frees space."""
-        if not self.is_full:
-            self._free_space = measure_free_space(self._fd)
-            remaining_s = min(
-                (free - reserve) / rate
-                for free, reserve, rate in zip(self._free_space, self._reserves, _MAX_USE_PER_S, strict=True)
-            )
-            self.sample_interval_s = max(remaining_s, _MIN_SAMPLE_INTERVAL_S)
-            if remaining_s < 0:
+        if not self.is_full or self.is_shared_memory_full:  # Other commands rely on the marker in either case.
+            remaining_s = self._disk_gauge.measure_remaining_s()
+            self.is_over_quota = remaining_s >= 0 and self._is_write_refused(is_sample)
+            if is_disk_full := remaining_s < 0 or self.is_over_quota:
                 with suppress(OSError):  # A copy-on-write filesystem may lack the space even for this.
                     os.utime(self._fd, ns=(time.time_ns(),) * 2)
-            self.is_full = remaining_s < 0 or os.stat(self._fd).st_mtime_ns != self._marked_at_ns
+            memory_remaining_s = self._memory_gauge.measure_remaining_s() if self._memory_gauge else _UNLIMITED
+            self.is_shared_memory_full |= memory_remaining_s < 0
+            self.sample_interval_s = max(min(remaining_s, memory_remaining_s), _MIN_SAMPLE_INTERVAL_S)
+            is_marked = os.stat(self._fd).st_mtime_ns != self._marked_at_ns
+            self.is_full = is_disk_full or self.is_shared_memory_full or is_marked
         return self.is_full
 
     def sample_space(self) -> None:
         """Call this at least every sample_interval_s, for the releases of space that no tracer announces."""
-        self.check_space()
+        self.check_space(is_sample=True)
 
     def measure_freed_bytes(self) -> int:
         """Return how much more is free than when the disk was found full."""
-        return max(measure_free_space(self._fd)[0] - self._free_space[0], 0)
+        return max(measure_free_space(self._fd)[0] - self._disk_gauge.free_space[0], 0)
+
+    def _is_write_refused(self, is_sample: bool) -> bool:
+        """Write and delete a file, because statvfs shows neither most quotas nor exhausted Btrfs metadata."""
+        now = time.monotonic()
+        if not self._may_have_quota or (is_sample and now - self._probed_at < _PROBE_INTERVAL_S):
+            return False
+        budget_s = _PROBE_BUDGET_S + _PROBE_BUDGET_FRACTION * (now - self._started_at)
+        is_large = not is_sample and self._large_probes_s < budget_s
+        size = min(int(self._disk_gauge.free_space[0] * _MAX_PROBE_FRACTION), _MAX_PROBE_BYTES) if is_large else 0
+        try:
+            write_file(_PROBE_NAME, bytes(max(size, _MIN_PROBE_BYTES)), dir_fd=self._directory_fd)
+        except OSError as error:
+            return error.errno in (errno.EDQUOT, errno.ENOSPC)
+        finally:
+            with suppress(OSError):
+                os.unlink(_PROBE_NAME, dir_fd=self._directory_fd)
+            self._probed_at = time.monotonic()
+            self._large_probes_s += self._probed_at - now if is_large else 0
+        return False

@@ -34,6 +34,9 @@ _OPEN_TREE_CLONE = 1
 _MOVE_MOUNT_F_EMPTY_PATH = 4
 # Equal on all current architectures. glibc wraps them only since 2.36.
 _SYS_OPEN_TREE, _SYS_MOVE_MOUNT, _SYS_MOUNT_SETATTR = 428, 429, 442
+_SYS_QUOTACTL_FD, _Q_GETINFO = 443, 0x8000_0500
+_USER_QUOTA, _GROUP_QUOTA = 0, 1
+_QUOTA_INFO_BYTES = 24  # A struct if_dqinfo.
 _CAPABILITY_VERSION_3 = 0x2008_0522
 _SIOCSIFFLAGS = 0x8914
 _IFF_UP = 1
@@ -122,6 +125,19 @@ def replace_root(path: str) -> None:
     _call_libc("pivot_root", ".", ".")
     _call_libc("umount2", ".", _MNT_DETACH)
     os.chdir("/")
+
+
+def may_have_quota(fd: int) -> bool:
+    """Return False only if the filesystem of fd reports that its user and group quotas are turned off."""
+    buffer = array("B", bytes(_QUOTA_INFO_BYTES))
+    for quota_type in (_USER_QUOTA, _GROUP_QUOTA):
+        try:
+            _call_libc("syscall", _SYS_QUOTACTL_FD, fd, _Q_GETINFO | quota_type, 0, buffer.buffer_info()[0])
+        except OSError as error:
+            if error.errno == errno.ESRCH:
+                continue
+        return True
+    return False
 
 
 def enable_loopback() -> None:

@@ -53,6 +53,7 @@ Outcome = Literal[
     "timeout",
     "memory",
     "disk-full",  # The disk was full or nearly so while the command ran, whatever its exit status.
+    "shared-memory-full",  # Likewise for the sandbox's tmpfs.
     "idle",  # The script succeeded, but left processes that made no progress.
     "invalid-outputs",
     "io-error",  # On the worker's disk.
@@ -91,6 +92,7 @@ class ProcessResult(NamedTuple):
     files: tuple[CollectedFile, ...] = ()  # In path order.
     trace: tuple[Any, ...] = ()  # The fields of a path_recorder.Trace, if the command was traced.
     freed_bytes: int = 0  # After "disk-full": by the end of the processes, whose files may have had no name.
+    is_over_quota: bool = False  # After "disk-full": a write failed although the disk reported free space.
 
     @property
     def stdout_text(self) -> str:

@@ -157,7 +157,7 @@ class _Session:
         parent, name = os.path.split(launch.directory)
         os.makedirs(launch.directory)
         cleanup.callback(remove_directory, name, scratch_fd := os.open(parent, os.O_PATH))
-        cleanup.callback((disk := DiskMonitor(parent)).check_space)
+        cleanup.callback((disk := DiskMonitor(launch.directory)).check_space)
         create_tree(f"{launch.directory}/{ROOT_NAME}", launch.entries, self._raise_if_closed)
         collector = OutputCollector(launch, scratch_fd, self._raise_if_closed)
         if confinement:

@@ -39,6 +39,8 @@ class Supervisor:
         self._wakeup_fd = wakeup_fd
         self._interceptor = interceptor
         self._tree = ProcessTree("/dev/shm" if launch.mounts else None)
+        if launch.mounts:
+            disk.watch_shared_memory("/dev/shm")
         self._exit_status: int | None = None
         self._exited_at = 0.0
         self._initial_cpu_s = _measure_children_cpu_s()
@@ -82,7 +84,7 @@ class Supervisor:
         try:
             outcome = self._wait_for_outcome()
             if self._disk.check_space() and not self._is_shell:
-                outcome = "disk-full"
+                outcome = "shared-memory-full" if self._disk.is_shared_memory_full else "disk-full"
             detail = self._tree.describe_descendants() if outcome in ("idle", "timeout") else ""
         finally:
             self._kill_descendants()
@@ -106,6 +108,7 @@ class Supervisor:
             round(max(self._tree.peak_memory_kb, self._max_rss_kb) / 1024, 1),
             trace=tuple(trace or ()),
             freed_bytes=self._disk.measure_freed_bytes() if outcome == "disk-full" else 0,
+            is_over_quota=self._disk.is_over_quota,
         )
 
     def _execute_script(self) -> None:

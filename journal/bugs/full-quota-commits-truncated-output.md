@@ -1,0 +1,28 @@
+# A command that hid an exceeded quota yielded a truncated output
+
+[The fix for full disks](disk-full-commits-truncated-output.md) left this case out. Under a Btrfs quota of 60 MiB on a disk of 2 GiB, five writers whose errors a script
+ignored each yielded about 62.7 million bytes as a success.
+
+**Cause.** `statvfs` shows no such quota.
+
+**Fix.** Wherever the supervisor measures the free space before a call that frees some, it also writes and deletes a file. `EDQUOT` or `ENOSPC` then counts as a full disk. That needs no
+knowledge of the filesystem, and covers inodes and expired soft limits. Samples do so every 100 ms. A filesystem that reports its quotas as off, as ext4 does, is not probed.
+
+| Attempt | Result |
+| --- | --- |
+| Read the limits with `quotactl_fd` | Btrfs does not answer, and a reported limit need not be enforced. |
+| `fallocate` instead of a write | Rejected on paper: ext4 frees those blocks only at its next commit, so many probes would fill the disk. |
+| Write 128 KiB | Caught `head`, `cat` and Perl, but not `dd bs=1M`: Btrfs refuses a large write whole, and the probe fitted into what was left. |
+| Write 4 MiB (chosen) | Caught all five. |
+
+Large probes may take 0.1 s plus 5% of the command's time, and beyond that have 128 KiB. So a refused write of more than 128 KiB can still go unnoticed if its file is deleted
+in the midst of many other deletions, or by an untraced command. So can a refused `fallocate` of more than 4 MiB.
+
+The quota's size is unknown, so blame cannot follow shares of the free space: an oversized task would have been repeated for ever. A command that ran alone on its worker is blamed, and
+the others double their share until they do run alone.
+
+**Cost.** With a probe of 128 KiB on ext4, deleting 5,000 files took 2.7 to 4.1 s instead of 1.1 to 1.4 s, in three runs each on a loaded machine. Without quotas, ext4 now pays nothing (0.9 to 1.2 s).
+The large probes were not measured separately.
+
+**Tests.** `test_command_that_hides_an_exceeded_quota_yields_no_result` and `test_refused_write_that_leaves_some_of_the_quota_yields_no_result` in `tests/unit/executor/test_full_disk.py`
+hide the size of a small tmpfs, because a real quota needs root. User quotas of ext4, XFS and NFS were not run.
