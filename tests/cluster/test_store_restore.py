@@ -13,6 +13,7 @@ from forerun.errors import FencedError, InvalidInputError
 from forerun.sink.backup import back_up_sink
 from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.restore import restore_sink
+from forerun.store.recovery.salvage import SalvagedSink
 from tests.harness.blob_files import corrupt_blobs, find_blob_path, make_reads_fail
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import LogWriter, run_stores, serve_worker_blobs
@@ -297,3 +298,23 @@ async def test_backup_keeps_the_finished_downloads_of_a_killed_one(tmp_path):
         await back_up_sink(cluster.client, directory.root)
         directory.get_path(job.manifest_digest).rename(directory.get_staging_path(job.manifest_digest))
         assert (await back_up_sink(cluster.client, directory.root)).copied_blob_count == 0
+
+
+@run_async
+async def test_salvage_saves_the_retained_outputs_of_a_submitted_and_of_a_restored_job(tmp_path):
+    async def salvage_job(cluster, backup):
+        await cluster.kill_stores(*cluster.stores)
+        copies = list(map(cluster.get_data_dir, cluster.stores))
+        for sink in (SalvagedSink(copy, (), copies) for copy in copies):
+            if [job.state for job in await sink.list_jobs()] == ["cancelled"]:  # A minority may lag.
+                assert (await back_up_sink(sink, backup)).job_count == 1
+        assert all(map(BackupDirectory(backup).is_blob_intact, digests))
+
+    async with run_stores(tmp_path / "source") as source, run_stores(tmp_path / "target") as target:
+        writer = await source.claim_partition(await source.submit_job("job"))
+        async with serve_worker_blobs(source, [os.urandom(5000), os.urandom(2 << 20)]) as (sources, digests):
+            await writer.append_batch(dict.fromkeys(digests, sources), retained_digests=frozenset(digests))
+        await source.client.cancel_job("job")
+        await salvage_job(source, tmp_path / "first")
+        await restore_sink(target.client, tmp_path / "first")
+        await salvage_job(target, tmp_path / "second")

@@ -7,7 +7,7 @@ from hashlib import file_digest, sha256
 from pathlib import Path
 
 from forerun.errors import InvalidInputError
-from forerun.sink.blob_protocol import get_parent_bucket, get_result_bucket
+from forerun.sink.blob_protocol import get_parent_bucket, get_result_bucket, get_retained_bucket, get_staging_bucket
 from forerun.sink.protocol import JobImage, LogEntry
 from forerun.sink.records import JobRecord
 from forerun.store.disk.layout import ROOT_BUCKET, Layout
@@ -29,6 +29,7 @@ class _BlobFiles:
 
     def select_job(self, job: JobRecord) -> None:
         self._buckets = [bucket := get_result_bucket(job), get_parent_bucket(bucket), ROOT_BUCKET]
+        self._buckets += [get_retained_bucket(bucket), get_staging_bucket(bucket)]
         self._extents.clear()
         for path in (path for directory in self._list_directories() for path in directory.glob("*.pack")):
             with suppress(OSError):
