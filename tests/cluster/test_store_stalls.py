@@ -10,16 +10,18 @@ import signal
 import sys
 import tempfile
 from contextlib import suppress
+from hashlib import sha256
 from pathlib import Path
 
 import psutil
 import pytest
 
+from forerun.blobs.protocol import MAX_READ_S
 from forerun.errors import ClusterUnavailableError
 from forerun.net.tls import Role
-from forerun.sink.blob_protocol import CopyBlobs, PublishBlobs, get_result_bucket
+from forerun.sink.blob_protocol import CopyBlobs, FindMissingBlobs, InstallReceivedBlob, PublishBlobs, get_result_bucket
 from tests.harness.coroutines import run_async, wait_until
-from tests.harness.stalled_store import build_stalled_module, get_blocked_path
+from tests.harness.stalled_store import build_stalled_module, get_blocked_path, get_index_stall_path
 from tests.harness.stores import run_load, run_stores, serve_worker_blobs, wait_for_appends
 from tests.harness.support import run_forerun
 
@@ -68,8 +70,42 @@ async def test_blob_requests_in_progress_fail_once_the_disk_of_the_records_hangs
         for request in (CopyBlobs("0" * 32, [digest]), PublishBlobs("1" * 32, {digest: []})):
             with pytest.raises(ClusterUnavailableError, match="the disk has not completed"):
                 await cluster.call_store(Role.SCHEDULER, request, list[bytes])
+        with pytest.raises(ClusterUnavailableError, match="the disk has not completed"):
+            await cluster.call_store(Role.CLIENT, InstallReceivedBlob(bytes(16), "0" * 32, digest), None)
         stall_paths["store-0"].unlink()
         await cluster.wait_until_ready()
+
+
+@run_async
+async def test_upload_whose_first_store_hangs_reaches_the_next_one(tmp_path, monkeypatch):
+    async with run_stores(tmp_path, start=False) as cluster:
+        stall_path = (await start_stores(cluster))["store-0"]
+        stall_path.touch()
+        get_index_stall_path(stall_path).touch()
+        await cluster.submit_job("other")
+        monkeypatch.setattr(random, "sample", lambda links, count: links)
+        uploader = cluster.connect(Role.CLIENT).blobs.create_uploader("job")
+        (path := tmp_path / "reads").write_bytes(content := os.urandom(2 << 20))
+        digest = sha256(content).digest()
+        await asyncio.wait_for(uploader.upload_file(digest, path, len(content)), MAX_READ_S / 2)
+        assert digest in cluster.list_blobs("store-1")
+
+
+@run_async
+async def test_copy_of_an_upload_does_not_wait_for_a_store_whose_reads_hang(tmp_path):
+    async with run_stores(tmp_path, start=False) as cluster:
+        get_index_stall_path((await start_stores(cluster))["store-0"]).touch()
+        copy = cluster.call_store(Role.CLIENT, CopyBlobs("0" * 32, [bytes(32)]), list[bytes], "store-1")
+        assert await asyncio.wait_for(copy, MAX_READ_S / 2) == [bytes(32)]
+
+
+@run_async
+async def test_search_for_missing_blobs_fails_on_a_store_whose_reads_hang(tmp_path):
+    async with run_stores(tmp_path, start=False) as cluster:
+        get_index_stall_path((await start_stores(cluster))["store-0"]).touch()
+        search = cluster.call_store(Role.STORE, FindMissingBlobs([bytes(32)]), list[bytes])
+        with pytest.raises(ClusterUnavailableError, match="a disk read timed out"):
+            await asyncio.wait_for(search, MAX_READ_S / 2)
 
 
 @run_async

@@ -35,7 +35,7 @@ class ReadBlobs(Struct, tag="blobs.read"):
     """Answered by a list of BlobEntry for a nonempty prefix of digests that holds about CHUNK_BYTES at most."""
 
     digests: Annotated[list[Digest], Meta(min_length=1, max_length=MAX_BATCH_BLOBS)]
-    timeout_s: ReadTimeout = MAX_READ_S  # For one disk read. The time in the server's queue does not count.
+    timeout_s: ReadTimeout = MAX_READ_S  # For one disk read, also one that is ahead in the server's queue.
 
 
 # The content of a blob of at most CHUNK_BYTES, the size of a larger one, or None for a missing one.

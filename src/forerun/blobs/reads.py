@@ -17,7 +17,7 @@ T = TypeVar("T")
 
 _READER_POOL = ThreadPoolExecutor(max_workers=64, thread_name_prefix="reader")
 _UNTRACKED_DELAY_S = 2.0
-_HANG_CHECK_INTERVAL_S = 0.1
+HANG_CHECK_INTERVAL_S = 0.1
 _reads: dict[int, tuple[Path, float]] = {}  # Thread id -> the file that it reads, and since when.
 _abandoned_threads: dict[int, threading.Event] = {}  # Set once nobody waits for the thread's result.
 
@@ -31,7 +31,7 @@ async def run_reads(function: Callable[[], T], timeout_s: float) -> T:
         except SlowReadError:
             if time.monotonic() >= deadline:
                 raise
-        await asyncio.sleep(_HANG_CHECK_INTERVAL_S)
+        await asyncio.sleep(HANG_CHECK_INTERVAL_S)
 
 
 @asynccontextmanager
@@ -88,7 +88,7 @@ async def _run_reads_once(function: Callable[[], T], timeout_s: float) -> T:
 
     future = asyncio.get_running_loop().run_in_executor(_READER_POOL, call_function)
     try:
-        while not (await asyncio.wait([future], timeout=_HANG_CHECK_INTERVAL_S))[0]:
+        while not (await asyncio.wait([future], timeout=HANG_CHECK_INTERVAL_S))[0]:
             if (read := _reads.get(thread_id)) and time.monotonic() - read[1] > timeout_s:
                 raise _create_timeout_error(read[0])
         return future.result()

@@ -1,12 +1,13 @@
 """Serves reads of blobs over RPC."""
 
 import asyncio
-from collections.abc import Callable, Collection
-from contextlib import suppress
+import time
+from collections.abc import AsyncIterator, Callable, Collection
+from contextlib import asynccontextmanager, suppress
 from typing import Protocol, TypeVar
 
-from forerun.blobs.protocol import CHUNK_BYTES, BlobEntry, ProbeServer, ReadBlobs, ReadChunk, VerifyBlob
-from forerun.blobs.reads import limit_total_duration, run_reads
+from forerun.blobs.protocol import CHUNK_BYTES, BlobEntry, ProbeServer, ReadBlobs, ReadChunk, SlowReadError, VerifyBlob
+from forerun.blobs.reads import HANG_CHECK_INTERVAL_S, limit_total_duration, run_reads
 from forerun.errors import BlobUnavailableError, ForerunError
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
@@ -36,8 +37,10 @@ def register_blob_handlers(
 ) -> None:
     handlers = _ReadHandlers(source, read_cached)
     server.register(ProbeServer, lambda request: None, read_roles)
-    server.register_bulk(ReadBlobs, handlers.read_blobs, read_roles, handlers.find_small_reply)
-    server.register_bulk(ReadChunk, handlers.read_chunk, read_roles)
+    server.register_bulk(
+        ReadBlobs, handlers.read_blobs, read_roles, handlers.find_small_reply, handlers.limit_queue_time
+    )
+    server.register_bulk(ReadChunk, handlers.read_chunk, read_roles, limit_queue_time=handlers.limit_queue_time)
     server.register(VerifyBlob, handlers.queue_verification, read_roles)
 
 
@@ -47,6 +50,29 @@ class _ReadHandlers:
         self._read_cached = read_cached
         self._suspected_digests: dict[bytes, None] = {}
         self._verifier: asyncio.Task[None] | None = None
+        self._read_start_times: list[float] = []  # Of the reads in progress, ascending.
+
+    @asynccontextmanager
+    async def limit_queue_time(self, request: ReadBlobs | ReadChunk) -> AsyncIterator[None]:
+        """Raise SlowReadError once request has queued for its timeout_s, and a read in progress has taken as long."""
+        timer: asyncio.TimerHandle
+
+        def check_reads() -> None:
+            nonlocal timer
+            if self._read_start_times and time.monotonic() - self._read_start_times[0] >= request.timeout_s:
+                timeout.reschedule(loop.time())
+            else:
+                timer = loop.call_later(HANG_CHECK_INTERVAL_S, check_reads)
+
+        loop = asyncio.get_running_loop()
+        timer = loop.call_later(request.timeout_s, check_reads)
+        try:
+            async with asyncio.timeout(None) as timeout:
+                yield
+        except TimeoutError:
+            raise SlowReadError(f"a disk read ahead in the queue exceeded timeout_s={request.timeout_s:g}") from None
+        finally:
+            timer.cancel()
 
     def find_small_reply(self, request: ReadBlobs) -> list[BlobEntry] | None:
         if len(request.digests) > _MAX_IMMEDIATE_BLOBS:
@@ -56,10 +82,10 @@ class _ReadHandlers:
     async def read_blobs(self, request: ReadBlobs) -> list[BlobEntry]:
         if entries := self._read_cached(request.digests, CHUNK_BYTES):
             return entries
-        return await read_source(lambda: self._source.read_entries(request.digests), request.timeout_s)
+        return await self._run_read(lambda: self._source.read_entries(request.digests), request.timeout_s)
 
     async def read_chunk(self, request: ReadChunk) -> bytes:
-        chunk = await read_source(lambda: self._source.read_chunk(request.digest, request.offset), request.timeout_s)
+        chunk = await self._run_read(lambda: self._source.read_chunk(request.digest, request.offset), request.timeout_s)
         if chunk is None:
             raise BlobUnavailableError("missing since the transfer began")
         return chunk
@@ -69,6 +95,13 @@ class _ReadHandlers:
             self._suspected_digests[request.digest] = None
         if self._verifier is None or self._verifier.done():
             self._verifier = asyncio.create_task(self._verify_blobs())
+
+    async def _run_read(self, function: Callable[[], T], timeout_s: float) -> T:
+        self._read_start_times.append(started_at := time.monotonic())
+        try:
+            return await read_source(function, timeout_s)
+        finally:
+            self._read_start_times.remove(started_at)
 
     async def _verify_blobs(self) -> None:
         while digest := next(iter(self._suspected_digests), None):

@@ -18,7 +18,7 @@ import operator
 import time
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Awaitable, Callable, Collection
-from contextlib import ExitStack, suppress
+from contextlib import AbstractAsyncContextManager, ExitStack, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import cache, partial, reduce
 from typing import Any, TypeVar, cast, overload
@@ -34,6 +34,7 @@ from forerun.net.tls import Credentials, Role
 
 T = TypeVar("T")
 RequestT = TypeVar("RequestT", bound=Struct)
+QueueLimiter = Callable[[RequestT], AbstractAsyncContextManager[object]]
 
 logger = logging.getLogger(__name__)
 
@@ -133,7 +134,7 @@ class RpcServer:
         self._max_frame_bytes = max_frame_bytes
         self._handlers: dict[type[Struct], tuple[Callable[[Any], object], Collection[Role]]] = {}
         self._tasks: set[asyncio.Future[Any]] = set()
-        self._bulk_types: dict[type[Struct], Callable[[Any], object]] = {}  # With find_reply.
+        self._bulk_types: dict[type[Struct], tuple[Callable[[Any], object], QueueLimiter[Any]]] = {}
         self._bulk_limit = asyncio.Semaphore(MAX_BULK_REPLIES)
 
     def register(
@@ -151,14 +152,16 @@ class RpcServer:
         handler: Callable[[RequestT], Awaitable[object]],
         roles: Collection[Role],
         find_reply: Callable[[RequestT], object] = lambda request: None,
+        limit_queue_time: QueueLimiter[RequestT] = nullcontext,
     ) -> None:
         """Like register(), for a coroutine function that returns a large reply.
 
         Requests queue, so that at most one reply for each connection, and MAX_BULK_REPLIES in all, are in memory.
         find_reply may return a small reply, which then needs no asyncio task. It returns None otherwise.
+        A request queues within the context that limit_queue_time returns for it.
         """
         self.register(request_type, handler, roles)
-        self._bulk_types[request_type] = find_reply
+        self._bulk_types[request_type] = find_reply, limit_queue_time
 
     def get_acceptors(self) -> dict[Role, Callable[[Connection], object]]:
         return dict.fromkeys(Role, self.accept_connection)
@@ -204,8 +207,10 @@ class RpcServer:
             raise ClusterUnavailableError(f"{MAX_WINDOW_REQUESTS} {request_type.__name__} requests are in progress")
         if request_type in self._bulk_types:
             is_idle = not (session.connection.is_sending or session.bulk_lock.locked())
-            reply = self._bulk_types[request_type](request) if is_idle else None
-            return self._build_bulk_reply(session, partial(handler, request)) if reply is None else reply
+            find_reply, limit_queue_time = self._bulk_types[request_type]
+            if is_idle and (reply := find_reply(request)) is not None:
+                return reply
+            return self._build_bulk_reply(session, partial(handler, request), limit_queue_time(request))
         return handler(request)
 
     def _start_task(self, awaitable: Awaitable[T]) -> asyncio.Future[T]:
@@ -233,12 +238,15 @@ class RpcServer:
         except Exception as error:
             connection.send((request_id, _encode_error(error), None))
 
-    async def _build_bulk_reply(self, session: _Session, build_reply: Callable[[], Any]) -> object:
+    async def _build_bulk_reply(
+        self, session: _Session, build_reply: Callable[[], Any], queue_context: AbstractAsyncContextManager[object]
+    ) -> object:
         with ExitStack() as connection_slot, ExitStack() as server_slot:
-            await session.bulk_lock.acquire()
-            connection_slot.callback(session.bulk_lock.release)
-            await self._bulk_limit.acquire()
-            server_slot.callback(self._bulk_limit.release)
+            async with queue_context:
+                await session.bulk_lock.acquire()
+                connection_slot.callback(session.bulk_lock.release)
+                await self._bulk_limit.acquire()
+                server_slot.callback(self._bulk_limit.release)
             reply = await build_reply()
             # This callback runs after _finish_handler has sent the reply.
             release = partial(

@@ -64,7 +64,7 @@ class CheckSpace(Struct, tag=True):
 
 
 class CopyBlobs(Struct, tag=True):
-    """Like PrepareUpload, but the store also pulls from the other stores."""
+    """Like PrepareUpload, but the store also pulls from other stores. It skips slow ones: the sender has the blobs."""
 
     bucket: Bucket
     digests: DigestBatch

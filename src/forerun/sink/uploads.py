@@ -85,8 +85,10 @@ class EarlyUploader:
             and await self._stream_file(links, digest, path)
         ):
             return
-        await self._upload_to_store(links.pop(next(self._file_numbers) % len(links)), digest, path, False)
-        await run_until_all(*(self._upload_to_store(link, digest, path, True) for link in links))
+        first_link = links.pop(next(self._file_numbers) % len(links))
+        await self._upload_to_store(first_link, digest, path, False)
+        has_arrived = first_link.name not in self._failed_stores
+        await run_until_all(*(self._upload_to_store(link, digest, path, has_arrived) for link in links))
 
     async def _stream_file(self, links: list[StoreLink], digest: bytes, path: Path) -> bool:
         """Return whether the stores of links have the file now."""

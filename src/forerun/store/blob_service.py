@@ -6,6 +6,8 @@ from typing import Any, NoReturn, TypeVar, TypeVarTuple
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.pieces import PieceServer
+from forerun.blobs.protocol import SLOW_READ_S
+from forerun.blobs.reads import limit_total_duration
 from forerun.blobs.server import register_blob_handlers
 from forerun.blobs.uploads import register_upload_handlers
 from forerun.concurrency import BackgroundTasks, discard_tasks, run_until_first
@@ -142,18 +144,18 @@ class BlobService:
         register_blob_handlers(server, self._checkpoints, set(Role))
         PieceServer(self._checkpoints).register_handlers(server)
         register_upload_handlers(server, storage.temporary_directory, replica.open_bucket, writers, run)
-        self.receivers.register_handlers(server)
+        self.receivers.register_handlers(server, run)
         register(PrepareUpload, lambda request: run(replica.prepare_upload, request.bucket, request.digests), writers)
         register(CheckSpace, lambda request: run(self._check_space, request), {Role.CLIENT})
         register(HoldUploads, lambda request: self._maintenance.collector.hold_bucket(request.bucket), {Role.CLIENT})
-        register(CopyBlobs, lambda each: run(replica.pull_blobs, each.bucket, dict.fromkeys(each.digests, ())), writers)
+        register(CopyBlobs, lambda request: run(self._copy_blobs, request), writers)
         register(
             PublishBlobs, lambda request: run(replica.pull_blobs, request.bucket, request.sources), {Role.SCHEDULER}
         )
         register(SyncCheckpoints, self._checkpoints.sync_checkpoints, {Role.SCHEDULER})
         register(StoreBlobs, lambda request: run(replica.store_blobs, request.bucket, request.blobs), {Role.STORE})
         register(VerifyBlobs, self._verify_blobs, {Role.CLIENT})
-        register(FindMissingBlobs, lambda request: storage.find_missing_digests(None, request.digests), {Role.STORE})
+        register(FindMissingBlobs, self._find_missing_blobs, {Role.STORE})
 
     def get_samples(self) -> list[Sample]:
         maintenance, disk = self._maintenance, self.space.get_usage()
@@ -186,6 +188,14 @@ class BlobService:
             raise DiskError(problem)
         finally:
             discard_tasks(tasks)
+
+    async def _copy_blobs(self, request: CopyBlobs) -> list[bytes]:
+        sources = dict.fromkeys(request.digests, ())
+        return await self._replica.pull_blobs(request.bucket, sources, wait_for_slow_stores=False)
+
+    async def _find_missing_blobs(self, request: FindMissingBlobs) -> list[bytes]:
+        async with limit_total_duration(SLOW_READ_S):  # The caller's repair of every other job waits for the reply.
+            return await self._storage.find_missing_digests(None, request.digests)
 
     async def _verify_blobs(self, request: VerifyBlobs) -> set[bytes]:
         missing = await self._storage.verify_blobs(request.bucket, request.digests)

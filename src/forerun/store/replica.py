@@ -128,7 +128,9 @@ class Replica:
         async with self.open_bucket(bucket):
             return await self._storage.adopt_blobs(bucket, digests)
 
-    async def pull_blobs(self, bucket: str, sources: Sources, is_repair: bool = False) -> list[bytes]:
+    async def pull_blobs(
+        self, bucket: str, sources: Sources, is_repair: bool = False, wait_for_slow_stores: bool = True
+    ) -> list[bytes]:
         """Add blobs to bucket from this disk, workers or other stores. Return the digests that none supplied.
 
         A repair does not know which blobs were written as shareable, so it makes a file of each that it adopts.
@@ -142,7 +144,7 @@ class Replica:
             while digests:
                 shared = {digest: self._pulls[digest] for digest in digests if digest in self._pulls}
                 own_sources = {digest: sources[digest] for digest in digests if digest not in shared}
-                missing.extend(await self._pull_exclusively(bucket, own_sources, is_repair))
+                missing.extend(await self._pull_exclusively(bucket, own_sources, is_repair, wait_for_slow_stores))
                 for pull in set(shared.values()):
                     await pull.wait()
                 digests = list(shared)
@@ -215,7 +217,9 @@ class Replica:
     def _list_peer_addresses(self) -> list[str]:
         return [link.address for link in self._pool.rank_links() if link.name != self.name]
 
-    async def _pull_exclusively(self, bucket: str, sources: Sources, is_repair: bool) -> list[bytes]:
+    async def _pull_exclusively(
+        self, bucket: str, sources: Sources, is_repair: bool, wait_for_slow_stores: bool
+    ) -> list[bytes]:
         pulls = dict.fromkeys(sources, ended := asyncio.Event())
         self._pulls.update(pulls)
         try:
@@ -229,7 +233,8 @@ class Replica:
                     missing = await self._pull_from_workers(
                         bucket, {key: sources[key] for key in missing}, is_last_round
                     )
-                unavailable = await _copy_blobs(self._store_client, missing, self._list_peer_addresses(), target, True)
+                addresses = self._list_peer_addresses()
+                unavailable = await _copy_blobs(self._store_client, missing, addresses, target, wait_for_slow_stores)
                 self.copied_count += len(missing) - len(unavailable)
                 return unavailable
         finally:

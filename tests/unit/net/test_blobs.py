@@ -17,7 +17,7 @@ from forerun.blobs.reads import list_hanging_paths
 from forerun.blobs.server import register_blob_handlers
 from forerun.blobs.uploads import register_upload_handlers
 from forerun.errors import BlobUnavailableError
-from forerun.net.rpc import AccessDeniedError, PeerUnreachableError, RpcServer
+from forerun.net.rpc import MAX_BULK_REPLIES, AccessDeniedError, PeerUnreachableError, RpcServer
 from forerun.net.tls import Role
 from tests.harness.blob_files import make_reads_fail, make_reads_hang, write_blob
 from tests.harness.coroutines import wait_until
@@ -273,6 +273,23 @@ async def test_source_that_hangs_outside_a_file_read_is_abandoned(network, tmp_p
         assert await asyncio.wait_for(read, 60) == {digest: b"data"}
     finally:
         release.set()
+
+
+@pytest.mark.parametrize("other_client_count", [0, MAX_BULK_REPLIES])
+async def test_read_does_not_queue_behind_reads_that_wait_for_a_hanging_disk(network, tmp_path, other_client_count):
+    (hanging, hanging_address), (healthy, healthy_address) = (start_server(network, tmp_path / name) for name in "ab")
+    digest = await write_blob(healthy, b"data")
+    release, started_reads, client = threading.Event(), [], create_client(network)
+    hanging.read_entries = lambda digests: started_reads.append(digests) or release.wait()
+    waiting_clients = [create_client(network) for _ in range(other_client_count)] or [client]
+    calls = asyncio.gather(*(each.call_server(hanging_address, ReadBlobs([digest]), bool) for each in waiting_clients))
+    try:
+        await wait_until(lambda: len(started_reads) == len(waiting_clients))
+        read = client.read_blobs([digest], [hanging_address, healthy_address])
+        assert await asyncio.wait_for(read, 60) == {digest: b"data"}
+    finally:
+        release.set()
+        await calls
 
 
 async def test_slow_disk_is_waited_for_if_no_other_source_has_the_blob(network, tmp_path, monkeypatch):

@@ -5,7 +5,9 @@ import shutil
 import socket
 import subprocess
 import sys
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec import json
@@ -34,9 +36,10 @@ class ReceiverTable:
         self._receivers: dict[bytes, _Receiver] = {}  # By token.
         self._tasks = BackgroundTasks()
 
-    def register_handlers(self, server: RpcServer) -> None:
+    def register_handlers(self, server: RpcServer, run_handler: Callable[..., object]) -> None:
+        """See register_upload_handlers for run_handler."""
         server.register(OpenReceiver, self._open_receiver, {Role.CLIENT})
-        server.register(InstallReceivedBlob, self._install_blob, {Role.CLIENT})
+        server.register(InstallReceivedBlob, partial(run_handler, self._install_blob), {Role.CLIENT})
 
     def close(self) -> None:
         self._tasks.close()
