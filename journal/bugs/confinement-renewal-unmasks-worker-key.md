@@ -8,7 +8,7 @@ In system directories, each directory from the top down to a private path is now
 host creates there later is visible. Links are resolved for each command.
 
 In a user's mount only the key file's own directory is rebuilt. `find -xdev` skips the entries of a rebuilt directory, so rebuilding the whole path could have
-changed results on workers whose data directory lies in a mount. Replacing a whole directory of keys inside a user's mount therefore still shows it to running commands.
+changed results on workers whose data directory lies in a mount. Replacing a whole directory of keys inside a user's mount therefore [still showed it](confinement-replaced-key-directory-in-mount.md) to running commands.
 Masking the key's whole directory was rejected because it may hold what commands need, as `/usr/local/etc` does.
 
 Workers without a private path in a system directory or mount pay only for resolving the links. The cost was not measured.

@@ -1,11 +1,23 @@
 # Replacing a key's directory inside a mount shows the key to running commands
 
-**Open. No fix has been tried.**
+**Fixed where the mount and the worker's data directory share a filesystem. Otherwise open.**
 
 [The fix for renewed keys](confinement-renewal-unmasks-worker-key.md) left this case out. The worker's key lies in a directory below one of a job's `mounts`. The host renames that directory
 and moves another to its path. A command that is already running can then read the new key.
 
 **Cause.** In a user's mount only the key file's own directory is rebuilt, and the mask moves with it.
 
-**Test.** `test_key_whose_directory_is_replaced_in_a_mount_stays_masked` in `tests/unit/executor/test_confinement.py` is expected to fail. Its first versions looked for the key in the output and in the report.
+**Fix.** Every directory from the mount down to the key is rebuilt, as in system directories. The replacements are ordinary directories of the execution, so they have the mount's device.
+
+| Rejected on paper | Reason |
+| --- | --- |
+| Rebuild them in a tmpfs, or on another filesystem | `find -xdev`, `du -x` and `rsync -x` would silently skip the whole mount. A wrong result in plain use is worse than this exposure, whose result is discarded. |
+| An overlay of the mount | It does not show the mounts below it. |
+| Landlock | Not every host enables it, and it forbids a command's own mounts. |
+
+A private directory that holds the data directory, as a local cluster's does, is left out: replacing it ends the worker's executions.
+
+**Cost.** Only for a mount that contains a key: one bind mount for each entry of those directories, and a new supervisor for each command. It was not measured.
+
+**Tests.** `test_key_whose_directory_is_replaced_in_a_mount_stays_masked` in `tests/unit/executor/test_confinement.py`. `test_key_whose_directory_is_replaced_on_another_filesystem_stays_masked` is expected to fail. The first versions looked for the key in the output and in the report.
 Both were discarded because the mount had changed, so it reads a file of the running command. Whether some replacement lets the key reach a result was not examined.

@@ -11,10 +11,13 @@ from shlex import quote
 import pytest
 from msgspec.structs import replace
 
+from forerun.config import get_config_path
 from forerun.messages.worker import ErrorKind
+from forerun.net.tls import Role
 from forerun.worker.command import process, sandbox
 from forerun.worker.command.launcher.seccomp import CALL_NUMBERS
 from tests.unit.executor.harness import WAIT_FOR_TEST, create_command
+from tests.unit.executor.test_full_disk import mount_disk, use_small_disk
 
 
 def test_path_environment_and_identity_are_equal_on_two_workers(worker, peer, monkeypatch):
@@ -234,15 +237,27 @@ def test_key_that_is_renewed_by_a_rename_stays_masked(harness, tmp_path, monkeyp
     assert worker.read_outputs(command) == {"out": b"public\n"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="in a mount, only the key's own directory is rebuilt")
-def test_key_whose_directory_is_replaced_in_a_mount_stays_masked(harness, tmp_path):
+@pytest.mark.parametrize("has_store_key", [False, True])
+def test_key_whose_directory_is_replaced_in_a_mount_stays_masked(harness, tmp_path, has_store_key):
+    check_replaced_key_directory(harness, tmp_path, None, has_store_key)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rebuilding the mount would change its device")
+@use_small_disk
+def test_key_whose_directory_is_replaced_on_another_filesystem_stays_masked(harness, tmp_path):
+    check_replaced_key_directory(harness, tmp_path, mount_disk(harness), has_store_key=False)
+
+
+def check_replaced_key_directory(harness, tmp_path, data_directory, has_store_key):
     directory, renewed = tmp_path / "mount/keys", tmp_path / "renewed"
     for path in directory, renewed:
         path.mkdir(parents=True)
         (path / "worker.json").write_text(f"PRIVATE KEY in {path.name}")
         (path / "notes").write_text("public")
+        if has_store_key:  # The whole directory is then private.
+            get_config_path(path, Role.STORE).write_text("PRIVATE KEY")
     harness.config = replace(harness.config, path=directory / "worker.json")
-    worker = harness.start_worker()
+    worker = harness.start_worker(data_directory)
     # The changed mount discards the result and the report, so the test reads the running command's file.
     command = f"{WAIT_FOR_TEST}; grep -hs . {quote(str(directory))}/* > seen || :; touch finished; sleep 600"
     task = harness.start_task(worker.executor.run_request(create_command(command, mounts=[str(directory.parent)])))
@@ -254,16 +269,30 @@ def test_key_whose_directory_is_replaced_in_a_mount_stays_masked(harness, tmp_pa
     content = worker.find_files("seen")[0].read_text()
     task.cancel()
     harness.runner.run(asyncio.wait([task]))
-    assert content == "public\n"
+    assert content == ("" if has_store_key else "public\n")
 
 
+def test_mount_with_a_key_keeps_its_device_and_its_files(harness, tmp_path):
+    (directory := tmp_path / "mount/a/keys").mkdir(parents=True)
+    (directory / "worker.json").write_text("PRIVATE KEY")
+    (tmp_path / "mount/a/b").mkdir()
+    (notes := tmp_path / "mount/a/b/notes").write_text("public\n")
+    harness.config = replace(harness.config, path=directory / "worker.json")
+    worker, mount = harness.start_worker(), str(tmp_path / "mount")
+    command = f"cd {quote(mount)}; find . -xdev -type f -exec cat {{}} + || :; touch a/new || echo read-only"
+    assert [worker.read_stdout(command, mounts=[mount]) for _ in range(2)] == ["public\nread-only\n"] * 2
+    harness.wait_until(lambda: "worker.json" not in worker.list_files())
+    assert (notes.read_text(), (directory / "worker.json").read_text()) == ("public\n", "PRIVATE KEY")
+
+
+@use_small_disk
 def test_key_file_in_a_mount_is_masked_in_a_rebuilt_directory(harness, tmp_path):
     (directory := tmp_path / "mount").mkdir()
     (directory / "worker.json").write_text("PRIVATE KEY")
     (directory / "notes").write_text("public\n")
     harness.config = replace(harness.config, path=directory / "worker.json")
     command = f"cd {quote(str(directory))}; stat -fc %T .; cat * || :"
-    assert harness.start_worker().read_stdout(command, mounts=[str(directory)]) == "tmpfs\npublic\n"
+    assert harness.start_worker(mount_disk(harness)).read_stdout(command, mounts=[str(directory)]) == "tmpfs\npublic\n"
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the machine code is that of x86")

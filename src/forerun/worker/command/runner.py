@@ -67,7 +67,7 @@ class CommandRunner:
         self._disk_shares = DiskShares(cache)
         self._host_programs = host_programs
         self._host_scan: asyncio.Future[bytes] | None = None
-        self._sandbox = Sandbox(private_paths)
+        self._sandbox = Sandbox(private_paths, root)
         self._confined_launcher = Launcher(self._sandbox.build_launcher_command)
         self._unconfined_launcher = Launcher(build_launcher_command)
         self._method: StagingMethod | None = None

@@ -34,7 +34,8 @@ _BUBBLEWRAP_OPTIONS = (
 class Sandbox:
     """The mounts of one worker's confined commands, none of which reveals private_paths. All methods block."""
 
-    def __init__(self, private_paths: Iterable[Path]) -> None:
+    def __init__(self, private_paths: Iterable[Path], scratch_root: Path) -> None:
+        self._scratch_root = Path(os.path.realpath(scratch_root))
         self._given_paths = list(private_paths)
         self._private_paths: list[Path] = []
         self._system_mounts: list[Mount] = []
@@ -82,10 +83,7 @@ class Sandbox:
         return previous != self._private_paths
 
     def _list_host_mounts(self, source: Path, destination: Path, is_system: bool = False) -> list[Mount]:
-        """Return the mounts that show source read-only and mask the private paths below it.
-
-        In a user's mount, only the directory of a key file is rebuilt, because `find -xdev` skips its entries.
-        """
+        """Return the mounts that show source read-only and mask the private paths below it."""
         mounts: list[Mount] = [("read-only", str(source), str(destination))]
         for private_path in self._private_paths:
             if source.is_relative_to(private_path):
@@ -93,9 +91,24 @@ class Sandbox:
                 raise ExecutionError(ErrorKind.PERMANENT, reason)
             if private_path.is_relative_to(source):
                 path = destination / private_path.relative_to(source)
-                top = destination if is_system else path.parent if os.path.isfile(private_path) else ""
-                mounts.append(("mask", str(top), str(path)))
+                if is_system:
+                    mounts.append(("mask", str(destination), str(path)))
+                elif self._can_rebuild_on_disk(source, private_path):
+                    mounts.append(("mask-on-disk", str(destination), str(path)))
+                else:
+                    mounts.append(("mask", str(path.parent) if os.path.isfile(private_path) else "", str(path)))
         return mounts
+
+    def _can_rebuild_on_disk(self, source: Path, private_path: Path) -> bool:
+        """Return whether the directories from source to private_path keep their entries and device if rebuilt.
+
+        With another device, `find -xdev` would skip the whole mount. The data directory is never replaced while in use.
+        """
+        if self._scratch_root.is_relative_to(private_path):
+            return False
+        device = self._scratch_root.parent.stat().st_dev
+        directories = [each for each in private_path.parents if each.is_relative_to(source) and os.path.isdir(each)]
+        return all(os.access(each, os.R_OK) and each.stat().st_dev == device for each in directories)
 
 
 def list_host_roots() -> tuple[str, ...]:

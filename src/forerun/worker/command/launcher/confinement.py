@@ -123,11 +123,11 @@ class Confinement:
         os.mkdir(f"{_MEMORY}/shm")
         os.chmod(f"{_MEMORY}/shm", 0o1777)
         writable_paths = [_ROOT]
-        for kind, group in groupby(launch.mounts, lambda mount: mount[0]):
-            if kind == "mask":
-                _add_masks(list(group))
+        for is_mask, group in groupby(launch.mounts, lambda mount: mount[0] in ("mask", "mask-on-disk")):
+            if is_mask:
+                _add_masks(list(group), launch.directory)
             else:
-                for _, source, destination in group:
+                for kind, source, destination in group:
                     if kind == "copy-on-write" and _add_overlay(source, _ROOT + destination, len(writable_paths)):
                         writable_paths.append(_ROOT + destination)
                     else:
@@ -203,16 +203,17 @@ def _create_device_directory(path: str) -> None:
     linux.restrict_tree(path, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID)
 
 
-def _add_masks(masks: list[Mount]) -> None:
+def _add_masks(masks: list[Mount], execution_directory: str) -> None:
     """The kernel detaches a mount when the host replaces its mount point, so masks lie in rebuilt directories."""
     masked_paths = {_ROOT + destination for _, _, destination in masks}
-    directories = set()
-    for _, top, path in masks:
+    directories: dict[str, bool] = {}  # With whether each is rebuilt on the disk.
+    for kind, top, path in masks:
         while top and path != top:
-            directories.add(_ROOT + (path := os.path.dirname(path)))
-    for directory in sorted(directories):
+            directory = _ROOT + (path := os.path.dirname(path))
+            directories[directory] = directories.get(directory) or kind == "mask-on-disk"
+    for directory, is_on_disk in sorted(directories.items()):
         if os.path.isdir(directory) and not os.path.islink(directory):
-            _rebuild_directory(directory, masked_paths)
+            _rebuild_directory(directory, masked_paths, execution_directory if is_on_disk else None)
     for path in masked_paths:
         if os.path.isdir(path):
             linux.mount_filesystem("tmpfs", path, "mode=755")
@@ -220,17 +221,25 @@ def _add_masks(masks: list[Mount]) -> None:
             linux.bind_tree(os.devnull, path)
 
 
-def _rebuild_directory(directory: str, masked_paths: set[str]) -> None:
-    """Cover directory with a tmpfs that has a mount of each present entry, or an empty one for masked_paths."""
+def _rebuild_directory(directory: str, masked_paths: set[str], parent_on_disk: str | None) -> None:
+    """Cover directory with one that has a mount of each present entry, or an empty entry for masked_paths.
+
+    The new directory is created in parent_on_disk, or is a tmpfs if that is None.
+    """
     os.chdir(directory)  # Relative paths still lead to the covered directory.
     status = os.stat(".")
-    linux.mount_filesystem("tmpfs", directory, "mode=755")
+    if parent_on_disk is None:
+        linux.mount_filesystem("tmpfs", directory, "mode=755")
+    else:
+        os.mkdir(replacement := f"{parent_on_disk}/rebuilt-{os.urandom(8).hex()}")
+        linux.bind_tree(replacement, directory)
     for name in os.listdir(".") if os.access(".", os.R_OK) else ():
         with suppress(FileNotFoundError):
             if (path := f"{directory}/{name}") in masked_paths:
                 _create_mount_point(name, path)
             elif os.path.islink(name):
                 os.symlink(os.readlink(name), path)
+                os.utime(path, ns=(time.time_ns(), os.lstat(name).st_mtime_ns), follow_symlinks=False)
             else:
                 _add_mount(name, path)
     os.utime(directory, ns=(status.st_atime_ns, status.st_mtime_ns))
