@@ -1,8 +1,11 @@
 """Sample sheets as spreadsheets save them."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from forerun import InvalidInputError, read_sample_sheet
+from forerun.job.samples import resemblance
 
 SHEET = 'sample,lane,fastq_1,note\n007,L1,a.fq,"x, y"\n1E5,L1,b.fq,\n007,L2,c d.fq,é\n'
 
@@ -270,6 +273,36 @@ def test_lanes_that_differ_in_an_unknown_column_are_not_merged(read_sheet, colum
 
 
 @pytest.mark.parametrize(
+    "text",
+    [
+        "sample,lane,,fastq_1\nT1,1,ann,a.fq\nT1,2,bob,b.fq\n",
+        "sample,lane,fastq_1,,\nT1,1,a.fq,,ann\nT1,2,b.fq,,bob\n",
+        ",sample,lane\nann,T1,1\nbob,T1,2\n",
+        ",sample,lane\n101,T1,1\n102,T1,2\n",
+        "sample,fastq_1,\nT1,a.fq,ann\nT1,b.fq,bob\n",
+    ],
+)
+def test_rows_that_differ_in_an_unnamed_column_are_not_merged(read_sheet, text):
+    with pytest.raises(InvalidInputError, match=r"line 3: sample 'T1' has \(column \d\) .* list '' in varying_columns"):
+        read_sheet(text)
+    (sample,) = read_sheet(text, varying_columns=["", *["fastq_1"] * ("fastq_1" in text)])
+    assert len(sample.lanes) == 2 and sample.lanes[0].cells.keys() <= {"sample", "lane", "fastq_1"}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        ",sample,fastq_1\n0,T1,a.fq\n1,T1,b.fq\n",
+        '"","sample","lane"\n"2","T1",1\n"1","T1",2\n',
+        "sample,lane,\nT1,1,repeated\nT1,2,\n",
+        "sample,lane,\nT1,1,a.fq\nT1,2,b.fq\n",
+    ],
+)
+def test_unnamed_column_may_hold_row_numbers_reads_or_one_value(read_sheet, text):
+    assert list_lanes(read_sheet(text)) == {"T1": ["1", "2"]}
+
+
+@pytest.mark.parametrize(
     "column", ["index2", "I7_Index_ID", "run_date", "read_group", "fastq_dir", "path", "Yield (Gb)", "md5_1", "Notes"]
 )
 def test_lanes_may_differ_in_their_sequencing(read_sheet, column):
@@ -313,3 +346,14 @@ def test_titles_are_skipped(read_sheet, title):
 def test_constant_columns_may_be_an_iterator(read_sheet):
     with pytest.raises(InvalidInputError, match="sample 'b' has date"):
         read_sheet("sample,lane,date\na,1,x\nb,1,x\nb,2,y\n", constant_columns=iter(["date"]))
+
+
+def test_comparison_of_short_rows_analyzes_each_cell_at_most_twice(read_sheet, monkeypatch):
+    list_tokens = Mock(wraps=resemblance._list_tokens)
+    monkeypatch.setattr(resemblance, "_list_tokens", list_tokens)
+    rows = "".join(f"S{index},L1,S{index}_R1.fq,S{index}_R2.fq\n" for index in range(200))
+
+    with pytest.raises(InvalidInputError, match=r"line 202: .* may be missing"):
+        read_sheet(f"sample,lane,fastq_1,fastq_2,note\n{rows}S200,S200_R1.fq,S200_R2.fq\n")
+
+    assert 0 < list_tokens.call_count <= 2 * 4 * 201

@@ -2,9 +2,11 @@
 
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
+from functools import lru_cache
 
 _list_tokens = re.compile(r"[^\W_]+").findall
+_cache_by_cell = lru_cache(maxsize=4096)  # The comparison of one row uses each of its cells several times.
 
 
 class ColumnProfiles:
@@ -13,6 +15,7 @@ class ColumnProfiles:
     def __init__(self, rows: Sequence[list[str]], column_count: int) -> None:
         self._token_counts = [Counter[str]() for _ in range(column_count)]
         self._kinds = [Counter[str]() for _ in range(column_count)]
+        self._get_score = _cache_by_cell(self._compute_score)
         for cells in rows:
             for index, cell in enumerate((cells + [""] * column_count)[:column_count]):
                 self._token_counts[index].update(_collect_tokens(cell))
@@ -61,9 +64,13 @@ class ColumnProfiles:
 
     def _score_cell(self, cells: list[str], index: int, column_index: int) -> int:
         """Return how well cells[index] fits the other rows' cells in that column. Equal words count most."""
-        cell, own_cell = cells[index], "".join(cells[column_index : column_index + 1])
+        return self._get_score(cells[index], "".join(cells[column_index : column_index + 1]), column_index)
+
+    def _compute_score(self, cell: str, own_cell: str, column_index: int) -> int:
+        """own_cell is what the row of cell has in that column."""
         own_tokens, counts = _collect_tokens(own_cell), self._token_counts[column_index]
-        kinds = (self._kinds[column_index] - Counter([_classify_cell(own_cell)])).keys() - {""}
+        own_kind = _classify_cell(own_cell)
+        kinds = [kind for kind, count in self._kinds[column_index].items() if kind and count > (kind == own_kind)]
         is_other_kind = bool(cell and kinds) and _classify_cell(cell) not in kinds
         shared_tokens = [token for token in _collect_tokens(cell) if counts[token] > (token in own_tokens)]
         return sum(1 if "#" in token else 2 for token in shared_tokens) - is_other_kind
@@ -74,12 +81,14 @@ def describe_shape(cell: str) -> str:
     return re.sub(r"\d+", "9", re.sub(r"[^\W\d_]+", "a", cell))
 
 
-def _collect_tokens(cell: str) -> set[str]:
+@_cache_by_cell
+def _collect_tokens(cell: str) -> Set[str]:
     """Return the words of cell, those with letters also with "#" for numbers, so that L1 resembles L2."""
     tokens = _list_tokens(cell)
     return {*tokens, *(re.sub(r"\d+", "#", token) for token in tokens if not token.isdigit())}
 
 
+@_cache_by_cell
 def _classify_cell(cell: str) -> str:
     shape = describe_shape(cell)
     if "a" not in shape:

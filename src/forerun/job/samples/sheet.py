@@ -85,7 +85,7 @@ class Sample:
         for lane in self.lanes:
             if normalize("NFC", lane[column]) != normalize("NFC", first[column]):
                 raise lane._create_error(
-                    f"sample {self.id!r} has {column} {quote_value(lane[column])}, "
+                    f"sample {self.id!r} has {column.strip()} {quote_value(lane[column])}, "
                     f"but {quote_value(first[column])} on line {first.line_number}"
                 )
         return first[column]
@@ -121,6 +121,7 @@ def read_sample_sheet(
     if not rows:
         raise InvalidInputError(f"sample sheet {str(path)!r} has no rows below its header, apart from '#' comments")
 
+    unnamed_cells = _collect_unnamed_cells(columns, rows)
     lanes_by_sample: dict[str, list[Lane]] = {}
     for row in rows:
         values = row.cells + [""] * (len(columns) - len(row.cells))
@@ -139,9 +140,8 @@ def read_sample_sheet(
     key_columns = [*filter(None, [lane_column]), *filter(_is_lane_column, columns), *flowcell_columns, *library_columns]
     if varying_columns is not None:
         varying_columns = list(map(_get_cell_name, varying_columns))
-        if unknown := [
-            column for column in varying_columns if column not in {each.partition(" ")[0] for each in columns}
-        ]:
+        names = {"", *(each.partition(" ")[0] for each in columns)}
+        if unknown := [column for column in varying_columns if column not in names]:
             raise InvalidInputError(f"varying_columns: sample sheet {str(path)!r} has no column {unknown[0]!r}")
     if repeat := _find_repeat([sample_id.casefold() for sample_id in lanes_by_sample]):
         (first_id, first_lanes), (second_id, second_lanes) = (list(lanes_by_sample.items())[index] for index in repeat)
@@ -157,8 +157,22 @@ def read_sample_sheet(
         for column in constant_columns:
             _ = samples[-1][column]  # Raises unless the rows agree.
         if len(lanes) > 1:
-            _check_varying_columns(samples[-1], key_columns, varying_columns)
+            full_lanes = [replace(lane, cells=lane.cells | unnamed_cells[lane.line_number]) for lane in lanes]
+            _check_varying_columns(Sample(sample_id, full_lanes), key_columns, varying_columns)
     return samples
+
+
+def _collect_unnamed_cells(columns: list[str], rows: list[Row]) -> dict[int, dict[str, str]]:
+    """Return the cells of the columns without a name, by line number. They count as repetitions of the name ""."""
+    indices = {index for row in rows for index, cell in enumerate(row.cells) if cell}
+    indices -= {index for index, name in enumerate(columns) if name}
+    row_numbers = set(map(str, range(rows[-1].line_number + 1)))
+    if len(row_numbers.intersection(row.cells[0] for row in rows)) == len(rows):
+        indices.discard(0)  # pandas and R number the rows there.
+    names = {index: f" (column {index + 1})" for index in sorted(indices)}
+    return {
+        row.line_number: {name: "".join(row.cells[index : index + 1]) for index, name in names.items()} for row in rows
+    }
 
 
 def _check_notes(rows: list[Row], sample_index: int, column_count: int) -> None:
