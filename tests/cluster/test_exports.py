@@ -1,6 +1,7 @@
 """Exports to unusual destinations, and exports that overlap."""
 
 import fcntl
+import gzip
 import os
 import stat
 import subprocess
@@ -215,6 +216,17 @@ def test_deeply_nested_path_is_exported_and_verified(client, tmp_path, output):
 def test_ledger_named_gz_is_compressed(client, job_id, tmp_path):
     client.export_results(job_id, ledger=tmp_path / "ledger.gz")
     assert verify_ledger(tmp_path / "ledger.gz").record_count == 3
+
+
+@pytest.mark.parametrize(("link_name", "target_name"), [("latest", "ledger.gz"), ("latest.gz", "ledger")])
+def test_ledger_behind_a_link_is_compressed_and_read_by_both_names(client, job_id, tmp_path, link_name, target_name):
+    (link := tmp_path / link_name).symlink_to(target := tmp_path / target_name)
+    client.export_results(job_id, ledger=link)
+    with pytest.raises(InvalidInputError, match="compressed"):
+        client.export_results(job_id, ledger=link, follow=True)
+
+    assert verify_ledger(link).record_count == verify_ledger(target).record_count == 3
+    assert len(gzip.decompress(target.read_bytes()).splitlines()) == 3
 
 
 @pytest.mark.usefixtures("require_mount_namespaces")

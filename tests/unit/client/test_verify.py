@@ -54,7 +54,7 @@ def verify(tmp_path):
     return list_difference_kinds
 
 
-@pytest.mark.parametrize(("name", "encode"), [("ledger", bytes), ("ledger.gz", gzip.compress)])
+@pytest.mark.parametrize(("name", "encode"), [("ledger", bytes), ("plain.gz", bytes), ("ledger.gz", gzip.compress)])
 def test_ledger_may_be_compressed_or_saved_by_a_windows_editor(records, tmp_path, name, encode):
     text = "".join(f"{json.dumps(record)}\r\n" for record in records) + "\r\n"
     (tmp_path / name).write_bytes(encode(text.encode("utf-8-sig")))

@@ -10,6 +10,7 @@ from typing import BinaryIO, cast
 
 from forerun.atomic import sync_path
 from forerun.client.export.destinations import check_output_file
+from forerun.compression import has_gzip_name
 from forerun.errors import InvalidInputError
 from forerun.locks import hold_lock_file, is_file_at
 
@@ -22,21 +23,13 @@ def get_lock_path(ledger: Path) -> Path:
     return ledger.with_name(f".forerun-{sha256(os.fsencode(ledger.name)).hexdigest()[:16]}.lock")
 
 
-def open_ledger(path: Path) -> BinaryIO:
-    return cast(BinaryIO, gzip.open(path)) if _is_compressed(path) else path.open("rb", _BUFFER_BYTES)
-
-
-def _is_compressed(path: Path) -> bool:
-    return path.suffix.lower() == ".gz"
-
-
 @contextmanager
 def replace_ledger(path: Path) -> Iterator[BinaryIO]:
     """Yield a file that replaces path if the block completes. It is the lock file, so a kill leaves only that one."""
     with _lock_ledger(path) as file:
         lock_path, target = get_lock_path(path), path.resolve()
         file.truncate()
-        if _is_compressed(path):
+        if has_gzip_name(path):
             with gzip.GzipFile("", "wb", fileobj=file, mtime=0) as compressor:
                 yield cast(BinaryIO, compressor)
         else:
@@ -83,9 +76,9 @@ class LedgerAppender:
 
 @contextmanager
 def append_to_ledger(path: Path) -> Iterator[LedgerAppender]:
-    if _is_compressed(path):
+    if has_gzip_name(path):
         raise InvalidInputError(
-            f"cannot append to the compressed ledger {str(path)!r}; follow with a name without '.gz'"
+            f"cannot append to the compressed ledger {str(path)!r}; follow with a file whose name lacks '.gz'"
         )
     with _lock_ledger(path), path.open("a+b") as file:
         appender = LedgerAppender(file, path)

@@ -22,7 +22,8 @@ from forerun.client.export.ledger import (
     compute_record_digest,
     decode_entry,
 )
-from forerun.client.export.ledger_file import get_lock_path, open_ledger
+from forerun.client.export.ledger_file import get_lock_path
+from forerun.compression import open_decompressed
 from forerun.errors import InvalidInputError
 from forerun.job.format.paths import STAGING_DIRECTORY_NAME, iterate_ancestors
 from forerun.outputs import OMITTED_DIGEST, combine_input_digests, compute_listing_digest
@@ -66,7 +67,7 @@ def verify_ledger(
     """
     checker = _LedgerChecker()
     try:
-        with open_ledger(Path(ledger)) as lines:
+        with open_decompressed(Path(ledger)) as lines:
             checker.check_lines(chain([lines.readline().removeprefix(BOM_UTF8)], lines))
         checker.check_completeness(partial)
         if output_directory is not None:

@@ -9,9 +9,10 @@ from forerun.atomic import open_atomically
 from forerun.client.export.destinations import create_output_directory
 from forerun.client.export.files import open_file_exporter
 from forerun.client.export.ledger import decode_entry, encode_entries
-from forerun.client.export.ledger_file import get_lock_path, open_ledger, replace_ledger
+from forerun.client.export.ledger_file import get_lock_path, replace_ledger
 from forerun.client.groups import crate
 from forerun.client.groups.ancestry import GroupLedger
+from forerun.compression import open_decompressed
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.sink.client import SinkClient
 from forerun.sink.records import JobRecord
@@ -69,7 +70,7 @@ def is_ledger_of(path: Path, job_id: str, content: GroupLedger) -> bool:
     """Return whether every line at path is from an export of this group. A deleted job may have had the same id."""
     commits = {entry.id: (entry.digest, entry.committed_at) for entry in content.entries}
     try:
-        with open_ledger(path) as lines:
+        with open_decompressed(path) as lines:
             for entry in map(decode_entry, lines):
                 if entry.job_id != job_id or entry.scope is None or entry.scope.group != content.group:
                     return False

@@ -10,13 +10,14 @@ from typing import Any, TypeAlias
 from msgspec import UNSET, ValidationError, convert, json
 
 from forerun.atomic import open_atomically
+from forerun.compression import has_gzip_name
 from forerun.errors import InvalidInputError
 from forerun.job.builder.script import RenderingState, Script, render_plain_command
 from forerun.job.builder.template import Template, parse_template
 from forerun.job.builder.values import File, Task, Value, create_source, list_items
 from forerun.job.compile.compiler import CompiledJob, Listeners, compile_blocks
 from forerun.job.format.paths import normalize_output
-from forerun.job.format.reader import is_compressed, split_blocks
+from forerun.job.format.reader import split_blocks
 from forerun.job.format.schema import Header, HeaderLine, Injection, OutputEntry, Synthetic, TaskLine, quote_value
 from forerun.outputs import SYNTHETIC_FILE_NAME
 
@@ -204,7 +205,7 @@ class Job(TaskGroup):
         """Write the job file, gzip-compressed if path ends in .gz. External files have absolute paths in it."""
         path, lines = Path(path), self._state.lines
         with open_atomically(path) as file:
-            file.write(gzip.compress(lines, 1, mtime=0) if is_compressed(path) else lines)
+            file.write(gzip.compress(lines, 1, mtime=0) if has_gzip_name(path) else lines)
 
     def compile(self, scheduler_count: int = 1, listeners: Listeners | None = None) -> CompiledJob:
         """Validate and compile the job. The line numbers in an InvalidInputError are those that write produces."""

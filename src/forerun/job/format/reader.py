@@ -1,6 +1,5 @@
 """Reads a job file as a header and a stream of chunks."""
 
-import gzip
 import zlib
 from codecs import BOM_UTF8
 from collections.abc import Iterable, Iterator
@@ -10,6 +9,7 @@ from pathlib import Path
 import numpy as np
 from msgspec import Raw, Struct, json, structs
 
+from forerun.compression import open_decompressed
 from forerun.errors import InvalidInputError
 from forerun.job.compile.parser import Chunk
 from forerun.job.format.limits import MAX_LINE_BYTES
@@ -36,14 +36,10 @@ class _VersionLine(Struct):
     job: _Version
 
 
-def is_compressed(path: Path) -> bool:
-    return path.suffix.lower() == ".gz"
-
-
 def read_blocks(path: Path) -> Iterator[bytes]:
     """Yield the decompressed content of the job file at path, in blocks of at most CHUNK_BYTES."""
     try:
-        with gzip.open(path) if is_compressed(path) else path.open("rb") as stream:
+        with open_decompressed(path) as stream:
             yield stream.read(CHUNK_BYTES).removeprefix(BOM_UTF8)
             while block := stream.read(CHUNK_BYTES):
                 yield block
