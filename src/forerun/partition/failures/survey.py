@@ -4,8 +4,6 @@ A *round* asks every partition, and ends with the last answer. An outdated answe
 has used its retries. No answer makes a failure omissible.
 """
 
-from itertools import islice
-
 import numpy as np
 
 from forerun.lineage.tasks import PRODUCED, RUNNING, SUPERSEDED, VERIFIED, WAITING
@@ -17,7 +15,6 @@ from forerun.sink.records import Ownership
 
 ROUND_INTERVAL_S = 0.25
 ANNOUNCEMENT_INTERVAL_S = 2.0
-MAX_QUERIED_STEPS = 64
 
 
 class StepSurvey:
@@ -59,7 +56,7 @@ class StepSurvey:
         self._next_round_at = now + ROUND_INTERVAL_S
         parts.failures.held.discard_superseded()
         if not self._query.steps:
-            steps = [step.index for step in islice(parts.attribution.undecided, MAX_QUERIED_STEPS)]
+            steps = [step.index for step in parts.attribution.undecided]
             self._query, self._reports = StepQuery(self._query.round + 1, steps), {}
         for index, owner in self._owners.items():
             if self._query.steps and index not in self._reports:
