@@ -18,3 +18,8 @@ that its column has, or if any shares a word with its column. An empty row or a 
 
 **The fix lost a case that the old guard had.** Normals with the purity `NA` sorted above tumours with numbers, and so differed in kind. A second
 model-run check found it. A row is now also refused if it fills the columns of a table of three or more, or has a numbered id of the same shape.
+
+**Resemblance is not enough.** A third model-run check sorted a list of one column, `HG002, sample, tumor_1, WT`, whose ids have nothing in
+common. The order itself is now evidence: a row as wide as a sample is refused if sorting by any column puts the header between it and all rows
+below. A title directly above one or two columns may therefore need a `#`. The test is `test_sorted_header_is_refused_between_unlike_samples`.
+That check also merged two ids rounded to `1.23457E+011`; the exponent may now have any length.

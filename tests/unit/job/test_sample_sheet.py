@@ -357,3 +357,17 @@ def test_comparison_of_short_rows_analyzes_each_cell_at_most_twice(read_sheet, m
         read_sheet(f"sample,lane,fastq_1,fastq_2,note\n{rows}S200,S200_R1.fq,S200_R2.fq\n")
 
     assert 0 < list_tokens.call_count <= 2 * 4 * 201
+
+
+@pytest.mark.parametrize(
+    "text", ["HG002\nsample\ntumor_1\nWT\n", "WT\nsample\nHG002\n", "NA1,a.bam\nsample,bam\nwater,NA\n"]
+)
+def test_sorted_header_is_refused_between_unlike_samples(read_sheet, text):
+    with pytest.raises(InvalidInputError, match=r"line 1: .* precedes the header"):
+        read_sheet(text)
+
+
+@pytest.mark.parametrize("sample_id", ["1.23457E+011", "1.2E+9"])
+def test_rounded_id_is_refused_with_any_exponent(read_sheet, sample_id):
+    with pytest.raises(InvalidInputError, match="rounded"):
+        read_sheet(f"sample,fastq_1\n{sample_id},a.fq\n{sample_id},b.fq\n")

@@ -38,7 +38,7 @@ _is_reads_column = re.compile(r"(fastq|fq|reads?|r[12]|bam|bai|cram|crai)(_?(r?[
 _is_reads_file = re.compile(
     r"(?i)\.(f(ast)?q|u?bam|bai|cram|crai|sam|sra|spring|pod5|fast5)(\.(gz|bz2|zst|ora))?$"
 ).search
-_is_rounded_number = re.compile(r"\d([.,]\d+)?[Ee]\+\d\d").fullmatch
+_is_rounded_number = re.compile(r"\d([.,]\d+)?[Ee]\+\d+").fullmatch
 _MONTH = "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)"
 _is_spreadsheet_date = re.compile(rf"\d\d?-{_MONTH}(-\d\d)?|{_MONTH}-\d\d").fullmatch
 _is_summary_label = re.compile(r"(?i)(grand |sub)?totals?( samples)?(:.*)?|[\W_]+").fullmatch
