@@ -164,6 +164,43 @@ def test_sample_whose_output_has_the_wrong_encoding_or_type_is_never_released(li
     assert set(releases[-1]) == {"good"} and not any("bad" in each for each in releases)
 
 
+@pytest.mark.parametrize(
+    ("body", "output"),
+    [
+        ("", 'String line = "~{t.bam[0]},~{t.n[0]}"'),
+        ("", "Array[Array[String]] table = row"),
+        ("", 'Map[String, Int] counts = {"~{t.bam[0]}": t.n[0]}'),
+        ('String path = t.bam[0] String text = path + "," + t.n[0]', "String same = text"),
+        ("", "Array[String] paths = t.match"),
+        ("call u { bam = t.bam[0] }", "String printed = u.printed"),
+        ("call u { bam = t.bam[0] }", "Array[File] mixed = u.mixed"),
+        ("call u { bam = t.bam[0], n = t.n[0] }", "File same = u.same"),
+        ("call u after t { bam = t.bam[0] }", "File same = u.same"),
+        ("if (t.n[0] > 0) { call u { bam = t.bam[0] } }", "File? same = u.same"),
+    ],
+)
+def test_group_is_released_with_each_file_that_a_later_value_names(list_releases, body, output):
+    releases = list_releases(f"""task t {{ command <<< touch a.bam log; echo 1 >>>
+        output {{ File bam = "a.bam" File match = glob("*.bam")[0] Int n = read_int(stdout())
+          Float x = size("log") }} }}
+      task u {{ input {{ File bam Int n = 0 }} command <<< echo ~{{bam}}; touch ~{{n}}.x >>>
+        output {{ File same = bam String printed = read_string(stdout()) Array[File] mixed = [bam, glob("*.x")[0]] }} }}
+      workflow w {{ scatter (s in ["a"]) {{ call t Array[String] row = [s, "~{{t.bam}},~{{t.n}}"] }}
+        {body} output {{ {output} }} }}""")
+
+    assert releases[-1]["a"] and all(each in ({}, releases[-1]) for each in releases)
+
+
+def test_text_that_can_name_no_file_costs_no_job(list_releases):
+    releases = list_releases("""
+      task t { input { String s } command <<< touch a.bam; echo 1 >>>
+        output { File bam = "~{s}.bam" Int n = read_int(stdout()) String version = read_string(stdout()) } }
+      workflow w { scatter (s in ["a"]) { call t { s } String row = "~{s} ~{basename(t.bam)} ~{t.n} ~{t.version}" }
+        output { Array[String] rows = row } }""")
+
+    assert list(map(set, releases)) == [{"a"}]
+
+
 @pytest.mark.parametrize("member", ["vcf", "pair.left"])
 def test_group_is_released_with_the_output_that_a_pair_refers_to(list_releases, member):
     releases = list_releases(f"""task t {{ command <<< touch report a.vcf >>>

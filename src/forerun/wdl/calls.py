@@ -16,6 +16,7 @@ from forerun.wdl.kept_files import find_named_outputs, list_inspected_arguments,
 from forerun.wdl.manifests import iterate_referenced_outputs
 from forerun.wdl.paths import SANDBOX_LINK, STATUS_PATH, CallOutput, get_staged_path, list_ancestors, parse_output_path
 from forerun.wdl.preconditions import Precondition, UncheckableError, list_path_preconditions, list_preconditions
+from forerun.wdl.references import can_return_reference
 from forerun.wdl.runtime import IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
 from forerun.wdl.script import iterate_input_lines, render_script
 from forerun.wdl.task_scope import TaskScope, has_source_relative_paths
@@ -59,7 +60,7 @@ class TaskCall:
         added_outputs: Iterable[CallOutput] = (),
     ) -> None:
         """unused_names are the outputs that the calling workflow never refers to. added_outputs are kept too."""
-        self._evaluator, self._task = evaluator, task
+        self._evaluator, self._task, self._inputs = evaluator, task, inputs
         self._scope = scope = TaskScope(evaluator, task, task_id, inputs)
         environment = self._evaluate_declarations()
         self._runtime = runtime = self._evaluate_runtime(inputs, options)
@@ -122,8 +123,7 @@ class TaskCall:
             outputs[name] = resolved = rewrite_paths(value, lambda path: scope.resolve_path(path.value))
             if not (files.is_committed(scope.task_id) or list_own_outputs(scope, value)):
                 # No file would make a consumer depend on the call.
-                named = chain(iterate_outputs(resolved), iterate_referenced_outputs(resolved, files))
-                outputs[name] = Unknown(is_listed=not any(named))
+                outputs[name] = Unknown(is_listed=not self._evaluator.can_name_outputs(resolved))
         return outputs
 
     @property
@@ -227,15 +227,25 @@ class TaskCall:
                 is_listed = {each._replace(match_index=None) for each in certain} >= {
                     each._replace(match_index=None) for each in named
                 }
-                self._unknowns[declaration.name] = Unknown(
-                    certain, is_listed=(bool(named) and is_listed) or not has_paths(declaration.type)
-                )
+                is_listed = (bool(named) and is_listed) or not has_paths(declaration.type)
+                is_listed = is_listed and not self._can_return_reference(declaration)
+                self._unknowns[declaration.name] = Unknown(certain, is_listed=is_listed)
             else:
                 kept |= dict.fromkeys(list_own_outputs(scope, value), True)
             for part in list_inspected_arguments(declaration.expr):
                 named |= find_named_outputs(evaluator, scope, *part)
             kept |= {output: kept.get(output, False) for output in named if output.match_index is None}
         return kept
+
+    def _can_return_reference(self, declaration: Tree.Decl) -> bool:
+        evaluator, scope = self._evaluator, self._scope
+        assert declaration.expr
+        if isinstance(value := evaluator.evaluate(declaration.expr, scope), Unknown):
+            names = {name for name, each in self._inputs.items() if evaluator.can_name_outputs(each)}
+            return can_return_reference(self._task, declaration, names)
+        value = rewrite_paths(value.coerce(declaration.type), lambda path: scope.resolve_path(path.value))
+        foreign_outputs = (each for each in iterate_outputs(value) if each.task_id != scope.task_id)
+        return any(chain(foreign_outputs, iterate_referenced_outputs(value, evaluator.files)))
 
 
 def evaluate_runtime_values(

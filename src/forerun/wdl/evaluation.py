@@ -15,13 +15,16 @@ from WDL._util import byte_size_units
 
 from forerun.errors import ForerunError
 from forerun.wdl.files import RunFiles
+from forerun.wdl.manifests import iterate_referenced_outputs
 from forerun.wdl.paths import parse_output_path, select_match
+from forerun.wdl.references import can_embed_path
 from forerun.wdl.values import (
     PartialValue,
     PendingError,
     Unknown,
     are_outputs_listed,
     cache_by_identity,
+    can_contain_outputs,
     coerce_known_value,
     convert_parts,
     create_array,
@@ -220,6 +223,7 @@ class Evaluator:
         self._scopes: list[Scope] = []
         self._libraries: dict[str, _Library] = {}
         self._map_indexes: dict[int, tuple[Value.Map, _MapIndex]] = {}  # By id, which the reference keeps unique.
+        self._referring_values: dict[int, tuple[PartialValue, bool]] = {}  # Likewise.
 
     def evaluate(self, expression: Expr.Base, scope: Scope) -> PartialValue:
         """Raises miniwdl's RuntimeError if the expression fails."""
@@ -249,7 +253,21 @@ class Evaluator:
             with suppress(Error.RuntimeError):
                 for path in iterate_paths(coerce_to_paths(self._require(application.arguments[0], scope))):
                     self.files.fetch_file(scope.resolve_path(path.value))
-        return self._describe_unknown(expression, scope)
+        value = self._describe_unknown(expression, scope)
+        if not isinstance(value, Unknown) or value.is_defined or has_paths(expression.type):
+            return value
+
+        def is_source(part: Expr.Base) -> bool:
+            return type(part) is Expr.Ident and self.can_name_outputs(scope.get_value(part.name))
+
+        return Unknown(is_listed=not can_embed_path(expression, is_source))
+
+    def can_name_outputs(self, value: PartialValue) -> bool:
+        """Return whether value has, or may come to have, a call's output as a path or within a text."""
+        if id(value) not in self._referring_values:
+            is_referring = can_contain_outputs(value) or any(iterate_referenced_outputs(value, self.files))
+            self._referring_values[id(value)] = value, is_referring
+        return self._referring_values[id(value)][1]
 
     def check_paths(self, value: Value.Base, value_type: Type.Base, scope: Scope) -> Value.Base:
         """Replace each missing path with None, or raise if value_type does not allow that."""
@@ -304,7 +322,10 @@ class Evaluator:
             return Unknown(items=[item for row in rows for item in row or ()])
         if name == "zip" and first_items is not None and last_items is not None and len(first_items) == len(last_items):
             return Unknown(items=list(map(_create_pair, first_items, last_items)))
-        return Unknown(chain.from_iterable(map(iterate_outputs, parts)), is_listed=all(map(are_outputs_listed, parts)))
+        is_listed = all(
+            are_outputs_listed(part) and not any(iterate_referenced_outputs(part, self.files)) for part in parts
+        )
+        return Unknown(chain.from_iterable(map(iterate_outputs, parts)), is_listed=is_listed)
 
     def _get_item(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
         container, key = (self.evaluate(argument, scope) for argument in expression.arguments)
@@ -364,7 +385,9 @@ def _get_member(value: PartialValue, member: str | None) -> PartialValue:
     if member is None:
         return value
     if isinstance(value, Unknown):
-        return value.members.get(member, Unknown())
+        if member in value.members:
+            return value.members[member]
+        return Unknown(is_listed=not can_contain_outputs(value))
     if isinstance(value, Value.Null):
         raise Error.RuntimeError(f"cannot take the member {member!r} of an undefined value")
     result: Value.Base = value.value[member == "right"] if isinstance(value, Value.Pair) else value.value[member]

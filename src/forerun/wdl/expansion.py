@@ -15,6 +15,7 @@ from forerun.wdl.files import RunFiles
 from forerun.wdl.labels import LabelTable, can_name_group, format_segment
 from forerun.wdl.paths import CallOutput, resolve_host_path
 from forerun.wdl.preconditions import can_fail
+from forerun.wdl.references import can_embed_path, can_return_reference
 from forerun.wdl.task_scope import has_source_relative_paths
 from forerun.wdl.values import (
     PartialValue,
@@ -98,7 +99,10 @@ class Expansion:
         }
         if isinstance(callee, Tree.Task):
             outputs = self.catch_errors(position, lambda: self._expand_task(callee, inputs, position, unused_names))
-            return {each.name: Unknown(is_listed=True) for each in callee.outputs} if outputs is None else outputs
+            if outputs is not None:
+                return outputs
+            names = {name for name, each in inputs.items() if self.evaluator.can_name_outputs(each)}
+            return _describe_pending_outputs(callee, names)
         scope = _WorkflowScope(self, callee, callee, inputs, position)
         for path in _sort_nodes(callee):
             scope.expand_node(*path)
@@ -138,6 +142,28 @@ class Expansion:
         if position.group and call.has_unchecked_outputs:
             self.unverified_groups.add(position.group)
         return outputs
+
+
+def _describe_pending_outputs(task: Tree.Task, referring_inputs: Set[str]) -> Values:
+    return {
+        each.name: Unknown(is_listed=not can_return_reference(task, each, referring_inputs)) for each in task.outputs
+    }
+
+
+@cache_by_identity
+def _index_pending_outputs(node: Tree.WorkflowNode) -> Values:
+    """Return what is known of the outputs of the tasks that node calls, whatever their inputs, by qualified name."""
+    return {
+        f"{call.name}.{name}": value
+        for call in iterate_nodes(node)
+        if isinstance(call, Tree.Call) and isinstance(call.callee, Tree.Task)
+        for name, value in _describe_pending_outputs(call.callee, _list_nonconstant_inputs(call)).items()
+    }
+
+
+def _list_nonconstant_inputs(call: Tree.Call) -> set[str]:
+    """Return the inputs that can contain the text or the paths of a variable."""
+    return {name for name, each in call.inputs.items() if can_embed_path(each, lambda part: type(part) is Expr.Ident)}
 
 
 def _list_nodes(block: Block) -> Iterable[Tree.WorkflowNode]:
@@ -261,13 +287,14 @@ class _WorkflowScope(Scope):
             assert self._parent is not None, name
             return self._parent.get_value(name)
         if isinstance(node, Tree.Call):
-            return self._get_call_outputs(node).get(output_name, Unknown(is_listed=True))
+            outputs = self._get_call_outputs(node)
+            return outputs[output_name] if output_name in outputs else _index_pending_outputs(node).get(name, Unknown())
         if isinstance(node, Tree.Decl):
             value = self._expansion.catch_errors(self._position, lambda: self._evaluate_declaration(node))
             return Unknown() if value is None else value
         assert isinstance(node, Tree.WorkflowSection)
         if (iterations := self._get_iterations(node)) is None:
-            return Unknown(is_listed=bool(output_name))
+            return _index_pending_outputs(node).get(name, Unknown())
         if id(node) in self._pending_sections:
             return Unknown()
         items = [iteration.get_value(name) for iteration in iterations]

@@ -40,7 +40,7 @@ class Unknown:
         self.outputs = list(outputs)  # It contains each that exists. An omission only costs a further job.
         self.items = items  # Of an array whose length is known.
         self.members = members or {}  # Of a struct or a pair.
-        self.is_listed = is_listed  # Of the calls that are expanded so far, it can contain no other output.
+        self.is_listed = is_listed  # Of the calls that are expanded so far, it can name no other output.
 
     @property
     def is_defined(self) -> bool:
@@ -94,7 +94,7 @@ def convert_parts(
         members = {name: convert(each, types[name]) for name, each in value.members.items() if name in types}
         return Unknown(members=members)
     if not has_paths(value_type):
-        return Unknown(is_listed=True)
+        return Unknown(is_listed=not (has_text(value_type) and can_contain_outputs(value)))
     return Unknown(iterate_outputs(value), is_listed=are_outputs_listed(value))
 
 
@@ -106,6 +106,10 @@ def are_outputs_listed(value: PartialValue) -> bool:
     return all(map(are_outputs_listed, parts)) if value.is_defined else value.is_listed
 
 
+def can_contain_outputs(value: PartialValue) -> bool:
+    return not are_outputs_listed(value) or any(iterate_outputs(value))
+
+
 def has_type(value_type: Type.Base, classes: tuple[type[Type.Base], ...]) -> bool:
     return isinstance(value_type, classes) or any(has_type(each, classes) for each in value_type.parameters)
 
@@ -113,6 +117,11 @@ def has_type(value_type: Type.Base, classes: tuple[type[Type.Base], ...]) -> boo
 @cache_by_identity
 def has_paths(value_type: Type.Base) -> bool:
     return has_type(value_type, (Type.File, Type.Directory))
+
+
+@cache_by_identity
+def has_text(value_type: Type.Base) -> bool:
+    return has_type(value_type, (Type.String, Type.Any, Type.Object))
 
 
 def has_optional_paths(value_type: Type.Base) -> bool:
