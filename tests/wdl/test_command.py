@@ -148,6 +148,17 @@ def test_truncated_archive_is_pulled_again(tmp_path, push_image):
         assert ImageTable(tmp_path / "images.json", keeps_pins=True).fetch_image(reference).read_bytes() == content
 
 
+def test_repeated_input_key_is_refused_unless_it_is_a_comment(tmp_path):
+    path = write_wdl(tmp_path, "workflow w { input { Map[String, Int] m } }")
+
+    accepted, refused = (
+        run_command(path, "-d", tmp_path, "-i", f'{{"#": "a", "#": "b", "w.m": {{"s1": 1, "{key}": 2}}}}')
+        for key in ("s2", "s1")
+    )
+
+    assert (accepted.returncode, refused.returncode) == (0, 2) and "'s1' is repeated" in refused.stderr
+
+
 def test_import_by_url(tmp_path):
     write_wdl(tmp_path, IMAGE_TASK).rename(tmp_path / "library.wdl")
     with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)) as server:

@@ -17,6 +17,7 @@ from forerun.cli.progress import show_progress
 from forerun.client.api import Client
 from forerun.client.export.destinations import check_output_file
 from forerun.errors import InvalidInputError
+from forerun.json_keys import check_repeated_keys
 
 T = TypeVar("T")
 
@@ -81,6 +82,8 @@ def run_workflow(
 
 def _parse_json(option: str, text: bytes, expected_type: type[T]) -> T:
     try:
-        return msgspec.json.decode(text.removeprefix(BOM_UTF8), type=expected_type)
-    except (UnicodeDecodeError, msgspec.DecodeError) as error:
+        value = msgspec.json.decode(text := text.removeprefix(BOM_UTF8), type=expected_type)
+        check_repeated_keys(text, is_ignored=lambda key: key.startswith("#"))  # WDL's inputs use those as comments.
+        return value
+    except (ValueError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"{option} is not a valid JSON object: {error}") from None

@@ -265,3 +265,18 @@ def test_validate_command_prints_the_shape_or_exits_2(tmp_path):
     assert (shape["level_count"], shape["edge_count"], shape["group_count"]) == (2, 1, 1)
     result = run_validate([create_task("a", "b")])
     assert (result.returncode, result.stdout, result.stderr) == (2, "", "error: line 1: task 'a': unknown input 'b'\n")
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        '{"id": "a", "command": "true", "command": "false"}',
+        '{"id": "a", "command": "true", "files": {"r.fq": "job.jsonl", "r.fq": "./job.jsonl"}}',
+        r'{"id": "a", "command": "\u003a", "environment": {"A": "1", "\u0041": "2"}}',
+        '{"job": {"environment": {"A": "1", "A": "2"}}}',
+    ],
+)
+def test_repeated_key_is_refused(tmp_path, line):
+    (path := tmp_path / "job.jsonl").write_text(f"{line}\n{json.dumps(create_task('b'))}\n")
+    with pytest.raises(InvalidInputError, match=r"line 1: the key .* is repeated"):
+        compile_job_file(path, 1)

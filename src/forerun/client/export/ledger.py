@@ -1,14 +1,13 @@
 """The ledger format: JSON Lines with one line per commit record. docs/results.md describes the fields."""
 
-from collections import Counter
 from hashlib import sha256
-from json import loads
 from typing import NamedTuple
 
 from msgspec import DecodeError, Struct, json
 from msgspec.structs import replace
 
 from forerun.errors import InvalidInputError
+from forerun.json_keys import check_repeated_keys
 from forerun.outputs import SYNTHETIC_FILE_NAME
 from forerun.tools.sets import Program
 
@@ -150,13 +149,7 @@ def decode_entry(line: bytes) -> LedgerEntry:
 def check_unique_keys(line: bytes, entry: LedgerEntry) -> None:
     """Raise ValueError if line, which decodes to entry, repeats a key: another reader might take the other value."""
     if line.strip() != _ENCODER.encode(entry):
-        loads(line, object_pairs_hook=_check_pairs)
-
-
-def _check_pairs(pairs: list[tuple[str, object]]) -> None:
-    for key, count in Counter(key for key, _ in pairs).items():
-        if count > 1:
-            raise ValueError(f"the key {key!r} is repeated")
+        check_repeated_keys(line)
 
 
 def _check_version(version: int) -> None:

@@ -33,6 +33,7 @@ from forerun.job.format.schema import (
     validate_mounts_and_environment,
 )
 from forerun.job.format.spec import CommandSpec, OutputRule, SyntheticSpec, encode_command, list_output_rules
+from forerun.json_keys import check_repeated_keys
 
 PUBLISH_UNSET = 2
 DECLARED_STEP_PREFIX = "/"  # No id, and so no derived name, starts with it.
@@ -249,8 +250,10 @@ def pack_strings(strings: Collection[str]) -> PackedStrings:
 
 def _decode_tasks(lines: list[bytes], line_numbers: Sequence[int]) -> list[TaskLine]:
     try:
-        return list(map(_decode_task, lines))
-    except DECODE_ERRORS:
+        tasks = list(map(_decode_task, lines))
+        check_repeated_keys(b"[%s]" % b",".join(lines))
+        return tasks
+    except (ValueError, *DECODE_ERRORS):
         return [decode_line(*numbered, TaskLine) for numbered in zip(lines, line_numbers, strict=True)]
 
 

@@ -8,6 +8,7 @@ from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, ValidationError
 
 from forerun.errors import InvalidInputError
 from forerun.job.format import limits
+from forerun.json_keys import check_repeated_keys
 
 T = TypeVar("T")
 
@@ -125,12 +126,17 @@ def decode_line(line: bytes, line_number: int, line_type: type[T]) -> T:
     """Decode one line, or raise a LineError that names the field and its value."""
     try:
         try:
-            return json.decode(line, type=line_type)
+            value = json.decode(line, type=line_type)
         except ValidationError as error:
             raise LineError(line_number, _describe_violation(str(error), json.decode(line))) from None
     except DECODE_ERRORS as error:
         text = line.strip().decode(errors="backslashreplace")
         raise LineError(line_number, f"expected one JSON object in UTF-8 ({error}): {quote_value(text)}") from None
+    try:
+        check_repeated_keys(line)
+    except (ValueError, *DECODE_ERRORS) as error:
+        raise LineError(line_number, str(error)) from None
+    return value
 
 
 def _describe_violation(message: str, document: Any) -> str:
