@@ -7,6 +7,9 @@ returned, read or measured an input exited 127 in an image with only bash and `m
 
 **Fix.** Without `cksum`, the wrapper copies the input before and after the command with bash's `read` and `printf`, and compares the copies.
 
+**The same mistake elsewhere.** The [fix for linked outputs](wdl-glob-drops-linked-outputs.md) needed `cp` and `mv`. Without them, a link now
+stays, and the call fails only if it leads into a deleted directory (`test_image_without_cp_keeps_a_linked_match_or_fails`).
+
 **Attempts.** Comparing through a pipe needed one copy, but bash reads a pipe byte by byte: 4 to 5 s for 10 MB. Comparing mtimes was
 rejected again, because it misses `cp -p`.
 

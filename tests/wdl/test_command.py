@@ -41,8 +41,8 @@ def push_image(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     (port,) = reserve_ports(tmp_path, 1)
 
-    def push(release, has_bash=True):
-        layers = [create_base_layer("mkdir")] * has_bash + [create_tar({"release": release})]
+    def push(release, has_bash=True, programs=()):
+        layers = [create_base_layer("mkdir", *programs)] * has_bash + [create_tar({"release": release})]
         image = create_image(layers, Entrypoint=["/absent"])
         (archive := tmp_path / "image.tar").write_bytes(image)
         subprocess.check_call([crane, "push", archive, reference := f"127.0.0.1:{port}/lab/tool:1"])
@@ -136,6 +136,19 @@ def test_image_without_cksum_accepts_only_unchanged_inputs(client, tmp_path, pus
     for edit in r"printf '\0' >>$file", r"printf 'a\0\377' >$file", r"printf 'a\0\376\0b' >$directory/a":
         with pytest.raises(ForerunError, match="changed the input /forerun"):
             run_edit(edit)
+
+
+def test_image_without_cp_keeps_a_linked_match_or_fails(client, tmp_path, push_image):
+    text = """task t { input { String image String target } runtime { container: image }
+        command <<< mkdir a.d; echo ok >a.d/v; echo ok >v; ln -s ~{target} a.vcf >>>
+        output { Array[File] files = glob("a.*") } }"""
+    path, inputs = write_wdl(tmp_path, text), {"image": push_image(b"", programs=["ln", "rm"])}
+
+    outputs = run_wdl(path, inputs | {"target": "v"}, tmp_path / "runs", client=client).outputs
+
+    assert [Path(each).read_text() for each in outputs["t.files"]] == ["ok\n"]
+    with pytest.raises(ForerunError, match=r"a\.vcf links into"):
+        run_wdl(path, inputs | {"target": "a.d/v"}, tmp_path / "runs", client=client)
 
 
 def test_truncated_archive_is_pulled_again(tmp_path, push_image):

@@ -23,6 +23,15 @@ from forerun.wdl.script_checks import VERIFY_INPUTS, iterate_check_lines, render
 MAX_COMPANION_DIRECTORIES = 8
 
 _REMOVE_MATCH = '[[ ! -e $match && ! -L $match ]] || rm -rf "$match" || :'
+# An image may lack cp or mv. Its links then stay, and must still resolve after the filters.
+_COPY_LINK = (
+    'if { type -P cp && type -P mv; } >/dev/null; then cp -RL "$match" ../@copy; rm "$match"; mv ../@copy "$match"; '
+    """else printf '%s\\0' "$match" >>../@links; fi"""
+)
+_CHECK_LINKS = (
+    "[[ ! -e ../@links ]] || while IFS= read -r -d '' match; do [[ -e $match ]] || { echo "
+    '"${match#../} links into a directory that a glob matches, which needs cp and mv" >&2; exit 1; }; done <../@links'
+)
 # Deletes each entry of $directories that is not among $given. A batch of 500 paths fits on a command line.
 _REMOVE_OTHERS = (
     'shopt -s nullglob dotglob; declare -A kept; for path in "${given[@]}"; do kept[$path]=1; done; others=(); '
@@ -51,7 +60,7 @@ def render_script(
         input_lines = [*input_lines, render_input_snapshot(verified_paths)]
         final_lines.append(VERIFY_INPUTS)
     final_lines += iterate_check_lines(preconditions)
-    final_lines += [*_iterate_link_copies(kept), *iterate_glob_filters(kept, "../"), *_iterate_link_filters(kept)]
+    final_lines += [*_iterate_safe_glob_filters(kept), *_iterate_link_filters(kept)]
     streams = [path for path in (STDOUT_PATH, STDERR_PATH, STATUS_PATH) if path in kept_paths]
     redirections = f" >>../{STDOUT_PATH}" * (STDOUT_PATH in streams) + f" 2>>../{STDERR_PATH}" * (
         STDERR_PATH in streams
@@ -114,20 +123,19 @@ def _can_be_directory(output: CallOutput) -> bool:
     return not output.is_pattern or output.matches_directories
 
 
-def _iterate_link_copies(kept: Collection[CallOutput]) -> Iterator[str]:
-    """Yield lines that replace each link among the outputs with a copy, if a glob filter will delete a directory."""
+def _iterate_safe_glob_filters(kept: Collection[CallOutput]) -> Iterator[str]:
+    """Yield the glob filters. Before one deletes a directory, each link among the outputs is replaced with a copy."""
     if not (checks := list(iterate_glob_filters(kept, "../", "[[ ! -d $match ]] || _has_directory=1"))):
         return
     yield from ("_has_directory=", *checks, "if [[ $_has_directory ]]; then (shopt -s globstar dotglob || :")
-    copy = '{ cp -RL "$match" ../@copy; rm "$match"; mv ../@copy "$match"; }'
     for output in (each for each in kept if each.path.startswith((WORK_DIRECTORY, SANDBOX_LINK))):
         word = f"../{format_word(output)}"
         parents = [f"../{format_word(output._replace(path=path))}" for path in list_ancestors(output.path)[1:-1]]
         loops = [(parent, "-d") for parent in reversed(parents)]
         loops += [(word, "-e"), (f"{word}/**", "-e")] if _can_be_directory(output) else [(word, "-f")]
         for words, test in loops:
-            yield f"for match in {words}; do [[ ! -L $match || ! {test} $match ]] || {copy}; done"
-    yield ") fi"
+            yield f"for match in {words}; do [[ ! -L $match || ! {test} $match ]] || {_COPY_LINK}; done"
+    yield from (") fi", *iterate_glob_filters(kept, "../"), _CHECK_LINKS)
 
 
 def _iterate_link_filters(kept: Mapping[CallOutput, bool]) -> Iterator[str]:
