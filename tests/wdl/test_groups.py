@@ -50,6 +50,29 @@ def test_call_is_blocked_by_its_failed_predecessor(run_source, tmp_path, call):
     assert not list(tmp_path.rglob("report*"))
 
 
+@pytest.mark.parametrize(
+    ("callee", "input_type", "expression"),
+    [
+        ("report", "Int", "echo.constant"),
+        ("report", "String", "echo.f"),
+        ("report", "Boolean", "defined(echo.f)"),
+        ("nested", "Int", "echo.constant"),
+        ("nested", "File", "echo.f"),
+    ],
+)
+def test_unused_input_orders_calls(run_source, tmp_path, callee, input_type, expression):
+    (tmp_path / "library.wdl").write_text(f"""version 1.0
+      task report {{ input {{ {input_type}? ready }} command <<< touch report.txt >>>
+        output {{ File f = "report.txt" }} }}
+      workflow nested {{ input {{ {input_type} ready }} call report output {{ File f = report.f }} }}""")
+
+    with pytest.raises(ForerunError, match="bad/echo"):
+        run_source(f"""import "../library.wdl" {ECHO} workflow w {{
+          scatter (s in ["good", "bad"]) {{ call echo {{ s }} call library.{callee} {{ ready = {expression} }} }} }}""")
+
+    assert [path.parents[2].name for path in tmp_path.rglob("report.txt")] == ["good"]
+
+
 def test_group_without_its_last_call_is_not_released(list_releases):
     *earlier, last = list_releases("""workflow w {
       scatter (s in ["1", "NA"]) { call echo { s } call echo as last { s = "~{read_int(echo.f)}" } }

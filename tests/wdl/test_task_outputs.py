@@ -25,6 +25,12 @@ CASES = {
         f'Array[File] all = glob("*") File g = "~{{f}}.i" {READ_G}',
         1,
     ),
+    "broken_link_beside_a_deeper_glob": (
+        "",
+        "mkdir d; echo ok > d/a; ln -s absent link; mkfifo pipe",
+        'Array[File] top = glob("*") String text = read_string(glob("*/*")[0])',
+        1,
+    ),
     "env_status": ('env String status = "ok"', "echo $status", f'{TEXT} File? log = "log"', 1),
     "equal_writes": ("", 'rm ~{write_lines(["ok"])}; cat ~{write_lines(["ok"])}', TEXT, 1),
     "touched_input": ('File f = write_lines(["ok"])', "touch ~{f}", f"File g = f {READ_G}", 1),

@@ -13,6 +13,7 @@ from forerun.wdl.document import describe_error
 from forerun.wdl.evaluation import Evaluator, Scope, iterate_nodes, list_items
 from forerun.wdl.files import RunFiles
 from forerun.wdl.labels import LabelTable, can_name_group, format_segment
+from forerun.wdl.manifests import iterate_referenced_outputs
 from forerun.wdl.paths import CallOutput, resolve_host_path
 from forerun.wdl.preconditions import can_fail
 from forerun.wdl.references import can_embed_path, can_return_reference
@@ -221,6 +222,30 @@ def _index_unused_outputs(workflow: Tree.Workflow) -> dict[str, set[str]]:
 
 
 @cache_by_identity
+def _index_ordering_inputs(call: Tree.Call) -> dict[str, list[Expr.Base]]:
+    """Return the inputs that the callee neither refers to nor stages, which stand for `after` in WDL 1.0.
+
+    Each maps to the names in its expression that do not delay its value, as in `defined(check.report)`.
+    """
+    assert call.callee
+    used = {node.name for node in iterate_nodes(call.callee) if isinstance(node, Expr.Ident)}
+    if isinstance(call.callee, Tree.Task):
+        used |= {name for name, input_type in _index_input_types(call.callee).items() if has_paths(input_type)}
+    return {
+        name: [
+            node.arguments[0]
+            for node in iterate_nodes(expression)
+            if isinstance(node, Expr.Apply)
+            and node.function_name in ("basename", "defined", "length")
+            and isinstance(node.arguments[0], Expr.Get)
+            and isinstance(node.arguments[0].expr, Expr.Ident)
+        ]
+        for name, expression in call.inputs.items()
+        if name not in used
+    }
+
+
+@cache_by_identity
 def _list_defaulted_inputs(callee: Tree.Workflow | Tree.Task) -> set[str]:
     """Return the inputs for which None selects the default."""
     return {each.name for each in callee.inputs or () if each.expr and not each.type.optional}
@@ -347,6 +372,8 @@ class _WorkflowScope(Scope):
         inputs |= {name.removeprefix(prefix): value for name, value in self._inputs.items() if name.startswith(prefix)}
         predecessor_names = () if self._expansion.visits_pending_nodes else call.after
         predecessor_ids = [task_id for name in predecessor_names for task_id in self._list_task_ids(name)]
+        if not self._expansion.visits_pending_nodes:
+            predecessor_ids += self._iterate_ordering_ids(call, inputs)
         position = position._replace(predecessor_ids=(*position.predecessor_ids, *predecessor_ids))
         expansion = self._expansion
         line_count, gap_count = len(expansion.lines), expansion.gap_count
@@ -354,6 +381,14 @@ class _WorkflowScope(Scope):
         if expansion.gap_count == gap_count:
             self._task_ids[call.name] = [line["id"] for line in expansion.lines[line_count:]]
         return outputs
+
+    def _iterate_ordering_ids(self, call: Tree.Call, inputs: Values) -> Iterator[str]:
+        """Yield the tasks behind the inputs that only order call. Raises PendingError while one of those is unknown."""
+        evaluator = self._expansion.evaluator
+        for name, operands in _index_ordering_inputs(call).items():
+            for value in (inputs[name], *(evaluator.evaluate(each, self) for each in operands)):
+                referenced = iterate_referenced_outputs(require_value(value), evaluator.files)
+                yield from (output.task_id for output in (*iterate_outputs(value), *referenced))
 
     def _list_task_ids(self, call_name: str) -> list[str]:
         """Return the tasks of a call in all iterations. Raises PendingError unless their success implies the call's."""

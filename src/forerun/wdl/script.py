@@ -103,7 +103,7 @@ def iterate_input_lines(input_paths: Collection[str], partial_paths: Collection[
 def iterate_glob_filters(
     outputs: Collection[CallOutput], prefix: str = "", action: str = _REMOVE_MATCH
 ) -> Iterator[str]:
-    """Yield lines that delete each match of a pattern that is no file, unless another of outputs can overlap it.
+    """Yield lines that delete each match of a pattern that is no file, except a directory that can hold another output.
 
     WDL's glob matches only files, whereas a pattern in a job file also keeps directories and fails on a broken link.
     prefix leads from the script's current directory to the sandbox's. action replaces the deletion.
@@ -112,10 +112,11 @@ def iterate_glob_filters(
         depth = pattern.path.count("/") + 1
         others = [each for each in outputs if _can_be_directory(each) or each.path.count("/") >= depth]
         ancestors = (each._replace(path="/".join(each.path.split("/")[:depth])) for each in others)
-        cases = "".join(f"{prefix}{word}/*) ;; " for word in dict.fromkeys(map(format_word, ancestors)))
+        words = "|".join(f"{prefix}{word}/*" for word in dict.fromkeys(map(format_word, ancestors)))
+        overlap_case = f"{words}) [[ ! -d $match ]] || continue;; " * bool(words)
         yield (
-            f'for match in {prefix}{format_word(pattern)}; do case "$match/" in {cases}*) '
-            f"[[ -f $match ]] || {action};; esac; done"
+            f'for match in {prefix}{format_word(pattern)}; do case "$match/" in {overlap_case}esac; '
+            f"[[ -f $match ]] || {action}; done"
         )
 
 

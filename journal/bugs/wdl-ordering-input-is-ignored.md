@@ -1,0 +1,16 @@
+# A WDL report was released although the check that supplied its input had failed
+
+A model-run check of the WDL fixes found this. WDL 1.0 has no `after`, so workflows pass `check.passed` to an input that the task
+never uses. The check failed, and the report committed.
+
+**Cause.** An unknown input that nothing used neither delayed the call nor made an edge.
+
+**Fix.** An input that the callee never refers to orders the call, also for a subworkflow. The call waits while it is unknown, and comes
+after the tasks whose files it holds or names, also through `defined`, `length` or `basename`.
+
+**Rejected on paper.** Waiting for every unknown input would cost a job for each step of the many workflows that compute the ignored
+`disks` from an earlier output's size.
+
+**Cost.** Ordering by a value instead of a file takes a further job. Not measured.
+
+**Test.** `test_unused_input_orders_calls` in `tests/wdl/test_groups.py`.
