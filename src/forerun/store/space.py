@@ -28,7 +28,10 @@ class Cache(Protocol):
     @property
     def size_bytes(self) -> int: ...
 
-    async def evict_bytes(self, byte_count: int) -> None:
+    def count_ended_bytes(self) -> int:
+        """Return the part of size_bytes that no running job uses."""
+
+    async def evict_bytes(self, byte_count: int, keeps_running_jobs: bool = False) -> None:
         """Return once at least byte_count bytes, or all, are deleted."""
 
 
@@ -75,10 +78,19 @@ class DiskSpace:
         self._free_bytes = free_bytes - (self._written_bytes - written_bytes)
 
     async def check_submission(self, byte_count: int) -> None:
-        """Raise StoreFullError unless byte_count more bytes fit."""
-        if not await self._evict_until_fit(byte_count):
+        """Raise StoreFullError unless byte_count more bytes fit. A running job's checkpoint may be an only copy."""
+        await self.measure_disk()
+        shortage_bytes = self._get_shortage_bytes(byte_count)
+        if self._cache and 0 < shortage_bytes <= self._cache.count_ended_bytes():
+            await self._cache.evict_bytes(shortage_bytes + self._reserve_bytes, keeps_running_jobs=True)
+            await self.measure_disk()
+        if self._get_shortage_bytes(byte_count):
             self.refused_at = time.monotonic()
-            raise StoreFullError(f"{self.describe_shortage()}, and the job needs {format_bytes(byte_count)}")
+            running_bytes = self._cache.size_bytes - self._cache.count_ended_bytes() if self._cache else 0
+            detail = (
+                f", of which checkpoints of running jobs use {format_bytes(running_bytes)}" if running_bytes else ""
+            )
+            raise StoreFullError(f"{self.describe_shortage()}{detail}, and the job needs {format_bytes(byte_count)}")
 
     async def check_reserve(self) -> None:
         """Raise StoreFullError if the reserve is in use, as it may be after a temporary file was written."""

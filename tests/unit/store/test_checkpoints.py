@@ -2,8 +2,11 @@
 
 import asyncio
 import os
+import shutil
 from array import array
+from contextlib import suppress
 from hashlib import sha256
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -13,8 +16,10 @@ from forerun.blobs.protocol import CHUNK_BYTES, MAX_READ_S
 from forerun.blobs.reads import run_reads
 from forerun.errors import BlobUnavailableError
 from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
+from forerun.sink.blob_protocol import StoreFullError
 from forerun.store.checkpoints import service
 from forerun.store.checkpoints.service import CheckpointService
+from forerun.store.space import DiskSpace
 from tests.harness.coroutines import run_async
 from tests.harness.support import find_paths
 
@@ -160,6 +165,41 @@ async def test_eviction_spares_running_jobs_as_long_as_it_can(tmp_path):
     store.cache.set_running_jobs({1})
     await store.cache.evict_bytes(2 * BLOCK_BYTES + 500)  # More than the second job has.
     assert await store.read_blobs() == [None, SECOND, None]
+
+
+@run_async
+async def test_submission_evicts_only_checkpoints_of_ended_jobs(tmp_path, monkeypatch):
+    store = Store(tmp_path)
+    for job_key, content in enumerate(CONTENTS, 1):
+        store.cache.set_running_jobs({1})  # The third job is not known yet.
+        await store.sync_tasks({1: [content]}, job_key=job_key)
+    cache, job_bytes = store.cache, store.cache.size_bytes // 3
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: (100_000, cache.size_bytes, 100_000 - cache.size_bytes))
+    space = DiskSpace(tmp_path)
+    space.set_cache(cache)
+
+    with pytest.raises(StoreFullError, match="checkpoints of running jobs use"):
+        await space.check_submission(95_001 - 2 * job_bytes)
+    assert await store.read_blobs() == CONTENTS
+    await space.check_submission(95_000 - 2 * job_bytes)
+    assert await store.read_blobs() == [FIRST, None, THIRD]
+
+
+@run_async
+async def test_cache_above_its_allowance_keeps_checkpoints_of_running_jobs(tmp_path, monkeypatch):
+    store = Store(tmp_path)
+    await store.sync_tasks({1: [FIRST]})
+    await store.sync_tasks({1: [SECOND]}, job_key=2)
+    store = Store(tmp_path, capacity_bytes=0)
+    catalog = AsyncMock()
+    catalog.list_jobs.side_effect = [[Mock(key=1, state="running"), Mock(key=2, state="failed")], EOFError]
+    catalog.list_tombstones.return_value = []
+    monkeypatch.setattr(service, "COLLECTION_INTERVAL_S", 0)
+
+    with suppress(EOFError, TimeoutError):  # The second round raises EOFError if the cache still has a job.
+        await asyncio.wait_for(store.service.collect_continuously(catalog), 10)
+
+    assert await store.read_blobs() == [FIRST, None, None]
 
 
 @run_async

@@ -17,6 +17,9 @@ from tests.harness.coroutines import run_async
 class Cache:
     size_bytes = 400
 
+    def count_ended_bytes(self):
+        return self.size_bytes
+
     async def evict_bytes(self, byte_count):
         self.size_bytes = max(self.size_bytes - byte_count, 0)
 

@@ -36,7 +36,7 @@ class CheckpointCache:
         self.directory: BlobDirectory | None = None  # Created on demand, so that a store starts on a full disk.
         self._root = root
         self._reference_counts: Counter[bytes | Path] = Counter()  # Of blobs and manifests.
-        self._running_keys: set[int] = set()
+        self._ended_keys: set[int] = set()  # Any other job may be running.
         self._lock = asyncio.Lock()  # A file gains no reference while it is being deleted.
 
     async def open_directory(self) -> BlobDirectory:
@@ -92,13 +92,23 @@ class CheckpointCache:
             await self.drop_checkpoints(job_key, tasks)
 
     def set_running_jobs(self, job_keys: set[int]) -> None:
-        self._running_keys = job_keys
+        self._ended_keys = self.jobs.keys() - job_keys
 
-    async def evict_bytes(self, byte_count: int) -> None:
+    def count_ended_bytes(self) -> int:
+        """Return the space that evict_bytes can free with keeps_running_jobs."""
+        entries = (entry for key in self._ended_keys for entry in self.jobs.get(key, {}).values())
+        counts = Counter[bytes | Path]()
+        for entry in entries:
+            counts.update([entry.manifest, *entry.digests])
+        return sum(self.sizes[file] for file, count in counts.items() if count == self._reference_counts[file])
+
+    async def evict_bytes(self, byte_count: int, keeps_running_jobs: bool = False) -> None:
         """Delete at least byte_count bytes, or everything. Jobs that wait for a retry go first, then the oldest."""
         target_bytes = self.size_bytes - byte_count
         while self.jobs and (excess_bytes := self.size_bytes - target_bytes) > 0:
-            job_key, tasks = min(self.jobs, key=lambda key: (key in self._running_keys, key)), []
+            job_key, tasks = min(self.jobs, key=lambda key: (key not in self._ended_keys, key)), []
+            if keeps_running_jobs and job_key not in self._ended_keys:
+                break
             for task, entry in self.jobs[job_key].items():
                 tasks.append(task)
                 if (excess_bytes := excess_bytes - sum(self.sizes.get(each, 0) for each in entry.digests)) <= 0:

@@ -73,7 +73,7 @@ class CheckpointService:
                     for key in job_keys:
                         if key in deleted_keys or states.get(key) == "succeeded":
                             await cache.drop_checkpoints(key, list(cache.jobs.get(key, ())))
-                    await cache.evict_bytes(-self._get_allowance())
+                    await cache.evict_bytes(-self._get_allowance(), keeps_running_jobs=True)
             await asyncio.sleep(COLLECTION_INTERVAL_S)
 
     def read_entries(self, digests: list[bytes]) -> list[BlobEntry]:
