@@ -62,6 +62,23 @@ def test_identical_job_needs_no_intermediate(partitions):
     assert sum_counter(job, "reused_count") == preview.reused_count == 5
 
 
+@pytest.mark.parametrize("fitting_count", [0, 2])
+@pytest.mark.parametrize("partitions", [None, [0, 0, 1, 1, 1, 0] * 3], ids=["one partition", "two partitions"])
+def test_intermediates_beyond_half_of_the_stores_space_run_afresh(partitions, fitting_count):
+    graph = {}
+    for index in range(6):
+        graph |= {f"trim{index}": [], f"align{index}": [f"trim{index}"], f"call{index}": [f"align{index}"]}
+    cluster, first = run_first_night(make_lines(graph))
+    for store in cluster.checkpoint_stores:
+        store.available_bytes = 2 * fitting_count * BLOB_BYTES
+    lines = make_lines(graph, **{f"call{index}": {"version": 1} for index in range(6)})
+
+    job, _ = run_next_night(cluster, [first], lines, partitions=partitions)
+
+    assert sum(len(batch.stored) for log in job.logs for batch in log) == fitting_count
+    assert sum_counter(job, "reused_count") == 2 * fitting_count
+
+
 @pytest.mark.parametrize("output_bytes", [32, 100, BLOB_BYTES])
 def test_synthetic_task_is_reused_when_it_gains_or_loses_its_command_consumer(output_bytes):
     lines = [make_synthetic("a", output_bytes=output_bytes), make_synthetic("b", ["a"], sleep_ms=2000)]
@@ -228,6 +245,8 @@ def test_recomputation_takes_a_small_reused_input_from_the_sink(partitions):
     lines = make_lines(align={"version": 2}, call={"behavior": Behavior.FAILS_UNTIL_RETRY}, **options)
     job, _ = run_next_night(cluster, [first], lines, expected_state="failed", partitions=partitions)
     lose_all_blobs(cluster)
+    for store in cluster.checkpoint_stores:
+        store.drop_entries(list(store.entries))
 
     cluster.sink.retry_job(job)
     finish_job(cluster, job)

@@ -1,4 +1,4 @@
-"""Decides which outputs of unreproducible steps fit the stores, and retains those that were verified earlier."""
+"""Decides which irreplaceable outputs fit the stores, and retains those that were verified earlier."""
 
 import numpy as np
 
@@ -68,7 +68,7 @@ class OutputRetention:
         return [attempt.vertex for attempt in attempts if attempt.phase != CLOSED]
 
     def admit_output(self, vertex: int) -> bool:
-        """Return whether the stores have space to retain the output. Otherwise it only gets a checkpoint."""
+        """Return whether the stores have space to retain the output."""
         if vertex not in self._admitted and (blob := self._outputs.find_blob(vertex)):
             available_bytes = self._checkpoints.query_available_bytes() or 0
             if self._admitted_bytes + blob.size <= self._space_fraction * available_bytes:

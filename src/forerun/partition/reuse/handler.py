@@ -270,8 +270,13 @@ class ResultReuse:
 
     def end_hold_request(self, worker: str, replicas: list[tuple[int, bytes, bool]]) -> None:
         for attempt in self._hold_requests.end_request(worker, replicas):
-            self._parts.publisher.store_reused(attempt, is_urgent=True)
-            self._parts.recovery.resume_if_available(attempt.vertex)
+            if attempt.phase == CLOSED:  # It descends from an earlier one.
+                continue
+            if self._parts.retention.admit_output(attempt.vertex):
+                self._parts.publisher.store_reused(attempt, is_urgent=True)
+                self._parts.recovery.resume_if_available(attempt.vertex)
+            else:
+                self.discard_candidates(attempt)
         self._hold_requests.send_requests()
 
     def _end_deferrals(self, vertices: list[int]) -> None:

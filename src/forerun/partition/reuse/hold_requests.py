@@ -72,7 +72,7 @@ class HoldRequests:
         for worker in [worker for worker in self._queues if worker not in self._requests]:
             if (responsive_since := get_responsive_since(worker)) is None:
                 self._interrupt_request(worker, list(self._queues.pop(worker)))
-            else:
+            elif self._parts.checkpoints.table.query_available_bytes() is not None:  # The reply needs an admission.
                 self._send_request(worker, responsive_since)
         self._other_workers = None
         self._interrupted = {attempt: each for attempt, each in self._interrupted.items() if attempt.phase != CLOSED}
