@@ -1,6 +1,7 @@
 """max_failed_inputs."""
 
 from dataclasses import replace
+from itertools import permutations
 
 import pytest
 
@@ -466,6 +467,26 @@ def test_success_beside_failing_audits_outlasts_its_worker_and_scheduler():
     finish_job(cluster, job, "failed")
 
     assert job.get_failures().get("cohort") == NOT_OMISSIBLE_MESSAGE
+
+
+@pytest.mark.parametrize("healthy_indices", list(permutations(range(3), 2)), ids=str)
+@pytest.mark.parametrize("worker_count", [3, 4])
+def test_bad_sample_is_omitted_although_a_broken_worker_fails_it_sooner(worker_count, healthy_indices):
+    slowdowns = dict(zip(healthy_indices, (1, 2), strict=True)) | {3: 3}
+    workers = [replace(each, slowdown=slowdowns.get(index, 1)) for index, each in enumerate(make_workers(worker_count))]
+    cluster = start_cluster(workers, tick_interval_s=0.1)
+    for index, worker in enumerate(cluster.list_workers()):
+        worker.executor.missing_versions = set() if index in slowdowns else {1}
+    good, bad = (
+        Program(duration_s=1, version=1),
+        Program(Behavior.ALWAYS_FAILS, duration_s=1, version=1, exit_status=65),
+    )
+    lines = [make_command(f"s{index}/call", [], good if index else bad, step="call") for index in range(4)]
+    job = cluster.submit_job([*lines, make_synthetic("cohort", [each["id"] for each in lines], max_failed_inputs=1)])
+
+    finish_job(cluster, job, "failed")
+
+    assert list(job.get_failures()) == ["s0/call"]
 
 
 @pytest.mark.parametrize("hung_role", [PRIMARY, AUDIT])

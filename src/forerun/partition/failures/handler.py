@@ -186,6 +186,8 @@ class FailureHandler:
         error = HeldError(attempt, role, site, failure, self._is_speculative(attempt))
         if failure.kind is ErrorKind.TASK_FAILED and attempt.role == PRIMARY:
             self.held.add_error(error)
+            if self.held.awaits_confirmation(error):
+                return
         else:
             self._apply_error(*error)
         self.apply_held_errors([attempt])
@@ -195,11 +197,12 @@ class FailureHandler:
 
     def apply_held_errors(self, attempts: list[Attempt]) -> None:
         for attempt in attempts:
-            for error in self.held.take_due_errors(attempt):
+            for error in (errors := self.held.take_due_errors(attempt)):  # The first may end the attempt.
+                history = self._attempts.get_history(attempt.vertex)
+                history.record_exit_status(attempt.id, error.site, error.failure, error.was_speculative)
+            for error in errors:
                 if attempt.awaits_result(error.role):
                     self._apply_error(*error)
-                else:  # An earlier error has ended the attempt.
-                    self._attempts.get_history(attempt.vertex).add_error_site(error.site)
 
     def _apply_error(self, attempt: Attempt, role: int, site: Site, failure: Failure, was_speculative: bool) -> None:
         vertex, kind = attempt.vertex, failure.kind

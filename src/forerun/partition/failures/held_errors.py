@@ -31,6 +31,16 @@ class HeldErrors:
         errors.append(error)
         self._attempts.set_held_error_sites(error.attempt, {each.role: each.site for each in errors})
 
+    def awaits_confirmation(self, error: HeldError) -> bool:
+        """Return whether a data error would end its attempt while the other execution may still report a second one."""
+        attempt, history = error.attempt, self._attempts.histories.get(error.attempt.vertex)
+        return (
+            not error.failure.is_inconclusive
+            and attempt.phase == AWAITS_BOTH
+            and all(each.role == error.role for each in self.errors[attempt])
+            and bool(history and history.has_only_inconclusive_errors(attempt.id))
+        )
+
     def take_due_errors(self, attempt: Attempt) -> list[HeldError]:
         if attempt not in self.errors or not self._is_due(attempt):
             return []

@@ -177,9 +177,6 @@ class TaskHistory:
         for site in sites:
             self._failed_sites[site] = self._failed_sites.pop(site, None)
 
-    def add_error_site(self, site: Site) -> None:
-        self.error_sites.add(site)
-
     def add_slow_attempt(self, attempt_id: int) -> None:
         self.slow_attempt_ids.add(attempt_id)
 
@@ -202,17 +199,26 @@ class TaskHistory:
     def get_error_roles(self, attempt_id: int) -> Set[int]:
         return self._error_roles if attempt_id == self._errors_attempt_id else set()
 
-    def record_error(self, attempt_id: int, role: int, site: Site, failure: Failure, is_speculative: bool) -> bool:
-        """Returns whether the attempt already had an error in site's domain."""
+    def has_only_inconclusive_errors(self, attempt_id: int) -> bool:
+        """Return whether the attempt has had a TASK_FAILED, but no data error."""
+        has_error = attempt_id == self._errors_attempt_id and ErrorKind.TASK_FAILED in self._errors.values()
+        return has_error and not self._data_error_domains
+
+    def record_exit_status(self, attempt_id: int, site: Site, failure: Failure, is_speculative: bool) -> None:
+        """Record the part of an error that decides about an omission. Repeating a call changes nothing."""
         if attempt_id != self._errors_attempt_id:
             self._errors_attempt_id, self._errors, self._error_roles = attempt_id, {}, set()
             self._verified_error_domains, self._data_error_domains = set(), set()
-        if (kind := failure.kind) is ErrorKind.TASK_FAILED:
+        if failure.kind is ErrorKind.TASK_FAILED:
             self.error_sites.add(site)
             self.has_data_error |= not failure.is_inconclusive
             if not (failure.is_inconclusive or is_speculative):
                 self._data_error_domains.add(site.domain)
-        if kind in ATTEMPT_LIMITS:
+
+    def record_error(self, attempt_id: int, role: int, site: Site, failure: Failure, is_speculative: bool) -> bool:
+        """Returns whether the attempt already had an error in site's domain."""
+        self.record_exit_status(attempt_id, site, failure, is_speculative)
+        if (kind := failure.kind) in ATTEMPT_LIMITS:
             self._error_roles.add(role)
             if not is_speculative:
                 self._verified_error_domains.add(site.domain)
