@@ -14,7 +14,8 @@ from tests.simulation.scenarios import (
     wait_for_commit,
 )
 from tests.simulation.test_turnover import WIDE_CPUS, add_wide_workers, drain_all, list_checkpoints
-from tests.simulation.turnover import replace_workers
+from tests.simulation.turnover import drain_workers, replace_workers
+from tests.simulation.worker import WorkerOptions
 
 NO_CHECKPOINTS = (0, 0, 0)
 
@@ -82,6 +83,19 @@ def count_retained(job):
     return sum(len(batch.stored) for log in job.logs for batch in log)
 
 
+def test_late_retention_is_logged_in_entries_of_bounded_size(monkeypatch):
+    monkeypatch.setattr("forerun.partition.commit.pipeline.MAX_BATCH_FILES", 4)
+    cluster = start_cluster(checkpoint_capacities=NO_CHECKPOINTS)
+    lines = [make_revealing(5), *(make_dated(f"s{index}/qc") for index in range(1, 20))]
+    job = cluster.submit_job([*lines, make_wide_consumer(*(line["id"] for line in lines))])
+    wait_for_commit(cluster, job["s0/qc"])
+    cluster.run_for(0.5)
+
+    assert count_retained(job) == 20
+    assert max(len(set(batch.stored).difference(batch.tasks)) for batch in job.logs[0]) == 4
+    finish_on_new_workers(cluster, job)
+
+
 def make_aligned(index, duration_s=0.1, differing_attempt_count=0, **fields):
     program = Program(duration_s=duration_s, output_bytes=BLOB_BYTES, differing_attempt_count=differing_attempt_count)
     return make_command(f"s{index}/align", [], program, group=f"s{index}", **fields)
@@ -145,6 +159,34 @@ def test_output_with_an_unnoticed_date_outlives_its_workers(output_bytes):
     job = commit_dated_outputs(cluster := start_cluster(), output_bytes)
     cluster.run_for(1)
     finish_on_new_workers(cluster, job)
+
+
+def test_drained_workers_hand_over_outputs_that_have_only_a_checkpoint():
+    job = commit_dated_outputs(cluster := start_cluster(make_workers(2)), BLOB_BYTES, 6)
+    cluster.run_for(2)
+    assert len(list_checkpoints(cluster, job)) == 6
+    holders = cluster.list_workers()
+    cluster.add_worker(WorkerOptions("remaining"))
+    cluster.run_for(2)
+    drain_workers(cluster, holders, timeout_s=1000)
+    cluster.run_until(lambda: not any(worker.is_alive for worker in holders))
+    cluster.checkpoint_stores[0].drop_entries(list(cluster.checkpoint_stores[0].entries))
+
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A full worker leaves only an evictable checkpoint")
+def test_output_that_left_full_workers_survives_the_loss_of_its_checkpoint():
+    job = commit_dated_outputs(cluster := start_cluster(make_workers(2, max_blob_count=4)), BLOB_BYTES, 12)
+    cluster.run_for(10)
+    for store in cluster.checkpoint_stores:
+        store.drop_entries(list(store.entries))
+    add_wide_workers(cluster)
+
+    cluster.run_until(lambda: not job.is_running)
+
+    assert job.record.state == "succeeded"
 
 
 def test_outputs_beyond_the_rate_limit_are_copied_when_their_day_ends():

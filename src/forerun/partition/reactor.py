@@ -120,10 +120,10 @@ class PartitionReactor:
         return self.parts.outputs.list_blob_inputs(attempt.vertex)
 
     def find_unique_output(self, task: int) -> BlobOutput | None:
-        """Return the output of an own task if it is needed and only workers hold it."""
+        """Return the output of an own task if it is needed and no majority of stores holds it."""
         outputs, vertex = self.parts.outputs, self.parts.tasks.get_vertex(task)
         blob = outputs.find_blob(vertex)
-        if blob is None or vertex >= self.parts.tasks.task_count or outputs.is_stored(vertex):
+        if blob is None or vertex >= self.parts.tasks.task_count or outputs.is_published(vertex):
             return None
         return blob
 

@@ -30,7 +30,7 @@ class _Request(NamedTuple):
 
 
 class Replicator:
-    """A draining worker hands over what only it holds: to a worker that stays, or else to a store.
+    """A draining worker hands over what no other worker holds: to a worker that stays, or else to a store.
 
     An absent worker's outputs get a second copy again if that is cheaper than their expected loss.
     """
@@ -136,7 +136,9 @@ class Replicator:
             needs_copy = departing.name in holders and not remaining_count
         else:
             parts = partition.reactor.parts
-            work_s = parts.redo_costs.estimate_recomputation(parts.tasks.get_vertex(task)).work_s
+            if parts.outputs.is_checkpointed(vertex := parts.tasks.get_vertex(task)):
+                return None
+            work_s = parts.redo_costs.estimate_recomputation(vertex).work_s
             needs_copy = remaining_count == 1 and blob.size / TRANSFER_BYTES_PER_S < parts.checkpoints.turnover * work_s
         sources = [self._registry.workers[name].hello.blob_address for name in holders[:MAX_LISTED_SOURCES]]
         return (replace(blob.decode_files(), sources=sources), holders) if needs_copy else None

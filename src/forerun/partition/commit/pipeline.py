@@ -175,14 +175,15 @@ class CommitPipeline:
         del self._verified[: len(attempts)]
         vertices = np.fromiter([attempt.vertex for attempt in attempts], np.int32)
         self._unreferenced_vertices = self._outputs.drop_commit_references(vertices)
-        retained = self._outputs.take_retained_vertices(vertices)
+        retained, has_later_retained = self._outputs.take_retained_vertices(vertices, MAX_BATCH_FILES)
         values, blobs = self._select_logged_values(attempts, vertices)
         blobs |= {vertex: self._outputs.locate_blobs(vertex) for vertex in retained}
         failure_count = _count_fitting_failures(self._failures)
         self._failures, later_failures = self._failures[:failure_count], self._failures[failure_count:]
         if attempts or self._failures:
             self._committed_at = self._instructions.get_wall_time()
-        self._is_settlement_recorded = self.count_unsettled() == len(attempts) + len(self._failures)
+        if not has_later_retained:  # A failed job takes no further entry.
+            self._is_settlement_recorded = self.count_unsettled() == len(attempts) + len(self._failures)
         stored = list(map(self._tasks.get_task, retained))
         batch = self.in_flight = replace(self._build_batch(attempts, vertices, values, domains), stored=stored)
         self._statistics.add_counts(
@@ -191,6 +192,7 @@ class CommitPipeline:
         self._logged_attempts = attempts + self._superseded
         self._failures, self._superseded, self._successes, self._adopted_ids = later_failures, [], [], None
         self._is_urgent = bool(later_failures or (self._verified and len(attempts) < MAX_BATCH_TASKS))
+        self._is_urgent |= has_later_retained
         self._has_exports = self._has_exports and bool(self._verified)
         if batch.omitted_inputs:
             self._omitting_entries = [*self._omitting_entries, self._log_length]

@@ -160,14 +160,20 @@ class OutputTable:
     def has_unlogged_retained(self) -> bool:
         return bool(self._unlogged_retained)
 
-    def take_retained_vertices(self, committing: NDArray[np.int32]) -> list[int]:
-        """Return those of CommitBatch.stored for the entry that commits these vertices."""
+    def take_retained_vertices(self, committing: NDArray[np.int32], max_blob_count: int) -> tuple[list[int], bool]:
+        """Return those of CommitBatch.stored for the entry that commits these vertices, and whether more are due.
+
+        The outputs of earlier entries' tasks end with the one that reaches max_blob_count.
+        """
         if not (unlogged := self._unlogged_retained):
-            return []
-        vertices = {vertex for vertex in unlogged if self._tasks.states[vertex] == COMMITTED}
-        vertices |= unlogged.intersection(committing.tolist())
+            return [], False
+        vertices, blob_count = unlogged.intersection(committing.tolist()), 0
+        committed = [vertex for vertex in unlogged if self._tasks.states[vertex] == COMMITTED]
+        while committed and blob_count < max_blob_count:
+            vertices.add(vertex := committed.pop())
+            blob_count += len(self.locate_blobs(vertex))
         unlogged -= vertices
-        return sorted(vertices)
+        return sorted(vertices), bool(committed)
 
     def select_retained_digests(self, blobs: dict[int, PublishedBlobs]) -> frozenset[bytes]:
         """Return those of the blobs, given by vertex, that belong to no published task."""

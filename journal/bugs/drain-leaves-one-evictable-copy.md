@@ -1,0 +1,13 @@
+# A drain left an output on one store's disk
+
+**Found by** a model-run test of the core.
+
+**How it showed.** Both holders of 12 outputs with an unnoticed date drained, while two other workers stayed. One store's disk was then replaced, and 5 consumers failed for good.
+
+**Cause.** A draining worker skipped every output that the stores could supply, which includes a checkpoint on a single store. That became the normal case when every command's output got one.
+
+**Fix.** Only an output on a majority of stores is skipped. No other fix was tried. If no worker stays, a checkpoint is still the only copy.
+
+**Cost.** A drain transfers its checkpointed outputs too. That was not measured.
+
+**Test.** `test_drained_workers_hand_over_outputs_that_have_only_a_checkpoint` in `tests/simulation/test_unreproducible.py`.
