@@ -13,9 +13,15 @@ duplicate has a slot after 16 times the expected duration, the execution is stop
 that timeout by 4, so an execution that is merely slow still ends.
 
 **Rejected on paper.** Restarting at the duplicate's threshold of 4 would repeat every task on the slower of two unequal workers.
-Restarting while both executions run would kill any first execution of a step that takes over an hour. So if both hang and no slot
-is idle, only `timeout_s` ends them: nothing tells that from a busy cluster.
+Restarting every outlier whose partner still runs would kill each long task of a step whose short ones end first.
 
-**Cost.** In the simulator, an audit that is 100 times slower than its primary of 1 s loses its first 36 s.
+**Both executions hang, and no slot is idle.** That case first stayed open, because nothing tells it from a busy cluster. It need not be
+told apart if the wrong guess is cheap. Once only outliers hold the slots that a duplicate could get, the youngest primary among them is
+restarted. That slot then holds no outlier until a timeout 4 times as long has passed, so the others run on. The audit's timeout had to
+change too: it counted from the attempt's launch, and so included the primary's hang.
+
+**Cost.** In the simulator, an audit that is 100 times slower than its primary of 1 s loses its first 36 s. Of three healthy tasks of 700 s that
+fill two workers after one of 1 s, two primaries are restarted, after 149 s and 580 s. A step whose first executions fill the cluster for over
+16 hours loses one of them in the same way.
 
 **Tests.** `tests/simulation/test_hung_executions.py`.

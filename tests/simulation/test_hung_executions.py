@@ -106,7 +106,6 @@ def test_hang_on_the_only_healthy_host_ends_in_a_failure_that_is_not_omitted(mon
     assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a result or an idle slot, nothing is repeated")
 def test_attempt_whose_executions_hang_in_the_only_two_slots_runs_again():
     cluster = start_cluster(make_workers(2, slots=1), tick_interval_s=1)
     script_executions(cluster, {PRIMARY: [1, HANG], AUDIT: [1, HANG]})
@@ -115,3 +114,36 @@ def test_attempt_whose_executions_hang_in_the_only_two_slots_runs_again():
     cluster.run_for(600)
 
     assert job.record.state == "succeeded"
+
+
+@pytest.mark.parametrize(("worker_count", "slots", "cpus"), [(2, 3, 1), (4, 1, 1), (2, 3, 2)])
+def test_attempts_that_hang_in_every_usable_slot_run_again(worker_count, slots, cpus):
+    cluster = start_cluster(make_workers(worker_count, slots=slots), tick_interval_s=1)
+    attempt_count = worker_count * (slots // cpus) // 2
+    script_executions(cluster, {role: [1] + [HANG] * attempt_count for role in (PRIMARY, AUDIT)})
+    job = cluster.submit_job([line | {"cpus": cpus} for line in make_step(attempt_count + 3)])
+
+    cluster.run_until(lambda: not job.is_running, timeout_s=3000)
+
+    assert job.record.state == "succeeded"
+
+
+def test_first_attempt_of_a_step_that_hangs_in_the_only_two_slots_runs_again(monkeypatch):
+    monkeypatch.setattr(stragglers, "UNKNOWN_OUTLIER_S", 21)
+    cluster = start_cluster(make_workers(2, slots=1), tick_interval_s=1)
+    script_executions(cluster, {PRIMARY: [HANG], AUDIT: [HANG]})
+    job = cluster.submit_job(make_step(1))
+    cluster.run_for(16 * 21)
+    assert len(cluster.executions) == 2
+
+    finish_job(cluster, job)
+
+
+def test_long_tasks_in_every_slot_cost_restarts_of_one_primary_in_each_domain():
+    cluster = start_cluster(make_workers(2, slots=3), tick_interval_s=1)
+    script_executions(cluster, {role: [1, 700, 700, 700, 700, 700] for role in (PRIMARY, AUDIT)})
+    job = cluster.submit_job(make_step(4))
+
+    cluster.run_until(lambda: not job.is_running, timeout_s=1400)
+
+    assert len(cluster.executions) <= 2 * 4 + 2

@@ -1,6 +1,6 @@
 """Duplicates the executions that run too slowly, or on an absent worker."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 from forerun.messages.worker import AUDIT, PRIMARY, PartitionKey
 from forerun.partition.reactor import PartitionReactor
@@ -15,6 +15,7 @@ BRIEF_SILENCE_S = MAX_TIMEOUT_CHECKS * LIVENESS_INTERVAL_S  # The longest timeou
 STRAGGLER_FACTOR = 4
 OUTLIER_FACTOR = 16  # Applies to a restart, which discards work, and to an attempt that has no result to compare with.
 UNKNOWN_OUTLIER_S = 3600.0  # Nothing tells a hang from a long first execution of a step, but the wait must end.
+STALL_CHECK_INTERVAL_S = 5.0
 
 
 class Duplicator:
@@ -22,6 +23,7 @@ class Duplicator:
         self._tables = tables
         self._executions = tables.executions
         self._partitions = partitions
+        self._next_stall_check_at = 0.0
 
     def duplicate_absent(self) -> None:
         """Duplicate the executions of absent workers, unless all were absent and more are about to return."""
@@ -41,23 +43,65 @@ class Duplicator:
             if execution.is_suspect and self._executions.find_latest(attempt, execution.role) is not execution:
                 continue
             reactor = self._partitions[attempt.partition_key].reactor
-            # Each slow predecessor multiplies the timeout, in case the task itself is what takes long.
-            scaled_s = elapsed_s / STRAGGLER_FACTOR ** self._count_slow_predecessors(reactor, execution)
+            scaled_s = self._scale_elapsed_s(reactor, execution, elapsed_s)
             if not execution.is_suspect and self._needs_duplicate(reactor, execution, scaled_s):
                 reactor.record_slow_execution(attempt, execution.site, elapsed_s)
                 reactor.parts.attempts.get_history(attempt.vertex).add_slow_attempt(attempt.id)
                 self._executions.duplicate_execution(execution)
             elif execution_id not in load.blocked and self._needs_restart(reactor, execution, scaled_s):
-                reactor.parts.attempts.get_history(attempt.vertex).record_restart(attempt.id, execution.site, elapsed_s)
-                reactor.parts.attempts.update_requirements(attempt)
-                self._executions.restart_execution(execution)
+                self._restart_execution(execution, elapsed_s)
 
-    def _count_slow_predecessors(self, reactor: PartitionReactor, execution: Execution) -> int:
+    def restart_if_stalled(self, now: float) -> None:
+        """Restart the youngest primary that may hang with its audit, if outliers hold all slots for a duplicate."""
+        if now < self._next_stall_check_at:
+            return
+        self._next_stall_check_at = now + STALL_CHECK_INTERVAL_S
+        loads = [load for load in self._tables.loads.by_name.values() if load.worker.is_responsive]
+        overdue = {each: elapsed_s for load in loads for each, elapsed_s in self._iterate_overdue_primaries(load)}
+        stalled = {load for load in loads if overdue and self._has_only_outliers(load, now)}
+        for execution in sorted(overdue, key=overdue.__getitem__) if stalled else ():
+            if (allowed := self._list_allowed_loads(execution)) and stalled.issuperset(allowed):
+                return self._restart_execution(execution, overdue[execution])
+
+    def _iterate_overdue_primaries(self, load: WorkerLoad) -> Iterator[tuple[Execution, float]]:
+        assigned = self._executions.by_worker.get(load.worker.name, {})
+        for execution_id, elapsed_s in load.long_running.items():
+            execution = assigned.get(execution_id)
+            if execution is None or execution.role != PRIMARY or execution_id in load.blocked:
+                continue
+            attempt, reactor = execution.attempt, self._partitions[execution.attempt.partition_key].reactor
+            has_samples = reactor.parts.costs.estimate_duration_quantile_s(attempt.vertex, 1)
+            scaled_s = self._scale_elapsed_s(reactor, execution, elapsed_s)
+            if (
+                _is_outlier(reactor, attempt, scaled_s / (STRAGGLER_FACTOR if has_samples else OUTLIER_FACTOR))
+                and self._find_expected_s(reactor, execution) is None
+                and self._executions.find_latest(attempt, PRIMARY) is execution
+            ):
+                yield execution, elapsed_s
+
+    def _has_only_outliers(self, load: WorkerLoad, now: float) -> bool:
+        for execution in self._executions.list_running(load.worker.name):
+            reactor = self._partitions[execution.attempt.partition_key].reactor
+            elapsed_s = load.long_running.get(execution.id, now - execution.changed_at)
+            scaled_s = self._scale_elapsed_s(reactor, execution, elapsed_s)
+            if not _is_outlier(reactor, execution.attempt, scaled_s / STRAGGLER_FACTOR):
+                return False
+        return True
+
+    def _restart_execution(self, execution: Execution, elapsed_s: float) -> None:
+        attempt = execution.attempt
+        attempts = self._partitions[attempt.partition_key].reactor.parts.attempts
+        attempts.get_history(attempt.vertex).record_restart(attempt.id, execution.site, elapsed_s)
+        attempts.update_requirements(attempt)
+        self._executions.restart_execution(execution)
+
+    def _scale_elapsed_s(self, reactor: PartitionReactor, execution: Execution, elapsed_s: float) -> float:
+        """Each slow predecessor multiplies the timeouts, in case the task itself is what takes long."""
         workers, history = self._tables.registry.workers, reactor.parts.attempts.histories.get(execution.attempt.vertex)
         count = sum(workers[each.site.worker].is_responsive for each in iterate_duplicates(execution.original))
         if history:  # The errors of duplicates can end an attempt whose slow execution would have succeeded.
             count += history.restart_count + len(history.slow_attempt_ids - {execution.attempt.id})
-        return count
+        return elapsed_s / float(STRAGGLER_FACTOR**count)
 
     def _needs_duplicate(self, reactor: PartitionReactor, execution: Execution, elapsed_s: float) -> bool:
         """Compare the wait with the cost of a duplicate: its expected duration, and the horizon of a worker's queue."""
@@ -93,6 +137,9 @@ class Duplicator:
         if execution.role > AUDIT:
             longest_s = reactor.parts.costs.estimate_duration_quantile_s(attempt.vertex, 1)
             return longest_s or reactor.parts.redo_costs.estimate_recomputation(attempt.vertex).path_s
+        history = reactor.parts.attempts.histories.get(attempt.vertex)
+        if history and history.restart_count and attempt.duration_s:  # The primary may have started late.
+            return attempt.duration_s
         partner = self._find_partner(execution)
         ended_at = attempt.reported_at or (partner.changed_at if partner and not partner.cpus else 0)
         return max(ended_at - attempt.launched_at, 0) if ended_at else None

@@ -442,6 +442,7 @@ class Scheduler:
         loads, is_busy = tables.loads.by_name, tables.executions.is_busy
         tables.registry.check_liveness(lambda name: is_busy(name) or loads[name].disk_usage > DEPTH_FIRST_USAGE)
         self._disks.reduce_usage(now)
+        self._duplicator.restart_if_stalled(now)
         tables.executions.compact_tables()
         tables.speeds.update_slow_workers()
         for worker in tables.registry.expire_workers():
