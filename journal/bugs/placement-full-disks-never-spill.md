@@ -38,9 +38,21 @@ of 10 ms and small stores, still had 13 that stopped. They showed five more caus
 Releasing every unaudited output caused needless rollbacks, because the other executions of its consumers lost their input. Only the
 last of a chain is released now.
 
-**Still open.** In the last search, of about 120 cohorts, none stopped beside stores with space. Eight stopped beside stores that held
-ten outputs or none. Seven of those had several partitions, and an output that another partition reads is never evicted. The eighth had
+**Outputs for other partitions.** In the next search, of about 120 cohorts, none stopped beside stores with space. Eight stopped beside stores that held
+ten outputs or none. Seven of those had several partitions, and an output that another partition reads was never evicted. The eighth had
 chains of 10 ms tasks and repeated failovers, and was not examined further.
+
+Such outputs are now evicted too, unless a consumer has reported them missing and its attempts have not ended. The consumer's launches wait for its
+remote inputs as for its own. Two attempts failed:
+
+- Protecting a requested output until all its consumers had committed filled the disks again, because each is also read after the cohort step.
+  The message `RequestsEnded` replaced that.
+- Evicting at the usual stall discarded outputs on disks that were only above their budget, which an existing test caught. An exported output
+  now stays until an execution has failed on its worker.
+
+**Still open.** Of 60 further random cohorts beside stores that held three outputs or none, 10 had not ended after 1,200 s before that change, and 3 after it.
+In two, with one partition and workers of 4 slots and 1, the inputs of outstanding audits fill the slower worker's disk, and awaited inputs are never evicted.
+The third recomputed 1,526 outputs, and was not examined further.
 
 **Cost.** A worker with a small disk now sends outputs to the stores even if other workers have space. That was not measured.
 

@@ -83,9 +83,18 @@ def test_chains_are_evicted_and_recomputed_beside_full_stores(duration_s):
     run_cohort(start_small_cluster(workers, 0), 24, timeout_s=900, duration_s=duration_s, chain_length=3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An output that another partition reads is never evicted")
 def test_outputs_for_another_partition_leave_the_disks_beside_full_stores():
     cluster = start_small_cluster(make_workers(2, **SMALL_DISK), 0)
     job = cluster.submit_job(make_cohort(48), partitions=[0] * 48 + [1] * 97)
     cluster.run_for(150)
+    assert job.record.state == "succeeded"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An input that a launched task awaits is never evicted")
+def test_audits_run_on_a_disk_that_their_inputs_have_filled_beside_full_stores():
+    disk = SMALL_DISK | {"max_blob_count": 10, "disk_blob_count": 14}
+    workers = [WorkerOptions(f"host-{index}", count, **disk) for index, count in enumerate((4, 1))]
+    cluster = start_small_cluster(workers, 0, scheduler_count=2)
+    job = cluster.submit_job(make_cohort(48, chain_length=2), partitions=[0] * 193)
+    cluster.run_for(300)
     assert job.record.state == "succeeded"

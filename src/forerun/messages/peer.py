@@ -42,6 +42,12 @@ class Missing(Message):
     has_checkpoint_failed: bool = False
 
 
+class RequestsEnded(Message):
+    """Consumer to producer: the attempts for which it has sent Missing have ended, so these outputs may be evicted."""
+
+    tasks: list[int]
+
+
 class NotLoaded(Message):
     """Answers a Subscribe that arrived before the partition was loaded."""
 
@@ -106,7 +112,18 @@ class UnreproducibleSteps(Message):
 
 
 StepMessage = StepQuery | StepReport | UnreproducibleSteps
-EdgeMessage = Subscribe | Consumed | Missing | NotLoaded | Snapshot | Outputs | Superseded | Blocked | Unrecoverable
+EdgeMessage = (
+    Subscribe
+    | Consumed
+    | Missing
+    | RequestsEnded
+    | NotLoaded
+    | Snapshot
+    | Outputs
+    | Superseded
+    | Blocked
+    | Unrecoverable
+)
 
 
 class Envelope(Message):

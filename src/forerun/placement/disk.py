@@ -10,6 +10,7 @@ from forerun.partition.state.attempts import AWAITS_AUDIT, AWAITS_PRIMARY
 from forerun.partition.state.outputs import BlobOutput
 from forerun.placement.batches import Subqueue
 from forerun.placement.loads import WorkerLoad
+from forerun.placement.registry import REPEATED_FAULT_WINDOW_S
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.placement.waiting import SubqueueKey
 
@@ -53,11 +54,11 @@ class DiskPressure:
         stalled, self._irreducible = self._find_stalled(loads), set()
         for load in loads:
             if load.disk_usage > SURPLUS_USAGE:
-                outcomes = [self._free_space(each, load, load in stalled) for each in self._partitions.values()]
+                outcomes = [self._free_space(each, load, load in stalled, now) for each in self._partitions.values()]
                 if load.is_disk_full and not any(outcomes):
                     self._irreducible.add(load)
 
-    def _free_space(self, partition: Partition, load: WorkerLoad, may_evict: bool) -> bool:
+    def _free_space(self, partition: Partition, load: WorkerLoad, may_evict: bool, now: float) -> bool:
         """Take the cheapest step that applies. Returns whether the partition has space to free, now or later."""
         parts, unused = partition.reactor.parts, list(self._list_unused_outputs(partition, load))
         kept_count = 1 if load.is_disk_full else 2
@@ -71,8 +72,10 @@ class DiskPressure:
                 return True
             # The producer of a remote input keeps a copy for as long as it is needed.
             released = [blob for vertex, blob in by_vertex.items() if vertex >= parts.tasks.task_count]
-            # This scheduler cannot tell whether another partition's tasks are about to read an exported output.
-            evictable = [each for each in own if not (parts.exports.is_exported[each] or _is_awaited(partition, each))]
+            evictable = [each for each in own if not _is_awaited(partition, each)]
+            # Another partition may be about to read an exported output, so that stays until an execution has failed.
+            if now >= load.worker.backoff_until + REPEATED_FAULT_WINDOW_S:
+                evictable = [each for each in evictable if not parts.exports.is_exported[each]]
             if not released and ((unaudited := _list_unaudited_holds(partition, load)) or evictable):
                 if may_evict:
                     evicted = [by_vertex[vertex] for vertex in _select_needed_last(partition, evictable)]
@@ -140,10 +143,10 @@ def has_recomputation_backlog(subqueue: Subqueue) -> bool:
     such tasks would fill the disks with outputs that no consumer has the space to read.
     """
     parts = subqueue.partition.reactor.parts
-    return (
-        len(parts.recovery.lost_sizes) >= subqueue.candidates.pool.slot_count
-        and parts.recovery.lost_bytes > parts.checkpoints.table.max_free_bytes
-    )
+    if len(parts.recovery.lost_sizes) < subqueue.candidates.pool.slot_count:
+        return False
+    stores = parts.checkpoints.table  # A partition that only reads large outputs has not asked them yet.
+    return stores.query_available_bytes() is None or parts.recovery.lost_bytes > stores.max_free_bytes
 
 
 def _count_other_copies(partition: Partition, blob: BlobOutput, load: WorkerLoad) -> int:
@@ -177,7 +180,7 @@ def _count_domains_with_space(loads: list[WorkerLoad]) -> int:
 
 def _is_awaited(partition: Partition, vertex: int) -> bool:
     parts = partition.reactor.parts
-    return any(
+    return parts.exports.is_requested(vertex) or any(
         parts.tasks.is_live(each) or each in parts.attempts.auxiliary for each in parts.tasks.get_consumers(vertex)
     )
 

@@ -54,6 +54,7 @@ class Exports:
         self._vertices = {partition: producers[graph.export_partitions == partition] for partition in partitions}
         self._needed = {partition: np.ones(len(vertices), np.bool_) for partition, vertices in self._vertices.items()}
         self._unretired = self._vertices.copy()  # Those that the partition may need, if only for a recomputation.
+        self._requested: dict[int, set[int]] = {}  # By partition: the tasks with a Missing and no RequestsEnded.
 
     def is_subscriber(self, partition: int, epoch: int) -> bool:
         return partition in self._subscribers and self._subscribers[partition].epoch == epoch
@@ -62,6 +63,7 @@ class Exports:
         if owner.epoch < self._subscribers.get(partition, owner).epoch:
             return
         self._subscribers[partition] = owner
+        self._requested[partition] = set()
         self.set_needed(partition, tasks, True)
         first_task = self._tasks.first_task
         vertices = [task - first_task for task in tasks]
@@ -83,6 +85,17 @@ class Exports:
         changed = vertices[self._needed[partition][edges] != needed]
         self._needed[partition][edges] = needed
         self._outputs.change_references(changed, 1 if needed else -1)
+
+    def record_request(self, partition: int, task: int) -> None:
+        self.set_needed(partition, [task], True)
+        self._requested[partition].add(task)
+
+    def end_requests(self, partition: int, tasks: list[int]) -> None:
+        self._requested[partition].difference_update(tasks)
+
+    def is_requested(self, vertex: int) -> bool:
+        """Return whether a launched task of another partition has asked for the output, and may not have read it."""
+        return any(self._tasks.get_task(vertex) in tasks for tasks in self._requested.values())
 
     def retire_tasks(self, partition: int, tasks: list[int]) -> None:
         vertices = np.array(tasks, np.int32) - np.int32(self._tasks.first_task)

@@ -9,7 +9,7 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from forerun.lineage.tasks import COMMITTED, TaskTable
-from forerun.messages.peer import Consumed, EdgeMessage, Missing, RemoteOutput, Snapshot, Subscribe
+from forerun.messages.peer import Consumed, EdgeMessage, Missing, RemoteOutput, RequestsEnded, Snapshot, Subscribe
 from forerun.partition.interfaces import Instructions
 from forerun.partition.state.outputs import OutputTable
 from forerun.sink.records import Ownership
@@ -84,11 +84,14 @@ class Imports:
 
     def send_consumed(self) -> None:
         """Tell the producers which of their outputs this partition has released."""
+        self.send_to_producers(Consumed, self._outputs.take_released_remote_vertices())
+
+    def send_to_producers(self, message_type: type[Consumed | RequestsEnded], vertices: list[int]) -> None:
         tasks_by_partition: dict[int, list[int]] = {}
-        for task in map(self._tasks.get_task, self._outputs.take_released_remote_vertices()):
+        for task in map(self._tasks.get_task, vertices):
             tasks_by_partition.setdefault(self._find_partition(task), []).append(task)
         for partition, tasks in tasks_by_partition.items():
-            self._send_if_synchronized(partition, Consumed(tasks))
+            self._send_if_synchronized(partition, message_type(tasks))
 
     def list_unretired(self) -> list[int]:
         return [vertex for subscription in self.subscriptions.values() for vertex in subscription.unretired]

@@ -4,7 +4,7 @@ from typing import Protocol
 
 from forerun.lineage.tags import TASK_MASK
 from forerun.lineage.tasks import AUDITED, COMMITTED, VERIFIED, TaskTable
-from forerun.messages.peer import Missing
+from forerun.messages.peer import Missing, RequestsEnded
 from forerun.messages.worker import AUDIT, RECOMPUTE, Failure
 from forerun.partition.edges.exports import Exports
 from forerun.partition.edges.imports import Imports
@@ -12,7 +12,7 @@ from forerun.partition.failures.absence import AbsentOutputs
 from forerun.partition.failures.retries import Site
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions, Replicas
-from forerun.partition.state.attempts import Attempt, AttemptTable
+from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable
 from forerun.partition.state.outputs import OutputTable
 
 CHECK_INTERVAL_S = 0.25
@@ -52,7 +52,7 @@ class Recovery:
         instructions: Instructions,
     ) -> None:
         self.missing: dict[int, list[tuple[Attempt, int]]] = {}  # Vertex -> the (attempt, role) that wait for it.
-        self.lost_sizes: dict[int, int] = {}  # By vertex, of those that own tasks have committed.
+        self.lost_sizes: dict[int, int] = {}  # By vertex, of those that are committed.
         self.lost_bytes = 0  # Their sum.
         self.absent = absent
         self._tasks = tasks
@@ -66,6 +66,7 @@ class Recovery:
         self._unchecked: list[int] = []
         self._suspended_audits: set[Attempt] = set()
         self._uncopied: dict[int, Attempt] = {}  # By vertex: reused attempts whose present holders lack the output.
+        self._requesters: dict[int, list[Attempt]] = {}  # By remote input: the attempts that have waited for it.
         self._next_check_at = 0.0
         self._reuse: ReuseHooks | None = None
 
@@ -80,7 +81,7 @@ class Recovery:
         if vertex not in self.missing:
             self.missing[vertex] = []
             self._unchecked.append(vertex)
-            if vertex < self._tasks.task_count and self._tasks.states[vertex] == COMMITTED:
+            if self._tasks.states[vertex] == COMMITTED:
                 self.lost_sizes[vertex] = int(self._outputs.unpublished_bytes[vertex])
                 self.lost_bytes += self.lost_sizes[vertex]
 
@@ -88,6 +89,8 @@ class Recovery:
         """Start restoring the unavailable inputs of an execution, and request it again when the last one is back."""
         for vertex in unavailable_vertices:
             self.request_output(vertex)
+            if vertex >= self._tasks.task_count:
+                self._requesters.setdefault(vertex, []).append(attempt)
         self.missing[unavailable_vertices[-1]].append((attempt, role))
         if role == AUDIT:
             self._suspended_audits.add(attempt)
@@ -119,7 +122,7 @@ class Recovery:
         vertex = task - self._tasks.first_task
         is_current = self._tasks.is_live(vertex) and self._tasks.get_attempt_id(vertex) == missing.attempt_id
         if is_current or self._tasks.states[vertex] in (VERIFIED, COMMITTED):  # Otherwise a Superseded is in flight.
-            self._exports.set_needed(partition, [task], True)
+            self._exports.record_request(partition, task)
             if blob := self._outputs.find_blob(vertex):
                 self._replicas.remove_holders(task, blob.digest, missing.failed_holders)
             if missing.has_checkpoint_failed:
@@ -129,6 +132,7 @@ class Recovery:
     def check_missing(self, now: float) -> None:
         vertices, self._unchecked = self._unchecked, []
         if now >= self._next_check_at:
+            self._end_remote_requests()
             vertices = list(self.missing)
             self._next_check_at = now + max(CHECK_INTERVAL_S, len(vertices) * MIN_CHECK_INTERVAL_PER_OUTPUT_S)
         tasks, absent = self._tasks, []
@@ -145,6 +149,15 @@ class Recovery:
         for vertex in self.absent.select_lost(absent, blocking, now) if absent else ():
             if tasks.has_output(vertex):  # Otherwise it descends from an attempt that this loop has superseded.
                 self._restore_output(vertex)
+
+    def _end_remote_requests(self) -> None:
+        for attempts in self._requesters.values():
+            while attempts and attempts[-1].phase == CLOSED:
+                attempts.pop()
+        ended = [vertex for vertex, attempts in self._requesters.items() if not (attempts or vertex in self.missing)]
+        for vertex in ended:
+            del self._requesters[vertex]
+        self._imports.send_to_producers(RequestsEnded, ended)
 
     def resume_if_available(self, vertex: int) -> bool:
         """End the wait for a missing output if it is back, or no longer needed. Returns whether it has ended."""
