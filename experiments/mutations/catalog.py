@@ -79,7 +79,9 @@ MUTATIONS = {
         "partition/reactor", "self.parts.imports.reset_subscriptions(scheduler)", "pass"
     ),
     "never-report-consumed": edit_source(
-        "partition/edges/imports", "self._send_if_synchronized(partition, Consumed(tasks))", "pass"
+        "partition/edges/imports",
+        "self.send_to_producers(Consumed, self._outputs.take_released_remote_vertices())",
+        "pass",
     ),
     "ignore-memory": edit_source(
         "worker/slots/machine",
