@@ -176,14 +176,24 @@ class StorePool:
             discard_tasks(tasks.values())
 
     async def run_on_all(self, operation: Callable[[StoreLink], Coroutine[Any, Any, T]]) -> dict[str, T]:
-        """Like run_on_majority, but after a success the other stores continue, up to MAX_LAGGING_OPERATIONS each."""
+        """Like run_on_majority, but after a success the other stores continue, up to MAX_LAGGING_OPERATIONS each.
+
+        They also continue after a StoreFullError. Otherwise each repetition would start their transfers again.
+        """
         tasks = {name: asyncio.create_task(operation(link)) for name, link in self.links.items()}
-        try:
-            results = await self._wait_for_majority(tasks)
+
+        def detach_pending_tasks() -> None:
             for name, lagging in self._lagging.items():
                 if not tasks[name].done() and len(lagging) < MAX_LAGGING_OPERATIONS:
                     lagging.add_task(tasks.pop(name))
+
+        try:
+            results = await self._wait_for_majority(tasks)
+            detach_pending_tasks()
             return results
+        except StoreFullError:
+            detach_pending_tasks()
+            raise
         finally:
             discard_tasks(tasks.values())
 

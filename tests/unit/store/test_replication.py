@@ -70,6 +70,22 @@ async def test_store_that_never_answers_holds_a_bounded_number_of_operations():
 
 
 @run_async
+async def test_store_with_space_finishes_its_transfer_although_a_majority_is_full():
+    pool, release, finished = create_pool(), asyncio.Event(), asyncio.Event()
+
+    async def store_unless_full(link):
+        if link.name != "c":
+            raise StoreFullError("disk full")
+        await release.wait()
+        finished.set()
+
+    with pytest.raises(StoreFullError):
+        await pool.run_on_all(store_unless_full)
+    release.set()
+    await asyncio.wait_for(finished.wait(), 10)
+
+
+@run_async
 async def test_publication_sends_each_store_bounded_batches_and_reports_only_what_a_majority_lacks(monkeypatch):
     *supplied, late, lost = digests = [index.to_bytes(32) for index in range(2 * MAX_BATCH_BLOBS)]
     requests = []
