@@ -15,4 +15,4 @@ store that finds damage still reports `ready`, with `repairing damage`. The cost
 **Test.** In `tests/unit/store/test_blob_storage.py` and `tests/cluster/test_store_replacement.py`.
 
 A reading of the code suggested that a store which had been full is `ready` too early as well. Four runs with a full disk and 32 to 40 MB of missed
-results did not show it, so nothing was changed.
+results did not show it, so nothing was changed then. A slower link [did](ready-after-full-disk-without-results.md).

@@ -1,8 +1,10 @@
 """Clusters on small file systems that jobs, or another program, fill."""
 
+import fcntl
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from contextlib import ExitStack, contextmanager, suppress
@@ -47,6 +49,20 @@ def mount_small_disk(path, size_mb):
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
         assert holder.stdout.readline()
         yield SmallDisk(holder.pid, path)
+
+
+@contextmanager
+def delay_reads(path):
+    """Block every other open of path with a lease."""
+
+    def acquire_lease():
+        with suppress(BlockingIOError):  # A store has the file open.
+            return fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK) == 0
+
+    with open(path, "rb") as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # Ignored by default, unlike SIGIO.
+        wait_until(acquire_lease)
+        yield
 
 
 class SmallCluster(ProcessCluster):
@@ -110,6 +126,27 @@ def test_job_that_fills_every_store_leaves_the_reserve_and_continues_after_a_del
     assert "new: Results wait for disk space" in status
     cluster.run_command("delete", "old")
     cluster.check_results("new")
+
+
+def test_store_that_was_full_is_ready_only_with_the_results_that_it_missed(cluster):
+    def get_state():
+        return cluster.client.get_status().stores[2].state
+
+    disk = cluster.disks[2]
+    disk.fill_space(8 * MEGABYTE)
+    wait_until(lambda: get_state() == "full")
+    cluster.submit_job("job", 3, 2 * MEGABYTE)
+    cluster.check_results("job")
+    pattern = "blobs/groups/*/" + "?" * 64
+    with ExitStack() as stack:
+        for source in cluster.disks[:2]:
+            for path in find_paths(source.root, pattern):
+                stack.enter_context(delay_reads(path))
+        disk.free_space()
+        wait_until(lambda: get_state() != "full")
+        assert get_state() != "ready" or len(find_paths(disk.root, pattern)) == 3
+    cluster.wait_for_state("ready")
+    assert len(find_paths(disk.root, pattern)) == 3
 
 
 def test_submission_that_does_not_fit_is_refused_and_leaves_nothing(cluster, tmp_path):

@@ -13,6 +13,7 @@ from forerun.errors import FencedError, InvalidInputError
 from forerun.sink.backup import back_up_sink
 from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.restore import restore_sink
+from forerun.store.maintenance import REPAIR_INTERVAL_S
 from forerun.store.recovery.salvage import SalvagedSink
 from tests.harness.blob_files import corrupt_blobs, find_blob_path, make_reads_fail
 from tests.harness.coroutines import run_async, wait_until
@@ -318,3 +319,46 @@ async def test_salvage_saves_the_retained_outputs_of_a_submitted_and_of_a_restor
         await salvage_job(source, tmp_path / "first")
         await restore_sink(target.client, tmp_path / "first")
         await salvage_job(target, tmp_path / "second")
+
+
+@run_async
+async def test_restore_repairs_the_lost_log_segments_of_a_retried_job(tmp_path):
+    async def list_sealed_digests(log_length):
+        (segments,) = await cluster.client.list_segments(writer.job)
+        return segments and segments[-1].end_index == log_length and [each.digest for each in segments]
+
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        await writer.append_batches(5)
+        await cluster.client.cancel_job("job")
+        await wait_until(lambda: list_sealed_digests(5))
+        await cluster.client.retry_job("job")
+        writer = await continue_job(cluster)
+        await writer.append_batches(4)
+        await writer.append_batch(settled=True)
+        digests = await wait_until(lambda: list_sealed_digests(10))
+        await back_up_sink(cluster.client, tmp_path / "backup")
+        await lose_files(cluster, digests)
+        await restore_sink(cluster.client, tmp_path / "backup")
+        await writer.check_log()
+
+
+@run_async
+async def test_stores_keep_the_retained_outputs_of_a_deleted_job_during_its_restore(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        async with serve_worker_blobs(cluster, [content := os.urandom(2 << 20)]) as (sources, (digest,)):
+            await writer.append_batch({digest: sources}, retained_digests=frozenset([digest]))
+        await cluster.client.cancel_job("job")
+        await back_up_sink(cluster.client, tmp_path / "backup")
+        await cluster.client.delete_job("job")
+        await wait_until(lambda: not any(digest in cluster.list_blobs(name) for name in cluster.stores))
+        restore_job = cluster.client.restore_job
+
+        async def restore_after_collection(*arguments):
+            await asyncio.sleep(3 * REPAIR_INTERVAL_S)
+            assert await cluster.client.read_blob(digest) == content
+            return await restore_job(*arguments)
+
+        cluster.client.restore_job = restore_after_collection
+        assert (await restore_sink(cluster.client, tmp_path / "backup")).job_count == 1

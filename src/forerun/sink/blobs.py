@@ -5,7 +5,7 @@ import errno
 import math
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
@@ -35,7 +35,7 @@ from forerun.sink.blob_protocol import (
 from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool, retry_write
 from forerun.sink.records import JobRecord
 from forerun.sink.upload_chains import UploadChains
-from forerun.sink.uploads import EarlyUploader
+from forerun.sink.uploads import EarlyUploader, hold_uploads
 
 Publication = Mapping[bytes, tuple[int, Sequence[str]]]  # Digest -> size, and addresses of the workers that hold it.
 
@@ -87,6 +87,15 @@ class SinkBlobs:
     def create_uploader(self, job_id: str) -> EarlyUploader:
         return EarlyUploader(self._pool, self._blob_client, self._chains, job_id)
 
+    @contextmanager
+    def hold_uploads(self, job_id: str, bucket_key: bytes) -> Iterator[None]:
+        """Keep the stores from collecting the uploads of a job that they have not recorded yet."""
+        hold = asyncio.create_task(hold_uploads(self._pool, get_submission_bucket(job_id, bucket_key)))
+        try:
+            yield
+        finally:
+            hold.cancel()
+
     async def stage_submission(
         self,
         job_id: str,
@@ -113,21 +122,26 @@ class SinkBlobs:
         await run_for_each(adopt_with_retries, split_batches(reused_digests, MAX_BATCH_BLOBS), _STREAM_COUNT)
         return await self._stage_blobs(bucket, blobs, reused_digests)
 
-    async def restore_lost_blobs(self, job: JobRecord, blobs: Mapping[bytes, Path], are_retained: bool = False) -> bool:
+    async def restore_lost_blobs(
+        self, job: JobRecord, blobs: Mapping[bytes, bytes | Path], are_retained: bool = False
+    ) -> bool:
         """Upload those of a job's blobs that a majority lacks, and return whether there were any."""
         bucket = get_submission_bucket(job.id, job.bucket_key)
         bucket = get_staging_bucket(bucket) if are_retained else bucket
 
-        async def restore_batch(digests: list[bytes]) -> bool:
+        async def find_lost_digests(digests: list[bytes]) -> set[bytes]:
             request = VerifyBlobs(get_result_bucket(job), digests)
             replies = await self._pool.run_on_majority(lambda link: link.call(request, list[bytes]))
-            if lost := list(set(digests).intersection(*replies.values())):
-                await self._upload_blobs(bucket, {digest: blobs[digest] for digest in lost})
-            return bool(lost)
+            return set(digests).intersection(*replies.values())
 
-        batches = split_batches(blobs, MAX_BATCH_BLOBS)
-        results = [await retry_write(self._outage_timeout_s, partial(restore_batch, batch)) for batch in batches]
-        return any(results)
+        lost = {
+            digest: blobs[digest]
+            for batch in split_batches(blobs, MAX_BATCH_BLOBS)
+            for digest in await retry_write(self._outage_timeout_s, partial(find_lost_digests, batch))
+        }
+        if lost:
+            await retry_write(self._outage_timeout_s, partial(self._upload_blobs, bucket, lost))
+        return bool(lost)
 
     async def stage_commit(
         self,
@@ -254,7 +268,7 @@ class SinkBlobs:
                     await send_blobs(await link.call(CopyBlobs(bucket, list(others)), list[bytes]))
 
             await run_for_each(prepare_batch, _split_streams(list(blobs)), _STREAM_COUNT)
-            if missing and bucket == get_parent_bucket(bucket):
+            if missing and bucket in (get_parent_bucket(bucket), get_staging_bucket(bucket)):
                 await link.call(CheckSpace(await asyncio.to_thread(_sum_sizes, map(blobs.__getitem__, missing))), None)
             await run_for_each(upload_batch, _split_streams(missing), _STREAM_COUNT)
 

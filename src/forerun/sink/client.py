@@ -17,7 +17,7 @@ from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.messages.status import SchedulerStatus
 from forerun.sink import protocol
-from forerun.sink.blob_protocol import BlobSet, MissingUploadError, get_submission_bucket
+from forerun.sink.blob_protocol import BlobSet, MissingUploadError
 from forerun.sink.blobs import SinkBlobs, can_send_inline
 from forerun.sink.command_logs import has_inline_logs, split_logs
 from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT, PublishedList
@@ -34,7 +34,6 @@ from forerun.sink.records import (
     PartitionSummary,
     StoreStatus,
 )
-from forerun.sink.uploads import hold_uploads
 
 if TYPE_CHECKING:
     from forerun.job.compile.compiler import CompiledJob
@@ -142,6 +141,9 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
 
     async def get_job_image(self, job_id: str) -> JobImage:
         return await self._pool.call_any(protocol.GetJobImage(job_id), JobImage)
+
+    async def list_segments(self, job: JobRecord) -> list[list[Segment]]:
+        return await self._pool.call_any(protocol.ListSegments(job), list[list[Segment]])
 
     async def read_history(self, job: JobRecord) -> tuple[bytes, float]:
         """See GetHistory."""
@@ -341,8 +343,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         preparation = protocol.PrepareSubmission(job_id, replaced_key)
         with ExitStack() as stack:
             if reused_digests or not can_send_inline(blobs):
-                hold = asyncio.create_task(hold_uploads(self._pool, get_submission_bucket(job_id, bucket_key)))
-                stack.callback(hold.cancel)
+                stack.enter_context(self.blobs.hold_uploads(job_id, bucket_key))
             while job is None:
                 reply: JobRecord | int = await self._pool.call_any(preparation, JobRecord | int)
                 if isinstance(reply, JobRecord):

@@ -80,6 +80,12 @@ class GetJobImage(Struct, tag=True):
     job_id: str
 
 
+class ListSegments(Struct, tag=True):
+    """Answered by each partition's list of Segment."""
+
+    job: JobRecord
+
+
 class GetHistory(Struct, tag=True):
     """Answered by the job's encoded JobHistory, which may be outdated or empty, and by the store's Unix time."""
 

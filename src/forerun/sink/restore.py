@@ -1,9 +1,10 @@
 """Loads jobs from a backup directory into a running cluster. It never removes a result that the cluster holds."""
 
 import asyncio
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from hashlib import sha256
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -11,7 +12,8 @@ from msgspec.structs import replace
 from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.sink.backup_directory import BackupDirectory, DamagedBackupError, Index, identify_job, list_direct_digests
 from forerun.sink.client import SinkClient
-from forerun.sink.protocol import JobVersion, LogEntry
+from forerun.sink.formats import SEGMENT_FORMAT
+from forerun.sink.protocol import JobVersion, LogEntry, Segment
 from forerun.sink.records import JobRecord
 
 _JobWithLogs = tuple[JobRecord, list[list[LogEntry]]]
@@ -99,7 +101,7 @@ def _iterate_intact_indexes(directory: BackupDirectory) -> Iterator[Index]:
 async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: bytes) -> bool:
     """Make the cluster's job extend the saved one, and return whether that needed a write."""
     saved, logs = await asyncio.to_thread(directory.load_logs, digest)
-    job, is_written, is_repaired = saved.image.assignment.job, False, False
+    job, is_written = saved.image.assignment.job, False
     _, retained = await asyncio.to_thread(directory.load_job, digest)
     # Only what the job refers to even after its success may enter the submission bucket, which outlasts that.
     entries = [entry for log in logs for entry in log]
@@ -113,15 +115,10 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
         if existing := await sink.find_job(job.id):
             if identify_job(existing) != identify_job(job):
                 raise InvalidInputError("another job was submitted under its id")
+            segments = await asyncio.to_thread(_encode_segments, await sink.list_segments(existing), logs, blobs)
+            is_written |= await sink.blobs.restore_lost_blobs(existing, segments)
             start_indices = dict.fromkeys(range(job.partition_count), 0)
-            try:
-                existing_logs = list((await sink.read_log_entries(existing, start_indices)).values())
-            except BlobUnavailableError:  # A log's sealed segments are blobs too.
-                if is_repaired:
-                    raise
-                is_repaired = True
-                is_written |= await sink.blobs.restore_lost_blobs(existing, blobs)
-                continue
+            existing_logs = list((await sink.read_log_entries(existing, start_indices)).values())
             if _is_extension((existing, existing_logs), (job, logs)):
                 if existing.state != "succeeded":
                     is_written |= await sink.blobs.restore_lost_blobs(existing, retained, are_retained=True)
@@ -134,9 +131,24 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
                     "to replace it with the backup's, delete it and restore again"
                 )
             replaced = existing, list(map(len, existing_logs))
-        await sink.blobs.restore_lost_blobs(replace(job, key=0), retained, are_retained=True)
-        await sink.restore_job(saved.image, saved.segments, blobs, replaced)
+        with sink.blobs.hold_uploads(job.id, job.bucket_key):
+            await sink.blobs.restore_lost_blobs(replace(job, key=0), retained, are_retained=True)
+            await sink.restore_job(saved.image, saved.segments, blobs, replaced)
         is_written = True
+
+
+def _encode_segments(
+    segments: list[list[Segment]], logs: list[list[LogEntry]], saved_blobs: Mapping[bytes, Path]
+) -> dict[bytes, bytes | Path]:
+    """Return the blobs of those segments that logs cover. Unlike a backup, the stores end a segment with each run."""
+    blobs: dict[bytes, bytes | Path] = {}
+    for log_segments, log in zip(segments, logs, strict=True):
+        start_index = 0
+        for segment in log_segments:
+            data, start_index = SEGMENT_FORMAT.encode(log[start_index : segment.end_index]), segment.end_index
+            if segment.digest in saved_blobs or sha256(data).digest() == segment.digest:
+                blobs[segment.digest] = saved_blobs.get(segment.digest, data)  # A saved one may have an older format.
+    return blobs
 
 
 def _is_extension(later: _JobWithLogs, earlier: _JobWithLogs) -> bool:

@@ -82,7 +82,8 @@ class BlobService:
         return self._replica.incarnation is not None
 
     def has_repaired_since(self, start_time: float) -> bool:
-        return self._maintenance.repaired_until >= start_time
+        """Return whether a complete repair began after start_time, and after the last failed write."""
+        return self._maintenance.repaired_until >= max(start_time, self._maintenance.write_failed_at)
 
     def describe_problem(self) -> str:
         """Return why the store is not ready, or an empty string."""
@@ -153,7 +154,7 @@ class BlobService:
             PublishBlobs, lambda request: run(replica.pull_blobs, request.bucket, request.sources), {Role.SCHEDULER}
         )
         register(SyncCheckpoints, self._checkpoints.sync_checkpoints, {Role.SCHEDULER})
-        register(StoreBlobs, lambda request: run(replica.store_blobs, request.bucket, request.blobs), {Role.STORE})
+        register(StoreBlobs, lambda request: self._store_blobs(request.bucket, request.blobs), {Role.STORE})
         register(VerifyBlobs, self._verify_blobs, {Role.CLIENT})
         register(FindMissingBlobs, self._find_missing_blobs, {Role.STORE})
 
@@ -189,6 +190,10 @@ class BlobService:
         finally:
             discard_tasks(tasks)
 
+    async def _store_blobs(self, bucket: str, blobs: BlobSet) -> int:
+        with self._maintenance.record_failed_writes():
+            return await self._run_while_disk_works(self._replica.store_blobs, bucket, blobs)
+
     async def _copy_blobs(self, request: CopyBlobs) -> list[bytes]:
         sources = dict.fromkeys(request.digests, ())
         return await self._replica.pull_blobs(request.bucket, sources, wait_for_slow_stores=False)
@@ -212,7 +217,7 @@ class BlobService:
     async def _replicate_blobs(self, bucket: str, blobs: BlobSet) -> Acknowledgements:
         async def store_blobs(link: StoreLink) -> int:
             if link.name == self._replica.name:
-                return await self._run_while_disk_works(self._replica.store_blobs, bucket, blobs)
+                return await self._store_blobs(bucket, blobs)
             incarnation: int = await link.call(StoreBlobs(bucket, blobs), int)
             return incarnation
 

@@ -14,7 +14,13 @@ from typing import NoReturn
 from forerun.blobs.protocol import MAX_BATCH_BLOBS
 from forerun.concurrency import run_for_each, run_until_first, split_batches
 from forerun.errors import ClusterUnavailableError, ForerunError
-from forerun.sink.blob_protocol import FindMissingBlobs, get_owning_bucket, get_parent_bucket, get_result_bucket
+from forerun.sink.blob_protocol import (
+    FindMissingBlobs,
+    StoreFullError,
+    get_owning_bucket,
+    get_parent_bucket,
+    get_result_bucket,
+)
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
 from forerun.store.catalog import Catalog, RetainedJob
@@ -47,6 +53,7 @@ class Maintenance:
         self.disk_error = ""  # Why this store's disk failed the latest repair.
         self.repaired_report_count = 0  # How many of the damage reports have been dealt with.
         self.repaired_until = -math.inf  # The time.monotonic() at which the last complete repair began.
+        self.write_failed_at = -math.inf  # When this store's disk last failed to take blobs that may be committed.
         self.collector = Collector(replica, storage, catalog, self._renew_incarnation)
         self._replica = replica
         self._storage = storage
@@ -67,6 +74,14 @@ class Maintenance:
 
     def count_lost_blobs(self) -> int:
         return sum(map(len, self._lost_digests.values()))
+
+    @contextmanager
+    def record_failed_writes(self) -> Iterator[None]:
+        try:
+            yield
+        except (DiskError, StoreFullError):
+            self.write_failed_at = time.monotonic()
+            raise
 
     def request_collection(self) -> None:
         self._collection_requested.set()
@@ -159,7 +174,8 @@ class Maintenance:
 
         async def repair_job(key: int) -> None:
             try:
-                await self._repair_job(*self._jobs[key])
+                with self.record_failed_writes():
+                    await self._repair_job(*self._jobs[key])
                 if self._jobs[key].job.state != "running":
                     self._incomplete_keys.remove(key)
             except (ForerunError, OSError) as error:

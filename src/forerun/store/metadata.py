@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from forerun.errors import InvalidInputError
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.job_ids import check_job_id
-from forerun.sink.protocol import AppendBatch, FindPreviousJob, JobImage, JobProgress, LogEntry, RestoreJob
+from forerun.sink.protocol import AppendBatch, FindPreviousJob, JobImage, JobProgress, LogEntry, RestoreJob, Segment
 from forerun.sink.records import Assignment, JobRecord, Ownership, PartitionSummary, PinSet
 from forerun.store import commands, tables
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements, ChangeReader, RetainedJob
@@ -89,6 +89,13 @@ class JobReader:
         history = tables.get_history(records, assignment.job.key)
         pin_sets = export_pin_sets(records, assignment.job.key) if has_pin_sets else {}
         return JobImage(assignment, [log.summary for log in logs], [log.length for log in logs], history, pin_sets)
+
+    async def list_segments(self, job: JobRecord) -> list[list[Segment]]:
+        records = await self._read_records()
+        if (current := tables.get_assignment(records, job.key)) is None:
+            raise UnknownJobError(f"job {job.id!r} was deleted")
+        log_keys = (tables.format_log_key(job.key, partition) for partition in range(current.job.partition_count))
+        return [records.get_record(tables.SEGMENTS, log_key) or [] for log_key in log_keys]
 
     async def read_logs(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[LogEntry]]:
         """See Catalog.read_logs."""

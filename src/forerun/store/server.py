@@ -145,6 +145,7 @@ class _Store:
         register(protocol.ReadLogs, lambda page: metadata.read_log_page(page.job, page.start_indices), _SINK_USERS)
         register(protocol.FindPreviousJob, metadata.find_previous_job, _SINK_USERS)
         register(protocol.GetJobImage, lambda request: metadata.get_job_image(request.job_id, True), _CLIENTS)
+        register(protocol.ListSegments, lambda request: metadata.list_segments(request.job), _CLIENTS)
         register(protocol.GetHistory, self.histories.get_history, _CLIENTS)
         register(GetForgottenWorkers, self.histories.list_forgotten_workers, _CLIENTS)
         register(protocol.PrepareSubmission, lambda request: metadata.prepare_submission(**asdict(request)), _CLIENTS)
@@ -195,7 +196,7 @@ class _Store:
         """A store serves as soon as it is reconnected, but operators stop the next one when it reports `ready`."""
         state, detail = self._get_state()
         if state == "ready" and not self._blobs.has_repaired_since(self._ordering.get_contact_start_time()):
-            return "catching up", "copying the blobs that were committed while it was disconnected"
+            return "catching up", "copying the blobs that were committed without it"
         return state, detail
 
     def _get_expiry_time(self) -> float:
