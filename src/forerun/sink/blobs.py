@@ -4,12 +4,12 @@ import asyncio
 import errno
 import math
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
-from typing import TypeGuard
+from typing import TypeGuard, TypeVar
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.files import DigestMismatchError, DiskFullError
@@ -32,11 +32,12 @@ from forerun.sink.blob_protocol import (
     get_staging_bucket,
     get_submission_bucket,
 )
-from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool, retry_write
+from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool, retry_operation, retry_write
 from forerun.sink.records import JobRecord
 from forerun.sink.upload_chains import UploadChains
 from forerun.sink.uploads import EarlyUploader, hold_uploads
 
+T = TypeVar("T")
 Publication = Mapping[bytes, tuple[int, Sequence[str]]]  # Digest -> size, and addresses of the workers that hold it.
 
 # Up to this size, blobs travel inside the request to one store, which forwards them.
@@ -67,7 +68,7 @@ class SinkBlobs:
         """Return the checked content of each digest. The caller bounds their total size."""
         blobs: dict[bytes, bytes] = {}
         for batch in split_batches(digests, MAX_BATCH_BLOBS):  # A failover repeats one batch at most.
-            blobs |= await self._pool.run_on_any(partial(self._read_batch, batch))
+            blobs |= await self._retry_read(partial(self._pool.run_on_any, partial(self._read_batch, batch)))
         return blobs
 
     async def download_blobs(self, digests: Mapping[Path, bytes]) -> None:
@@ -82,7 +83,9 @@ class SinkBlobs:
             except DiskFullError as error:  # The client's own disk.
                 raise OSError(errno.ENOSPC, str(error)) from error
 
-        await run_for_each(download_batch, _split_streams(list(paths)), _STREAM_COUNT)
+        await run_for_each(
+            lambda batch: self._retry_read(partial(download_batch, batch)), _split_streams(list(paths)), _STREAM_COUNT
+        )
 
     def create_uploader(self, job_id: str) -> EarlyUploader:
         return EarlyUploader(self._pool, self._blob_client, self._chains, job_id)
@@ -188,6 +191,16 @@ class SinkBlobs:
         async with asyncio.timeout(compute_copy_timeout_s(byte_count)):
             reply: HeldCheckpoints = await self._pool.links[store].call(request, HeldCheckpoints)
         return reply
+
+    async def _retry_read(self, read: Callable[[], Awaitable[T]]) -> T:
+        """Like other calls, wait for a majority of stores. Any majority includes a holder of a durable blob."""
+
+        def lacks_majority(error: ForerunError) -> bool:
+            return isinstance(error, BlobUnavailableError) and 2 * len(error.unreachable_sources) >= len(
+                self._pool.links
+            )
+
+        return await retry_operation(read, self._outage_timeout_s, STORE_RETRY_INTERVAL_S, lacks_majority)
 
     async def _read_batch(self, digests: list[bytes], first_link: StoreLink) -> dict[bytes, bytes]:
         """The read may turn to any store, so another starts beside it when the set of suspected stores changes."""
