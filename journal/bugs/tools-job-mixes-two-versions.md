@@ -58,11 +58,10 @@ At first the existence of `dist-packages` was pinned like any path, so a host's 
 
 The host's fingerprint is pinned, from a scan that starts after the command. The first version used the last scan, which is up to 90 s old. It
 also let traced and untraced hosts work on one job, where their pins have no key in common and so never conflict. The permission to trace is
-now a tool itself. Unconfined commands are not traced, because that would break `sudo` and set-user-ID container runtimes. So a program outside
-`/usr`, `PATH` and the mounts that such a script names by its path is no longer pinned, although it was before. That stays open.
+now a tool itself. Unconfined commands were not traced at first, which was [a regression](pins-unconfined-program-mixes-versions.md).
 
 A traced command whose trace is incomplete reports both. The files that it used unseen are tied to the fingerprint, but not compared with
-the pins of other steps. That stays open: the sink holds only hashes of the tools' names, so no scheduler can list all pins and ask the host for them.
+the pins of other steps, so [a later fix](pins-incomplete-trace-mixes-versions.md) made nearly all traces complete.
 Requiring one fingerprint of the whole job was rejected on paper, because the first 32-bit program would then fail any job on unequal hosts.
 
 ## Cost
@@ -82,7 +81,7 @@ Those figures precede one change. Following links name by name made `mkdir -p` o
 now tells whether a path has any link.
 
 - A command cannot use ptrace, so LeakSanitizer fails.
-- One Python thread serves all processes of a command. It also waits if a mount hangs in a lookup, and enforces no timeout meanwhile.
+- One Python thread serves all processes of a command.
 - Without a trace, hosts that differ harmlessly no longer work together: two hosts with one unrelated file in `/usr/local` fail the job after
   30 s. So do one host that traces and one that does not. Both follow from the rules, and were not run. The ledger then lists no programs.
 - The pins of a job that began under an earlier release have other names, and do not bind its later executions.

@@ -7,7 +7,7 @@ import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import ExitStack, asynccontextmanager, closing
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -21,9 +21,10 @@ from forerun.tools import names
 from forerun.tools.names import ABSENT, VERSION_BYTES, describe_tool
 from forerun.tools.sets import Program, ToolSet, encode_tool_set
 from forerun.worker.command.launcher.path_recorder import Trace
+from forerun.worker.command.launcher.program_recorder import ProgramTrace
 from forerun.worker.command.sandbox import list_host_roots
 from forerun.worker.host.scan import HostPrograms
-from forerun.worker.host.used_files import TraceReader, build_change_error, read_program_directories
+from forerun.worker.host.used_files import TraceReader, build_change_error, read_program_directories, read_program_files
 from forerun.worker.host.versions import read_host_version
 from forerun.worker.listings import find_changed_path
 from forerun.worker.mounts.calls import BlockingCalls
@@ -136,13 +137,17 @@ class ToolObserver:
         if settings.image or request.trace is None:
             return ToolSet()
         versions, programs = dict[str, bytes](), dict[str, Program]()
-        if trace := Trace(*request.trace) if request.trace else None:
+        if trace := Trace(*request.trace) if request.trace and settings.confined else None:
             reader = TraceReader(trace, list_host_roots(), settings.mounts, self._private_paths, started_ns)
             versions, programs = await self._calls.run_call(reader.read_tools)
         if settings.confined:
             versions[names.TRACING] = names.TRACING_VERSION if trace else ABSENT
         else:
             versions |= await self._calls.run_call(read_program_directories, _list_search_paths(settings), started_ns)
+            if request.trace:
+                roots = (*list_host_roots(), *map(normalize_mount, settings.mounts), *map(str, self._private_paths))
+                read_files = partial(read_program_files, ProgramTrace(*request.trace), roots, started_ns)
+                versions |= await self._calls.run_call(read_files)
         if not (trace and trace.is_complete):
             if not record.tools or record.tools != await self.host_programs.read_fingerprint():
                 raise build_change_error(names.INSTALLATION)

@@ -124,3 +124,16 @@ for offset in range(0, len(data), 200_000):
 local.close()
 os.wait()"""
     assert run_python(worker, code) == "True\n"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a splice is also short if its pipe is empty")
+def test_splice_to_a_socket_is_complete(worker):
+    code = """
+reader, writer = os.pipe()
+fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1 << 20)
+os.write(writer, data := data[: 1 << 20])
+start_child(read_slowly)
+os.splice(reader, local.fileno(), len(data))
+local.close()
+os.wait()"""
+    assert run_python(worker, code) == "True\n"

@@ -2,6 +2,7 @@
 
 import shlex
 import shutil
+import struct
 import subprocess
 
 import pytest
@@ -16,18 +17,23 @@ from forerun.tools.names import (
     LIBRARY_NAME,
     MODULE_NAME,
     PROGRAM_DIRECTORY,
+    PROGRAM_FILE,
     SEARCH_DIRECTORY,
     STAMP,
     TRACING,
 )
-from forerun.worker.command.launcher.path_recorder import MAX_TRACED_PATH_COUNT
+from forerun.worker.command.launcher.path_recorder import Trace, read_identity
 from forerun.worker.command.launcher.seccomp import CAN_TRACE
+from forerun.worker.host import used_files
 from forerun.worker.host import versions as host_versions
+from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import create_command
 from tests.unit.executor.test_mounts import WAIT_FOR_TEST, read_version, replace_link, run_during_change, write_file
 from tests.unit.executor.test_programs import DEFAULT_PATH, install_program, list_conflicts, read_tools
 
 pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
+
+OVERFLOW = "for n in $(seq 40001); do [ ! -e /usr/$n ]; done"
 
 
 @pytest.mark.parametrize(
@@ -39,6 +45,7 @@ pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
         "ln -s {root} x; cat x/tool.awk",
         "ln -s {root}/tool.awk x; stat -Lc %s x",
         "cat {mount}/link",
+        "ln -s {root} /dev/shm/x; cat /dev/shm/x/tool.awk",
         "python3 -c 'import threading; threading.Thread(target=open, args=[\"{root}/tool.awk\"]).start()'",
         "(setsid sh -c 'sleep 0.1; cat {root}/tool.awk' &)",
     ],
@@ -79,6 +86,32 @@ def test_version_of_a_library_name_is_its_path_in_the_cache_of_the_loader(worker
         subprocess.run(["/sbin/ldconfig", "-X", "-i", "-C", cache, "-f", tmp_path / "conf"], check=True)
         found_versions.append(read_version(worker, f"{LIBRARY_NAME}libc.so.6"))
     assert ABSENT != found_versions[0] == found_versions[1] != found_versions[2]
+
+
+def test_new_cache_of_the_loader_replaces_the_result_only_if_it_moves_a_used_library(tmp_path, monkeypatch):
+    for module in host_versions, used_files:
+        monkeypatch.setattr(module, "_LOADER_CACHE", cache := str(tmp_path / "cache"))
+    write_file(tmp_path / "conf", f"{tmp_path}/a\n{tmp_path}/b\n")
+
+    def install_library(path):
+        (tmp_path / path).parent.mkdir(exist_ok=True)
+        shutil.copy(f"/lib/x86_64-linux-gnu/{(tmp_path / path).name}", tmp_path / path)
+        subprocess.run(["/sbin/ldconfig", "-X", "-i", "-C", cache, "-f", tmp_path / "conf"], check=True)
+
+    install_library("b/libm.so.6")
+    identities = {path: read_identity(path) for path in (cache, f"{tmp_path}/b/libm.so.6")}
+    reader = used_files.TraceReader(Trace(identities, {}, *[set()] * 5, True), [str(tmp_path)], [], [], 0)
+    tools = reader.read_tools()
+    install_library("a/libc.so.6")
+    assert reader.read_tools() == tools
+    install_library("a/libm.so.6")
+    with pytest.raises(ExecutionError, match=r"location of libm\.so\.6 changed"):
+        reader.read_tools()
+
+
+def test_library_name_with_letters_in_its_version_is_reported(worker):
+    command = "(python3 -c 'import ctypes; ctypes.CDLL(\"libfast.so.1t64\")' || true)"
+    assert f"{LIBRARY_NAME}libfast.so.1t64" in read_tools(worker, command).versions
 
 
 def test_absence_is_reported_only_after_a_lookup(worker):
@@ -122,6 +155,15 @@ def test_glob_pins_a_directory_that_also_is_or_seems_a_search_directory(worker, 
     assert f"{DIRECTORY}{directory}" in list_conflicts(before, read_tools(worker, command))
 
 
+@pytest.mark.parametrize("tests", ["path.resolve()", "path.exists(), path.is_dir()"])
+def test_directory_that_python_tests_like_the_importer_is_pinned_by_a_glob(worker, system_root, tests):
+    write_file((directory := system_root / "panels") / "a.bed")
+    command = f'python3 -c \'import pathlib; path = pathlib.Path("{directory}"); {tests}; print(*path.glob("*"))\''
+    before = read_tools(worker, command)
+    write_file(directory / "b.bed")
+    assert list_conflicts(before, read_tools(worker, command)) == [f"{DIRECTORY}{directory}"]
+
+
 def test_program_that_a_python_script_selects_beside_itself_is_claimed(worker, system_root):
     code = "import glob, os, sys; os.system(max(glob.glob(sys.path[0] + '/caller_v*')))"
     for name, text in ("script", f"#!/usr/bin/python3\n{code}"), ("caller_v1", "true"), ("caller_v2", "true"):
@@ -129,6 +171,16 @@ def test_program_that_a_python_script_selects_beside_itself_is_claimed(worker, s
     versions = read_tools(worker, f"{system_root}/bin/script").versions
     assert "caller_v2" in decode_module_names(versions[f"{SEARCH_DIRECTORY}{system_root}/bin"])
     assert versions[f"{MODULE_NAME}{system_root}/bin/caller_v2"]
+
+
+def test_scan_of_a_directory_does_not_require_the_targets_of_its_links(worker, system_root, tmp_path):
+    install_program(target := tmp_path / "vendor/agent", "#!/bin/sh")
+    (system_root / "bin/agent").symlink_to(target)
+    code = "#!/usr/bin/python3\nimport pkgutil, shutil, sys; list(pkgutil.iter_modules())"
+    install_program(script := system_root / "bin/script", code)
+    assert read_tools(worker, str(script)).programs["script"]
+    install_program(script, f"{code}; shutil.which('agent', path=sys.path[0])")
+    assert str(target) in str(worker.get_error(f"{script} > out"))
 
 
 def test_cache_of_the_loader_is_pinned_if_the_command_prints_it(worker):
@@ -157,14 +209,6 @@ def test_file_that_the_command_may_not_read_conflicts_with_a_readable_one(worker
         (system_root / name).chmod(0o700)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unconfined command is not traced")
-def test_unconfined_command_reports_a_program_outside_its_search_path(worker, tmp_path):
-    install_program(path := tmp_path / "tool", "#!/bin/sh\necho v1")
-    before = read_tools(worker, str(path), confined=False)
-    path.write_text("#!/bin/sh\necho v2")
-    assert list_conflicts(before, read_tools(worker, str(path), confined=False))
-
-
 def test_missing_directory_of_packages_is_like_an_empty_one(worker, system_root):
     command = f"PYTHONPATH={system_root}/site-packages python3 -c 'import json'"
     before = read_tools(worker, command)
@@ -173,13 +217,48 @@ def test_missing_directory_of_packages_is_like_an_empty_one(worker, system_root)
     assert list_conflicts(before, read_tools(worker, command)) == [f"{SEARCH_DIRECTORY}{system_root}/site-packages"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no pin links a fingerprint to the files of other traces")
-def test_file_that_an_incomplete_trace_misses_conflicts_with_a_complete_trace(worker, system_root):
+def mount_before(command, source, filesystem_type="none", options=""):
+    """Run command with source mounted at x. mount(8) refuses a user without a mapping."""
+    code = f"@a = @ARGV; syscall(165, @a[0..2], {0 if options else 4096}, $a[3]) and die $!; exec 'sh', '-c', $a[4]"
+    arguments = shlex.join([code, source, "x", filesystem_type, options, command])
+    return f"unshare -Um --keep-caps perl -e {arguments}"
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        OVERFLOW + "; cat {0}/data",
+        "mkdir x; " + mount_before("cat x/bin/../data", "{0}"),
+        "mkdir x; " + mount_before("cd x/bin; cat link", "{0}"),
+        "touch x; " + mount_before("cat x", "{0}/data"),
+        "unshare -U --keep-caps perl -e 'chroot q({0}); open F, q(/../data) or die; print <F>'",
+        "python3 -c 'import ctypes; ctypes.CDLL(None).prctl(4, 0); print(open(\"{0}/data\").read())'",
+        pytest.param(
+            "mkdir x; " + mount_before("cat x/data", "none", "overlay", "lowerdir={0}:/usr/share"),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="an overlay has inodes of its own"),
+        ),
+    ],
+    ids=["many_paths", "bind_mount", "link", "bound_file", "chroot", "not_dumpable", "own_overlay"],
+)
+def test_file_that_an_unusual_command_reads_conflicts_with_another_trace(worker, system_root, command):
     write_file(path := system_root / "data", "1")
+    (system_root / "bin/link").symlink_to("../data")
     before = read_tools(worker, f"cat {path}")
     path.write_text("2")
-    overflow = f"for n in {{0..{MAX_TRACED_PATH_COUNT}}}; do [ ! -e /usr/$n ]; done"
-    assert list_conflicts(before, read_tools(worker, f"{overflow}; cat {path}"))
+    assert list_conflicts(before, read_tools(worker, command.format(system_root))) == [f"{FILE}{path}"]
+
+
+def test_file_that_a_32_bit_program_opens_is_reported(worker, system_root):
+    write_file(path := system_root / "data")
+    base, header_size, code_size = 0x1000_0000, 84, 20
+    code = b"\xbb" + struct.pack("<I", base + header_size + code_size)  # mov ebx, path
+    code += bytes.fromhex("31c9 6a05 58 cd80 31db 6a01 58 cd80 90") + bytes(path) + b"\0"  # open(ebx, 0); exit(0)
+    size = header_size + len(code)
+    header = struct.pack("<16s2H5I6H", b"\x7fELF\1\1\1", 2, 3, 1, base + header_size, 52, 0, 0, 52, 32, 1, 0, 0, 0)
+    install_program(program := system_root / "bin/tool", "")
+    program.write_bytes(header + struct.pack("<8I", 1, 0, base, base, size, size, 5, 4096) + code)
+    versions = read_tools(worker, str(program)).versions
+    assert versions.get(f"{FILE}{path}") and INSTALLATION not in versions
 
 
 @pytest.mark.parametrize("change", ["write", "undone write", "link", "rename", "creation", "listing"])
@@ -198,6 +277,23 @@ def test_change_of_a_used_path_replaces_the_result(harness, worker, system_root,
     command = f"cat {link}/data > out; ls {system_root}/bin; [ -e {system_root}/2/optional ] || true; {WAIT_FOR_TEST}"
     error = run_during_change(harness, worker, create_command(command), changes[change]).exception()
     assert error.kind == ErrorKind.TERMINATED and str(error).endswith("changed while the task ran")
+
+
+@pytest.mark.parametrize("change", ["link", "rename", "module"])
+def test_upgrade_beside_the_used_version_is_noticed(harness, worker, system_root, change):
+    for version in "12":
+        write_file(system_root / version / "caller.py", version)
+    (link := system_root / "current").symlink_to("1")
+    changes = {
+        "link": lambda: replace_link(link, "2"),
+        "rename": lambda: [(system_root / old).rename(system_root / new) for old, new in ("10", "21")],
+        "module": (system_root / "bin/caller.py").touch,
+    }
+    command = f"env -C {link} bash -c '(cd $0; {WAIT_FOR_TEST}); cat caller.py' $PWD > out"
+    if change == "module":
+        command = f"PYTHONPATH={system_root}/bin:{system_root}/1 python3 -c 'import caller' > out; {WAIT_FOR_TEST}"
+    error = run_during_change(harness, worker, create_command(command), changes[change]).exception()
+    assert error and error.kind == ErrorKind.TERMINATED and str(error).endswith("changed while the task ran")
 
 
 def test_link_that_is_switched_and_restored_between_two_uses_replaces_the_result(harness, worker, system_root):
@@ -222,8 +318,8 @@ def test_installation_of_an_unused_module_does_not_replace_the_result(harness, w
 
 @pytest.mark.parametrize(
     "command",
-    [f"for n in {{0..{MAX_TRACED_PATH_COUNT}}}; do [ ! -e /usr/$n ]; done", "perl -e 'chroot q(/)'"],
-    ids=["overflow", "other root"],
+    [OVERFLOW, "mkdir x; " + mount_before("true", "none", "overlay", "lowerdir=/usr/bin:/usr/share")],
+    ids=["overflow", "overlay"],
 )
 def test_execution_with_an_incomplete_trace_reports_the_installation(worker, command):
     versions = read_tools(worker, command).versions
@@ -234,9 +330,10 @@ def test_unconfined_command_reports_the_installation_and_its_search_path(worker,
     install_program(path := tmp_path / "bin/tool", "#!/bin/sh\necho v1")
     options = {"confined": False, "environment": {"PATH": f"{path.parent}:{DEFAULT_PATH}"}}
     before = read_tools(worker, "tool", **options)
-    assert before.versions.keys() == {INSTALLATION, tool := f"{PROGRAM_DIRECTORY}{path.parent}"}
+    tools = [f"{PROGRAM_DIRECTORY}{path.parent}", f"{PROGRAM_FILE}{path}"]
+    assert before.versions.keys() == {INSTALLATION, *tools}
     path.write_text("#!/bin/sh\necho v2")
-    assert list_conflicts(before, read_tools(worker, "tool", **options)) == [tool]
+    assert list_conflicts(before, read_tools(worker, "tool", **options)) == tools
 
 
 def test_tool_of_an_earlier_release_is_absent(worker):

@@ -248,7 +248,7 @@ class CommandRunner:
             layers=layers,
             outputs=list(map(astuple, list_output_rules(spec.outputs))),
             inline_bytes=request.inline_bytes,
-            traced_roots=list_host_roots() if settings.confined and not image else (),
+            traced_roots=() if image else list_host_roots(),
         )
 
     async def _hold_layer(self, key: str, entries: list[Entry], holds: AsyncExitStack) -> str:

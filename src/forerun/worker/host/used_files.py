@@ -10,24 +10,29 @@ from functools import cached_property
 from itertools import chain
 from pathlib import Path
 
+from forerun.images.paths import read_link, resolve_links
 from forerun.job.format.paths import normalize_mount
 from forerun.messages.worker import ErrorKind
 from forerun.tools.modules import encode_module_names, get_module_name
 from forerun.tools.names import (
+    ABSENT,
     DIRECTORY,
     FILE,
     LIBRARY_NAME,
     MODULE_NAME,
     PROGRAM_DIRECTORY,
+    PROGRAM_FILE,
     SEARCH_DIRECTORY,
     describe_tool,
     name_host_tool,
+    split_host_tool,
 )
 from forerun.tools.sets import Program
 from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES
 from forerun.worker.command.launcher.path_recorder import Trace, read_identity
+from forerun.worker.command.launcher.program_recorder import ProgramTrace
 from forerun.worker.host.programs import describe_program
-from forerun.worker.host.versions import list_names, read_host_version
+from forerun.worker.host.versions import COPIED_FIELD_COUNT, has_library_moved, list_names, read_host_version
 from forerun.worker.mounts.calls import report_progress
 from forerun.worker.mounts.layout import build_view, is_inside
 from forerun.worker.request import ExecutionError
@@ -36,9 +41,8 @@ _LOADER_CACHE = "/etc/ld.so.cache"
 # Caches that differ between equal installations. Their users also access the sources, which are pinned.
 _DERIVED_PATH = re.compile(r"/__pycache__(/|$)|\.jsa$|/\.uuid$")
 _PROCESSOR_VARIANT = re.compile(r"/glibc-hwcaps/[^/]+")  # Equal installations load these by processor model.
-_LIBRARY_NAME = re.compile(r"lib.*\.so[.\d]*")
+_LIBRARY_NAME = re.compile(r"lib.*\.so(\.\d[\w.+-]*)?")
 _REPLACED_PATHS = tuple(f"/etc/{name}" for name in EXCLUDED_NAMES)
-_COPIED_FIELD_COUNT = 3  # Those of an identity that the sandbox's copy of /etc keeps.
 
 
 class TraceReader:
@@ -52,6 +56,7 @@ class TraceReader:
         self._mounts = mounts
         self._private_paths = private_paths
         self._started_ns = started_ns
+        self._changed_modules: dict[str, set[str]] = {}  # By search directory.
 
     def read_tools(self) -> tuple[dict[str, bytes], dict[str, Program]]:
         """Return the fields of a ToolSet. The files are checked after they are hashed."""
@@ -91,6 +96,8 @@ class TraceReader:
         )
         if changed_path := min(changed_paths, default=""):
             raise build_change_error(name_host_tool(FILE, changed_path))
+        if changed_tool := min(filter(self._has_name_moved, tools), default=""):
+            raise build_change_error(changed_tool)
         return versions, programs
 
     @cached_property
@@ -129,10 +136,27 @@ class TraceReader:
         if current and not seen:  # Its creation has changed one of these, unless the sandbox has hidden it.
             parents = (each[: match.end()] for each in (path, real_path) for match in re.finditer("/[^/]+", each))
             return any(_was_changed(each, self._started_ns) for each in parents if each.count("/") > 1)
+        if seen[:1] == current[:1] == (stat.S_IFDIR,):  # The sandbox's copy of a directory has another inode too.
+            return seen != current and _was_lookup_changed(path, self._started_ns)
         if is_inside(real_path, "/etc"):
             is_written = len(current) > 1 and _was_changed(real_path, self._started_ns)
-            return is_written or seen[:_COPIED_FIELD_COUNT] != current[:_COPIED_FIELD_COUNT]
+            return is_written or seen[:COPIED_FIELD_COUNT] != current[:COPIED_FIELD_COUNT]
         return seen != current
+
+    def _has_name_moved(self, tool: str) -> bool:
+        """Return whether tool is the name of a library or a module that now leads to other files."""
+        kind, path = split_host_tool(tool)
+        if kind == LIBRARY_NAME:
+            return bool(identity := self._trace.identities[_LOADER_CACHE]) and has_library_moved(path, identity)
+        directory, name = os.path.split(path)
+        return kind == MODULE_NAME and name in self._list_changed_modules(directory)
+
+    def _list_changed_modules(self, directory: str) -> set[str]:
+        if directory not in self._changed_modules:
+            entries = self._trace.listings.get(directory, set()) ^ list_names(directory)
+            is_changed = entries and _was_changed(directory, self._started_ns)  # Otherwise the sandbox hides them.
+            self._changed_modules[directory] = set(map(get_module_name, entries if is_changed else ()))
+        return self._changed_modules[directory]
 
     def _has_listing_changed(self, path: str) -> bool:
         if is_inside(path, "/etc"):
@@ -173,6 +197,21 @@ def read_program_directories(paths: Iterable[str], started_ns: int) -> dict[str,
     return versions
 
 
+def read_program_files(trace: ProgramTrace, skipped_roots: Iterable[str], started_ns: int) -> dict[str, bytes]:
+    """Return the versions of an unconfined command's programs. Raises ExecutionError if one changed after its use."""
+    versions, skipped_roots = {}, {each for root in skipped_roots for each in (root, os.path.realpath(root))}
+    for path in sorted(trace.missing_paths | trace.identities.keys()):
+        if is_inside(path, *skipped_roots):
+            continue
+        tool, seen = name_host_tool(PROGRAM_FILE, path), trace.identities.get(path, ())
+        version = read_host_version(tool) if seen else ABSENT
+        if not seen or read_identity(path)[:-1] == seen[:-1]:  # chmod and new hard links alter the last field.
+            versions[tool] = version
+        elif not started_ns <= seen[-1] <= time.time_ns():  # Otherwise it is a temporary file of the command.
+            raise build_change_error(tool)
+    return versions
+
+
 def build_change_error(tool: str) -> ExecutionError:
     return ExecutionError(ErrorKind.TERMINATED, f"the {describe_tool(tool)} changed while the task ran")
 
@@ -185,6 +224,19 @@ def _list_module_names(path: str, search_directories: Iterable[str]) -> list[str
     """Return the names under which a lookup in search_directories leads to path."""
     suffixes = (path.removeprefix(f"{each}/") for each in search_directories if path.startswith(f"{each}/"))
     return [get_module_name(suffix.partition("/")[0]) for suffix in suffixes]
+
+
+def _was_lookup_changed(path: str, started_ns: int) -> bool:
+    """Return whether a link or a directory on the way to path, below the first level, has changed."""
+    visited_paths = []
+
+    def visit_path(each: str) -> str | None:
+        visited_paths.append(each)
+        return read_link(each)
+
+    with suppress(ValueError):
+        resolve_links(path, visit_path)
+    return any(_was_changed(each, started_ns) for each in visited_paths if each.count("/") > 1)
 
 
 def _was_changed(path: str, started_ns: int) -> bool:

@@ -11,6 +11,7 @@ from forerun.tools import names
 from forerun.tools.modules import encode_module_names, get_module_name
 from forerun.tools.names import ABSENT, VERSION_BYTES
 from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES, is_public
+from forerun.worker.command.launcher.path_recorder import read_identity
 from forerun.worker.command.sandbox import list_host_roots
 from forerun.worker.host.programs import forget_cached_reads, hash_file, read_cached, run_program
 from forerun.worker.mounts.calls import report_progress
@@ -22,6 +23,10 @@ _CACHED_LIBRARY = re.compile(rb"^\t(\S+) \(libc6,x86-64(?:, OS ABI[^)]*)?\) => (
 _CONFIGURATION_DIRECTORY = "/etc"
 _MIN_SHARED_DIGEST_BYTES = 64 << 20  # The workers of a host hash a larger file only once.
 _GENERATED_SUFFIXES = (".jsa", ".uuid")
+_MAX_LIBRARY_INDEX_COUNT = 32
+COPIED_FIELD_COUNT = 3  # Those of an identity that the sandbox's copy of /etc keeps.
+
+_library_indices: dict[tuple[int, ...], dict[str, list[bytes]]] = {}  # By the identity of each recent loader's cache.
 
 
 def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
@@ -30,8 +35,10 @@ def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
     kind, path = names.split_host_tool(tool)
     if kind == names.FILE:
         return _read_visible_version(path, is_rehash)
+    if kind == names.PROGRAM_FILE:
+        return _read_file_version(path, is_rehash)
     if kind == names.LIBRARY_NAME:
-        return _hash_values(*(read_cached(_index_libraries, _LOADER_CACHE) or {}).get(path, ()))
+        return _hash_values(*_read_library_index().get(path, ()))
     if kind == names.MODULE_NAME:
         directory, name = os.path.split(path)
         return _hash_values(*(read_cached(_index_modules, directory) or {}).get(name, ()))
@@ -45,6 +52,21 @@ def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
         entries = {name for name in entries if not _is_hidden(f"{real_path}/{name}")}
         entries.difference_update(EXCLUDED_NAMES if real_path == _CONFIGURATION_DIRECTORY else ())
     return _hash_values(path, *sorted(entries)) if os.path.isdir(path) else ABSENT
+
+
+def has_library_moved(name: str, cache_identity: tuple[int, ...]) -> bool:
+    """Return whether the loader's cache with cache_identity may have given another path for name than the present."""
+    current, earlier = _read_library_index(), _library_indices.get(cache_identity[:COPIED_FIELD_COUNT])
+    return earlier is None or earlier.get(name) != current.get(name)
+
+
+def _read_library_index() -> dict[str, list[bytes]]:
+    identity, index = read_identity(_LOADER_CACHE), read_cached(_index_libraries, _LOADER_CACHE) or {}
+    if identity == read_identity(_LOADER_CACHE):
+        _library_indices[identity[:COPIED_FIELD_COUNT]] = index
+        for key in list(_library_indices)[:-_MAX_LIBRARY_INDEX_COUNT]:
+            _library_indices.pop(key, None)
+    return index
 
 
 def list_names(directory: str) -> set[str]:

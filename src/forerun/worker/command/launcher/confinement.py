@@ -75,7 +75,7 @@ class Confinement:
         self._initial_state = self._read_state()
         linux.set_process_option(linux.PR_SET_DUMPABLE, 0)  # A command cannot trace this process or open its files.
 
-    def run_execution(self, function: Callable[[], bool]) -> bool:
+    def run_execution(self, function: Callable[[], bool], join_thread: Callable[[threading.Thread], None]) -> bool:
         """Call function in a thread, whose end releases its descriptors and mounts.
 
         Returns whether function returned True, and the next command could not tell that there was an earlier one.
@@ -83,7 +83,7 @@ class Confinement:
         """
         results: list[bool] = []
         (thread := threading.Thread(target=lambda: results.append(function()))).start()
-        thread.join()
+        join_thread(thread)
         with suppress(ProcessLookupError):
             while True:  # The kernel is still unmounting.
                 time.sleep(_THREAD_POLL_INTERVAL_S)

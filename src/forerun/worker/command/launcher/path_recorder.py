@@ -3,21 +3,25 @@
 import os
 import re
 import stat
+from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
 from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.protocol import TEMPORARY_DIRECTORIES
 
-MAX_TRACED_PATH_COUNT = 20_000
+MAX_TRACED_PATH_COUNT = 60_000  # Their pins fit a backup. See journal/bugs/pins-incomplete-trace-mixes-versions.md.
+_MAX_LOOKUP_COUNT = 40_000  # The remaining paths are reserved for the files that the command reads or executes.
 
 _KERNEL_DIRECTORIES = ("/proc", "/dev", "/sys")
-_UNMOUNTABLE_PREFIXES = tuple(f"{path}/" for path in (*_KERNEL_DIRECTORIES, "/forerun"))
+_KERNEL_PREFIXES = tuple(f"{path}/" for path in _KERNEL_DIRECTORIES)
+_UNMOUNTABLE_PREFIXES = (*_KERNEL_PREFIXES, "/forerun/")
 _PRIVATE_PREFIXES = tuple(f"/{name}/" for name in TEMPORARY_DIRECTORIES)
-_MAX_LINK_COUNT = 40  # These three as in Linux.
+MAX_LINK_COUNT = 40  # These three as in Linux.
 _MAX_INTERPRETER_DEPTH = 5
 _MAX_SHEBANG_BYTES = 256
 _PYTHON_MAPPING = re.compile(r"/(lib)?python[^/\n]*$", re.MULTILINE)
+_STANDARD_LIBRARY = re.compile(r"/python\d[\w.]*(/lib-dynload)?$")
 
 
 class Trace(NamedTuple):
@@ -52,8 +56,8 @@ class PathRecorder:
         if self._trace.is_complete:
             self._trace = self._trace._replace(is_complete=False)
 
-    def record_path(self, path: str, follows_link: bool) -> None:
-        """path is absolute. follows_link tells whether the call follows a link in its last component."""
+    def record_path(self, path: str, follows_link: bool, is_read: bool = True) -> None:
+        """path is absolute. follows_link tells whether the command seeks the target of a link at path."""
         trace, path = self._trace, self._resolve_path(path)
         if path.startswith(_UNMOUNTABLE_PREFIXES):
             return
@@ -62,26 +66,22 @@ class PathRecorder:
             trace.missing_paths.discard(path)
         elif follows_link and len(trace.missing_paths) < MAX_TRACED_PATH_COUNT:
             trace.missing_paths.add(path)
-        is_recorded = path.startswith(self._prefixes) and self._has_room(path)
+        limit = MAX_TRACED_PATH_COUNT if is_read and identity[:1] == (stat.S_IFREG,) else _MAX_LOOKUP_COUNT
+        is_recorded = path.startswith(self._prefixes) and self._has_room(path, limit)
         if is_recorded and trace.identities.setdefault(path, identity) != identity:
             trace.changed_paths.add(path)
 
     def record_program(self, path: str) -> None:
         """Also record the `#!` interpreters, which the kernel opens without a system call."""
-        trace = self._trace
-        for _ in range(_MAX_INTERPRETER_DEPTH):
-            self.record_path(path, follows_link=True)
-            if read_identity(path)[:1] != (stat.S_IFREG,) or not os.access(path, os.X_OK):
-                return
-            path = _normalize_path(path)
-            if not path.startswith(_UNMOUNTABLE_PREFIXES) and len(trace.programs) < MAX_TRACED_PATH_COUNT:
-                trace.programs.add(path)
-            if not (path := _read_interpreter(path)).startswith("/"):
-                return
+        for each in list_executed_files(path):
+            self.record_path(each, follows_link=True)
+            has_room = len(self._trace.programs) < MAX_TRACED_PATH_COUNT
+            if has_room and _is_executable(each) and not normalize_path(each).startswith(_UNMOUNTABLE_PREFIXES):
+                self._trace.programs.add(normalize_path(each))
 
     def record_listing(self, pid: int, path: str, is_import: bool) -> None:
         """path is a directory without links. is_import tells whether pid lists it as Python's importer would."""
-        if not (f"{path}/".startswith(self._prefixes) and self._has_room(path)):
+        if not (f"{path}/".startswith(self._prefixes) and self._has_room(path, _MAX_LOOKUP_COUNT)):
             return
         trace = self._trace
         with suppress(NotADirectoryError, FileNotFoundError):
@@ -91,53 +91,84 @@ class PathRecorder:
                     trace.changed_paths.add(path)
             if not _PYTHON_MAPPING.search(linux.read_process_file(pid, "maps")):
                 trace.plain_directories.add(path)
-            elif is_import:
+            elif is_import and _is_on_python_path(pid, path):
                 trace.import_directories.add(path)
 
     def _is_in_own_directory(self, path: str) -> bool:
         return not path.startswith(self._prefixes) and os.path.isdir(os.path.dirname(path))
 
-    def _has_room(self, path: str) -> bool:
+    def _has_room(self, path: str, limit: int) -> bool:
         trace = self._trace
         is_known = path in trace.identities or path in trace.listings
-        if not (has_room := is_known or len(trace.identities) + len(trace.listings) < MAX_TRACED_PATH_COUNT):
+        if not (has_room := is_known or len(trace.identities) + len(trace.listings) < limit):
             self.mark_incomplete()
         return has_room
 
     def _resolve_path(self, path: str) -> str:
         """Follow links until the path enters a root. From there on, each host resolves it in its own way."""
         if path.startswith(self._prefixes):
-            return _normalize_path(path)
+            return normalize_path(path)
         if not linux.has_link(path):
             return "/" + os.path.normpath(path).lstrip("/")
         resolved, names, link_count = "", path.split("/")[::-1], 0
-        while names and resolved not in self._final_directories:
+        while names and (resolved not in self._final_directories or (resolved, names[-1]) == ("/dev", "shm")):
             if (name := names.pop()) == "..":
                 resolved = resolved.rpartition("/")[0]
             elif name not in ("", "."):
                 parent, resolved = resolved, f"{resolved}/{name}"
-                if resolved not in self._final_directories and link_count < _MAX_LINK_COUNT:
+                if resolved not in self._final_directories and link_count < MAX_LINK_COUNT:
                     try:
                         target = os.readlink(resolved)
                     except OSError:
                         continue
                     resolved, link_count = "" if target[0] == "/" else parent, link_count + 1
                     names += target.split("/")[::-1]
-        return _normalize_path("/".join([resolved, *names[::-1]]))
+        return normalize_path("/".join([resolved, *names[::-1]]))
+
+
+def is_kernel_path(path: str) -> bool:
+    return path.startswith(_KERNEL_PREFIXES) and not path.startswith("/dev/shm/")
+
+
+def list_executed_files(path: str) -> Iterator[str]:
+    """Yield path and its chain of `#!` interpreters. The last one may be missing or not executable."""
+    for _ in range(_MAX_INTERPRETER_DEPTH):
+        yield path
+        if not (_is_executable(path) and (path := _read_interpreter(path)).startswith("/")):
+            return
+
+
+def _is_on_python_path(pid: int, path: str) -> bool:
+    """Return whether path holds the standard library or the script of the Python process pid, or is on PYTHONPATH."""
+    environment = "\0" + linux.read_process_file(pid, "environ")
+    directories = environment.partition("\0PYTHONPATH=")[2].partition("\0")[0].split(":")
+    scripts = [each for each in linux.read_process_file(pid, "cmdline").split("\0")[1:] if each[:1] not in "-"]
+    directories += [f"{each}/.." for each in scripts[:1]]
+    real_paths = (os.path.realpath(each) for each in directories if os.path.isabs(each))
+    return bool(_STANDARD_LIBRARY.search(path)) or path in real_paths
+
+
+def _is_executable(path: str) -> bool:
+    return os.path.isfile(path) and os.access(path, os.X_OK)
 
 
 def read_identity(path: str) -> tuple[int, ...]:
-    """Return the type of what path leads to and, for a file, stat data that every change alters. Empty if missing."""
+    """Return the type of what path leads to, and a directory's inode or stat data that every change of a file alters.
+
+    The result is empty if path is missing.
+    """
     try:
         status = os.stat(path)
     except OSError:
         return ()
+    if stat.S_ISDIR(status.st_mode):
+        return stat.S_IFDIR, status.st_ino
     if not stat.S_ISREG(status.st_mode):
         return (stat.S_IFMT(status.st_mode),)
     return stat.S_IFREG, status.st_size, status.st_mtime_ns, status.st_ino, status.st_ctime_ns
 
 
-def _normalize_path(path: str) -> str:
+def normalize_path(path: str) -> str:
     """Unlike os.path.normpath, keep `..`, whose meaning depends on links."""
     return "/" + "/".join(name for name in path.split("/") if name not in ("", "."))
 

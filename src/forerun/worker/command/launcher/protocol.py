@@ -91,7 +91,7 @@ class ProcessResult(NamedTuple):
     cpu_s: float = 0.0
     peak_memory_mb: float = 0.0
     files: tuple[CollectedFile, ...] = ()  # In path order.
-    trace: tuple[Any, ...] = ()  # The fields of a path_recorder.Trace, if the command was traced.
+    trace: tuple[Any, ...] = ()  # The fields of a Trace or, if unconfined, a ProgramTrace. Empty if it was not traced.
     freed_bytes: int = 0  # After "disk-full": by the end of the processes, whose files may have had no name.
     is_over_quota: bool = False  # After "disk-full": a write failed although the disk reported free space.
 

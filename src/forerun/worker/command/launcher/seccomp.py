@@ -4,7 +4,7 @@ import errno
 import os
 import struct
 
-from forerun.worker.command.launcher.linux import R10, RDX, RSI
+from forerun.worker.command.launcher.linux import PR_SET_DUMPABLE, R10, RDI, RDX, RSI
 
 _AUDIT_ARCHITECTURES = {"x86_64": 0xC000_003E, "aarch64": 0xC000_00B7}
 _MACHINE = os.uname().machine
@@ -36,15 +36,45 @@ CAN_TRACE = _MACHINE == "x86_64"  # The numbers below are those of x86-64.
 # otherwise follows a link in the last component.
 PATH_CALLS: dict[int, tuple[bool, int | None, bool]] = {
     **dict.fromkeys((2, 4, 21, 59, 80), (False, None, True)),  # open, stat, access, execve, chdir.
+    **dict.fromkeys((161, 165), (False, None, True)),  # chroot, and the source of mount.
     **dict.fromkeys((6, 89), (False, None, False)),  # lstat, readlink.
-    **dict.fromkeys((257, 269, 322, 437), (True, None, True)),  # openat, faccessat, execveat, openat2.
+    **dict.fromkeys((257, 269, 322, 428, 437), (True, None, True)),  # openat, faccessat, execveat, open_tree, openat2.
     **dict.fromkeys((262, 439), (True, R10, True)),  # newfstatat, faccessat2.
     267: (True, None, False),  # readlinkat.
     332: (True, RDX, True),  # statx.
 }
 EXECUTING_CALLS = (59, 322)
 LISTING_CALLS = (78, 217)  # getdents, getdents64.
-_REMAPPING_CALLS = (155, 161, 165, 429)  # After pivot_root, chroot, mount or move_mount, paths name other files.
+REMAPPING_CALLS = (155, 161, 165, 429)  # After pivot_root, chroot, mount or move_mount, paths name other files.
+PTRACE, MOUNT, FSOPEN, OPENAT2 = 101, 165, 430, 437
+_PRCTL = 157
+_RECORDED_CALLS = sorted({*PATH_CALLS, *LISTING_CALLS, *REMAPPING_CALLS, PTRACE, FSOPEN})
+# Those calls by their numbers on i386, where the paths and flags are the same arguments.
+I386_CALLS = {
+    5: 2,
+    11: 59,
+    12: 80,
+    21: 165,
+    26: 101,
+    33: 21,
+    61: 161,
+    85: 89,
+    89: 78,
+    106: 4,
+    107: 6,
+    141: 78,
+    195: 4,
+    196: 6,
+    217: 155,
+    220: 217,
+    295: 257,
+    300: 262,
+    305: 267,
+    307: 269,
+    358: 322,
+    383: 332,
+    **{number: number for number in (428, 429, 430, 437, 439)},
+}
 RENAMING_CALLS = (82, 264, 316)  # rename, renameat, renameat2.
 # These may free disk space: truncate, ftruncate, rmdir, creat, unlink, unlinkat, fallocate, and an open with O_TRUNC.
 FREEING_CALLS = (76, 77, 84, 85, 87, 263, 285, *RENAMING_CALLS)
@@ -52,7 +82,7 @@ PIDFD_SEND_SIGNAL = 424
 SIGNALLING_CALLS = (62, 129, PIDFD_SEND_SIGNAL)  # kill, rt_sigqueueinfo. Any thread of the target may take the signal.
 OPEN_FLAGS_REGISTERS = {2: RSI, 257: RDX}
 _JUMP_IF_AT_LEAST, _JUMP_IF_SET, _TRACE, _X32_CALL_BIT = 0x35, 0x45, 0x7FF0_0000, 0x4000_0000
-_ARGUMENT_OFFSETS = {RSI: 24, RDX: 32}
+_ARGUMENT_OFFSETS = {RDI: 16, RSI: 24, RDX: 32}
 
 # (operation, skip if true, skip if false, operand) of classic BPF.
 _Instruction = tuple[int, int, int, int]
@@ -79,11 +109,11 @@ def build_filter(has_memory_limit: bool, can_notify: bool = True) -> bytes:
 
 
 def _build_trace_filter(records_paths: bool) -> bytes:
-    """With records_paths it also stops every call of another ABI, which makes the tracer's record incomplete."""
+    """With records_paths it also stops every call of another ABI."""
     calls = (
         *FREEING_CALLS,
         *SIGNALLING_CALLS,
-        *((*PATH_CALLS, *LISTING_CALLS, *_REMAPPING_CALLS) if records_paths else ()),
+        *(_RECORDED_CALLS if records_paths else ()),
     )
     allow, trace = (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _TRACE)
     instructions = [
@@ -99,8 +129,21 @@ def _build_trace_filter(records_paths: bool) -> bytes:
     return _encode_instructions([*instructions, allow])
 
 
+def _build_dumpable_filter() -> bytes:
+    """It makes PR_SET_DUMPABLE succeed without effect, because the tracer could no longer read the caller's paths."""
+    return _encode_instructions(
+        [
+            *((_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 0, 5, _AUDIT_ARCHITECTURES["x86_64"])),
+            *((_LOAD, 0, 0, _NUMBER_OFFSET), (_JUMP_IF_EQUAL, 0, 3, _PRCTL)),
+            *((_LOAD, 0, 0, _ARGUMENT_OFFSETS[RDI]), (_JUMP_IF_EQUAL, 0, 1, PR_SET_DUMPABLE)),
+            *((_RETURN, 0, 0, _ERRNO), (_RETURN, 0, 0, _ALLOW)),
+        ]
+    )
+
+
 def _encode_instructions(instructions: list[_Instruction]) -> bytes:
     return b"".join(struct.pack("HBBI", *instruction) for instruction in instructions)
 
 
+DUMPABLE_FILTER = _build_dumpable_filter()
 TRACE_FILTERS = {records_paths: _build_trace_filter(records_paths) for records_paths in (False, True)}

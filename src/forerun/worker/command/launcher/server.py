@@ -8,6 +8,7 @@ import select
 import signal
 import socket
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
@@ -33,6 +34,7 @@ from forerun.worker.command.launcher.trees import create_tree, remove_directory
 
 _TIOCSCTTY = 0x540E
 _CONFIGURATION_SCAN_INTERVAL_S = 2
+_STALL_CHECK_INTERVAL_S = 1
 
 
 def serve_worker(arguments: list[str]) -> None:
@@ -114,6 +116,7 @@ class _Session:
         self._standard_fds = standard_fds
         self._confinement = confinement
         self._intercepts = intercepts
+        self._supervisor: Supervisor | None = None  # While a script runs.
         self._poller = select.poll()
         self._poller.register(connection, select.POLLRDHUP)
         self._wakeup_fd, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
@@ -127,14 +130,21 @@ class _Session:
 
     def serve_executions(self) -> None:
         if self._confinement is None:
-            self._serve_execution()
-            return
+            (thread := threading.Thread(target=self._serve_execution)).start()
+            return self._join_thread(thread)
         try:
             self._confinement.isolate_supervisor()
         except OSError as error:
             return self._send_message(ProcessResult("no-sandbox", str(error)))
-        while self._confinement.run_execution(self._serve_execution) and not self._standard_fds:
+        while self._confinement.run_execution(self._serve_execution, self._join_thread) and not self._standard_fds:
             self._send_message(END)
+
+    def _join_thread(self, thread: threading.Thread) -> None:
+        while thread.is_alive():
+            thread.join(_STALL_CHECK_INTERVAL_S)
+            if (supervisor := self._supervisor) and (result := supervisor.end_if_stalled(bool(self._poller.poll(0)))):
+                self._send_message(result)
+                os._exit(0)
 
     def _serve_execution(self) -> bool:
         """Return whether the worker has ended the execution in order, and its directory is gone."""
@@ -170,11 +180,26 @@ class _Session:
         if confinement and not interceptor:
             install_refusing_filter()
         supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, interceptor, disk)
-        if self._exchange_messages(END):
-            supervisor.start_script(self._standard_fds)
-            self._error_outcome = "lost"
-            if self._exchange_messages(result := supervisor.wait_for_result()):
-                self._exchange_messages(collector.collect_outputs(result))
+        if not self._exchange_messages(END):
+            return
+        if (result := self._run_script(supervisor)).outcome == "cancelled" and supervisor.is_untraceable:
+            self._error_outcome, launch = "io-error", launch._replace(traced_roots=())
+            remove_directory(root := f"{launch.directory}/{ROOT_NAME}")
+            create_tree(root, launch.entries, self._raise_if_closed)
+            collector = OutputCollector(launch, scratch_fd, self._raise_if_closed)
+            supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, None, disk)
+            result = self._run_script(supervisor)._replace(trace=result.trace)
+        if self._exchange_messages(result):
+            self._exchange_messages(collector.collect_outputs(result))
+
+    def _run_script(self, supervisor: Supervisor) -> ProcessResult:
+        self._error_outcome = "not-started"
+        supervisor.start_script(self._standard_fds)
+        self._error_outcome, self._supervisor = "lost", supervisor
+        try:
+            return supervisor.wait_for_result()
+        finally:
+            self._supervisor = None
 
     def _exchange_messages(self, message: tuple[object, ...]) -> tuple[Any, ...]:
         self._send_message(message)

@@ -19,6 +19,7 @@ from forerun.worker.command.launcher.tracing import Tracer
 
 _WAIT_ALL = 0x4000_0000  # __WALL: also threads.
 _MAX_STOP_BATCH_SIZE = 64  # Busy tracees must not keep the supervisor from enforcing limits.
+_MIN_STALLED_CHECK_COUNT = 3
 _TAIL_BYTES = 4096
 _MAX_PIPE_BYTES = 1 << 20
 _SAMPLE_INTERVAL_S = 0.1
@@ -46,6 +47,7 @@ class Supervisor:
         self._initial_cpu_s = _measure_children_cpu_s()
         self._tracer = Tracer(launch, disk.check_space)
         self._max_rss_kb = 0
+        self._stalled_check_count = 0
         if os.getpid() != 1:
             linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
         (stdout_reader, stdout_writer), (stderr_reader, stderr_writer) = os.pipe(), os.pipe()
@@ -58,12 +60,17 @@ class Supervisor:
         self._standard_fds = [os.open(os.devnull, os.O_RDONLY), stdout_writer, stderr_writer]
         os.chdir(launch.working_directory)
 
+    @property
+    def is_untraceable(self) -> bool:
+        """Whether the script has to be cancelled and started again without traced_roots."""
+        return self._tracer.is_untraceable
+
     def start_script(self, standard_fds: list[int]) -> None:
         """standard_fds, unless empty, replace an empty stdin and the pipes that keep the end of stdout and stderr."""
         self._started_at = time.monotonic()
         self._is_shell = bool(standard_fds)
         self._disk.restart()
-        is_traced = self._launch.mounts and not self._is_shell
+        is_traced = (self._launch.mounts or self._launch.traced_roots) and not self._is_shell
         traced_pid = self._tracer.start_process(self._execute_script) if is_traced else None
         self._script_pid = traced_pid or os.posix_spawn(
             self._launch.arguments[0],
@@ -111,6 +118,19 @@ class Supervisor:
             is_over_quota=self._disk.is_over_quota,
         )
 
+    def end_if_stalled(self, is_cancelled: bool) -> ProcessResult | None:
+        """Call this periodically from another thread, because wait_for_result hangs with a filesystem of the command.
+
+        After a result, the process must exit.
+        """
+        self._stalled_check_count += 1
+        duration_s = time.monotonic() - self._started_at
+        is_due = is_cancelled or duration_s >= (self._launch.timeout_s or math.inf)
+        if not is_due or self._stalled_check_count < _MIN_STALLED_CHECK_COUNT:
+            return None
+        _signal_descendants()
+        return ProcessResult("cancelled" if is_cancelled else "timeout", duration_s=round(duration_s, 6))
+
     def _execute_script(self) -> None:
         """In a forked child, do what posix_spawn does in start_script."""
         for index, fd in enumerate(self._standard_fds):
@@ -131,6 +151,8 @@ class Supervisor:
             self._disk.sample_space()
             if self._disk.is_full and not self._is_shell:
                 return "disk-full"
+            if self.is_untraceable:
+                return "cancelled"
             ends_task = self._exit_status is not None and (self._exit_status != 0 or self._is_shell)
             if ends_task and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
                 return "exited"
@@ -174,6 +196,7 @@ class Supervisor:
         """Resume stopped tracees, collect the children that have exited, and return whether any descendant is left."""
         with suppress(ChildProcessError):
             for _ in range(_MAX_STOP_BATCH_SIZE):
+                self._stalled_check_count = 0
                 if (event := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT | os.WNOHANG | _WAIT_ALL)) is None:
                     return True
                 if event.si_code in (os.CLD_EXITED, os.CLD_KILLED, os.CLD_DUMPED):
@@ -199,12 +222,16 @@ class Supervisor:
 
     def _kill_descendants(self) -> None:
         while self._reap_children():
-            # For PID 1 of a sandbox, -1 stands for exactly its descendants, and no fork can race with it.
-            for pid in {-1} if os.getpid() == 1 else ProcessTree().list_descendants():
-                with suppress(ProcessLookupError, PermissionError):
-                    os.kill(pid, signal.SIGKILL)
+            _signal_descendants()
             if select.select([self._wakeup_fd], [], [], _SAMPLE_INTERVAL_S)[0]:
                 os.read(self._wakeup_fd, _TAIL_BYTES)
+
+
+def _signal_descendants() -> None:
+    """For PID 1 of a sandbox, -1 stands for exactly its descendants, and no fork can race with it."""
+    for pid in {-1} if os.getpid() == 1 else ProcessTree().list_descendants():
+        with suppress(ProcessLookupError, PermissionError):
+            os.kill(pid, signal.SIGKILL)
 
 
 def _measure_children_cpu_s() -> float:

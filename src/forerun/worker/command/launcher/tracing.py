@@ -7,8 +7,10 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
+from forerun.worker.command.launcher.call_recorder import CallRecorder
 from forerun.worker.command.launcher.interruptions import InterruptedCalls, prepare_signal
-from forerun.worker.command.launcher.path_recorder import PathRecorder, Trace
+from forerun.worker.command.launcher.path_recorder import Trace
+from forerun.worker.command.launcher.program_recorder import ProgramTrace
 from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.renames import DirectoryRenames
 
@@ -16,10 +18,8 @@ _CONTINUE, _SYSCALL, _SEIZE, _LISTEN = 7, 24, 0x4206, 0x4208
 _OPTIONS = 0x9F  # PTRACE_O_TRACE: SYSGOOD, FORK, VFORK, CLONE, EXEC and SECCOMP.
 _EVENT_EXEC, _EVENT_SECCOMP, _EVENT_STOP = 4, 7, 128
 _SYSCALL_STOP = signal.SIGTRAP | 0x80
-_AT_SYMLINK_NOFOLLOW = 0x100
+_PR_SET_NO_NEW_PRIVS = 38
 _MAX_ERROR_BYTES = 4096
-# Python's importer tests a directory of its search path three times, and then opens it.
-_IMPORTER_CALL_COUNT = 4
 
 
 class Tracer:
@@ -27,15 +27,20 @@ class Tracer:
 
     def __init__(self, launch: Launch, check_space: Callable[[], bool]) -> None:
         """check_space runs before each call that may free disk space. If it returns True, the thread stays stopped."""
+        self._is_confined = bool(launch.mounts)
         self._records_paths = bool(launch.traced_roots)
         self._check_space = check_space
-        self._recorder = PathRecorder(launch.traced_roots)
+        self._recorder = CallRecorder(launch)
         self._renames = DirectoryRenames(launch.working_directory, check_space)
         self._interrupted_calls = InterruptedCalls()
         self._senders: set[int] = set()  # The threads that are sending a signal for which others were trapped.
         self._deferred_stops: dict[int, int] = {}  # By thread, the wait status of a trap during those calls.
         self._error_fd: int | None = None  # Receives the reason for which the child could not execute its program.
-        self._last_paths: dict[int, tuple[str, int]] = {}  # By thread, with the number of calls in a row that named it.
+
+    @property
+    def is_untraceable(self) -> bool:
+        """Whether an unconfined command is stopped for good, because it can only run untraced."""
+        return self._recorder.is_untraceable
 
     def start_process(self, execute: Callable[[], object]) -> int | None:
         """Call execute in a traced child. Returns its id, or None if the host does not allow tracing."""
@@ -45,7 +50,10 @@ class Tracer:
         if (pid := os.fork()) == 0:
             try:
                 linux.set_process_option(linux.PR_SET_DUMPABLE, 1)  # The supervisor itself must not be.
+                linux.set_process_option(_PR_SET_NO_NEW_PRIVS, 1)
                 linux.install_trace_filter(seccomp.SECCOMP_NUMBER, seccomp.TRACE_FILTERS[self._records_paths])
+                if self._is_confined:
+                    linux.install_trace_filter(seccomp.SECCOMP_NUMBER, seccomp.DUMPABLE_FILTER)
                 os.write(status_writer, b"x")
                 os.read(start_reader, 1)
                 try:
@@ -68,7 +76,7 @@ class Tracer:
         os.close(start_writer)
         return None if self._error_fd is None else pid
 
-    def finish_trace(self) -> tuple[Trace | None, str]:
+    def finish_trace(self) -> tuple[Trace | ProgramTrace | None, str]:
         """Once no tracee is left, return the trace, if there was one, and the error that prevented the start."""
         if self._error_fd is None:
             return None, ""
@@ -76,7 +84,7 @@ class Tracer:
             return self._recorder.build_trace() if self._records_paths else None, os.fsdecode(file.readall())
 
     def forget_tracee(self, pid: int) -> None:
-        self._last_paths.pop(pid, None)
+        self._recorder.forget_thread(pid)
         self._interrupted_calls.forget_thread(pid)
         self._renames.forget_thread(pid)
         self._deferred_stops.pop(pid, None)
@@ -106,11 +114,13 @@ class Tracer:
                         self._senders.add(pid)
                         request = _SYSCALL
                 elif self._records_paths:
-                    self._record_call(pid, registers)
+                    self._recorder.record_call(pid, registers)
+                    if self.is_untraceable:
+                        return
             elif event == _EVENT_EXEC:
                 self.forget_tracee(pid)
                 if self._records_paths:
-                    self._record_mappings(pid)
+                    self._recorder.record_mappings(pid)
             elif event == _EVENT_STOP and signal_number == signal.SIGTRAP:
                 request = _SYSCALL if self._interrupted_calls.handle_signal(pid, None) else _CONTINUE
             elif event == _EVENT_STOP:
@@ -130,31 +140,6 @@ class Tracer:
         self._senders.discard(pid)
         while self._deferred_stops and not self._senders:
             self.resume_tracee(*self._deferred_stops.popitem())
-
-    def _record_call(self, pid: int, registers: list[int]) -> None:
-        number, fd = registers[linux.ORIG_RAX], registers[linux.RDI] & 0xFFFF_FFFF
-        if not linux.is_native_call(registers) or not (number in seccomp.PATH_CALLS or number in seccomp.LISTING_CALLS):
-            return self._recorder.mark_incomplete()
-        if number in seccomp.LISTING_CALLS:
-            is_import = self._last_paths.get(pid, ("", 0))[1] >= _IMPORTER_CALL_COUNT
-            return self._recorder.record_listing(pid, os.readlink(f"/proc/{pid}/fd/{fd}"), is_import)
-        has_directory, flags_register, follows_link = seccomp.PATH_CALLS[number]
-        address = registers[linux.RSI if has_directory else linux.RDI]
-        if not (path := linux.read_absolute_path(pid, fd if has_directory else None, address)):
-            return None
-        last_path, call_count = self._last_paths.get(pid, ("", 0))
-        self._last_paths[pid] = path, call_count + 1 if path == last_path else 1
-        if number in seccomp.EXECUTING_CALLS:
-            return self._recorder.record_program(path)
-        flags = 0 if flags_register is None else registers[flags_register]
-        self._recorder.record_path(path, follows_link and not flags & _AT_SYMLINK_NOFOLLOW)
-        return None
-
-    def _record_mappings(self, pid: int) -> None:
-        """The kernel has opened the program's loader without a system call."""
-        lines = linux.read_process_file(pid, "maps").split("\n")
-        for path in {line.partition(" /")[2] for line in lines} - {""}:
-            self._recorder.record_path(f"/{path}", follows_link=False)
 
 
 def _may_free_space(registers: list[int]) -> bool:

@@ -1,0 +1,10 @@
+# Some library names and links were not pinned
+
+A model-run reading of the tracer suspected both, and tests confirmed them. The location of a library such as `libaio.so.1t64` was not pinned, because a
+version had to consist of digits. A file that a command opened through a link in `/dev/shm` was missed, because links were not followed below `/dev`. A version
+may now contain letters, and `/dev/shm` is resolved like any directory. The cost was not measured.
+
+`/var/lib/texmf` was suspected too, and stays unpinned without a trial. Each host generates it from files in `/usr` and `/etc`, and its formats are expected to hold
+dates, so a pin would leave no two hosts that agree.
+
+Tests: `test_library_name_with_letters_in_its_version_is_reported` and `test_used_file_is_reported` in `tests/unit/executor/test_tracing.py`.

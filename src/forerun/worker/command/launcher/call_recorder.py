@@ -1,0 +1,124 @@
+"""Reads the paths of a tracee's system calls, and passes them to the recorder for its kind of command."""
+
+import ctypes
+import os
+
+from forerun.worker.command.launcher import linux, seccomp
+from forerun.worker.command.launcher.path_recorder import PathRecorder, Trace
+from forerun.worker.command.launcher.program_recorder import ProgramRecorder, ProgramTrace, grants_privileges
+from forerun.worker.command.launcher.protocol import Launch
+from forerun.worker.command.launcher.remapped_paths import RemappedPaths
+
+_AT_SYMLINK_NOFOLLOW = 0x100
+_RBX, _RCX = 5, 11
+_I386_ARGUMENTS = {linux.RDI: _RBX, linux.RSI: _RCX, linux.R10: linux.RSI}
+# Python's importer tests a directory of its search path three times, and then opens it.
+_IMPORTER_CALL_COUNT = 4
+
+
+class CallRecorder:
+    def __init__(self, launch: Launch) -> None:
+        self.is_untraceable = False  # An unconfined command has entered a call that needs to run untraced.
+        self._is_confined = bool(launch.mounts)
+        self._recorder = PathRecorder(launch.traced_roots)
+        self._program_recorder = ProgramRecorder()
+        self._remapped_paths = RemappedPaths(launch.traced_roots)
+        self._is_remapped = False
+        self._last_paths: dict[int, tuple[str, int]] = {}  # By thread, with the number of calls in a row that named it.
+        self._scanned_directories: dict[int, set[str]] = {}  # By thread, those that it has listed and not left since.
+
+    def build_trace(self) -> Trace | ProgramTrace:
+        return (self._recorder if self._is_confined else self._program_recorder).build_trace()
+
+    def mark_incomplete(self) -> None:
+        self._recorder.mark_incomplete()
+
+    def forget_thread(self, pid: int) -> None:
+        self._last_paths.pop(pid, None)
+        self._scanned_directories.pop(pid, None)
+
+    def record_call(self, pid: int, registers: list[int]) -> None:
+        if not (is_native := linux.is_native_call(registers)):
+            registers = _convert_i386_call(registers)
+        number, fd = registers[linux.ORIG_RAX], ctypes.c_int(registers[linux.RDI]).value
+        if not self._is_confined:
+            self.is_untraceable |= number == seccomp.PTRACE or number in seccomp.REMAPPING_CALLS
+        elif _mounts_overlay(pid, registers):  # Its directories have inodes of their own.
+            self._recorder.mark_incomplete()
+        self._is_remapped |= number in seccomp.REMAPPING_CALLS
+        if number in seccomp.PATH_CALLS:
+            self._record_path_call(pid, fd, registers)
+            if not is_native and self._last_paths.get(pid, ("", 0))[0] == "/etc/ld.so.cache":
+                self._recorder.mark_incomplete()  # Only the locations of 64-bit libraries are pinned.
+        elif number in seccomp.LISTING_CALLS and self._is_confined:
+            is_import = self._last_paths.get(pid, ("", 0))[1] >= _IMPORTER_CALL_COUNT
+            for path in self._list_host_paths(pid, f"/proc/{pid}/fd/{fd}", "."):
+                self._recorder.record_listing(pid, os.path.normpath(path), is_import)
+                self._scanned_directories.setdefault(pid, set()).add(os.path.normpath(path))
+
+    def _record_path_call(self, pid: int, fd: int, registers: list[int]) -> None:
+        has_directory, flags_register, follows_link = seccomp.PATH_CALLS[number := registers[linux.ORIG_RAX]]
+        if not (argument := linux.read_path(pid, registers[linux.RSI if has_directory else linux.RDI])):
+            return
+        directory = f"/proc/{pid}/fd/{fd}" if has_directory and fd >= 0 else f"/proc/{pid}/cwd"
+        last_path, call_count = self._last_paths.get(pid, ("", 0))
+        self._last_paths[pid] = argument, call_count + 1 if argument == last_path else 1
+        flags = 0 if flags_register is None else registers[flags_register]
+        for path in self._list_host_paths(pid, directory, argument):
+            if number in seccomp.EXECUTING_CALLS:
+                (self._recorder if self._is_confined else self._program_recorder).record_program(path)
+                self.is_untraceable |= not self._is_confined and grants_privileges(path)
+            elif self._is_confined:
+                is_read = _read_open_flags(pid, registers) is not None
+                is_scan = self._track_scan(pid, path) and not is_read
+                self._recorder.record_path(
+                    path, follows_link and not (is_scan or flags & _AT_SYMLINK_NOFOLLOW), is_read
+                )
+            else:
+                self._program_recorder.record_lookup(path, _read_open_flags(pid, registers))
+
+    def _track_scan(self, pid: int, path: str) -> bool:
+        """Return whether pid names path as an entry of a listing, and not because it seeks that name."""
+        directories = {each for each in self._scanned_directories.get(pid, ()) if f"{path}/".startswith(f"{each}/")}
+        self._scanned_directories[pid] = directories
+        return os.path.dirname(path) in directories
+
+    def _list_host_paths(self, pid: int, directory: str, path: str) -> list[str]:
+        """Return the absolute paths that stand for path in this process. directory is a link in /proc."""
+        if self._is_remapped and self._is_confined and _read_view(pid) != _read_view("thread-self"):
+            return list(self._remapped_paths.list_host_paths(pid, directory, path))
+        return [path if path[0] == "/" else f"{os.readlink(directory)}/{path}"]
+
+    def record_mappings(self, pid: int) -> None:
+        """The kernel has opened the program's loader without a system call."""
+        lines = linux.read_process_file(pid, "maps").split("\n")
+        root = os.readlink(f"/proc/{pid}/root").rstrip("/") if self._is_remapped else ""
+        for name in {line.partition(" /")[2] for line in lines} - {""}:
+            for path in self._list_host_paths(pid, f"/proc/{pid}/root", f"/{name}".removeprefix(root)):
+                if self._is_confined:
+                    self._recorder.record_path(path, follows_link=False)
+                else:
+                    self._program_recorder.record_program(path)
+
+
+def _convert_i386_call(registers: list[int]) -> list[int]:
+    """Return the registers of the same call on x86-64. Its number is -1 unless the tracer records it."""
+    converted = [registers[_I386_ARGUMENTS.get(index, index)] & 0xFFFF_FFFF for index in range(len(registers))]
+    converted[linux.ORIG_RAX] = seccomp.I386_CALLS.get(registers[linux.ORIG_RAX], -1)
+    return converted
+
+
+def _read_view(process: int | str) -> list[str]:
+    """Return what decides the meaning of an absolute path for process, which is a name in /proc."""
+    return [os.readlink(f"/proc/{process}/{name}") for name in ("root", "ns/mnt")]
+
+
+def _mounts_overlay(pid: int, registers: list[int]) -> bool:
+    register = {seccomp.MOUNT: linux.RDX, seccomp.FSOPEN: linux.RDI}.get(registers[linux.ORIG_RAX])
+    return bool(register and registers[register] and linux.read_path(pid, registers[register]) == "overlay")
+
+
+def _read_open_flags(pid: int, registers: list[int]) -> int | None:
+    if (number := registers[linux.ORIG_RAX]) == seccomp.OPENAT2:
+        return linux.read_memory(pid, registers[linux.RDX], 1)[0]  # The low byte of open_how.flags.
+    return registers[seccomp.OPEN_FLAGS_REGISTERS[number]] if number in seccomp.OPEN_FLAGS_REGISTERS else None

@@ -1,0 +1,80 @@
+"""Collects the programs and libraries that an unconfined command uses. Any other file may be its data."""
+
+import os
+import stat
+from contextlib import suppress
+from typing import NamedTuple
+
+from forerun.worker.command.launcher.path_recorder import (
+    is_kernel_path,
+    list_executed_files,
+    normalize_path,
+    read_identity,
+)
+
+_PROGRAM_SIGNATURES = (b"\x7fELF", b"#!")
+
+
+class ProgramTrace(NamedTuple):
+    """Its paths are absolute. A program has the one that the command named, and its real path."""
+
+    identities: dict[str, tuple[int, ...]]  # By path: read_identity at its first use.
+    missing_paths: set[str]  # Those with the base name of a program, as on a search path.
+
+
+class ProgramRecorder:
+    def __init__(self) -> None:
+        self._identities: dict[str, tuple[int, ...]] = {}
+        self._missing_paths: set[str] = set()
+        self._written_paths: set[str] = set()
+
+    def build_trace(self) -> ProgramTrace:
+        """A file that the command has written is no tool."""
+        identities = {
+            path: identity
+            for path, identity in self._identities.items()
+            if self._written_paths.isdisjoint((path, os.path.realpath(path)))
+        }
+        names = set(map(os.path.basename, identities))
+        paths = (path for path in self._missing_paths - identities.keys() if os.path.basename(path) in names)
+        return ProgramTrace(identities, set(paths) - self._written_paths)
+
+    def record_lookup(self, path: str, open_flags: int | None) -> None:
+        """path is absolute. open_flags is None unless the call opens it."""
+        path = normalize_path(path)
+        if open_flags is not None and open_flags & os.O_ACCMODE != os.O_RDONLY:
+            self._written_paths.update((path, os.path.realpath(path)))
+        elif not read_identity(path):
+            self._missing_paths.add(path)
+        elif open_flags is not None and path not in self._identities and _has_program_signature(path):
+            self._record_file(path)
+
+    def record_program(self, path: str) -> None:
+        self.record_lookup(path, None)
+        for each in filter(os.path.isfile, list_executed_files(path)):
+            self._record_file(normalize_path(each))
+
+    def _record_file(self, path: str) -> None:
+        if not is_kernel_path(path):
+            for each in (path, os.path.realpath(path)):
+                self._identities.setdefault(each, read_identity(each))
+
+
+def grants_privileges(path: str) -> bool:
+    """Return whether executing path gives this user more access, which Linux denies to a tracee."""
+    with suppress(OSError):
+        status = os.stat(path)
+        changes_user = status.st_mode & stat.S_ISUID and status.st_uid != os.geteuid()
+        adds_group = status.st_mode & stat.S_ISGID and status.st_gid not in (os.getegid(), *os.getgroups())
+        return stat.S_ISREG(status.st_mode) and bool(
+            changes_user or adds_group or os.getxattr(path, "security.capability")
+        )
+    return False
+
+
+def _has_program_signature(path: str) -> bool:
+    if is_kernel_path(path) or not os.path.isfile(path) or is_kernel_path(os.path.realpath(path)):
+        return False
+    with suppress(OSError), open(path, "rb", buffering=0) as file:
+        return file.read(max(map(len, _PROGRAM_SIGNATURES))).startswith(_PROGRAM_SIGNATURES)
+    return False

@@ -1,0 +1,84 @@
+"""A worker reports the programs and libraries of an unconfined command, wherever they are installed."""
+
+import shutil
+
+import pytest
+
+from forerun.messages.worker import ErrorKind
+from forerun.tools.names import INSTALLATION
+from forerun.worker.command.launcher.seccomp import CAN_TRACE
+from tests.unit.executor.harness import create_command
+from tests.unit.executor.test_mounts import WAIT_FOR_TEST, replace_link, run_during_change, write_file
+from tests.unit.executor.test_programs import install_program, list_conflicts, read_tools
+
+pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
+
+TRACE_ME = "perl -e 'fork or exit(syscall(101, 0, 0, 0, 0) < 0); wait; exit($? > 0)'"
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "{0}/tool",
+        "(cd {0}; name=tool; ./$name)",
+        "sh {0}/tool",
+        "ln -s {0}/tool x; ./x",
+        "echo '#!{0}/tool' > x; chmod +x x; ./x",
+        "chmod +x {0}/tool; {0}/tool; chmod +x {0}/tool",
+        f"{{0}}/tool; {TRACE_ME}",
+        pytest.param(
+            f"{TRACE_ME}; {{0}}/tool",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the command runs untraced"),
+            id="after_ptrace",
+        ),
+    ],
+)
+def test_unconfined_command_reports_a_program_outside_its_search_path(worker, tmp_path, command):
+    install_program(path := tmp_path / "tool", "#!/bin/sh\necho v1")
+    before = read_tools(worker, command.format(tmp_path), confined=False)
+    path.write_text("#!/bin/sh\necho v2")
+    assert list_conflicts(before, after := read_tools(worker, command.format(tmp_path), confined=False))
+    assert worker.runner.run(worker.executor.read_tool_versions(list(after.versions))) == after.versions
+
+
+@pytest.mark.parametrize("command", ["{0}/current/tool", "PATH={0}/2:{0}/1 tool"])
+def test_version_at_another_path_conflicts(worker, tmp_path, command):
+    install_program(tmp_path / "1/tool", "#!/bin/sh")
+    (link := tmp_path / "current").symlink_to("1")
+    before = read_tools(worker, command.format(tmp_path), confined=False)
+    install_program(tmp_path / "2/tool", "#!/bin/sh")
+    replace_link(link, "2")
+    assert list_conflicts(before, read_tools(worker, command.format(tmp_path), confined=False))
+
+
+def test_library_is_reported(worker, tmp_path):
+    path = shutil.copy("/lib/x86_64-linux-gnu/libc.so.6", tmp_path)
+    before = read_tools(worker, command := f"LD_LIBRARY_PATH={tmp_path} cat", confined=False)
+    with open(path, "ab") as file:
+        file.write(b"x")
+    assert list_conflicts(before, read_tools(worker, command, confined=False))
+
+
+@pytest.mark.parametrize(
+    "script", ["cat data; rm data", "cp /bin/true x; ./x", "cp /bin/true x; mv x y; ./y; rm y", "[ ! -e marker ]"]
+)
+def test_data_and_own_programs_are_no_tools(worker, tmp_path, script):
+    write_file(tmp_path / "data")
+    assert read_tools(worker, f"(cd {tmp_path}; {script})", confined=False).versions.keys() == {INSTALLATION}
+
+
+def test_change_of_a_used_program_replaces_the_result(harness, worker, tmp_path):
+    install_program(path := tmp_path / "tool", "#!/bin/sh")
+    worker.run_command("touch out", confined=False)
+    request = create_command(f"{path} > out; {WAIT_FOR_TEST}", confined=False)
+    error = run_during_change(harness, worker, request, lambda: path.write_text("#!/bin/bash")).exception()
+    assert error and error.kind == ErrorKind.TERMINATED
+
+
+def test_command_that_uses_ptrace_starts_again_in_a_new_directory(worker):
+    assert worker.read_stdout(f"echo x >> log; {TRACE_ME}; cat log", confined=False) == "x\n"
+
+
+def test_set_group_id_program_runs_with_its_privileges(worker):
+    command = "/usr/bin/chage --help > /dev/null; grep -E 'TracerPid|NoNewPrivs' /proc/self/status"
+    assert worker.read_stdout(command, confined=False).split() == ["TracerPid:", "0", "NoNewPrivs:", "0"]
