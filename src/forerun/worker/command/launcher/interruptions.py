@@ -19,6 +19,9 @@ _ERESTARTNOHAND = 514  # Restarts the call, unless a handler runs first.
 _IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT)
 _RAISED_BY_WRITES = (signal.SIGPIPE, signal.SIGXFSZ)  # These mean that the rest cannot be written.
 _PTRACE_INTERRUPT = 0x4207
+# Linux does not keep the remaining time of these calls.
+_RELATIVE_WAITS = (128, 208, 220, 232, 281, 441)  # sigtimedwait, io_getevents, semtimedop and those of epoll.
+_SOCKET_WAITS = (0, 19, 42, 43, 45, 47, 288, 299)  # read, readv, connect, accept, recvfrom, recvmsg, accept4, recvmmsg.
 
 
 class _Transfer(NamedTuple):
@@ -85,7 +88,7 @@ class InterruptedCalls:
 
 
 def prepare_signal(pid: int, registers: list[int]) -> bool:
-    """Call this when pid enters one of seccomp.SIGNALLING_CALLS. With True, resume no trap before the call's exit."""
+    """Call this when pid enters one of seccomp.SIGNALLING_CALLS. With True, resume no other before the call's exit."""
     target, signal_number = (ctypes.c_int(registers[each]).value for each in (RDI, RSI))
     if not 0 < signal_number <= signal.SIGRTMAX or signal_number == signal.SIGCONT:  # That one traps every thread.
         return False
@@ -116,16 +119,21 @@ def _trap_transfers(process_id: int, signal_number: int) -> int:
         if len(thread_ids) > 1 and _is_ignored(linux.read_process_file(process_id, "status"), signal_number):
             for thread_id in map(int, thread_ids):
                 with suppress(OSError):
-                    if _may_be_transferring(thread_id):
+                    if _needs_trap(thread_id):
                         linux.call_ptrace(_PTRACE_INTERRUPT, thread_id, 0, 0)
                         trap_count += 1
     return trap_count
 
 
-def _may_be_transferring(thread_id: int) -> bool:
+def _needs_trap(thread_id: int) -> bool:
+    """Any thread may begin a transfer before the signal arrives, but a trap must not restart a timeout."""
     number, *fields = linux.read_process_file(thread_id, "syscall").split()
-    arguments = [ctypes.c_long(int(each, 16)).value for each in fields]
-    return number == "running" or transfers.is_transfer(thread_id, Call(int(number), arguments))
+    if not number.isdigit():  # It is in no call, or running.
+        return True
+    call = Call(int(number), [ctypes.c_long(int(each, 16)).value for each in fields])
+    if call.number in _SOCKET_WAITS and os.readlink(f"/proc/{thread_id}/fd/{call.arguments[0]}").startswith("socket:"):
+        return transfers.is_transfer(thread_id, call)
+    return call.number not in _RELATIVE_WAITS
 
 
 def _get_call(registers: list[int]) -> Call:

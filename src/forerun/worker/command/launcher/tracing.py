@@ -34,7 +34,7 @@ class Tracer:
         self._renames = DirectoryRenames(launch.working_directory, check_space)
         self._interrupted_calls = InterruptedCalls()
         self._senders: set[int] = set()  # The threads that are sending a signal for which others were trapped.
-        self._deferred_stops: dict[int, int] = {}  # By thread, the wait status of a trap during those calls.
+        self._deferred_stops: dict[int, int] = {}  # By thread, the wait status of a stop during those calls.
         self._error_fd: int | None = None  # Receives the reason for which the child could not execute its program.
 
     @property
@@ -93,7 +93,7 @@ class Tracer:
     def resume_tracee(self, pid: int, wait_status: int) -> None:
         event, signal_number = wait_status >> 16, os.WSTOPSIG(wait_status)
         request, delivered_signal = _CONTINUE, 0
-        if self._senders and event == _EVENT_STOP and pid not in self._senders:
+        if self._senders and pid not in self._senders:
             self._deferred_stops[pid] = wait_status
             return
         try:
