@@ -1,13 +1,13 @@
 """The Prometheus endpoint of a store or a scheduler, served with mutual TLS."""
 
 from collections.abc import AsyncIterator, Callable, Iterable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 from msgspec import Struct
 
 from forerun.errors import ForerunError
 from forerun.net.address import parse_address
-from forerun.net.tls import Credentials, build_context, create_context
+from forerun.net.tls import Credentials, Role, build_context, create_context, get_peer_role
 
 
 class Sample(Struct, frozen=True):
@@ -48,6 +48,11 @@ async def serve_metrics(
             return metrics.values()
 
     async def handle_scrape(request: web.Request) -> web.Response:
+        if (session := request.get_extra_info("ssl_object")) is None:
+            raise web.HTTPForbidden(text="the connection has closed")
+        with suppress(ConnectionError):  # The certificate for Prometheus has no role.
+            if get_peer_role(session) == Role.WORKER:  # Every other role may read the jobs that the labels name.
+                raise web.HTTPForbidden(text=f"role {Role.WORKER} may not read metrics")
         return web.Response(body=generate_latest(registry), headers={"Content-Type": "text/plain; version=0.0.4"})
 
     context = build_context(credentials, True)

@@ -10,8 +10,10 @@ from forerun.blobs.client import BlobClient
 from forerun.client.status import lookup
 from forerun.client.status.monitor import select_jobs
 from forerun.errors import FencedError, InvalidInputError
+from forerun.net.tls import Role
 from forerun.sink.backup import back_up_sink
 from forerun.sink.backup_directory import BackupDirectory
+from forerun.sink.blob_protocol import CheckSpace, StoreFullError
 from forerun.sink.restore import restore_sink
 from forerun.store.maintenance import REPAIR_INTERVAL_S
 from forerun.store.recovery.salvage import SalvagedSink
@@ -362,3 +364,39 @@ async def test_stores_keep_the_retained_outputs_of_a_deleted_job_during_its_rest
 
         cluster.client.restore_job = restore_after_collection
         assert (await restore_sink(cluster.client, tmp_path / "backup")).job_count == 1
+
+
+@run_async
+async def test_uploads_of_an_abandoned_replacement_are_deleted_when_their_space_is_needed(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        for is_last in (False, True):
+            await writer.append_batch(settled=is_last)
+            await back_up_sink(cluster.client, tmp_path / "backup")
+        _, last_digest = await writer.read_digests()
+
+        def is_last_batch_stored():
+            return any(last_digest in cluster.list_blobs(name) for name in cluster.stores)
+
+        async def stage_and_abort(*arguments):
+            await stage_submission(*arguments)
+            assert is_last_batch_stored()
+            raise InterruptedError
+
+        await cluster.client.delete_job("job")
+        await wait_until(lambda: not is_last_batch_stored())
+        await restore_sink(cluster.client, tmp_path / "backup", 1)
+        client = cluster.connect(Role.CLIENT)
+        stage_submission, client.blobs.stage_submission = client.blobs.stage_submission, stage_and_abort
+        with pytest.raises(InterruptedError):
+            await restore_sink(client, tmp_path / "backup")
+
+        async def request_space():
+            for name in cluster.stores:
+                with pytest.raises(StoreFullError):
+                    await cluster.call_store(Role.CLIENT, CheckSpace(1 << 60), None, name)
+            return not is_last_batch_stored()
+
+        await wait_until(request_space)
+        await restore_sink(cluster.client, tmp_path / "backup")
+        assert await read_job(cluster) == ("succeeded", writer.job.run, writer.batches)

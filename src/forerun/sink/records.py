@@ -181,7 +181,7 @@ class JobRecord(Struct, frozen=True):
     submit_s: float
     submitted_at: float
     priority: int = 0  # A job with a higher priority gets free slots first.
-    upload_key: bytes = b""  # Random, if files were uploaded before the manifest's digest was known.
+    upload_key: bytes = b""  # Set if uploads began before the manifest's digest was known, or replaced a job.
     group_count: int | None = None  # None if the partitions do not count the released groups.
     group_names_digest: bytes = b""  # As in the manifest, which a search through all jobs need not read.
     client_time: float | None = None  # The submitting client's clock, shortly before submitted_at.

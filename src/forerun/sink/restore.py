@@ -131,9 +131,12 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
                     "to replace it with the backup's, delete it and restore again"
                 )
             replaced = existing, list(map(len, existing_logs))
+            # The stores could not collect abandoned uploads from the bucket of the existing job.
+            job = replace(job, upload_key=digest)
+        image = replace(saved.image, assignment=replace(saved.image.assignment, job=job))
         with sink.blobs.hold_uploads(job.id, job.bucket_key):
             await sink.blobs.restore_lost_blobs(replace(job, key=0), retained, are_retained=True)
-            await sink.restore_job(saved.image, saved.segments, blobs, replaced)
+            await sink.restore_job(image, saved.segments, blobs, replaced)
         is_written = True
 
 

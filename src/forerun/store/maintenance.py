@@ -41,7 +41,6 @@ _CONCURRENT_JOBS = 4
 _SCRUB_DUTY_CYCLE = 0.1
 _SCRUB_PAUSE_PER_JOB_S = 1e-4  # After each job, for each retained one: the longer a pass, the less CPU it uses.
 _SCRUB_BATCH_BLOBS = 256
-_SCRUB_ATTEMPT_COUNT = 5
 _CATCH_UP_RETRY_INTERVAL_S = 0.25
 
 
@@ -300,21 +299,24 @@ class Maintenance:
     async def _scrub_continuously(self) -> NoReturn:
         """Hash every referenced blob, newest job first. It is found through the index, so that is checked too."""
         while True:
-            interval_s = REPAIR_INTERVAL_S
-            with self._record_errors():
-                jobs = await self._catalog.follow_jobs()()
-                for retained in filter(None, reversed(jobs.values())):
-                    await self._scrub_job(*retained)
-                    await asyncio.sleep(min(len(jobs) * _SCRUB_PAUSE_PER_JOB_S, SCRUB_INTERVAL_S / len(jobs)))
-                interval_s = SCRUB_INTERVAL_S
-            await asyncio.sleep(interval_s)
+            keys = sorted(self._jobs, reverse=True)
+            cursors = {key: ReferenceCursor(self._catalog, self._replica.read_blobs) for key in keys}
+            await self._scrub_jobs(cursors)
+            next_pass_at = time.monotonic() + SCRUB_INTERVAL_S
+            while cursors and time.monotonic() < next_pass_at:
+                await self._scrub_jobs(cursors)
+            await asyncio.sleep(next_pass_at - time.monotonic())
 
-    async def _scrub_job(self, job: JobRecord, sealed_digests: list[bytes]) -> None:
-        cursor = ReferenceCursor(self._catalog, self._replica.read_blobs)
-        for _ in range(_SCRUB_ATTEMPT_COUNT):
+    async def _scrub_jobs(self, cursors: dict[int, ReferenceCursor]) -> None:
+        """Advance cursors, which are by job key, and remove all but those that had an error."""
+        for key, cursor in list(cursors.items()):
             with self._record_errors():
-                return await cursor.visit_new_references(job, sealed_digests, partial(self._scrub_blobs, job))
-            await asyncio.sleep(REPAIR_INTERVAL_S)
+                if retained := self._jobs.get(key):
+                    await cursor.visit_new_references(*retained, partial(self._scrub_blobs, retained.job))
+                del cursors[key]
+            job_count = max(len(self._jobs), 1)
+            pause_s = min(job_count * _SCRUB_PAUSE_PER_JOB_S, SCRUB_INTERVAL_S / job_count)
+            await asyncio.sleep(REPAIR_INTERVAL_S if key in cursors else pause_s)
 
     async def _scrub_blobs(self, job: JobRecord, bucket: str, digests: list[bytes]) -> set[bytes]:
         lost = self._lost_digests.get(get_result_bucket(job), set())

@@ -17,7 +17,7 @@ from forerun.cluster.state import read_state
 from forerun.config import load_cluster_config
 from forerun.errors import InvalidInputError
 from forerun.metrics import Sample, serve_metrics
-from forerun.net.tls import Role
+from forerun.net.tls import Role, create_context
 
 STORES = ["a.invalid", "b.invalid:9000", "[::1]"]
 
@@ -161,6 +161,8 @@ def test_metrics_are_served_only_to_a_peer_with_a_certificate(directory):
     context.load_cert_chain(directory / "metrics/certificate.pem", directory / "metrics/key.pem")
     text = asyncio.run(scrape_metrics(context))
     assert '# TYPE forerun_tasks_total counter\nforerun_tasks_total{job="a\\"b"} 3.0' in text
+    worker_context = create_context(load_cluster_config(directory, Role.WORKER).credentials, False)
+    assert asyncio.run(scrape_metrics(worker_context)) == "role worker may not read metrics"
 
 
 def test_one_local_worker_scans_the_host_while_the_cluster_starts(tmp_path):
