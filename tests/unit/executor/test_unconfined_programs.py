@@ -60,7 +60,15 @@ def test_library_is_reported(worker, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "script", ["cat data; rm data", "cp /bin/true x; ./x", "cp /bin/true x; mv x y; ./y; rm y", "[ ! -e marker ]"]
+    "script",
+    [
+        "cat data; rm data",
+        "cp /bin/true x; ./x",
+        "cp /bin/true x; mv x y; ./y; rm y",
+        "[ ! -e marker ]",
+        "[ -e mkdir ] || mkdir mkdir",
+        "[ -e ln ] || ln -s /bin/ln",
+    ],
 )
 def test_data_and_own_programs_are_no_tools(worker, tmp_path, script):
     write_file(tmp_path / "data")

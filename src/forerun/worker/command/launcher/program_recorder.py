@@ -37,7 +37,7 @@ class ProgramRecorder:
         }
         names = set(map(os.path.basename, identities))
         paths = (path for path in self._missing_paths - identities.keys() if os.path.basename(path) in names)
-        return ProgramTrace(identities, set(paths) - self._written_paths)
+        return ProgramTrace(identities, set(filter(_is_missing_or_program, paths)) - self._written_paths)
 
     def record_lookup(self, path: str, open_flags: int | None) -> None:
         """path is absolute. open_flags is None unless the call opens it."""
@@ -70,6 +70,11 @@ def grants_privileges(path: str) -> bool:
             changes_user or adds_group or os.getxattr(path, "security.capability")
         )
     return False
+
+
+def _is_missing_or_program(path: str) -> bool:
+    """No traced call shows that the command itself has created a directory or a link at path."""
+    return not os.path.exists(path) or (not os.path.islink(path) and _has_program_signature(path))
 
 
 def _has_program_signature(path: str) -> bool:
