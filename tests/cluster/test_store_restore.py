@@ -20,6 +20,7 @@ from forerun.store.recovery.salvage import SalvagedSink
 from tests.harness.blob_files import corrupt_blobs, find_blob_path, make_reads_fail
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import LogWriter, run_stores, serve_worker_blobs
+from tests.harness.support import find_paths
 
 
 async def read_job(cluster, job_id="job"):
@@ -400,3 +401,27 @@ async def test_uploads_of_an_abandoned_replacement_are_deleted_when_their_space_
         await wait_until(request_space)
         await restore_sink(cluster.client, tmp_path / "backup")
         assert await read_job(cluster) == ("succeeded", writer.job.run, writer.batches)
+
+
+@run_async
+async def test_restored_retained_output_is_stored_once_and_repaired(tmp_path):
+    def count_copies(name):
+        return sum(
+            path.read_bytes().count(content) for path in find_paths(target.get_data_dir(name), "blobs/*/*/*.pack")
+        )
+
+    async with run_stores(tmp_path / "source") as source, run_stores(tmp_path / "target") as target:
+        writer = await source.claim_partition(await source.submit_job("job"))
+        async with serve_worker_blobs(source, [content := os.urandom(5000)]) as (sources, (digest,)):
+            await writer.append_batch({digest: sources}, retained_digests=frozenset([digest]))
+        await source.client.cancel_job("job")
+        await back_up_sink(source.client, tmp_path / "backup")
+        await restore_sink(target.client, tmp_path / "backup")
+        await target.restart_stores(*target.stores)
+        assert list(map(count_copies, target.stores)) == [1, 1, 1]
+        await target.kill_stores(*target.stores)
+        for name in target.stores[:2]:
+            find_blob_path(target.get_data_dir(name), digest).unlink()
+        target.start_nodes(*target.stores)
+        await target.wait_until_ready()
+        assert list(map(count_copies, target.stores)) == [1, 1, 1]

@@ -3,6 +3,7 @@
 A store keeps each blob in a *bucket*, the unit of deletion. A job has two: its *submission bucket*, which exists before
 the job has a key, and its *result bucket*. A blob in a submission bucket counts as present in its result buckets.
 A result bucket may have a *retained bucket* for irreplaceable intermediates, which goes when the job succeeds.
+So does the *staging bucket* of a restored job, whose blobs count as present in its retained bucket.
 """
 
 from hashlib import sha256
@@ -130,8 +131,8 @@ def get_staging_bucket(bucket: str) -> str:
 
 
 def get_owning_bucket(bucket: str) -> str:
-    """Return the result bucket of a retained bucket. Any other bucket is its own owner."""
-    return bucket.removesuffix(_RETAINED_SUFFIX)
+    """Return the result bucket of a retained bucket, or the parent of a staging bucket. Any other owns itself."""
+    return get_parent_bucket(bucket) if bucket == get_staging_bucket(bucket) else bucket.removesuffix(_RETAINED_SUFFIX)
 
 
 def get_parent_bucket(bucket: str) -> str:

@@ -30,7 +30,6 @@ from forerun.sink.blob_protocol import (
     VerifyBlobs,
     get_result_bucket,
     get_retained_bucket,
-    get_staging_bucket,
     get_submission_bucket,
 )
 from forerun.sink.pool import StoreLink, StorePool
@@ -204,8 +203,7 @@ class BlobService:
 
     async def _verify_blobs(self, request: VerifyBlobs) -> set[bytes]:
         missing = await self._storage.verify_blobs(request.bucket, request.digests)
-        missing = await self._storage.verify_blobs(get_retained_bucket(request.bucket), missing)
-        return await self._storage.verify_blobs(get_staging_bucket(request.bucket), missing)
+        return await self._storage.verify_blobs(get_retained_bucket(request.bucket), missing)
 
     async def _check_space(self, request: CheckSpace) -> None:
         try:

@@ -13,7 +13,7 @@ from forerun.blobs.files import DiskFullError
 from forerun.blobs.protocol import CHUNK_BYTES, MIN_DISK_BYTES_PER_S, SLOW_READ_S, BlobEntry, SlowReadError
 from forerun.blobs.reads import list_hanging_paths, run_reads
 from forerun.errors import ClusterUnavailableError
-from forerun.sink.blob_protocol import get_parent_bucket
+from forerun.sink.blob_protocol import get_owning_bucket, get_parent_bucket, get_staging_bucket
 from forerun.store.disk.batcher import WriteBatcher
 from forerun.store.disk.damage import BlobDamageLog
 from forerun.store.disk.index import BlobIndex
@@ -266,4 +266,9 @@ class BlobStorage:
 
 
 def _list_searched_buckets(bucket: str | None) -> list[str]:
-    return [] if bucket is None else list({bucket, get_parent_bucket(bucket)})
+    if bucket is None:
+        return []
+    buckets = {bucket, get_parent_bucket(bucket)}
+    if bucket != get_owning_bucket(bucket):
+        buckets.add(get_staging_bucket(bucket))
+    return list(buckets)
