@@ -264,6 +264,19 @@ class SchedulerProcess(Process):
         check_checkpoints(self._sink.jobs[claim.job.key], request)
         self._start_operation(claim, self._sync_checkpoints(claim, store_index, request))
 
+    def read_logged_outputs(self, claim, tasks_by_entry):
+        def read_outputs():
+            job, outputs = self._sink.jobs.get(claim.job.key), {}
+            for log_index, batch in enumerate(job.logs[claim.partition] if job else ()):
+                rows = zip(batch.tasks, batch.outputs, strict=True)
+                outputs |= {task: output for task, output in rows if task in tasks_by_entry.get(log_index, ())}
+            return outputs
+
+        def send_request():
+            self.core.end_log_read(claim, (yield from self._repeat_request(read_outputs)))
+
+        self._start_operation(claim, send_request())
+
     def count_stores(self):
         return len(self._cluster.checkpoint_stores)
 

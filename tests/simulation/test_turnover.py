@@ -202,6 +202,23 @@ def test_output_that_a_drain_left_unverified_is_not_committed():
     assert cluster.counts["recomputations"] == 0
 
 
+def test_output_that_a_drain_left_unverified_is_not_committed_after_its_workers_return_empty():
+    cluster = start_cluster()
+    lines = [make_step("slow", audit_delay_ms=5000, output_bytes=32), make_step("quick", ["slow"])]
+    job = cluster.submit_job([*lines, make_step("consumer", ["quick"], cpus=WIDE_CPUS)])
+    cluster.run_for(1)
+    for worker in cluster.list_workers():
+        worker.start_routine(worker.drain_executions(lambda: None))
+    cluster.run_for(1)
+    for worker in cluster.list_workers():
+        cluster.lose_blobs(worker)
+        cluster.restart_node(worker.name)
+    wait_for_commit(cluster, job["quick"])
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    assert cluster.counts["recomputations"] == 0
+
+
 @pytest.mark.parametrize("partitions", [None, [0, 1, 1, 1], [0, 1, 2, 0]])
 @pytest.mark.parametrize("restarts_scheduler", [False, True])
 def test_checkpoint_stays_until_no_task_could_need_it(restarts_scheduler, partitions):

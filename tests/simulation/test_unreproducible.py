@@ -243,6 +243,36 @@ def test_failed_reads_delete_no_checkpoint():
     finish_job(cluster, job)
 
 
+def test_bypassed_checkpoint_is_read_again_if_no_worker_can_recompute_it():
+    cluster = start_cluster(make_workers(2, slots=2 * WIDE_CPUS, memory_mb=100), tick_interval_s=0.1)
+    producer = make_command("align", [], Program(output_bytes=BLOB_BYTES), cpus=2 * WIDE_CPUS)
+    job = cluster.submit_job([producer, make_wide_consumer("align") | {"memory_mb": 500}])
+    cluster.run_until(lambda: list_checkpoints(cluster, job))
+    for worker in cluster.list_workers():
+        cluster.kill_node(worker.name)
+    add_wide_workers(cluster)
+    for worker in cluster.list_workers():
+        worker.executor.reaches_stores = False
+        cluster.loop.call_later(30, setattr, worker.executor, "reaches_stores", True)
+
+    cluster.run_until(lambda: job.record.state == "succeeded", timeout_s=90)
+
+
+@pytest.mark.parametrize("restarts_scheduler", [False, True])
+@pytest.mark.parametrize("partitions", [None, [0, 1, 1]])
+def test_recomputation_reads_the_committed_bytes_of_a_small_input(partitions, restarts_scheduler):
+    cluster = start_cluster(checkpoint_capacities=NO_CHECKPOINTS)
+    lines = [make_dated("header", output_bytes=32), make_command("align", ["header"], Program(output_bytes=BLOB_BYTES))]
+    job = cluster.submit_job([*lines, make_wide_consumer("align")], partitions=partitions)
+    cluster.run_for(5)
+    if restarts_scheduler:
+        cluster.restart_node("scheduler-0")
+
+    finish_on_new_workers(cluster, job)
+
+    assert [task.id for task in job.tasks if task.recomputation_counts] == ["align"]
+
+
 @pytest.mark.parametrize("partitions", [None, [0, 1, 0, 1, 1]])
 def test_step_is_named_and_its_outputs_outlive_the_workers(partitions):
     cluster = start_cluster(scheduler_count=2, checkpoint_capacities=NO_CHECKPOINTS)

@@ -21,6 +21,7 @@ from forerun.partition.edges.imports import Imports
 from forerun.partition.failures.absence import AbsentOutputs
 from forerun.partition.failures.attribution import FailureAttribution
 from forerun.partition.failures.handler import FailureHandler
+from forerun.partition.failures.logged_outputs import LoggedOutputs
 from forerun.partition.failures.omissions import Omissions
 from forerun.partition.failures.recovery import Recovery
 from forerun.partition.failures.rollbacks import Rollbacks
@@ -105,7 +106,10 @@ class Components:
         absent = AbsentOutputs(
             claim.job.partition_count, tasks, outputs, queue, table, redo_costs, replicas, instructions
         )
-        self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, absent, replicas, instructions)
+        logged = LoggedOutputs(batches, tasks, instructions)
+        self.recovery = Recovery(
+            tasks, attempts, outputs, exports, imports, rollbacks, absent, logged, replicas, instructions
+        )
         self.retention = OutputRetention(
             claim.job.partition_count, batches, tasks, steps, outputs, exports, table, statistics, instructions
         )

@@ -101,6 +101,9 @@ class Instructions(Protocol):
     def sync_checkpoints(self, store_index: int, request: SyncCheckpoints) -> None:
         """Send request once; then CheckpointTable.end_request."""
 
+    def read_logged_outputs(self, tasks_by_entry: dict[int, set[int]]) -> None:
+        """Read the outputs of tasks, given by log index; then Recovery.end_log_read."""
+
     def count_stores(self) -> int: ...
 
     def count_idle_slots(self) -> int: ...
@@ -109,7 +112,8 @@ class Instructions(Protocol):
 class Replicas(Protocol):
     """The workers' copies of the partition's outputs and inputs. placement.replicas.ReplicaIndex documents it."""
 
-    has_seen_drain: bool
+    @property
+    def has_seen_drain(self) -> bool: ...
 
     def add_hold(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None: ...
 

@@ -375,6 +375,8 @@ class PartitionReactor:
         self.parts.commits.append_entry(now)
 
     def confirm_entry(self) -> None:
+        assert self.parts.commits.in_flight is not None
+        self.parts.recovery.logged.record_entry(self.parts.commits.in_flight)
         self.parts.redo_costs.record_commits(vertices := self.parts.commits.confirm_entry())
         self.parts.rollbacks.forget_successes((vertices + self.parts.tasks.first_task).data)
 

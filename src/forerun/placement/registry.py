@@ -58,6 +58,7 @@ class Worker:
         self.is_connected = False
         self.is_responsive = False  # Implies is_connected.
         self.is_draining = False
+        self.drained_at = -inf  # When it last disconnected in a drain.
         self.confinement_error = ""  # Why it cannot run confined commands.
         self.absent_since = inf
         self.returned_at = -inf  # When its latest absence ended.
@@ -180,6 +181,8 @@ class WorkerRegistry:
 
     def disconnect_worker(self, worker: Worker) -> None:
         worker.is_connected = False
+        if worker.is_draining:
+            worker.drained_at = self._get_time()
         self._outbox.close_connection(worker.name)
         self._mark_absent(worker)
         self.tools.forget_worker(worker.name)

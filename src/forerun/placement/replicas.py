@@ -28,7 +28,6 @@ class ReplicaIndex:
     def __init__(
         self, key: PartitionKey, registry: WorkerRegistry, outbox: WorkerOutbox, get_time: Callable[[], float]
     ) -> None:
-        self.has_seen_drain = False
         self._key = key
         self._registry = registry
         self._outbox = outbox
@@ -46,21 +45,31 @@ class ReplicaIndex:
         self._fleet = Fleet()
         self._fleet_version = -1
         self._absent_workers: set[str] = set()  # Also those that the registry has expired.
+        self._drained_workers: set[str] = set()  # Likewise, and those that have returned.
         self._emptied_count = 0  # Workers that have returned without their outputs.
 
     def expect_late_inventories(self) -> None:
         """After a takeover, workers that this scheduler has not heard of yet may hold any output."""
         self._taken_over_at = self._get_time()
 
+    @property
+    def has_seen_drain(self) -> bool:
+        self._update_fleet()
+        return bool(self._drained_workers)
+
     def measure_fleet(self) -> Fleet:
+        self._update_fleet()
+        return self._fleet._replace(departure_count=len(self._absent_workers) + self._emptied_count)
+
+    def _update_fleet(self) -> None:
         if self._fleet_version != self._registry.version:
             self._fleet_version, workers = self._registry.version, self._registry.workers.values()
             responsive = [worker for worker in workers if worker.is_responsive]
             self._absent_workers.update(each.name for each in workers if each.absent_since >= self._created_at)
             self._absent_workers.difference_update(worker.name for worker in responsive)
-            self.has_seen_drain |= any(worker.is_draining for worker in workers)
+            drained = (each for each in workers if each.is_draining or each.drained_at >= self._created_at)
+            self._drained_workers.update(worker.name for worker in drained)
             self._fleet = Fleet(len(responsive), sum(worker.size.slots for worker in responsive))
-        return self._fleet._replace(departure_count=len(self._absent_workers) + self._emptied_count)
 
     def add_hold(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None:
         row = self._rows.get_row(task, digest)
@@ -165,8 +174,8 @@ class ReplicaIndex:
 
     def has_left_in_drain(self, task: int, digest: bytes) -> bool:
         """Return whether the output has no responsive holder, and had one that was drained."""
-        holders = filter(None, map(self._registry.workers.get, self._find_states(task, digest)))
-        return not self._select_holders(task, digest, 1) and any(holder.is_draining for holder in holders)
+        had_drained_holder = not self._drained_workers.isdisjoint(self._find_states(task, digest))
+        return had_drained_holder and not self._select_holders(task, digest, 1)
 
     def record_failed_fetch(self, task: int, digest: bytes, address: str, reader: str | None) -> None:
         """The worker at address lacks the output or, if reader is set, did not answer that reader.

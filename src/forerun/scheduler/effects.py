@@ -47,6 +47,9 @@ class SchedulerEffects(Protocol):
     def sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:
         """Send request to one store; then Scheduler.end_checkpoint_request."""
 
+    def read_logged_outputs(self, claim: Claim, tasks_by_entry: dict[int, set[int]]) -> None:
+        """Read the outputs of tasks, given by log index; then Scheduler.end_log_read, with those that were readable."""
+
     def count_stores(self) -> int: ...
 
     def pin_tools(self, request: PinTools) -> None:

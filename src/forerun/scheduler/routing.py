@@ -139,6 +139,9 @@ class PartitionRouter:
     def sync_checkpoints(self, store_index: int, request: SyncCheckpoints) -> None:
         self._effects.sync_checkpoints(self._claim, store_index, request)
 
+    def read_logged_outputs(self, tasks_by_entry: dict[int, set[int]]) -> None:
+        self._effects.read_logged_outputs(self._claim, tasks_by_entry)
+
     def count_stores(self) -> int:
         return self._effects.count_stores()
 

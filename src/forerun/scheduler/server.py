@@ -32,6 +32,7 @@ from forerun.net.listener import Listener
 from forerun.net.reader_set import ReaderSet
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
+from forerun.outputs import Output
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 from forerun.placement.tables import Partition
 from forerun.scheduler.connections import NamedConnections
@@ -45,6 +46,7 @@ from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
 from forerun.scheduler.preloading import Preloader
 from forerun.scheduler.stored_outputs import store_outputs
 from forerun.sink.client import SinkClient
+from forerun.sink.formats import decode_batch_in_part
 from forerun.sink.protocol import STATUS_INTERVAL_S, PinTools
 
 P = ParamSpec("P")
@@ -239,6 +241,9 @@ class SchedulerServer:
     def sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:
         self._start_operation(claim, self._sync_checkpoints(claim, store_index, request))
 
+    def read_logged_outputs(self, claim: Claim, tasks_by_entry: dict[int, set[int]]) -> None:
+        self._start_operation(claim, self._read_logged_outputs(claim, tasks_by_entry))
+
     def count_stores(self) -> int:
         return len(self._config.stores)
 
@@ -317,6 +322,16 @@ class SchedulerServer:
     ) -> None:
         unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, blobs, retained_digests)
         self._deliver_event(self._core.end_publication, claim, batch_id, unavailable_digests)
+
+    async def _read_logged_outputs(self, claim: Claim, tasks_by_entry: dict[int, set[int]]) -> None:
+        outputs: dict[int, Output] = {}
+        with suppress(ForerunError):
+            log = (await self._sink.read_logs(claim.job, {claim.partition: 0}))[claim.partition]
+            for log_index, digest in enumerate(log):
+                if tasks := tasks_by_entry.get(log_index):
+                    batch = await asyncio.to_thread(decode_batch_in_part, await self._sink.read_blob(digest), tasks)
+                    outputs |= {task: each for task, each in zip(batch.tasks, batch.outputs, strict=True) if each}
+        self._deliver_event(self._core.end_log_read, claim, outputs)
 
     async def _sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:
         reply = None

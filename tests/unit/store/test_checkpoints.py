@@ -203,6 +203,18 @@ async def test_cache_above_its_allowance_keeps_checkpoints_of_running_jobs(tmp_p
 
 
 @run_async
+async def test_checkpoints_of_an_ended_job_yield_to_those_of_a_running_one(tmp_path):
+    store = Store(tmp_path, capacity_bytes=2 * BLOCK_BYTES)
+    await store.sync_tasks({1: [FIRST]})
+    store.cache.set_running_jobs({2})
+    assert await store.sync_tasks({2: [SECOND]}) == [1]
+
+    assert (await store.service.sync_checkpoints(SyncCheckpoints(2, [], []))).free_bytes == 2 * BLOCK_BYTES
+    assert await store.sync_tasks({3: [THIRD]}, job_key=2) == [3]
+    assert await store.read_blobs() == [None, None, THIRD]
+
+
+@run_async
 async def test_checkpoint_that_is_added_while_it_is_dropped_stays_readable(tmp_path):
     store = Store(tmp_path)
     await store.sync_tasks({1: [FIRST]})

@@ -42,6 +42,8 @@ class AbsentOutputs:
         self._returned_at = -inf  # When an awaited output last came back. Others are then likely to follow.
         self._lost_until = -inf  # Holders that have been absent since this time have already cost one full wait.
         self._suspension_counts = Counter[int]()  # By vertex: the failed reads that have suspended its checkpoint.
+        self._bypass_counts = Counter[int]()
+        self._bypass_deadlines: dict[int, float] = {}
 
     def select_lost(self, vertices: list[int], blocking: set[int], now: float) -> list[int]:
         """Return those of the unavailable outputs of own tasks that are not worth waiting for.
@@ -83,15 +85,22 @@ class AbsentOutputs:
 
         A failed read suspends it until the store's next listing, and only that time counts as waiting.
         """
-        if not self._requires_checkpoint(vertex) and (
-            self._suspension_counts[vertex] * LISTING_POLL_INTERVAL_S
-            > self._redo_costs.estimate_recomputation(vertex).path_s
-        ):
+        waited_s = self._suspension_counts[vertex] * LISTING_POLL_INTERVAL_S
+        if not self._requires_checkpoint(vertex) and waited_s > self._redo_costs.estimate_recomputation(vertex).path_s:
             del self._suspension_counts[vertex]
             self._checkpoints.bypass_checkpoint(vertex)
+            self._bypass_counts[vertex] += 1
+            timeout_s = waited_s * (2 << self._bypass_counts[vertex])
+            self._bypass_deadlines[vertex] = self._instructions.get_time() + timeout_s
         else:
             self._suspension_counts[vertex] += 1
             self._checkpoints.suspect_checkpoint(vertex)
+
+    def end_expired_bypasses(self, now: float) -> None:
+        """No worker may fit the recomputation. This cancels one that is merely slow, so each timeout doubles."""
+        for vertex in [vertex for vertex, deadline in self._bypass_deadlines.items() if deadline <= now]:
+            del self._bypass_deadlines[vertex]
+            self._checkpoints.end_bypass(vertex)
 
     def await_checkpoint(self, vertex: int) -> bool:
         """After a failed recomputation, wait for any checkpoint without a timeout. Returns whether one may exist."""

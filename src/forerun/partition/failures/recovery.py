@@ -6,9 +6,11 @@ from forerun.lineage.tags import TASK_MASK
 from forerun.lineage.tasks import AUDITED, COMMITTED, VERIFIED, TaskTable
 from forerun.messages.peer import Missing, RequestsEnded
 from forerun.messages.worker import AUDIT, RECOMPUTE, Failure
+from forerun.outputs import Output, compute_output_digest
 from forerun.partition.edges.exports import Exports
 from forerun.partition.edges.imports import Imports
 from forerun.partition.failures.absence import AbsentOutputs
+from forerun.partition.failures.logged_outputs import LoggedOutputs
 from forerun.partition.failures.retries import Site
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions, Replicas
@@ -48,6 +50,7 @@ class Recovery:
         imports: Imports,
         rollbacks: Rollbacks,
         absent: AbsentOutputs,
+        logged: LoggedOutputs,
         replicas: Replicas,
         instructions: Instructions,
     ) -> None:
@@ -55,6 +58,7 @@ class Recovery:
         self.lost_sizes: dict[int, int] = {}  # By vertex, of those that are committed.
         self.lost_bytes = 0  # Their sum.
         self.absent = absent
+        self.logged = logged
         self._tasks = tasks
         self._attempts = attempts
         self._outputs = outputs
@@ -133,22 +137,36 @@ class Recovery:
         vertices, self._unchecked = self._unchecked, []
         if now >= self._next_check_at:
             self._end_remote_requests()
+            self.absent.end_expired_bypasses(now)
             vertices = list(self.missing)
             self._next_check_at = now + max(CHECK_INTERVAL_S, len(vertices) * MIN_CHECK_INTERVAL_PER_OUTPUT_S)
-        tasks, absent = self._tasks, []
+        tasks, absent, logged = self._tasks, [], []
         for vertex in vertices:
             if vertex not in self.missing or self.resume_if_available(vertex) or not tasks.has_output(vertex):
                 continue
             if vertex >= tasks.task_count:
                 self._imports.send_missing(vertex, self._replicas.take_failed_holders(tasks.get_task(vertex)))
+            elif self.logged.has_output(vertex):
+                logged.append(vertex)
             elif self._is_copy_expected(vertex):
                 self.absent.end_wait(vertex, has_returned=False)
             else:
                 absent.append(vertex)
+        self.logged.start_read(logged)
         blocking = {vertex for vertex in absent if any(role == RECOMPUTE for _, role in self.missing[vertex])}
         for vertex in self.absent.select_lost(absent, blocking, now) if absent else ():
             if tasks.has_output(vertex):  # Otherwise it descends from an attempt that this loop has superseded.
                 self._restore_output(vertex)
+
+    def end_log_read(self, outputs: dict[int, Output]) -> None:
+        self.logged.end_read()
+        for task, output in outputs.items():
+            vertex = self._tasks.get_vertex(task)
+            # A later generation of the stores may have another log.
+            is_committed = compute_output_digest(output) == self._outputs.get_digest(vertex)
+            if is_committed and vertex in self.missing and self._outputs.reference_counts[vertex]:
+                self._outputs.store_output(vertex, output)
+                self.resume_if_available(vertex)
 
     def _end_remote_requests(self) -> None:
         for attempts in self._requesters.values():

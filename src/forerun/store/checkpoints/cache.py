@@ -37,6 +37,8 @@ class CheckpointCache:
         self._root = root
         self._reference_counts: Counter[bytes | Path] = Counter()  # Of blobs and manifests.
         self._ended_keys: set[int] = set()  # Any other job may be running.
+        self._ended_entry_counts: dict[int, int] = {}
+        self._ended_bytes = 0
         self._lock = asyncio.Lock()  # A file gains no reference while it is being deleted.
 
     async def open_directory(self) -> BlobDirectory:
@@ -101,6 +103,13 @@ class CheckpointCache:
         for entry in entries:
             counts.update([entry.manifest, *entry.digests])
         return sum(self.sizes[file] for file, count in counts.items() if count == self._reference_counts[file])
+
+    def estimate_evictable_bytes(self, job_key: int) -> int:
+        """Return the space that the job's checkpoints may take from ended jobs. It is counted when those change."""
+        entry_counts = {key: len(self.jobs.get(key, ())) for key in self._ended_keys}
+        if entry_counts != self._ended_entry_counts:
+            self._ended_entry_counts, self._ended_bytes = entry_counts, self.count_ended_bytes()
+        return 0 if job_key in self._ended_keys else self._ended_bytes
 
     async def evict_bytes(self, byte_count: int, keeps_running_jobs: bool = False) -> None:
         """Delete at least byte_count bytes, or everything. Jobs that wait for a retry go first, then the oldest."""

@@ -54,7 +54,7 @@ class CheckpointService:
             await cache.drop_checkpoints(request.job_key, request.dropped)
             await self._add_checkpoints(request)
             if self._count_free_entries(request.job_key):
-                free_bytes = self._get_allowance() - self._arriving_bytes
+                free_bytes = self._count_free_bytes(request.job_key)
         except (OSError, DiskFullError) as error:
             logger.warning("cannot write checkpoints: %s", error)
         tasks = array("i", cache.jobs.get(request.job_key, ())).tobytes()
@@ -108,8 +108,11 @@ class CheckpointService:
     def _count_free_entries(self, job_key: int) -> int:
         return max(MAX_JOB_CHECKPOINTS - len(self.cache.jobs.get(job_key, ())), 0)
 
+    def _count_free_bytes(self, job_key: int) -> int:
+        return self._get_allowance() - self._arriving_bytes + self.cache.estimate_evictable_bytes(job_key)
+
     async def _add_checkpoints(self, request: SyncCheckpoints) -> None:
-        free_bytes, byte_count, admitted = self._get_allowance() - self._arriving_bytes, 0, []
+        free_bytes, byte_count, admitted = self._count_free_bytes(request.job_key), 0, []
         for checkpoint in request.added[: self._count_free_entries(request.job_key)]:
             size = sum(-(-each // _BLOCK_BYTES) * _BLOCK_BYTES for each in checkpoint.sizes.values())
             if byte_count + size <= free_bytes:
@@ -118,7 +121,10 @@ class CheckpointService:
         if admitted:
             self._arriving_bytes += byte_count
             try:
-                await self.cache.add_checkpoints(request.job_key, admitted, self._fetch_blobs)
+                if (shortage_bytes := self._arriving_bytes - self._get_allowance()) > 0:
+                    await self.cache.evict_bytes(shortage_bytes, keeps_running_jobs=True)
+                if byte_count <= self._get_allowance():
+                    await self.cache.add_checkpoints(request.job_key, admitted, self._fetch_blobs)
             finally:
                 self._arriving_bytes -= byte_count
 
