@@ -65,3 +65,7 @@ stopped during the scenarios of the last of its 68 mutations, which was then run
 `tests/faults/test_small_disks.py` passed four more runs on a loaded machine, so the cause of its one failure is unknown. The
 WDL fixture error was not looked for. The promise check crashed once, copying a killed worker's `executions` while their supervisors
 deleted them; it now leaves them out.
+
+`test_lost_output_is_recomputed_and_checked_against_its_committed_digest` failed once under load because its job succeeded. It corrupts both
+workers' copies of a committed output, and so raced with the checkpoint that every command's output now gets. Its stores now cannot take
+checkpoints, so the recomputation that it checks always happens. The assertions are unchanged.

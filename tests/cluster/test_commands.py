@@ -163,25 +163,27 @@ def test_changed_file_is_read_as_submitted_if_stored_and_fails_if_in_place(clien
 
 
 @pytest.mark.parametrize("reproducible", [True, False])
-def test_lost_output_is_recomputed_and_checked_against_its_committed_digest(
-    shared_cluster, client, job, flag, reproducible
-):
+def test_lost_output_is_recomputed_and_checked_against_its_committed_digest(start_cluster, job, flag, reproducible):
+    cluster = start_cluster()
+    for store in cluster.list_nodes("store"):
+        (store.data_dir / "checkpoints").touch()  # A checkpoint would replace the recomputation.
     command = "(echo {flags}; seq 5000; {reproducible} || stat -c %Y {flags}/flag) > out"
     source = job.add_command(
         "source", command, flags=str(flag.parent), reproducible=str(reproducible).lower(), outputs="out"
     )
     gate = job.add_command("gate", WAIT_FOR_FLAG, flag=str(flag))
     job.add_command("tail", "tail -n 1 {source} > out", source=source, inputs=[gate], outputs="out")
-    job_id = client.submit(job)
-    digest = wait_for_commit(client, job_id, "source").files["out"]
-    copies = [node.data_dir / "executor" / "blobs" / digest for node in shared_cluster.list_nodes("worker")]
-    assert len([path.write_text("corrupt") for path in copies if path.exists()]) == 2
-    flag.touch()
-    if reproducible:
-        assert wait_for_results(client, job_id) == {"tail": "5000\n"}
-    else:
-        assert "digest" in wait_for_failure(client, job_id).message
-        assert read_results(client, job_id) == {}
+    with Client(cluster.directory) as client:
+        job_id = client.submit(job)
+        digest = wait_for_commit(client, job_id, "source").files["out"]
+        copies = [node.data_dir / "executor" / "blobs" / digest for node in cluster.list_nodes("worker")]
+        assert len([path.write_text("corrupt") for path in copies if path.exists()]) == 2
+        flag.touch()
+        if reproducible:
+            assert wait_for_results(client, job_id) == {"tail": "5000\n"}
+        else:
+            assert "digest" in wait_for_failure(client, job_id).message
+            assert read_results(client, job_id) == {}
 
 
 def test_repeated_rollbacks_leave_no_files_processes_or_descriptors(start_cluster):
