@@ -12,7 +12,7 @@ Several had been written after a failing run, in place of a fix. This entry says
 | 5 | Both executions may agree on an output that plain bash would not give. | `EXDEV` is fixed on workers that trace. Modes and times stay normalized, because two executions could otherwise not agree. A background job's status is ignored as in bash. |
 | 6 | Nothing is promised under memory errors in schedulers or stores, yet a wrong store is outvoted. | Both are true: stores vote on writes, not on reads, which `sink.md` now says. A scheduler's verdict has no replica, so covering it needs a second scheduler that repeats every decision. That was not attempted, and it stays an assumption. |
 | 7 | A WDL sample is released in every job, and `after` ignores a failure. | Both fixed. |
-| 8 | Repeated JSON keys, rows with `#`, subheadings and unknown WDL runtime keys are accepted. | Subheadings are refused. `#` starts a comment by convention ([sample-sheets.md](sample-sheets.md)), and WDL tells engines to ignore unknown keys. That the last of repeated keys applies is part of the released job format, as in Python's `json`, and stays. |
+| 8 | Repeated JSON keys, rows with `#`, subheadings and unknown WDL runtime keys are accepted. | Repeated keys and subheadings are refused. `#` starts a comment by convention ([sample-sheets.md](sample-sheets.md)), and WDL tells engines to ignore unknown keys. |
 | 9 | Unaudited logs and diagnoses are shown. | Kept, and labelled: without them a failure cannot be understood. The README states it. |
 | 10 | A rollback cannot undo the effects of an unconfined command. | No fix is possible. Confinement is the default. |
 | 11 | After a majority is rolled back, released results may vanish. | No fix is possible once no disk holds them. The README states the condition. |
@@ -20,7 +20,7 @@ Several had been written after a failing run, in place of a fix. This entry says
 | 13 | Any client certificate can delete any job, and backups lack `in_place` files and checkpoints. | Backups hold retained outputs. An `in_place` file is by definition not copied. Revocation and rights per job would be new features. |
 | 14 | After a power cut in which one store dies, the others wait for an operator. | No fix is possible: they cannot tell a dead store from a slow one with the only current copy. The README states it. |
 | 15 | A task that no two failure domains can run waits without end. | Kept: workers join during jobs, so failing would be wrong for a cluster that is still starting. `status` names the cause. |
-| 16 | Two hung executions are duplicated only into an idle slot, after up to an hour. | A lone hung execution is restarted without an idle slot. Nothing tells a hung first task of a step from a long one, so the hour stays and `timeout_s` has no default. |
+| 16 | Two hung executions are duplicated only into an idle slot, after up to an hour. | Hung executions are now restarted without an idle slot. Nothing tells a hung first task of a step from a long one, so the hour stays and `timeout_s` has no default. |
 | 17 | Passing faults can fail a job until `retry`. | Kept: a task that fails in two domains in every attempt looks like one that always will, and unbounded retries would never end a job with a typo. Nothing is lost or omitted. |
 | 18 | Running jobs survive an upgrade, but should finish first. | Both hold, and `storage.md` now gives the reason for the second. |
 | 19 | Unreproducible outputs are always copied, but reused ones are not. | Fixed: both are retained. |
