@@ -4,10 +4,12 @@ import asyncio
 import os
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from forerun.job.format.spec import SyntheticSpec
 from forerun.messages.worker import PartitionKey
+from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.request import Slot
 from tests.unit.executor.harness import JOB_KEY, create_command, create_request
 
@@ -89,6 +91,19 @@ def test_failed_job_is_released_only_when_space_is_short(harness):
         produce_output(worker, task)
         harness.call(worker.executor.release_job_for_space, [JOB_KEY])
         assert worker.executor.holds.list_job_keys() == expected
+
+
+def test_disk_with_held_outputs_is_reported_as_full_after_a_command_did_not_fit(harness, monkeypatch):
+    monkeypatch.setattr("forerun.worker.executor.FULL_DISK_REPORT_S", 600)
+    worker = harness.start_worker(disk_mb=10)
+    produce_output(worker, 1)
+
+    with pytest.raises(DiskSpaceError):
+        worker.run_command("echo 'No space left on device' >&2; exit 1")
+
+    assert worker.executor.get_disk_usage() == 1
+    harness.call(worker.executor.release_job, JOB_KEY)
+    assert worker.executor.get_disk_usage() == 0
 
 
 def test_inputs_are_prefetched_only_while_the_budget_has_room(harness):
