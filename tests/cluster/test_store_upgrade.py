@@ -132,11 +132,19 @@ async def upgrade_without_the_last_job(cluster, is_interrupted):
         cluster.start_nodes(*cluster.stores)
         await cluster.wait_until_ready()
         assert await cluster.client.find_job("last") is None
+        finished = await cluster.client.find_job(FINISHED_ID)
+
+        async def is_log_sealed():
+            return any(await cluster.client.list_segments(finished))
+
+        await wait_until(is_log_sealed)
     await cluster.kill_stores(*cluster.stores)
     for name in cluster.stores:
         for path in (cluster.get_data_dir(name) / file_name for file_name in ("records", "generation")):
             if path.exists():
                 path.rename(originals / name / path.name)
+        if (buckets := cluster.get_data_dir(name) / "blobs/groups").exists():  # The records name its sealed segments.
+            shutil.copytree(buckets, originals / name / "blobs/groups", dirs_exist_ok=True)
         cluster.replace_disk(name, originals / name)
 
 
