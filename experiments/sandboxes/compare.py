@@ -32,7 +32,7 @@ async def run_bare_bash(_: float) -> float:
 
 async def compare_designs(directory: ExecutionDirectory) -> None:
     directory.create_directories()
-    sandbox = Sandbox([], Path())
+    sandbox = Sandbox([])
     mounts = sandbox.list_mounts(JobSettings(), None, directory, {})
     launcher = Launcher(sandbox.build_launcher_command)
     arguments = [str(find_program("bwrap", "bubblewrap")), "--unshare-all", "--as-pid-1", "--new-session"]
