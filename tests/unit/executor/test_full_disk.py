@@ -210,5 +210,17 @@ def test_command_that_hides_an_exceeded_quota_yields_no_result(harness, monkeypa
 @use_small_disk
 def test_refused_write_that_leaves_some_of_the_quota_yields_no_result(harness, monkeypatch):
     patch_launcher(monkeypatch, HIDE_DISK_SIZE)
-    error = start_worker(harness).get_error(f"{ALLOCATE.format(62)}; fallocate -l 3M out || :; rm filler")
+    error = start_worker(harness).get_error(f"{ALLOCATE.format(62)}; rm filler")  # As a refusal of 3 MiB leaves it.
     assert "Disk quota exceeded" in str(error)
+
+
+@use_small_disk
+@pytest.mark.parametrize(
+    ("arguments", "kind"), [("100M filler", ErrorKind.OUT_OF_SPACE), ("100T /dev/shm/filler", ErrorKind.TASK_FAILED)]
+)
+def test_command_that_hides_a_refused_preallocation_yields_no_result(harness, arguments, kind):
+    worker = start_worker(harness)
+    with harness.pause_command(worker, "fallocate -l 1M filler; touch out", task=1) as other_task:
+        error = worker.get_error(f"fallocate -l {arguments} 2> /dev/null || :; touch out")
+    assert (error.kind, "No space left" in str(error)) == (kind, True)
+    assert other_task.exception() is None

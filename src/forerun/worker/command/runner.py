@@ -161,7 +161,8 @@ class CommandRunner:
                     self._trees.retire_trees()
                 elif result.outcome == "disk-full":
                     byte_count, entry_count = await run_blocking(measure_tree, directory)
-                    claim.record_usage(byte_count + result.freed_bytes, entry_count, result.is_over_quota)
+                    byte_count = max(byte_count + result.freed_bytes, result.refused_bytes)
+                    claim.record_usage(byte_count, entry_count, result.is_over_quota)
                 result = await run_blocking(append_redirected_log, result, spec.command, launch)
                 raise classify_failure(result, launch)
             files = [OutputFile(*fields) for fields in result.files]

@@ -47,6 +47,9 @@ class _SpaceGauge:
             for free, minimum, maximum in zip(self.free_space, _MIN_RESERVES, _MAX_RESERVES, strict=True)
         ]
 
+    def contains_file(self, path: str) -> bool:
+        return os.stat(path).st_dev == os.stat(self._fd).st_dev
+
     def measure_remaining_s(self) -> float:
         """Return the shortest time in which the reserve can be reached. It is negative once that has happened."""
         self.free_space = measure_free_space(self._fd)
@@ -77,6 +80,8 @@ class DiskMonitor:
         self.is_full = False
         self.is_shared_memory_full = False  # These two imply is_full.
         self.is_over_quota = False
+        self.refused_bytes = 0
+        self._is_marked = False
         self.sample_interval_s = _MIN_SAMPLE_INTERVAL_S
         self._marked_at_ns = os.stat(self._fd).st_mtime_ns
         self._started_at = self._probed_at = time.monotonic()
@@ -85,18 +90,27 @@ class DiskMonitor:
 
     def check_space(self, is_sample: bool = False) -> bool:
         """Return is_full. The marker is read last, because another supervisor sets it before it frees space."""
-        if not self.is_full or self.is_shared_memory_full:  # Other commands rely on the marker in either case.
+        if not self._is_marked:  # Other commands rely on the marker even if this one has already failed.
             remaining_s = self._disk_gauge.measure_remaining_s()
-            self.is_over_quota = remaining_s >= 0 and self._is_write_refused(is_sample)
-            if is_disk_full := remaining_s < 0 or self.is_over_quota:
+            if is_disk_full := remaining_s < 0 or self._is_write_refused(is_sample):
+                self.is_over_quota = remaining_s >= 0
                 with suppress(OSError):  # A copy-on-write filesystem may lack the space even for this.
                     os.utime(self._fd, ns=(time.time_ns(),) * 2)
             memory_remaining_s = self._memory_gauge.measure_remaining_s() if self._memory_gauge else _UNLIMITED
             self.is_shared_memory_full |= memory_remaining_s < 0
             self.sample_interval_s = max(min(remaining_s, memory_remaining_s), _MIN_SAMPLE_INTERVAL_S)
-            is_marked = os.stat(self._fd).st_mtime_ns != self._marked_at_ns
-            self.is_full = is_disk_full or self.is_shared_memory_full or is_marked
+            self._is_marked = is_disk_full or os.stat(self._fd).st_mtime_ns != self._marked_at_ns
+            self.is_full |= self.is_shared_memory_full or self._is_marked
         return self.is_full
+
+    def record_refusal(self, path: str, byte_count: int) -> None:
+        """Call this when the file at path could not get byte_count bytes, which need not have used any space."""
+        is_explained, self.is_full = self.check_space(), True
+        self.refused_bytes = max(self.refused_bytes, byte_count)
+        if self._memory_gauge and self._memory_gauge.contains_file(path):
+            self.is_shared_memory_full = True
+        elif not is_explained:
+            self.is_over_quota = byte_count <= self._disk_gauge.free_space[0]
 
     def sample_space(self) -> None:
         """Call this at least every sample_interval_s, for the releases of space that no tracer announces."""

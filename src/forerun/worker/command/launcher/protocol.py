@@ -93,6 +93,7 @@ class ProcessResult(NamedTuple):
     files: tuple[CollectedFile, ...] = ()  # In path order.
     trace: tuple[Any, ...] = ()  # The fields of a Trace or, if unconfined, a ProgramTrace. Empty if it was not traced.
     freed_bytes: int = 0  # After "disk-full": by the end of the processes, whose files may have had no name.
+    refused_bytes: int = 0  # After "disk-full": the length of a failed fallocate.
     is_over_quota: bool = False  # After "disk-full": a write failed although the disk reported free space.
 
     @property

@@ -77,7 +77,8 @@ I386_CALLS = {
 }
 RENAMING_CALLS = (82, 264, 316)  # rename, renameat, renameat2.
 # These may free disk space: truncate, ftruncate, rmdir, creat, unlink, unlinkat, fallocate, and an open with O_TRUNC.
-FREEING_CALLS = (76, 77, 84, 85, 87, 263, 285, *RENAMING_CALLS)
+FALLOCATE = 285
+FREEING_CALLS = (76, 77, 84, 85, 87, 263, FALLOCATE, *RENAMING_CALLS)
 PIDFD_SEND_SIGNAL = 424
 SIGNALLING_CALLS = (62, 129, PIDFD_SEND_SIGNAL)  # kill, rt_sigqueueinfo. Any thread of the target may take the signal.
 OPEN_FLAGS_REGISTERS = {2: RSI, 257: RDX}

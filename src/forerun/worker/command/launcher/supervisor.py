@@ -45,7 +45,7 @@ class Supervisor:
         self._exit_status: int | None = None
         self._exited_at = 0.0
         self._initial_cpu_s = _measure_children_cpu_s()
-        self._tracer = Tracer(launch, disk.check_space)
+        self._tracer = Tracer(launch, disk)
         self._max_rss_kb = 0
         self._stalled_check_count = 0
         if os.getpid() != 1:
@@ -115,6 +115,7 @@ class Supervisor:
             round(max(self._tree.peak_memory_kb, self._max_rss_kb) / 1024, 1),
             trace=tuple(trace or ()),
             freed_bytes=self._disk.measure_freed_bytes() if outcome == "disk-full" else 0,
+            refused_bytes=self._disk.refused_bytes,
             is_over_quota=self._disk.is_over_quota,
         )
 

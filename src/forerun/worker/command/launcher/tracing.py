@@ -8,6 +8,7 @@ from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.call_recorder import CallRecorder
+from forerun.worker.command.launcher.disk_space import DiskMonitor
 from forerun.worker.command.launcher.interruptions import InterruptedCalls, prepare_signal
 from forerun.worker.command.launcher.path_recorder import Trace
 from forerun.worker.command.launcher.program_recorder import ProgramTrace
@@ -25,13 +26,14 @@ _MAX_ERROR_BYTES = 4096
 class Tracer:
     """One thread must make all calls, and pass each stop and exit of its tracees on."""
 
-    def __init__(self, launch: Launch, check_space: Callable[[], bool]) -> None:
-        """check_space runs before each call that may free disk space. If it returns True, the thread stays stopped."""
+    def __init__(self, launch: Launch, disk: DiskMonitor) -> None:
+        """disk is checked before each call that may free space. If it is full, the thread stays stopped."""
         self._is_confined = bool(launch.mounts)
         self._records_paths = bool(launch.traced_roots)
-        self._check_space = check_space
+        self._disk = disk
+        self._allocating_threads: set[int] = set()  # Those that are in fallocate.
         self._recorder = CallRecorder(launch)
-        self._renames = DirectoryRenames(launch.working_directory, check_space)
+        self._renames = DirectoryRenames(launch.working_directory, disk.check_space)
         self._interrupted_calls = InterruptedCalls()
         self._senders: set[int] = set()  # The threads that are sending a signal for which others were trapped.
         self._deferred_stops: dict[int, int] = {}  # By thread, the wait status of a stop during those calls.
@@ -87,6 +89,7 @@ class Tracer:
         self._recorder.forget_thread(pid)
         self._interrupted_calls.forget_thread(pid)
         self._renames.forget_thread(pid)
+        self._allocating_threads.discard(pid)
         self._deferred_stops.pop(pid, None)
         self._finish_signal(pid)
 
@@ -101,13 +104,18 @@ class Tracer:
                 self._finish_signal(pid)
             elif signal_number == _SYSCALL_STOP and pid in self._renames:
                 self._renames.finish_call(pid)
+            elif signal_number == _SYSCALL_STOP and pid in self._allocating_threads:
+                self._finish_allocation(pid)
             elif signal_number == _SYSCALL_STOP:
                 request = _SYSCALL if self._interrupted_calls.continue_transfer(pid) else _CONTINUE
             elif event == _EVENT_SECCOMP:
                 registers = linux.read_registers(pid)
-                if _may_free_space(registers) and self._check_space():
+                if _may_free_space(registers) and self._disk.check_space():
                     return
-                if linux.is_native_call(registers) and registers[linux.ORIG_RAX] in seccomp.FREEING_CALLS:
+                if linux.is_native_call(registers) and registers[linux.ORIG_RAX] == seccomp.FALLOCATE:
+                    self._allocating_threads.add(pid)
+                    request = _SYSCALL
+                elif linux.is_native_call(registers) and registers[linux.ORIG_RAX] in seccomp.FREEING_CALLS:
                     request = _SYSCALL if self._renames.start_call(pid, registers) else _CONTINUE
                 elif linux.is_native_call(registers) and registers[linux.ORIG_RAX] in seccomp.SIGNALLING_CALLS:
                     if prepare_signal(pid, registers):
@@ -135,6 +143,13 @@ class Tracer:
                 self._recorder.mark_incomplete()
         with suppress(ProcessLookupError):
             linux.call_ptrace(request, pid, 0, delivered_signal)
+
+    def _finish_allocation(self, pid: int) -> None:
+        """XFS and tmpfs refuse a fallocate as a whole, so the free space does not show that it failed."""
+        self._allocating_threads.remove(pid)
+        registers = linux.read_registers(pid)
+        if -registers[linux.RAX] in (errno.ENOSPC, errno.EDQUOT):
+            self._disk.record_refusal(f"/proc/{pid}/fd/{registers[linux.RDI] & 0xFFFF_FFFF}", registers[linux.R10])
 
     def _finish_signal(self, pid: int) -> None:
         self._senders.discard(pid)

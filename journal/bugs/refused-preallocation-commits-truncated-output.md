@@ -1,0 +1,12 @@
+# A refused preallocation committed a truncated output
+
+Found by a model-run check of commands. On two XFS disks of 400 MB, a script ran `numpy.save` of 450 MiB in the background and ignored its status. The job succeeded with a result from a file of 128 bytes.
+
+**Cause.** [A full disk](disk-full-commits-truncated-output.md) was inferred from low free space, on the wrong assumption that a failed write first uses what is left. numpy calls `fallocate`, which XFS and tmpfs refuse whole.
+
+**Fix.** The tracer reads the result of each `fallocate`. After `ENOSPC` or `EDQUOT` the execution yields no result, and the requested length counts as its use of the disk. Other commands go on.
+Comparing the length with the free space at the call's entry was rejected, because the range may already be allocated. A command that is not traced can still hide the error.
+
+**Cost.** One more stop for each `fallocate`; not measured. A program that asks for more than the disk has, and then makes do with less, now fails.
+
+**Test.** `test_command_that_hides_a_refused_preallocation_yields_no_result` in `tests/unit/executor/test_full_disk.py`.
