@@ -15,7 +15,7 @@ A directory with a file of 4 MiB lies in a lower layer, and an unprivileged over
 
 The tracer already stops each rename. If one fails with `EXDEV`, the supervisor moves the directory's entries into a new one, puts that in its place, and has the thread repeat the call once.
 Only then are its files copied. A process whose working directory lay inside keeps the old, deleted one, as after `mv` before. Hosts without tracing still get `EXDEV`.
-A mapping made before a file's first change still shows the old bytes; only a copy of every input would prevent that.
+A mapping made before a file's first change [was fixed later](overlay-mapping-misses-later-write.md).
 
 ## Equal times
 

@@ -275,11 +275,25 @@ def test_directory_with_large_files_can_be_renamed(harness, method, has_image):
         ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mapping keeps the lower layer's file after a copy-up")
-def test_earlier_mapping_of_a_large_input_shows_a_write(harness, monkeypatch):
+def test_mappings_of_shared_files_show_the_writes_of_another_process(harness, monkeypatch):
     require_programs("python3")
     monkeypatch.setenv("FORERUN_STAGING", "overlay")
-    code = "import mmap; m = mmap.mmap(0, 0, prot=1); open('a', 'r+b', 0).write(b'x'); print(m[:1])"
+    code = """import mmap, os
+write = lambda name: os.system(f'ln -sf {name} link; printf x 1<> link')
+for name in 'abc': view = mmap.mmap(os.open(name, 0), 0, prot=1); write(name); os.write(1, view[:2])"""
+    worker, files = harness.start_worker(), [harness.store_file(name, name.encode() * 5_000_000) for name in "abc"]
+    assert worker.read_stdout(f'printf 1 >> n; python3 -c "{code}"; cat n', files=files) == "xaxbxc1"
+    assert worker.read_stdout("head -qc 1 a b c", files=files) == "abc"
+
+
+COPY_UP_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy-up by chmod is not noticed")
+
+
+@pytest.mark.parametrize("statement", ["pass", pytest.param("os.chmod('a', 0o600)", marks=COPY_UP_XFAIL)])
+def test_earlier_mapping_of_a_large_input_shows_a_write(harness, monkeypatch, statement):
+    require_programs("python3")
+    monkeypatch.setenv("FORERUN_STAGING", "overlay")
+    code = f"import mmap, os; m = mmap.mmap(0, 0, prot=1); {statement}; open('a', 'r+b', 0).write(b'x'); print(m[:1])"
     files = [harness.store_file("a", bytes(5_000_000))]
     assert harness.start_worker().read_stdout(f'python3 -c "{code}" < a', files=files) == "b'x'\n"
 

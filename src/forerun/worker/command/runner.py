@@ -48,6 +48,10 @@ _SCRIPT_NAME = f"{TASK_DIRECTORY}/command.sh"
 _INPUT_LIST_NAME = f"{TASK_DIRECTORY}/inputs.txt"
 
 
+class _CopyUpError(Exception):
+    """The command was about to write the shared file in args[0] while a process had it mapped."""
+
+
 class CommandRunner:
     """The commands of one worker have directories below root, and never see private_paths unless unconfined."""
 
@@ -94,11 +98,17 @@ class CommandRunner:
         self, request: ExecutionRequest, layouts: list[DirectoryLayout], method: StagingMethod
     ) -> AsyncIterator[ProducedOutput]:
         """The caller holds what Stager.stage_files needs. After a success, leaving the context does not suspend."""
-        directory = self._root / next(self._directory_names)
         claim = DiskClaim(request.job_key, request.spec.id)
         try:
-            async with AsyncExitStack() as holds:
-                yield await self._run_command(request, layouts, method, directory, claim, holds)
+            copied_path = ""
+            while True:
+                try:
+                    async with AsyncExitStack() as holds:
+                        yield await self._run_command(request, layouts, method, copied_path, claim, holds)
+                    break
+                except _CopyUpError as error:  # The third start has no shared file left.
+                    copied_path = f"/{WORKING_DIRECTORY}" if copied_path else error.args[0]
+                    self._disk_shares.release_claim(claim)
             self._disk_shares.record_success(claim)
         except ExecutionError as error:
             if error.kind is ErrorKind.OUT_OF_SPACE:
@@ -121,11 +131,12 @@ class CommandRunner:
         request: ExecutionRequest,
         layouts: list[DirectoryLayout],
         method: StagingMethod,
-        directory: Path,
+        copied_path: str,
         claim: DiskClaim,
         holds: AsyncExitStack,
     ) -> ProducedOutput:
-        """The supervisor deletes directory when holds closes."""
+        """The supervisor deletes the execution's directory when holds closes."""
+        directory = self._root / next(self._directory_names)
         spec, image = request.spec, request.settings.image
         assert isinstance(spec, CommandSpec)
         shell_fds = request.shell_fds
@@ -140,6 +151,7 @@ class CommandRunner:
             supervisor = await self._take_supervisor(request, directory, holds)
             jvm_options = "" if supervisor.can_intercept else build_jvm_options(request)
             launch = await self._build_launch(request, method, directory, entries, layers, jvm_options, holds)
+            launch = launch._replace(copied_path=copied_path)
             result = await supervisor.prepare_command(replace_script(launch, shell_fds[0]) if shell_fds else launch)
             if result is None:
                 await request.slot.acquire()
@@ -147,6 +159,8 @@ class CommandRunner:
                     await self._disk_shares.acquire_claim(claim)
                 with self.startup_window.track_command():
                     result = await supervisor.run_command()
+                if result.outcome == "copy-up":
+                    raise _CopyUpError(result.detail)
                 request.slot.release()
                 if result.outcome not in ("lost", "not-started") and not shell_fds:
                     request.set_trace(result.trace)

@@ -81,6 +81,7 @@ FALLOCATE = 285
 FREEING_CALLS = (76, 77, 84, 85, 87, 263, FALLOCATE, *RENAMING_CALLS)
 PIDFD_SEND_SIGNAL = 424
 SIGNALLING_CALLS = (62, 129, PIDFD_SEND_SIGNAL)  # kill, rt_sigqueueinfo. Any thread of the target may take the signal.
+WRITING_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 OPEN_FLAGS_REGISTERS = {2: RSI, 257: RDX}
 _JUMP_IF_AT_LEAST, _JUMP_IF_SET, _TRACE, _X32_CALL_BIT = 0x35, 0x45, 0x7FF0_0000, 0x4000_0000
 _ARGUMENT_OFFSETS = {RDI: 16, RSI: 24, RDX: 32}
@@ -126,7 +127,7 @@ def _build_trace_filter(records_paths: bool) -> bytes:
         instructions += [(_JUMP_IF_EQUAL, 0, 1, number), trace]
     for number, register in OPEN_FLAGS_REGISTERS.items():
         instructions += [(_JUMP_IF_EQUAL, 0, 4, number), (_LOAD, 0, 0, _ARGUMENT_OFFSETS[register])]
-        instructions += [(_JUMP_IF_SET, 0, 1, os.O_TRUNC), trace, allow]
+        instructions += [(_JUMP_IF_SET, 0, 1, WRITING_FLAGS), trace, allow]
     return _encode_instructions([*instructions, allow])
 
 

@@ -16,6 +16,7 @@ from typing import Any
 
 from forerun.worker.command.launcher.collection import OutputCollector
 from forerun.worker.command.launcher.confinement import Confinement
+from forerun.worker.command.launcher.copy_up import CopyUpDetector, copy_up_tree
 from forerun.worker.command.launcher.disk_space import DiskMonitor
 from forerun.worker.command.launcher.interception import Interceptor, can_intercept, install_refusing_filter
 from forerun.worker.command.launcher.protocol import (
@@ -176,10 +177,15 @@ class _Session:
         self._error_outcome = "not-started"
         if confinement:
             confinement.enter_sandbox(launch)
+        if launch.copied_path:
+            self._error_outcome = "io-error"
+            copy_up_tree(launch.copied_path, self._raise_if_closed)
+            self._error_outcome = "not-started"
         interceptor = Interceptor(launch) if self._intercepts else None
         if confinement and not interceptor:
             install_refusing_filter()
-        supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, interceptor, disk)
+        copy_ups = CopyUpDetector(launch, scratch_fd)
+        supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, interceptor, disk, copy_ups)
         if not self._exchange_messages(END):
             return
         if (result := self._run_script(supervisor)).outcome == "cancelled" and supervisor.is_untraceable:
@@ -187,7 +193,7 @@ class _Session:
             remove_directory(root := f"{launch.directory}/{ROOT_NAME}")
             create_tree(root, launch.entries, self._raise_if_closed)
             collector = OutputCollector(launch, scratch_fd, self._raise_if_closed)
-            supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, None, disk)
+            supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, None, disk, copy_ups)
             result = self._run_script(supervisor)._replace(trace=result.trace)
         if self._exchange_messages(result):
             self._exchange_messages(collector.collect_outputs(result))

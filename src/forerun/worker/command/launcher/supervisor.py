@@ -9,6 +9,7 @@ import time
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux
+from forerun.worker.command.launcher.copy_up import CopyUpDetector
 from forerun.worker.command.launcher.disk_space import DiskMonitor
 from forerun.worker.command.launcher.idleness import IdlenessDetector
 from forerun.worker.command.launcher.interception import Interceptor
@@ -32,9 +33,16 @@ class Supervisor:
     """The calling process must have no other child. wakeup_fd is the reading end of signal.set_wakeup_fd."""
 
     def __init__(
-        self, launch: Launch, worker_fd: int, wakeup_fd: int, interceptor: Interceptor | None, disk: DiskMonitor
+        self,
+        launch: Launch,
+        worker_fd: int,
+        wakeup_fd: int,
+        interceptor: Interceptor | None,
+        disk: DiskMonitor,
+        copy_ups: CopyUpDetector,
     ) -> None:
         self._disk = disk
+        self._copy_ups = copy_ups
         self._launch = launch
         self._worker_fd = worker_fd
         self._wakeup_fd = wakeup_fd
@@ -45,7 +53,7 @@ class Supervisor:
         self._exit_status: int | None = None
         self._exited_at = 0.0
         self._initial_cpu_s = _measure_children_cpu_s()
-        self._tracer = Tracer(launch, disk)
+        self._tracer = Tracer(launch, disk, copy_ups)
         self._max_rss_kb = 0
         self._stalled_check_count = 0
         if os.getpid() != 1:
@@ -93,6 +101,8 @@ class Supervisor:
             if self._disk.check_space() and not self._is_shell:
                 outcome = "shared-memory-full" if self._disk.is_shared_memory_full else "disk-full"
             detail = self._tree.describe_descendants() if outcome in ("idle", "timeout") else ""
+            if outcome in ("copy-up", "exited") and self._copy_ups.conflicting_path:
+                outcome, detail = "copy-up", self._copy_ups.conflicting_path
         finally:
             self._kill_descendants()
         duration_s = time.monotonic() - self._started_at
@@ -152,6 +162,8 @@ class Supervisor:
             self._disk.sample_space()
             if self._disk.is_full and not self._is_shell:
                 return "disk-full"
+            if self._copy_ups.conflicting_path:
+                return "copy-up"
             if self.is_untraceable:
                 return "cancelled"
             ends_task = self._exit_status is not None and (self._exit_status != 0 or self._is_shell)
