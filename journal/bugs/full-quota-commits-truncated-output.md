@@ -16,7 +16,7 @@ knowledge of the filesystem, and covers inodes and expired soft limits. Samples 
 | Write 4 MiB (chosen) | Caught all five. |
 
 Large probes may take 0.1 s plus 5% of the command's time, and beyond that have 128 KiB. So a refused write of more than 128 KiB can still go unnoticed if its file is deleted
-in the midst of many other deletions, or by an untraced command.
+in the midst of many other deletions, or by an untraced command. `test_refused_large_write_among_many_deletions_yields_no_result` is expected to fail.
 
 The quota's size is unknown, so blame cannot follow shares of the free space: an oversized task would have been repeated for ever. A command that ran alone on its worker is blamed, and
 the others double their share until they do run alone.

@@ -224,3 +224,14 @@ def test_command_that_hides_a_refused_preallocation_yields_no_result(harness, ar
         error = worker.get_error(f"fallocate -l {arguments} 2> /dev/null || :; touch out")
     assert (error.kind, "No space left" in str(error)) == (kind, True)
     assert other_task.exception() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small probe fits into the rest of the quota")
+@use_small_disk
+def test_refused_large_write_among_many_deletions_yields_no_result(harness, monkeypatch):
+    """The budget for large probes is empty, as after many deletions. The disk is as a refusal of 3 MiB leaves it."""
+    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; disk_space._PROBE_BUDGET_S = -3600")
+    worker = start_worker(harness)
+    task = harness.start_task(worker.executor.run_request(create_command(f"{ALLOCATE.format(62)}; rm filler")))
+    harness.wait_until(task.done)
+    assert task.exception() is not None
