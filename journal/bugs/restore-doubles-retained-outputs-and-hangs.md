@@ -10,3 +10,4 @@
 Deleting the staging directory after the copy was rejected unbuilt: it needs the double space first. The cost was not measured.
 
 **Test.** `test_restored_retained_output_is_stored_once_and_repaired` in `tests/cluster/test_store_restore.py`.
+The original case no longer reaches its restore, because of the [limit on reuse](reuse-fills-stores.md). With larger disks in its first cluster, the restored job succeeded.

@@ -32,3 +32,4 @@ time in the queue did not count. So every other read between those stores waited
 **Cost.** One timer for each queued read; not measured. In three runs all 42 submissions ended within 14 s, of which 10 s are the detection of the hang.
 
 **Tests.** In `tests/cluster/test_store_stalls.py`, and `test_read_does_not_queue_behind_reads_that_wait_for_a_hanging_disk` in `tests/unit/net/test_blobs.py`.
+In two further runs, submissions of 80 MiB or with `--reuse`, restores, backups and exports that began with the freeze all succeeded within 24 s.
