@@ -272,6 +272,16 @@ def check_replaced_key_directory(harness, tmp_path, data_directory, has_store_ke
     assert content == ("" if has_store_key else "public\n")
 
 
+def test_large_directory_above_a_key_gets_no_mount_for_each_entry(harness, tmp_path):
+    (directory := tmp_path / "mount/keys").mkdir(parents=True)
+    (directory / "worker.json").write_text("PRIVATE KEY")
+    for index in range(3000):
+        (directory.parent / str(index)).touch()
+    harness.config = replace(harness.config, path=directory / "worker.json")
+    command = f"grep -hs . {quote(str(directory))}/* || wc -l < /proc/self/mounts"
+    assert int(harness.start_worker().read_stdout(command, mounts=[str(directory.parent)])) < 1000
+
+
 def test_mount_with_a_key_keeps_its_device_and_its_files(harness, tmp_path):
     (directory := tmp_path / "mount/a/keys").mkdir(parents=True)
     (directory / "worker.json").write_text("PRIVATE KEY")

@@ -4,6 +4,7 @@ import os
 import stat
 from collections.abc import Iterable
 from functools import cached_property
+from itertools import islice
 from pathlib import Path
 
 from forerun.images.unpack import Image
@@ -24,6 +25,7 @@ from forerun.worker.request import ExecutionError, ExecutionRequest
 
 CONFIGURATION_DIRECTORY = "/etc"
 _CONFINEMENT_HINT = 'See "Confinement" in docs/commands.md, or set "confined": false in the job header.'
+_MAX_REBUILT_ENTRY_COUNT = 2000  # Each is a mount of every execution, and Linux allows 100,000.
 
 _BUBBLEWRAP_OPTIONS = (
     *("--unshare-all", "--unshare-user", "--new-session", "--as-pid-1", "--cap-add", "ALL", "--dev-bind", "/", "/"),
@@ -100,7 +102,7 @@ class Sandbox:
         return mounts
 
     def _can_rebuild_on_disk(self, source: Path, private_path: Path) -> bool:
-        """Return whether the directories from source to private_path keep their entries and device if rebuilt.
+        """Return whether the directories from source to private_path are small, and keep their device if rebuilt.
 
         With another device, `find -xdev` would skip the whole mount. The data directory is never replaced while in use.
         """
@@ -108,7 +110,13 @@ class Sandbox:
             return False
         device = self._scratch_root.parent.stat().st_dev
         directories = [each for each in private_path.parents if each.is_relative_to(source) and os.path.isdir(each)]
-        return all(os.access(each, os.R_OK) and each.stat().st_dev == device for each in directories)
+        entry_count = 0
+        for directory in directories:
+            if not os.access(directory, os.R_OK) or directory.stat().st_dev != device:
+                return False
+            with os.scandir(directory) as entries:
+                entry_count += len(list(islice(entries, _MAX_REBUILT_ENTRY_COUNT + 1)))
+        return entry_count <= _MAX_REBUILT_ENTRY_COUNT
 
 
 def list_host_roots() -> tuple[str, ...]:
