@@ -6,10 +6,11 @@ A model-run review of the [fix for unlisted columns](sheet-patients-merge-on-unl
 **Cause.** The reader dropped the cells of unnamed columns before it compared a sample's rows.
 
 **Fix.** They are compared like those of any unknown column, and stay out of `Lane.cells`. pandas and R write row numbers into an
-unnamed first column, so distinct numbers there that do not exceed the sheet's length may differ.
+unnamed first column, so plain integers there may differ.
 
-**Rejected on paper.** Accepting any distinct integers there would accept patient numbers.
+**Failed attempt.** The first version accepted only distinct numbers up to the sheet's length, to catch patient numbers. A second model-run check
+showed that it refused every filtered or concatenated data frame. The two cannot be told apart, so patient numbers in that position still merge.
 
-**Cost.** Different unnamed notes in one sample, or the index of a filtered data frame, need a column name or `""` in `varying_columns`.
+**Cost.** Different unnamed notes in one sample need a column name, or `""` in `varying_columns`.
 
 **Test.** `test_rows_that_differ_in_an_unnamed_column_are_not_merged` in `tests/unit/job/test_sample_sheet.py`.

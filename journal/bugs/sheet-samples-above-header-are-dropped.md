@@ -23,3 +23,6 @@ model-run check found it. A row is now also refused if it fills the columns of a
 common. The order itself is now evidence: a row as wide as a sample is refused if sorting by any column puts the header between it and all rows
 below. A title directly above one or two columns may therefore need a `#`. The test is `test_sorted_header_is_refused_between_unlike_samples`.
 That check also merged two ids rounded to `1.23457E+011`; the exponent may now have any length.
+
+The first version of that rule tested only the last row above, and compared it with the shortest sample. It missed samples with an empty last cell, and
+refused `Operator,Ann` above a sheet with one single-end row. Every row is now tested, and one with empty cells only by the order of the ids.

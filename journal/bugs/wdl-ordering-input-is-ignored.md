@@ -8,6 +8,11 @@ never uses. The check failed, and the report committed.
 **Fix.** An input that the callee never refers to orders the call, also for a subworkflow. The call waits while it is unknown, and comes
 after the tasks whose files it holds or names, also through `defined`, `length` or `basename`.
 
+**The first version had two faults,** which a second model-run check found. Any mention counted as a use, even in an unused declaration or
+an input that a subworkflow only forwards, and `defined` was missed behind a variable. A use is now what reaches a command, an output or an applied
+runtime key. And each call walked the whole operand of an unused `length(samples)`: 64 s instead of 2 s for 5,000 samples, with an edge to every
+item's task. Operands are now cached, and the tasks of an array are awaited by a further job.
+
 **Rejected on paper.** Waiting for every unknown input would cost a job for each step of the many workflows that compute the ignored
 `disks` from an earlier output's size.
 

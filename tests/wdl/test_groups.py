@@ -1,8 +1,12 @@
 """A group holds one sample, and no job of a run releases it without one of its calls or outputs."""
 
+from unittest.mock import Mock
+
 import pytest
+from WDL import Value
 
 from forerun import ForerunError
+from forerun.wdl import evaluation
 from tests.wdl.test_workflows import read_ledger
 
 ECHO = """task echo {
@@ -58,19 +62,39 @@ def test_call_is_blocked_by_its_failed_predecessor(run_source, tmp_path, call):
         ("report", "Boolean", "defined(echo.f)"),
         ("nested", "Int", "echo.constant"),
         ("nested", "File", "echo.f"),
+        ("report", "Boolean", "checked"),
+        ("copying", "Boolean", "echo.constant == 1"),
+        ("nested", "Boolean", "length(flatten([[echo.f]])) > 0"),
     ],
 )
 def test_unused_input_orders_calls(run_source, tmp_path, callee, input_type, expression):
     (tmp_path / "library.wdl").write_text(f"""version 1.0
       task report {{ input {{ {input_type}? ready }} command <<< touch report.txt >>>
         output {{ File f = "report.txt" }} }}
-      workflow nested {{ input {{ {input_type} ready }} call report output {{ File f = report.f }} }}""")
+      task copying {{ input {{ Boolean ready }} Boolean copy = ready command <<< touch report.txt >>>
+        runtime {{ preemptible: copy }} output {{ File f = "report.txt" }} }}
+      workflow nested {{ input {{ {input_type} ready }} call report {{ input: ready = ready }}
+        output {{ File f = report.f }} }}""")
 
     with pytest.raises(ForerunError, match="bad/echo"):
         run_source(f"""import "../library.wdl" {ECHO} workflow w {{
-          scatter (s in ["good", "bad"]) {{ call echo {{ s }} call library.{callee} {{ ready = {expression} }} }} }}""")
+          scatter (s in ["good", "bad"]) {{ call echo {{ s }} Boolean checked = defined(echo.f)
+            call library.{callee} {{ ready = {expression} }} }} }}""")
 
     assert [path.parents[2].name for path in tmp_path.rglob("report.txt")] == ["good"]
+
+
+def test_unused_length_of_a_gathered_array_is_analyzed_once_and_adds_no_edges(run_source, monkeypatch):
+    iterate_references = Mock(wraps=evaluation.iterate_referenced_outputs)
+    monkeypatch.setattr(evaluation, "iterate_referenced_outputs", iterate_references)
+    text = """task t { input { Int total } command <<< >>> }
+      workflow w { scatter (i in range(8)) { call echo { s = "a" } }
+        scatter (j in range(8)) { call t { total = length(echo.f) } } }"""
+
+    ledger = read_ledger(run_source(ECHO + text).directory)
+
+    assert len(ledger) == 16 and not any(line["inputs"] for line in ledger.values())
+    assert sum(isinstance(each.args[0], Value.Array) for each in iterate_references.call_args_list) < 8
 
 
 def test_group_without_its_last_call_is_not_released(list_releases):

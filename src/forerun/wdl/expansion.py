@@ -13,7 +13,7 @@ from forerun.wdl.document import describe_error
 from forerun.wdl.evaluation import Evaluator, Scope, iterate_nodes, list_items
 from forerun.wdl.files import RunFiles
 from forerun.wdl.labels import LabelTable, can_name_group, format_segment
-from forerun.wdl.manifests import iterate_referenced_outputs
+from forerun.wdl.ordering import list_inspected_names, list_ordering_inputs
 from forerun.wdl.paths import CallOutput, resolve_host_path
 from forerun.wdl.preconditions import can_fail
 from forerun.wdl.references import can_embed_path, can_return_reference
@@ -222,30 +222,6 @@ def _index_unused_outputs(workflow: Tree.Workflow) -> dict[str, set[str]]:
 
 
 @cache_by_identity
-def _index_ordering_inputs(call: Tree.Call) -> dict[str, list[Expr.Base]]:
-    """Return the inputs that the callee neither refers to nor stages, which stand for `after` in WDL 1.0.
-
-    Each maps to the names in its expression that do not delay its value, as in `defined(check.report)`.
-    """
-    assert call.callee
-    used = {node.name for node in iterate_nodes(call.callee) if isinstance(node, Expr.Ident)}
-    if isinstance(call.callee, Tree.Task):
-        used |= {name for name, input_type in _index_input_types(call.callee).items() if has_paths(input_type)}
-    return {
-        name: [
-            node.arguments[0]
-            for node in iterate_nodes(expression)
-            if isinstance(node, Expr.Apply)
-            and node.function_name in ("basename", "defined", "length")
-            and isinstance(node.arguments[0], Expr.Get)
-            and isinstance(node.arguments[0].expr, Expr.Ident)
-        ]
-        for name, expression in call.inputs.items()
-        if name not in used
-    }
-
-
-@cache_by_identity
 def _list_defaulted_inputs(callee: Tree.Workflow | Tree.Task) -> set[str]:
     """Return the inputs for which None selects the default."""
     return {each.name for each in callee.inputs or () if each.expr and not each.type.optional}
@@ -284,6 +260,7 @@ class _WorkflowScope(Scope):
         self._values = dict(variables or {})
         self._call_outputs: dict[str, Values] = {}
         self._task_ids: dict[str, list[str]] = {}  # Of each call that is completely expanded.
+        self._inspected_ids: dict[int, list[str]] = {}  # By the id of an expression.
         self._iterations: dict[int, list[_WorkflowScope] | None] = {}
         self._pending_sections: set[int] = set()  # Whose one iteration only stands for the unknown ones.
 
@@ -384,11 +361,35 @@ class _WorkflowScope(Scope):
 
     def _iterate_ordering_ids(self, call: Tree.Call, inputs: Values) -> Iterator[str]:
         """Yield the tasks behind the inputs that only order call. Raises PendingError while one of those is unknown."""
-        evaluator = self._expansion.evaluator
-        for name, operands in _index_ordering_inputs(call).items():
-            for value in (inputs[name], *(evaluator.evaluate(each, self) for each in operands)):
-                referenced = iterate_referenced_outputs(require_value(value), evaluator.files)
-                yield from (output.task_id for output in (*iterate_outputs(value), *referenced))
+        for name in list_ordering_inputs(call):
+            yield from self._expansion.evaluator.list_producer_ids(require_value(inputs[name]))
+            yield from self._list_inspected_ids(call.inputs[name])
+
+    def _list_inspected_ids(self, expression: Expr.Base) -> list[str]:
+        """Return the tasks whose files expression counts, tests or names, also through its variables.
+
+        Several tasks behind one name are awaited instead: in a scatter, the edges to them would be quadratic.
+        """
+        if id(expression) not in self._inspected_ids:
+            evaluator, task_ids = self._expansion.evaluator, list[str]()
+            for name in list_inspected_names(expression):
+                value = require_value(evaluator.evaluate(name, self))
+                if len(producer_ids := evaluator.list_producer_ids(value)) == 1:
+                    task_ids += producer_ids
+                elif not evaluator.are_producers_committed(value):
+                    raise PendingError
+            for node in iterate_nodes(expression):
+                if type(node) is Expr.Ident:
+                    task_ids += self._list_variable_ids(node.name)
+            self._inspected_ids[id(expression)] = list(dict.fromkeys(task_ids))
+        return self._inspected_ids[id(expression)]
+
+    def _list_variable_ids(self, name: str) -> list[str]:
+        if (node := self._producers.get(name)) is None and self._parent is not None:
+            return self._parent._list_variable_ids(name)
+        if isinstance(node, Tree.Decl) and node.expr and name not in self._inputs:
+            return self._list_inspected_ids(node.expr)
+        return []
 
     def _list_task_ids(self, call_name: str) -> list[str]:
         """Return the tasks of a call in all iterations. Raises PendingError unless their success implies the call's."""

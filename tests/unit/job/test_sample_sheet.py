@@ -278,7 +278,7 @@ def test_lanes_that_differ_in_an_unknown_column_are_not_merged(read_sheet, colum
         "sample,lane,,fastq_1\nT1,1,ann,a.fq\nT1,2,bob,b.fq\n",
         "sample,lane,fastq_1,,\nT1,1,a.fq,,ann\nT1,2,b.fq,,bob\n",
         ",sample,lane\nann,T1,1\nbob,T1,2\n",
-        ",sample,lane\n101,T1,1\n102,T1,2\n",
+        ",sample,lane\n0101,T1,1\n0102,T1,2\n",
         "sample,fastq_1,\nT1,a.fq,ann\nT1,b.fq,bob\n",
     ],
 )
@@ -294,6 +294,7 @@ def test_rows_that_differ_in_an_unnamed_column_are_not_merged(read_sheet, text):
     [
         ",sample,fastq_1\n0,T1,a.fq\n1,T1,b.fq\n",
         '"","sample","lane"\n"2","T1",1\n"1","T1",2\n',
+        ",sample,lane\n45,T1,1\n46,T1,2\n",
         "sample,lane,\nT1,1,repeated\nT1,2,\n",
         "sample,lane,\nT1,1,a.fq\nT1,2,b.fq\n",
     ],
@@ -360,7 +361,14 @@ def test_comparison_of_short_rows_analyzes_each_cell_at_most_twice(read_sheet, m
 
 
 @pytest.mark.parametrize(
-    "text", ["HG002\nsample\ntumor_1\nWT\n", "WT\nsample\nHG002\n", "NA1,a.bam\nsample,bam\nwater,NA\n"]
+    "text",
+    [
+        "HG002\nsample\ntumor_1\nWT\n",
+        "WT\nsample\nHG002\n",
+        "NA1,a.bam\nsample,bam\nwater,NA\n",
+        "HG002,a,\nsample,dir,note\nwater,NA,blank\n",
+        "HG002,/d\nNTC,\nsample,dir\nwater,NA\n",
+    ],
 )
 def test_sorted_header_is_refused_between_unlike_samples(read_sheet, text):
     with pytest.raises(InvalidInputError, match=r"line 1: .* precedes the header"):
@@ -371,3 +379,14 @@ def test_sorted_header_is_refused_between_unlike_samples(read_sheet, text):
 def test_rounded_id_is_refused_with_any_exponent(read_sheet, sample_id):
     with pytest.raises(InvalidInputError, match="rounded"):
         read_sheet(f"sample,fastq_1\n{sample_id},a.fq\n{sample_id},b.fq\n")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Operator,Ann,\nsample,fastq_1,fastq_2\nA,reads/a_1.fq,reads/a_2.fq\nB,reads/b_1.fq,\n",
+        "Identity,,,Reads\npatient,sample,lane,fastq_1\nP1,A,1,reads/a.fq\nP2,B,1,reads/b.fq\n",
+    ],
+)
+def test_title_with_empty_cells_is_not_taken_for_a_sorted_row(read_sheet, text):
+    assert [sample.id for sample in read_sheet(text)] == ["A", "B"]

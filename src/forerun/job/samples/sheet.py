@@ -166,9 +166,8 @@ def _collect_unnamed_cells(columns: list[str], rows: list[Row]) -> dict[int, dic
     """Return the cells of the columns without a name, by line number. They count as repetitions of the name ""."""
     indices = {index for row in rows for index, cell in enumerate(row.cells) if cell}
     indices -= {index for index, name in enumerate(columns) if name}
-    row_numbers = set(map(str, range(rows[-1].line_number + 1)))
-    if len(row_numbers.intersection(row.cells[0] for row in rows)) == len(rows):
-        indices.discard(0)  # pandas and R number the rows there.
+    if all(re.fullmatch(r"0|[1-9]\d*", row.cells[0]) for row in rows):
+        indices.discard(0)  # pandas and R write a data frame's index there.
     names = {index: f" (column {index + 1})" for index in sorted(indices)}
     return {
         row.line_number: {name: "".join(row.cells[index : index + 1]) for index, name in names.items()} for row in rows

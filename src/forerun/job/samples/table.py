@@ -254,23 +254,30 @@ def _check_rows_above_header(rows: list[Row], header: Row, sample_index: int, da
         shape = describe_shape("".join(row.cells[sample_index : sample_index + 1]))
         is_lone_title = not any(row.cells[:-1]) and shape not in id_shapes
         has_numbered_id = any(row.cells[:-1]) and "9" in shape and shape in id_shapes
-        is_sorted = row is rows[-1] and _is_sorted_between(row, header, data_rows)
+        is_sorted = _is_sorted_between(row, header, data_rows, sample_index)
         if is_sorted or has_numbered_id or (not is_lone_title and profiles.resembles_rows(row.cells, sample_index)):
             reason = f"the row resembles a sample, but precedes the header on line {header.line_number}"
             raise LineError(row.line_number, f"{reason}; move the header to the top, or start the row with '#'")
 
 
-def _is_sorted_between(previous: Row, header: Row, data_rows: list[Row]) -> bool:
-    """Return whether previous is as wide as a sample, and sorting by a column puts header between it and data_rows."""
-    min_cell_count = min(len(row.cells) for row in data_rows)
-    if header.follows_empty_row or not min(2, len(header.cells)) <= len(previous.cells) <= header.cell_count:
+def _is_sorted_between(previous: Row, header: Row, data_rows: list[Row], sample_index: int) -> bool:
+    """Return whether previous could be a sample, and sorting by a column puts header between it and data_rows.
+
+    A row with empty cells may be a title, so it must fill most columns, and only the order of the ids counts.
+    """
+    cells, value_count = previous.cells, sum(map(bool, previous.cells))
+    max_value_count = max(sum(map(bool, row.cells)) for row in data_rows)
+    is_wide = value_count >= min(2, len(header.cells)) and 2 * value_count > max_value_count
+    if header.follows_empty_row or not (is_wide and sample_index < len(cells) <= header.cell_count):
         return False
-    rows = [previous, header, *data_rows]
-    for index, ignores_case in product(range(len(previous.cells)), (False, True)):
-        cells = ("".join(row.cells[index : index + 1]) for row in rows)
-        above, name, *below = (cell.casefold() if ignores_case else cell for cell in cells)
+    if previous.cell_count < min(row.cell_count for row in data_rows):
+        return False
+    indices = range(len(cells)) if value_count >= max_value_count else [sample_index]
+    for index, ignores_case in product(indices, (False, True)):
+        column = ("".join(row.cells[index : index + 1]) for row in (previous, header, *data_rows))
+        above, name, *below = (cell.casefold() if ignores_case else cell for cell in column)
         if above and all((above < name) == (name < each) for each in below if each):
-            return len(previous.cells) >= min_cell_count
+            return bool(cells[sample_index])
     return False
 
 
