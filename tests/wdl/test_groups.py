@@ -294,3 +294,14 @@ def test_oversized_variable_fails_only_its_call(run_source, tmp_path):
         run_source(text)
 
     assert [path.read_text() for path in tmp_path.rglob("size")] == ["131069\n"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a number for an ignored runtime key is not awaited")
+def test_number_for_an_ignored_runtime_key_orders_calls(run_source, tmp_path):
+    text = """task t { input { Int n } command <<< touch report >>> runtime { disks: n } output { File f = "report" } }
+      workflow w { call echo { s = "bad" } call t { n = echo.constant } }"""
+
+    with pytest.raises(ForerunError, match="echo"):
+        run_source(ECHO + text)
+
+    assert not list(tmp_path.rglob("report"))

@@ -1,5 +1,6 @@
 """Sample sheets as spreadsheets save them."""
 
+from contextlib import suppress
 from unittest.mock import Mock
 
 import pytest
@@ -390,3 +391,9 @@ def test_rounded_id_is_refused_with_any_exponent(read_sheet, sample_id):
 )
 def test_title_with_empty_cells_is_not_taken_for_a_sorted_row(read_sheet, text):
     assert [sample.id for sample in read_sheet(text)] == ["A", "B"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they cannot be told from a data frame's index")
+def test_patient_numbers_in_an_unnamed_first_column_are_not_merged(read_sheet):
+    with suppress(InvalidInputError):
+        assert list_lanes(read_sheet(",sample,lane\n101,T1,1\n102,T1,2\n")) != {"T1": ["1", "2"]}
