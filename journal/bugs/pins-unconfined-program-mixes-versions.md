@@ -3,9 +3,13 @@
 A model-run check of [tracing](tools-job-mixes-two-versions.md) found this regression. The deleted parser had pinned programs that a script names by their
 paths. The tracer that replaced it left unconfined commands out, because a tracee can use neither `sudo` nor ptrace.
 
-They are now traced too. The tracer stops each call before it takes effect, so it knows when a command is about to do what a tracee cannot: execute a program
-that grants privileges, or call ptrace. The supervisor then kills the command, stages its directory again and runs it untraced. It does the same before a mount,
-because the tracer would deadlock on a FUSE filesystem that a tracee serves.
+They are now traced too, but without a seccomp filter, which could never be removed. `launcher/unconfined_tracing.py` stops at every call, and so knows when a
+process is about to do what a tracee cannot: execute a program that grants privileges, or use ptrace. It then detaches from that process alone, and also from one that
+mounts. Before a FUSE mount it detaches from all, because its own lookups would wait for a stopped tracee. Stopping at every `read` would be slow, so a thread that has
+made 1,000 calls without a path runs freely until it forks or executes a program.
+
+The first version used the sandbox's filter, and killed such a command to start it again untraced. That repeated its side effects, although a script is promised to start
+once. On a real cluster LeakSanitizer failed too: it clones with `CLONE_UNTRACED`, and the filter fails the calls of a thread without a tracer.
 
 Outside `/usr`, an unconfined command also reads data, which may be huge or change. So `launcher/program_recorder.py` records only what is executed, and opened files
 that start like a program, with `#!` or an ELF header. Files that the command wrote are left out. A failed lookup is pinned if a program of that name was then used.
@@ -17,7 +21,7 @@ that start like a program, with `#!` or an ELF header. Files that the command wr
 | `LD_DEBUG=files` | It changes the environment, and misses static programs and scripts. |
 | Pin every file that is read | A command that polls a file would be void whenever that changes. |
 
-Unconfined commands now pay the tracer's cost for each path, which was not measured for them. The first part of a restarted command runs once more. Programs that
-only its untraced run uses are not pinned, nor are any on a host that cannot trace. That stays open.
+Unconfined commands now pay for two stops per observed call, which was not measured. Programs that a detached process starts are not pinned, nor a library that a
+freely running thread loads, nor anything on a host that cannot trace. That stays open.
 
 Tests: `tests/unit/executor/test_unconfined_programs.py`.

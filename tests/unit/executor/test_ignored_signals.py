@@ -36,8 +36,10 @@ def write_slowly():
 """
 
 
-def run_python(worker, code):
-    return worker.read_stdout(f"python3 -c {shlex.quote(PRELUDE + code)}", timeout_s=120)
+@pytest.fixture(params=[True, False], ids=["confined", "unconfined"])
+def run_python(worker, request):
+    options = {"timeout_s": 120, "confined": request.param}
+    return lambda code: worker.read_stdout(f"python3 -c {shlex.quote(PRELUDE + code)}", **options)
 
 
 @pytest.mark.parametrize(
@@ -49,14 +51,14 @@ def run_python(worker, code):
         "os.pwritev(local.fileno(), [data], -1, os.RWF_DSYNC)",
     ],
 )
-def test_send_is_complete(worker, call):
+def test_send_is_complete(run_python, call):
     code = f"""
 os.write(fd := os.memfd_create("data"), data)
 start_child(read_slowly)
 assert {call} == len(data)
 local.close()
 os.wait()"""
-    assert run_python(worker, code) == "True\n"
+    assert run_python(code) == "True\n"
 
 
 @pytest.mark.parametrize(
@@ -64,7 +66,7 @@ os.wait()"""
     ["local.recv_into(view, 0, flags)", "local.recvmsg_into([view[:70_000], view[70_000:]], 0, flags)[0]"],
 )
 @pytest.mark.parametrize(("flag", "size"), [("0", 4_000_000), ("socket.MSG_PEEK", 60_000)])
-def test_receive_is_complete(worker, call, flag, size):
+def test_receive_is_complete(run_python, call, flag, size):
     code = f"""
 server = socket.create_server(("127.0.0.1", 0))
 local, remote = socket.create_connection(server.getsockname()), server.accept()[0]
@@ -72,19 +74,19 @@ data, view, flags = data[:{size}], memoryview(bytearray({size})), socket.MSG_WAI
 start_child(write_slowly)
 print({call}, view == data)
 os.wait()"""
-    assert run_python(worker, code) == f"{size} True\n"
+    assert run_python(code) == f"{size} True\n"
 
 
 @pytest.mark.parametrize(
     "call",
     ["os.read(os.open('/dev/zero', 0), size)", "os.read(os.open('/dev/urandom', 0), size)", "os.getrandom(size)"],
 )
-def test_read_of_generated_bytes_is_complete(worker, call):
+def test_read_of_generated_bytes_is_complete(run_python, call):
     code = f"""
 child, size = start_child(lambda: [(send_signal(), time.sleep(0.005)) for _ in range(30)]), 30_000_000
 while not os.waitpid(child, os.WNOHANG)[0]:
     assert len({call}) == size"""
-    assert run_python(worker, code) == ""
+    assert run_python(code) == ""
 
 
 @pytest.mark.parametrize(
@@ -95,7 +97,7 @@ while not os.waitpid(child, os.WNOHANG)[0]:
         ("SOCK_DGRAM", "local.recv(9, socket.MSG_WAITALL)"),
     ],
 )
-def test_receive_that_is_short_without_signals_does_not_wait_for_more(worker, kind, call):
+def test_receive_that_is_short_without_signals_does_not_wait_for_more(run_python, kind, call):
     code = f"""
 local, remote = socket.socketpair(type=socket.{kind})
 signal.signal(signal.SIGIO, signal.SIG_IGN)
@@ -103,13 +105,13 @@ fcntl.fcntl(local, fcntl.F_SETOWN, parent)
 fcntl.fcntl(local, fcntl.F_SETFL, os.O_ASYNC)
 start_child(lambda: [(remote.send(b"x"), remote.recv(1)) for _ in range(500)])
 print(*{{({call}, local.send(b"y"))[0] for _ in range(500)}})"""
-    assert run_python(worker, code) == "b'x'\n"
+    assert run_python(code) == "b'x'\n"
 
 
 @pytest.mark.parametrize(
     "sender", ["os.kill(parent", "os.killpg(os.getpgrp()", "signal.pidfd_send_signal(os.pidfd_open(parent)"]
 )
-def test_write_is_complete_if_another_thread_takes_the_signal(worker, sender):
+def test_write_is_complete_if_another_thread_takes_the_signal(run_python, sender):
     code = f"""
 def send_signal():
     {sender}, signal.SIGWINCH)
@@ -123,11 +125,11 @@ for offset in range(0, len(data), 200_000):
     os.write(local.fileno(), data[offset : offset + 200_000])
 local.close()
 os.wait()"""
-    assert run_python(worker, code) == "True\n"
+    assert run_python(code) == "True\n"
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="a splice is also short if its pipe is empty")
-def test_splice_to_a_socket_is_complete(worker):
+def test_splice_to_a_socket_is_complete(run_python):
     code = """
 reader, writer = os.pipe()
 fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1 << 20)
@@ -136,4 +138,4 @@ start_child(read_slowly)
 os.splice(reader, local.fileno(), len(data))
 local.close()
 os.wait()"""
-    assert run_python(worker, code) == "True\n"
+    assert run_python(code) == "True\n"

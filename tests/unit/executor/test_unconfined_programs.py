@@ -26,10 +26,13 @@ TRACE_ME = "perl -e 'fork or exit(syscall(101, 0, 0, 0, 0) < 0); wait; exit($? >
         "echo '#!{0}/tool' > x; chmod +x x; ./x",
         "chmod +x {0}/tool; {0}/tool; chmod +x {0}/tool",
         f"{{0}}/tool; {TRACE_ME}",
+        f"{TRACE_ME}; {{0}}/tool",
+        "/usr/bin/chage --help; {0}/tool",
+        "perl -e 'getppid for 1..2000; exec q({0}/tool)'",
         pytest.param(
-            f"{TRACE_ME}; {{0}}/tool",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the command runs untraced"),
-            id="after_ptrace",
+            "perl -e 'chroot q(/); exec q({0}/tool)'",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tracer has detached"),
+            id="detached_process",
         ),
     ],
 )
@@ -83,10 +86,24 @@ def test_change_of_a_used_program_replaces_the_result(harness, worker, tmp_path)
     assert error and error.kind == ErrorKind.TERMINATED
 
 
-def test_command_that_uses_ptrace_starts_again_in_a_new_directory(worker):
-    assert worker.read_stdout(f"echo x >> log; {TRACE_ME}; cat log", confined=False) == "x\n"
+@pytest.mark.parametrize(
+    "command",
+    [
+        TRACE_ME,
+        "perl -e '$pid = fork or exec qw(sleep 60); $result = syscall(101, 0x4206, $pid, 0, 0); kill 9, $pid; exit $result'",
+        # As LeakSanitizer does, a child that is cloned with CLONE_UNTRACED attaches to its parent.
+        "perl -e 'syscall(157, 0x59616d61, -1); syscall(56, 0x800011, 0, 0, 0, 0) "
+        "or exit syscall(101, 0x4206, getppid, 0, 0); wait; exit($? > 0)'",
+    ],
+    ids=["traceme", "seize", "untraced_child"],
+)
+def test_command_that_uses_ptrace_starts_once(worker, tmp_path, command):
+    worker.run_command(f"echo x >> {tmp_path}/log; {command} > out", confined=False, timeout_s=50)
+    assert (tmp_path / "log").read_text() == "x\n"
 
 
 def test_set_group_id_program_runs_with_its_privileges(worker):
-    command = "/usr/bin/chage --help > /dev/null; grep -E 'TracerPid|NoNewPrivs' /proc/self/status"
+    command = "mkfifo pipe; exec 3<> pipe; head -c 65536 /dev/zero >&3; /usr/bin/chage --help >&3 &"
+    command += " status=/proc/$!/status; until grep -q chage $status; do :; done"
+    command += "; grep -E 'TracerPid|NoNewPrivs' $status; kill $!"
     assert worker.read_stdout(command, confined=False).split() == ["TracerPid:", "0", "NoNewPrivs:", "0"]

@@ -5,7 +5,7 @@ import os
 
 from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.path_recorder import PathRecorder, Trace
-from forerun.worker.command.launcher.program_recorder import ProgramRecorder, ProgramTrace, grants_privileges
+from forerun.worker.command.launcher.program_recorder import ProgramRecorder, ProgramTrace
 from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.remapped_paths import RemappedPaths
 
@@ -18,7 +18,6 @@ _IMPORTER_CALL_COUNT = 4
 
 class CallRecorder:
     def __init__(self, launch: Launch) -> None:
-        self.is_untraceable = False  # An unconfined command has entered a call that needs to run untraced.
         self._is_confined = bool(launch.mounts)
         self._recorder = PathRecorder(launch.traced_roots)
         self._program_recorder = ProgramRecorder()
@@ -39,18 +38,16 @@ class CallRecorder:
 
     def record_call(self, pid: int, registers: list[int]) -> None:
         if not (is_native := linux.is_native_call(registers)):
-            registers = _convert_i386_call(registers)
+            registers = convert_i386_call(registers)
         number, fd = registers[linux.ORIG_RAX], ctypes.c_int(registers[linux.RDI]).value
-        if not self._is_confined:
-            self.is_untraceable |= number == seccomp.PTRACE or number in seccomp.REMAPPING_CALLS
-        elif _mounts_overlay(pid, registers):  # Its directories have inodes of their own.
+        if _mounts_overlay(pid, registers):  # Its directories have inodes of their own.
             self._recorder.mark_incomplete()
         self._is_remapped |= number in seccomp.REMAPPING_CALLS
         if number in seccomp.PATH_CALLS:
             self._record_path_call(pid, fd, registers)
             if not is_native and self._last_paths.get(pid, ("", 0))[0] == "/etc/ld.so.cache":
                 self._recorder.mark_incomplete()  # Only the locations of 64-bit libraries are pinned.
-        elif number in seccomp.LISTING_CALLS and self._is_confined:
+        elif number in seccomp.LISTING_CALLS:
             is_import = self._last_paths.get(pid, ("", 0))[1] >= _IMPORTER_CALL_COUNT
             for path in self._list_host_paths(pid, f"/proc/{pid}/fd/{fd}", "."):
                 self._recorder.record_listing(pid, os.path.normpath(path), is_import)
@@ -67,7 +64,6 @@ class CallRecorder:
         for path in self._list_host_paths(pid, directory, argument):
             if number in seccomp.EXECUTING_CALLS:
                 (self._recorder if self._is_confined else self._program_recorder).record_program(path)
-                self.is_untraceable |= not self._is_confined and grants_privileges(path)
             elif self._is_confined:
                 is_read = _read_open_flags(pid, registers) is not None
                 is_scan = self._track_scan(pid, path) and not is_read
@@ -85,7 +81,7 @@ class CallRecorder:
 
     def _list_host_paths(self, pid: int, directory: str, path: str) -> list[str]:
         """Return the absolute paths that stand for path in this process. directory is a link in /proc."""
-        if self._is_remapped and self._is_confined and _read_view(pid) != _read_view("thread-self"):
+        if self._is_remapped and _read_view(pid) != _read_view("thread-self"):
             return list(self._remapped_paths.list_host_paths(pid, directory, path))
         return [path if path[0] == "/" else f"{os.readlink(directory)}/{path}"]
 
@@ -101,7 +97,7 @@ class CallRecorder:
                     self._program_recorder.record_program(path)
 
 
-def _convert_i386_call(registers: list[int]) -> list[int]:
+def convert_i386_call(registers: list[int]) -> list[int]:
     """Return the registers of the same call on x86-64. Its number is -1 unless the tracer records it."""
     converted = [registers[_I386_ARGUMENTS.get(index, index)] & 0xFFFF_FFFF for index in range(len(registers))]
     converted[linux.ORIG_RAX] = seccomp.I386_CALLS.get(registers[linux.ORIG_RAX], -1)

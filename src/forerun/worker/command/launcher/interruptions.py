@@ -18,7 +18,7 @@ _ERESTARTSYS, _ERESTARTNOINTR = 512, 513  # The first restarts a call only for a
 _ERESTARTNOHAND = 514  # Restarts the call, unless a handler runs first.
 _IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT)
 _RAISED_BY_WRITES = (signal.SIGPIPE, signal.SIGXFSZ)  # These mean that the rest cannot be written.
-_PTRACE_INTERRUPT = 0x4207
+PTRACE_INTERRUPT = 0x4207
 # Linux does not keep the remaining time of these calls.
 _RELATIVE_WAITS = (128, 208, 220, 232, 281, 441)  # sigtimedwait, io_getevents, semtimedop and those of epoll.
 _SOCKET_WAITS = (0, 19, 42, 43, 45, 47, 288, 299)  # read, readv, connect, accept, recvfrom, recvmsg, accept4, recvmmsg.
@@ -36,6 +36,9 @@ class InterruptedCalls:
 
     def __init__(self) -> None:
         self._transfers: dict[int, _Transfer] = {}
+
+    def __contains__(self, pid: int) -> bool:
+        return pid in self._transfers
 
     def handle_signal(self, pid: int, signal_number: int | None) -> bool:
         """Call this before the signal is delivered, or with None after a trap. With True, discard the signal."""
@@ -87,6 +90,15 @@ class InterruptedCalls:
         return True
 
 
+def may_be_interrupted(pid: int, registers: list[int]) -> bool:
+    """Return whether a signal may have ended the call at whose exit pid is stopped."""
+    call, result = _get_call(registers), registers[RAX]
+    if result <= 0 or not (linux.is_native_call(registers) and transfers.is_transfer(pid, call)):
+        return result == -errno.EINTR
+    # A peek that is short by itself would be restarted without end.
+    return not transfers.is_peek(call) and transfers.build_continuation(pid, call, result) is not None
+
+
 def prepare_signal(pid: int, registers: list[int]) -> bool:
     """Call this when pid enters one of seccomp.SIGNALLING_CALLS. With True, resume no other before the call's exit."""
     target, signal_number = (ctypes.c_int(registers[each]).value for each in (RDI, RSI))
@@ -120,7 +132,7 @@ def _trap_transfers(process_id: int, signal_number: int) -> int:
             for thread_id in map(int, thread_ids):
                 with suppress(OSError):
                     if _needs_trap(thread_id):
-                        linux.call_ptrace(_PTRACE_INTERRUPT, thread_id, 0, 0)
+                        linux.call_ptrace(PTRACE_INTERRUPT, thread_id, 0, 0)
                         trap_count += 1
     return trap_count
 

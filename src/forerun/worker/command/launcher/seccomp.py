@@ -48,7 +48,7 @@ LISTING_CALLS = (78, 217)  # getdents, getdents64.
 REMAPPING_CALLS = (155, 161, 165, 429)  # After pivot_root, chroot, mount or move_mount, paths name other files.
 PTRACE, MOUNT, FSOPEN, OPENAT2 = 101, 165, 430, 437
 _PRCTL = 157
-_RECORDED_CALLS = sorted({*PATH_CALLS, *LISTING_CALLS, *REMAPPING_CALLS, PTRACE, FSOPEN})
+_RECORDED_CALLS = sorted({*PATH_CALLS, *LISTING_CALLS, *REMAPPING_CALLS, FSOPEN})
 # Those calls by their numbers on i386, where the paths and flags are the same arguments.
 I386_CALLS = {
     5: 2,

@@ -186,16 +186,7 @@ class _Session:
             install_refusing_filter()
         copy_ups = CopyUpDetector(launch, scratch_fd)
         supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, interceptor, disk, copy_ups)
-        if not self._exchange_messages(END):
-            return
-        if (result := self._run_script(supervisor)).outcome == "cancelled" and supervisor.is_untraceable:
-            self._error_outcome, launch = "io-error", launch._replace(traced_roots=())
-            remove_directory(root := f"{launch.directory}/{ROOT_NAME}")
-            create_tree(root, launch.entries, self._raise_if_closed)
-            collector = OutputCollector(launch, scratch_fd, self._raise_if_closed)
-            supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, None, disk, copy_ups)
-            result = self._run_script(supervisor)._replace(trace=result.trace)
-        if self._exchange_messages(result):
+        if self._exchange_messages(END) and self._exchange_messages(result := self._run_script(supervisor)):
             self._exchange_messages(collector.collect_outputs(result))
 
     def _run_script(self, supervisor: Supervisor) -> ProcessResult:

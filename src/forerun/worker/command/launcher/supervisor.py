@@ -17,6 +17,7 @@ from forerun.worker.command.launcher.interruptions import trap_writers_of_parent
 from forerun.worker.command.launcher.process_tree import ProcessTree
 from forerun.worker.command.launcher.protocol import Launch, Outcome, ProcessResult
 from forerun.worker.command.launcher.tracing import Tracer
+from forerun.worker.command.launcher.unconfined_tracing import UnconfinedTracer
 
 _WAIT_ALL = 0x4000_0000  # __WALL: also threads.
 _MAX_STOP_BATCH_SIZE = 64  # Busy tracees must not keep the supervisor from enforcing limits.
@@ -53,7 +54,7 @@ class Supervisor:
         self._exit_status: int | None = None
         self._exited_at = 0.0
         self._initial_cpu_s = _measure_children_cpu_s()
-        self._tracer = Tracer(launch, disk, copy_ups)
+        self._tracer = (Tracer if launch.mounts else UnconfinedTracer)(launch, disk, copy_ups)
         self._max_rss_kb = 0
         self._stalled_check_count = 0
         if os.getpid() != 1:
@@ -68,18 +69,12 @@ class Supervisor:
         self._standard_fds = [os.open(os.devnull, os.O_RDONLY), stdout_writer, stderr_writer]
         os.chdir(launch.working_directory)
 
-    @property
-    def is_untraceable(self) -> bool:
-        """Whether the script has to be cancelled and started again without traced_roots."""
-        return self._tracer.is_untraceable
-
     def start_script(self, standard_fds: list[int]) -> None:
         """standard_fds, unless empty, replace an empty stdin and the pipes that keep the end of stdout and stderr."""
         self._started_at = time.monotonic()
         self._is_shell = bool(standard_fds)
         self._disk.restart()
-        is_traced = (self._launch.mounts or self._launch.traced_roots) and not self._is_shell
-        traced_pid = self._tracer.start_process(self._execute_script) if is_traced else None
+        traced_pid = None if self._is_shell else self._tracer.start_process(self._execute_script)
         self._script_pid = traced_pid or os.posix_spawn(
             self._launch.arguments[0],
             self._launch.arguments,
@@ -164,8 +159,6 @@ class Supervisor:
                 return "disk-full"
             if self._copy_ups.conflicting_path:
                 return "copy-up"
-            if self.is_untraceable:
-                return "cancelled"
             ends_task = self._exit_status is not None and (self._exit_status != 0 or self._is_shell)
             if ends_task and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
                 return "exited"

@@ -20,7 +20,6 @@ _CONTINUE, _SYSCALL, _SEIZE, _LISTEN = 7, 24, 0x4206, 0x4208
 _OPTIONS = 0x9F  # PTRACE_O_TRACE: SYSGOOD, FORK, VFORK, CLONE, EXEC and SECCOMP.
 _EVENT_EXEC, _EVENT_SECCOMP, _EVENT_STOP = 4, 7, 128
 _SYSCALL_STOP = signal.SIGTRAP | 0x80
-_PR_SET_NO_NEW_PRIVS = 38
 _MAX_ERROR_BYTES = 4096
 
 
@@ -29,7 +28,6 @@ class Tracer:
 
     def __init__(self, launch: Launch, disk: DiskMonitor, copy_ups: CopyUpDetector) -> None:
         """disk is checked before each call that may free space. If it is full, the thread stays stopped."""
-        self._is_confined = bool(launch.mounts)
         self._records_paths = bool(launch.traced_roots)
         self._disk = disk
         self._copy_ups = copy_ups
@@ -41,11 +39,6 @@ class Tracer:
         self._deferred_stops: dict[int, int] = {}  # By thread, the wait status of a stop during those calls.
         self._error_fd: int | None = None  # Receives the reason for which the child could not execute its program.
 
-    @property
-    def is_untraceable(self) -> bool:
-        """Whether an unconfined command is stopped for good, because it can only run untraced."""
-        return self._recorder.is_untraceable
-
     def start_process(self, execute: Callable[[], object]) -> int | None:
         """Call execute in a traced child. Returns its id, or None if the host does not allow tracing."""
         if not seccomp.CAN_TRACE:
@@ -54,10 +47,7 @@ class Tracer:
         if (pid := os.fork()) == 0:
             try:
                 linux.set_process_option(linux.PR_SET_DUMPABLE, 1)  # The supervisor itself must not be.
-                linux.set_process_option(_PR_SET_NO_NEW_PRIVS, 1)
-                linux.install_trace_filter(seccomp.SECCOMP_NUMBER, seccomp.TRACE_FILTERS[self._records_paths])
-                if self._is_confined:
-                    linux.install_trace_filter(seccomp.SECCOMP_NUMBER, seccomp.DUMPABLE_FILTER)
+                self._install_filters()
                 os.write(status_writer, b"x")
                 os.read(start_reader, 1)
                 try:
@@ -88,6 +78,9 @@ class Tracer:
             return self._recorder.build_trace() if self._records_paths else None, os.fsdecode(file.readall())
 
     def forget_tracee(self, pid: int) -> None:
+        self._forget_calls(pid)
+
+    def _forget_calls(self, pid: int) -> None:
         self._recorder.forget_thread(pid)
         self._interrupted_calls.forget_thread(pid)
         self._renames.forget_thread(pid)
@@ -127,10 +120,8 @@ class Tracer:
                         request = _SYSCALL
                 elif self._records_paths:
                     self._recorder.record_call(pid, registers)
-                    if self.is_untraceable:
-                        return
             elif event == _EVENT_EXEC:
-                self.forget_tracee(pid)
+                self._forget_calls(pid)
                 if self._records_paths:
                     self._recorder.record_mappings(pid)
             elif event == _EVENT_STOP and signal_number == signal.SIGTRAP:
@@ -145,6 +136,13 @@ class Tracer:
         except OSError as error:
             if error.errno not in (errno.ESRCH, errno.ENOENT, errno.EFAULT):  # It was killed, or its call fails too.
                 self._recorder.mark_incomplete()
+        self._resume_thread(pid, request, delivered_signal)
+
+    def _install_filters(self) -> None:
+        for program in seccomp.TRACE_FILTERS[self._records_paths], seccomp.DUMPABLE_FILTER:
+            linux.install_trace_filter(seccomp.SECCOMP_NUMBER, program)
+
+    def _resume_thread(self, pid: int, request: int, delivered_signal: int) -> None:
         with suppress(ProcessLookupError):
             linux.call_ptrace(request, pid, 0, delivered_signal)
 

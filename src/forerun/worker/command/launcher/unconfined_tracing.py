@@ -1,0 +1,109 @@
+"""Traces an unconfined command. See journal/bugs/pins-unconfined-program-mixes-versions.md.
+
+A seccomp filter cannot be removed, and would keep the command from using ptrace and set-user-ID programs. So this
+tracer stops at every call, and detaches from the threads that need to run untraced.
+"""
+
+import errno
+import math
+import os
+import re
+import signal
+from contextlib import suppress
+from functools import cached_property
+
+from forerun.worker.command.launcher import linux, seccomp
+from forerun.worker.command.launcher.call_recorder import convert_i386_call
+from forerun.worker.command.launcher.interruptions import PTRACE_INTERRUPT, may_be_interrupted, prepare_signal
+from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
+from forerun.worker.command.launcher.program_recorder import grants_privileges
+from forerun.worker.command.launcher.tracing import Tracer
+
+_TRACEME, _CONTINUE, _ATTACH, _DETACH, _SYSCALL, _SEIZE = 0, 7, 16, 17, 24, 0x4206
+_SYSCALL_STOP = signal.SIGTRAP | 0x80
+_PROCESS_EVENTS = (1, 2, 4)  # PTRACE_EVENT_FORK, VFORK and EXEC.
+_CLONE, _CLONE_UNTRACED = 56, 0x80_0000
+# After this many calls in a row without a path, a thread is not stopped again until it forks or executes a program.
+_MAX_IDLE_CALL_COUNT = 1000
+_LEAK_CHECKER = re.compile(r"/lib(clang_rt\.)?[al]san[^/]*$")  # It calls ptrace only when the program exits.
+_FUSE_PATH = re.compile(r"^/dev/fuse$|/fusermount\d*$")
+
+
+class UnconfinedTracer(Tracer):
+    _is_abandoned = False  # A lookup of the tracer would deadlock in a FUSE filesystem that a tracee serves.
+
+    @cached_property
+    def _remaining_calls(self) -> dict[int, float]:
+        """By thread."""
+        return {}
+
+    @cached_property
+    def _detaching_threads(self) -> dict[int, int]:
+        """By thread to detach at its next stop: the thread that stays stopped until then."""
+        return {}
+
+    def forget_tracee(self, pid: int) -> None:
+        super().forget_tracee(pid)
+        self._remaining_calls.pop(pid, None)
+        if (waiter := self._detaching_threads.pop(pid, pid)) != pid:
+            self._resume_thread(waiter, _CONTINUE, 0)
+
+    def resume_tracee(self, pid: int, wait_status: int) -> None:
+        if wait_status >> 16 in _PROCESS_EVENTS:
+            self._reset_call_count(pid)
+        if os.WSTOPSIG(wait_status) != _SYSCALL_STOP or self._senders or pid in self._interrupted_calls:
+            return super().resume_tracee(pid, wait_status)
+        with suppress(OSError):
+            if (registers := linux.read_registers(pid))[RAX] == -errno.ENOSYS:
+                self._enter_call(pid, registers)
+            elif may_be_interrupted(pid, registers):  # This stop has replaced any trap that was pending.
+                linux.call_ptrace(PTRACE_INTERRUPT, pid, 0, 0)
+        return self._resume_thread(pid, _SYSCALL if pid in self._senders else _CONTINUE, 0)
+
+    def _install_filters(self) -> None:
+        pass
+
+    def _resume_thread(self, pid: int, request: int, delivered_signal: int) -> None:
+        if any(waiter == pid != thread for thread, waiter in self._detaching_threads.items()):
+            return
+        if request != _SYSCALL and (self._is_abandoned or pid in self._detaching_threads):
+            super()._resume_thread(pid, _DETACH, delivered_signal)
+            self.forget_tracee(pid)
+        else:
+            stops_at_calls = request == _CONTINUE and self._remaining_calls.get(pid, 1) > 0
+            super()._resume_thread(pid, _SYSCALL if stops_at_calls else request, delivered_signal)
+
+    def _reset_call_count(self, pid: int) -> None:
+        self._remaining_calls[pid] = max(self._remaining_calls.get(pid, 0), _MAX_IDLE_CALL_COUNT)
+
+    def _enter_call(self, pid: int, registers: list[int]) -> None:
+        if self._is_abandoned or pid in self._detaching_threads:
+            return
+        call = registers if linux.is_native_call(registers) else convert_i386_call(registers)
+        self._remaining_calls[pid] = self._remaining_calls.get(pid, _MAX_IDLE_CALL_COUNT) - 1
+        if (number := call[ORIG_RAX]) in seccomp.REMAPPING_CALLS or (number, call[RDI]) == (seccomp.PTRACE, _TRACEME):
+            self._detach_threads([pid], pid)
+        elif number == seccomp.PTRACE and call[RDI] in (_ATTACH, _SEIZE):
+            self._detach_threads([call[RSI] & 0xFFFF_FFFF], pid)
+        elif number == _CLONE and call[RDI] & _CLONE_UNTRACED:  # The child will attach to these threads.
+            self._detach_threads(list(map(int, os.listdir(f"/proc/{pid}/task"))), pid)
+        elif number in seccomp.SIGNALLING_CALLS and prepare_signal(pid, registers):
+            self._senders.add(pid)
+        elif number in seccomp.PATH_CALLS:
+            self._reset_call_count(pid)
+            fd, address = (call[RDI], call[RSI]) if seccomp.PATH_CALLS[number][0] else (None, call[RDI])
+            path, is_execution = linux.read_absolute_path(pid, fd, address), number in seccomp.EXECUTING_CALLS
+            self._recorder.record_call(pid, registers)
+            if is_execution and grants_privileges(path):
+                self._detach_threads([pid], pid)
+            if is_execution or number in seccomp.OPEN_FLAGS_REGISTERS:
+                self._is_abandoned = bool(_FUSE_PATH.search(path))
+                if _LEAK_CHECKER.search(path):
+                    self._remaining_calls[pid] = math.inf
+
+    def _detach_threads(self, thread_ids: list[int], waiter: int) -> None:
+        for thread_id in thread_ids:
+            with suppress(ProcessLookupError):  # It is no tracee.
+                if thread_id != waiter:
+                    linux.call_ptrace(PTRACE_INTERRUPT, thread_id, 0, 0)
+                self._detaching_threads.setdefault(thread_id, waiter)
