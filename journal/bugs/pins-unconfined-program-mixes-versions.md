@@ -13,6 +13,8 @@ once. On a real cluster LeakSanitizer failed too: it clones with `CLONE_UNTRACED
 
 Outside `/usr`, an unconfined command also reads data, which may be huge or change. So `launcher/program_recorder.py` records only what is executed, and opened files
 that start like a program, with `#!` or an ELF header. Files that the command wrote are left out. A failed lookup is pinned if a program of that name was then used.
+A model-run check found three gaps in that: a script that the command had written and renamed was pinned; a program that was installed and rolled back during the command
+passed for a temporary file, which now must be gone at the end; and only a path's first use was compared.
 
 | Option, rejected on paper | Problem |
 | --- | --- |

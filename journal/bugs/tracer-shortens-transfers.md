@@ -10,7 +10,9 @@ which files it is one: a `read` of a pipe, or a `recv` of a datagram, is short b
 With several threads, the signal may wake one and be taken by another, so that the first returns without a stop. The tracer already trapped such threads before
 a SIGCHLD. It now also stops `kill`, `sigqueue` and `pidfd_send_signal`, traps the targets' threads, and keeps them stopped until the signal is sent.
 The first version trapped only threads that ran or transferred, and its test failed once on a loaded machine. By reading, a thread that waited for a lock, or was in
-another stop, could begin its write in between. Now every thread is trapped, unless that would restart its timeout.
+another stop, could begin its write in between. Now every thread is trapped, unless that would restart its timeout. A further check
+found that this must include transfers on sockets with `SO_SNDTIMEO` or `SO_RCVTIMEO`, which never expired beside exiting children. Sparing those threads
+was not enough, because Linux gives the signal to a thread that is not trapped. So beside a timed wait, only running and transferring threads are trapped.
 
 | Option, rejected on paper | Problem |
 | --- | --- |

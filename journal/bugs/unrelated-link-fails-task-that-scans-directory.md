@@ -7,4 +7,7 @@ sandbox hides.
 A test no longer counts if the thread has listed the entry's directory and has named no path outside it since. Opening or executing the entry still does. Exempting
 every listed directory was rejected on paper: Python lists its script's directory, which would have excused each later search of `PATH`. The cost was not measured.
 
+The first version excused the scan of any directory, and a model-run check showed that `find -L -type f` then silently left out a linked data file. The rule now holds
+only for a `bin` or `sbin` directory from which Python imports. `test_scan_that_misses_a_linked_data_file_is_refused` shows that.
+
 Test: `test_scan_of_a_directory_does_not_require_the_targets_of_its_links` in `tests/unit/executor/test_tracing.py`.

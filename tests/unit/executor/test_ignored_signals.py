@@ -139,3 +139,19 @@ os.splice(reader, local.fileno(), len(data))
 local.close()
 os.wait()"""
     assert run_python(code) == "True\n"
+
+
+@pytest.mark.parametrize(
+    ("option", "call"), [("SO_SNDTIMEO", "send(data)"), ("SO_RCVTIMEO", "recv(9, socket.MSG_WAITALL)")]
+)
+def test_timeout_of_a_socket_expires_while_children_of_another_thread_exit(run_python, option, call):
+    code = f"""
+import struct, subprocess
+remote.send(b"x")
+local.setsockopt(socket.SOL_SOCKET, socket.{option}, struct.pack("ll", 2, 0))
+(thread := threading.Thread(target=lambda: local.{call}, daemon=True)).start()
+deadline = time.monotonic() + 20
+while thread.is_alive() and time.monotonic() < deadline:
+    subprocess.run(["sleep", "0.1"])
+print(thread.is_alive())"""
+    assert run_python(code) == "False\n"

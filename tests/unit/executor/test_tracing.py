@@ -183,6 +183,12 @@ def test_scan_of_a_directory_does_not_require_the_targets_of_its_links(worker, s
     assert str(target) in str(worker.get_error(f"{script} > out"))
 
 
+def test_scan_that_misses_a_linked_data_file_is_refused(worker, system_root, tmp_path):
+    write_file(target := tmp_path / "lab/b.bed")
+    (system_root / "b.bed").symlink_to(target)
+    assert str(target) in str(worker.get_error(f"find -L {system_root} -type f > out"))
+
+
 def test_cache_of_the_loader_is_pinned_if_the_command_prints_it(worker):
     assert read_tools(worker, "/sbin/ldconfig -p").versions[f"{FILE}/etc/ld.so.cache"]
 

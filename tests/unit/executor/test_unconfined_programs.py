@@ -67,6 +67,8 @@ def test_library_is_reported(worker, tmp_path):
     [
         "cat data; rm data",
         "cp /bin/true x; ./x",
+        "cp /bin/true x; mv x y; ./y",
+        "mkdir d; cp /bin/true d; mv d e; e/true",
         "cp /bin/true x; mv x y; ./y; rm y",
         "[ ! -e marker ]",
         "[ -e mkdir ] || mkdir mkdir",
@@ -76,6 +78,23 @@ def test_library_is_reported(worker, tmp_path):
 def test_data_and_own_programs_are_no_tools(worker, tmp_path, script):
     write_file(tmp_path / "data")
     assert read_tools(worker, f"(cd {tmp_path}; {script})", confined=False).versions.keys() == {INSTALLATION}
+
+
+@pytest.mark.parametrize("prefix", ["", "{}; "], ids=["single_use", "second_use"])
+def test_upgrade_that_is_used_and_rolled_back_replaces_the_result(harness, worker, tmp_path, prefix):
+    install_program(tmp_path / "1", "#!/bin/sh")
+    (link := tmp_path / "tool").symlink_to("1")
+    wait = "echo > {0}; while [[ -s {0} ]]; do sleep 0.01; done"
+    command = f"{prefix.format(link)}{wait.format('first')}; {link} > out; {wait.format('second')}"
+    task = harness.start_task(worker.executor.run_request(create_command(command, confined=False)))
+    for marker, version in ("first", "2"), ("second", "1"):
+        harness.wait_until(lambda marker=marker: worker.find_marker(marker))
+        if version == "2":
+            install_program(tmp_path / version, "#!/bin/bash")
+        replace_link(link, version)
+        worker.find_marker(marker).write_text("")
+    harness.wait_until(task.done)
+    assert str(task.exception()) == f"the program file {link} changed while the task ran"
 
 
 def test_change_of_a_used_program_replaces_the_result(harness, worker, tmp_path):
@@ -90,7 +109,8 @@ def test_change_of_a_used_program_replaces_the_result(harness, worker, tmp_path)
     "command",
     [
         TRACE_ME,
-        "perl -e '$pid = fork or exec qw(sleep 60); $result = syscall(101, 0x4206, $pid, 0, 0); kill 9, $pid; exit $result'",
+        "perl -e '$pid = fork or exec qw(sleep 60); $result = syscall(101, 0x4206, $pid, 0, 0); "
+        "kill 9, $pid; exit $result'",
         # As LeakSanitizer does, a child that is cloned with CLONE_UNTRACED attaches to its parent.
         "perl -e 'syscall(157, 0x59616d61, -1); syscall(56, 0x800011, 0, 0, 0, 0) "
         "or exit syscall(101, 0x4206, getppid, 0, 0); wait; exit($? > 0)'",

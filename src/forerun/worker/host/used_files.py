@@ -207,7 +207,7 @@ def read_program_files(trace: ProgramTrace, skipped_roots: Iterable[str], starte
         version = read_host_version(tool) if seen else ABSENT
         if not seen or read_identity(path)[:-1] == seen[:-1]:  # chmod and new hard links alter the last field.
             versions[tool] = version
-        elif not started_ns <= seen[-1] <= time.time_ns():  # Otherwise it is a temporary file of the command.
+        elif read_identity(path) or not started_ns <= seen[-1] <= time.time_ns():  # Else it was a temporary file.
             raise build_change_error(tool)
     return versions
 

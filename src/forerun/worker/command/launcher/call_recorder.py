@@ -12,6 +12,12 @@ from forerun.worker.command.launcher.remapped_paths import RemappedPaths
 _AT_SYMLINK_NOFOLLOW = 0x100
 _RBX, _RCX = 5, 11
 _I386_ARGUMENTS = {linux.RDI: _RBX, linux.RSI: _RCX, linux.R10: linux.RSI}
+# The variants of rename, link and symlink, with the registers of the new name's directory descriptor and path.
+NAMING_CALLS: dict[int, tuple[int | None, int]] = {
+    **dict.fromkeys((82, 86, 88), (None, linux.RSI)),
+    **dict.fromkeys((264, 265, 316), (linux.RDX, linux.R10)),
+    266: (linux.RSI, linux.RDX),
+}
 # Python's importer tests a directory of its search path three times, and then opens it.
 _IMPORTER_CALL_COUNT = 4
 
@@ -47,11 +53,18 @@ class CallRecorder:
             self._record_path_call(pid, fd, registers)
             if not is_native and self._last_paths.get(pid, ("", 0))[0] == "/etc/ld.so.cache":
                 self._recorder.mark_incomplete()  # Only the locations of 64-bit libraries are pinned.
+        elif number in NAMING_CALLS and not self._is_confined:
+            fd_register, path_register = NAMING_CALLS[number]
+            directory_fd = None if fd_register is None else registers[fd_register]
+            self._program_recorder.record_new_name(
+                linux.read_absolute_path(pid, directory_fd, registers[path_register])
+            )
         elif number in seccomp.LISTING_CALLS:
             is_import = self._last_paths.get(pid, ("", 0))[1] >= _IMPORTER_CALL_COUNT
             for path in self._list_host_paths(pid, f"/proc/{pid}/fd/{fd}", "."):
                 self._recorder.record_listing(pid, os.path.normpath(path), is_import)
-                self._scanned_directories.setdefault(pid, set()).add(os.path.normpath(path))
+                if self._recorder.is_plugin_directory(os.path.normpath(path)):
+                    self._scanned_directories.setdefault(pid, set()).add(os.path.normpath(path))
 
     def _record_path_call(self, pid: int, fd: int, registers: list[int]) -> None:
         has_directory, flags_register, follows_link = seccomp.PATH_CALLS[number := registers[linux.ORIG_RAX]]

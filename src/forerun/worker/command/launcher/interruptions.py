@@ -4,8 +4,9 @@ import ctypes
 import errno
 import os
 import signal
+import socket
 from contextlib import suppress
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from forerun.worker.command.launcher import linux, seccomp, transfers
 from forerun.worker.command.launcher.linux import ORIG_RAX, R8, R10, RAX, RDI, RDX, RIP, RSI
@@ -21,7 +22,8 @@ _RAISED_BY_WRITES = (signal.SIGPIPE, signal.SIGXFSZ)  # These mean that the rest
 PTRACE_INTERRUPT = 0x4207
 # Linux does not keep the remaining time of these calls.
 _RELATIVE_WAITS = (128, 208, 220, 232, 281, 441)  # sigtimedwait, io_getevents, semtimedop and those of epoll.
-_SOCKET_WAITS = (0, 19, 42, 43, 45, 47, 288, 299)  # read, readv, connect, accept, recvfrom, recvmsg, accept4, recvmmsg.
+_SOCKET_WAITS = (0, 1, 19, 20, 40, *range(42, 48), 288, 299, 307)  # connect, accept, and those that send or receive.
+_TIMEVAL_BYTES = 16
 
 
 class _Transfer(NamedTuple):
@@ -129,23 +131,36 @@ def _trap_transfers(process_id: int, signal_number: int) -> int:
     with suppress(OSError):
         thread_ids = os.listdir(f"/proc/{process_id}/task")
         if len(thread_ids) > 1 and _is_ignored(linux.read_process_file(process_id, "status"), signal_number):
-            for thread_id in map(int, thread_ids):
+            states = {thread_id: _read_thread_state(thread_id) for thread_id in map(int, thread_ids)}
+            # An idle thread may begin a transfer before the signal arrives. But Linux gives the signal to a thread
+            # that is not trapped, and would thereby restart a timeout.
+            trapped_states = ("active",) if "timed" in states.values() else ("active", "idle")
+            for thread_id in (each for each, state in states.items() if state in trapped_states):
                 with suppress(OSError):
-                    if _needs_trap(thread_id):
-                        linux.call_ptrace(PTRACE_INTERRUPT, thread_id, 0, 0)
-                        trap_count += 1
+                    linux.call_ptrace(PTRACE_INTERRUPT, thread_id, 0, 0)
+                    trap_count += 1
     return trap_count
 
 
-def _needs_trap(thread_id: int) -> bool:
-    """Any thread may begin a transfer before the signal arrives, but a trap must not restart a timeout."""
-    number, *fields = linux.read_process_file(thread_id, "syscall").split()
-    if not number.isdigit():  # It is in no call, or running.
-        return True
-    call = Call(int(number), [ctypes.c_long(int(each, 16)).value for each in fields])
-    if call.number in _SOCKET_WAITS and os.readlink(f"/proc/{thread_id}/fd/{call.arguments[0]}").startswith("socket:"):
-        return transfers.is_transfer(thread_id, call)
-    return call.number not in _RELATIVE_WAITS
+def _read_thread_state(thread_id: int) -> Literal["active", "timed", "idle"]:
+    """An active thread runs or transfers. A timed one may have a timeout that any interruption restarts."""
+    with suppress(OSError):
+        number, *fields = linux.read_process_file(thread_id, "syscall").split()
+        if not number.isdigit():  # It is in no call, or running.
+            return "active"
+        call = Call(int(number), [ctypes.c_long(int(each, 16)).value for each in fields])
+        fd, is_transfer = call.arguments[0], transfers.is_transfer(thread_id, call)
+        if call.number in _SOCKET_WAITS and os.readlink(f"/proc/{thread_id}/fd/{fd}").startswith("socket:"):
+            return "timed" if _has_timeout(thread_id, fd) else "active" if is_transfer else "idle"
+        return "timed" if call.number in _RELATIVE_WAITS else "active" if is_transfer else "idle"
+    return "timed"
+
+
+def _has_timeout(thread_id: int, socket_fd: int) -> bool:
+    pid = int(_read_field(linux.read_process_file(thread_id, "status"), "Tgid"))
+    with socket.socket(fileno=linux.copy_descriptor(pid, socket_fd)) as duplicate:
+        options = socket.SO_RCVTIMEO, socket.SO_SNDTIMEO
+        return any(any(duplicate.getsockopt(socket.SOL_SOCKET, each, _TIMEVAL_BYTES)) for each in options)
 
 
 def _get_call(registers: list[int]) -> Call:

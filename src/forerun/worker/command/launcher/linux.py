@@ -51,7 +51,7 @@ SYSCALL_INSTRUCTION_BYTES = 2
 _REGISTER_COUNT = 27
 _NATIVE_CODE_SEGMENT = 0x33
 _MAX_PATH_BYTES = 4096
-_SYS_OPENAT2 = 437
+_SYS_OPENAT2, _SYS_PIDFD_GETFD = 437, 438
 _OPEN_WITHOUT_LINKS = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 4)  # A struct open_how with RESOLVE_NO_SYMLINKS.
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -217,6 +217,15 @@ def read_absolute_path(pid: int, directory_fd: int | None, address: int) -> str:
         return path
     fd = _AT_FDCWD if directory_fd is None else ctypes.c_int(directory_fd).value
     return os.readlink(f"/proc/{pid}/cwd" if fd == _AT_FDCWD else f"/proc/{pid}/fd/{fd}") + f"/{path}"
+
+
+def copy_descriptor(pid: int, fd: int) -> int:
+    """Return a duplicate of the descriptor fd of the process pid."""
+    pid_fd = os.pidfd_open(pid)
+    try:
+        return _call_libc("syscall", _SYS_PIDFD_GETFD, pid_fd, fd, 0)
+    finally:
+        os.close(pid_fd)
 
 
 def read_process_file(pid: int, name: str) -> str:

@@ -94,6 +94,10 @@ class PathRecorder:
             elif is_import and _is_on_python_path(pid, path):
                 trace.import_directories.add(path)
 
+    def is_plugin_directory(self, path: str) -> bool:
+        """Return whether path holds programs and Python imports from it, so that a search for plugins tests them."""
+        return path.endswith(("/bin", "/sbin")) and path in self._trace.import_directories
+
     def _is_in_own_directory(self, path: str) -> bool:
         return not path.startswith(self._prefixes) and os.path.isdir(os.path.dirname(path))
 

@@ -13,6 +13,7 @@ from forerun.worker.command.launcher.path_recorder import (
 )
 
 _PROGRAM_SIGNATURES = (b"\x7fELF", b"#!")
+_CHANGED_IDENTITY = (0, 0)  # Replaces that of a path whose uses found different files. No file has it.
 
 
 class ProgramTrace(NamedTuple):
@@ -33,7 +34,7 @@ class ProgramRecorder:
         identities = {
             path: identity
             for path, identity in self._identities.items()
-            if self._written_paths.isdisjoint((path, os.path.realpath(path)))
+            if not (self._is_own_path(path) or self._is_own_path(os.path.realpath(path)))
         }
         names = set(map(os.path.basename, identities))
         paths = (path for path in self._missing_paths - identities.keys() if os.path.basename(path) in names)
@@ -43,10 +44,10 @@ class ProgramRecorder:
         """path is absolute. open_flags is None unless the call opens it."""
         path = normalize_path(path)
         if open_flags is not None and open_flags & os.O_ACCMODE != os.O_RDONLY:
-            self._written_paths.update((path, os.path.realpath(path)))
+            self._written_paths.update(() if os.path.isdir(path) else (path, os.path.realpath(path)))
         elif not read_identity(path):
             self._missing_paths.add(path)
-        elif open_flags is not None and path not in self._identities and _has_program_signature(path):
+        elif open_flags is not None and (path in self._identities or _has_program_signature(path)):
             self._record_file(path)
 
     def record_program(self, path: str) -> None:
@@ -54,10 +55,20 @@ class ProgramRecorder:
         for each in filter(os.path.isfile, list_executed_files(path)):
             self._record_file(normalize_path(each))
 
+    def record_new_name(self, path: str) -> None:
+        """Call this before the command renames or links a file or a directory to path."""
+        if path and not os.path.isdir(path):  # Otherwise the call fails, as the first one of `mv FILE DIRECTORY` does.
+            parent, name = os.path.split(path := normalize_path(path))
+            self._written_paths.update((path, os.path.join(os.path.realpath(parent), name)))
+
+    def _is_own_path(self, path: str) -> bool:
+        return path in self._written_paths or (bool(path) and self._is_own_path(path.rpartition("/")[0]))
+
     def _record_file(self, path: str) -> None:
         if not is_kernel_path(path):
             for each in (path, os.path.realpath(path)):
-                self._identities.setdefault(each, read_identity(each))
+                if self._identities.setdefault(each, identity := read_identity(each))[:-1] != identity[:-1]:
+                    self._identities[each] = _CHANGED_IDENTITY
 
 
 def grants_privileges(path: str) -> bool:
@@ -73,7 +84,7 @@ def grants_privileges(path: str) -> bool:
 
 
 def _is_missing_or_program(path: str) -> bool:
-    """No traced call shows that the command itself has created a directory or a link at path."""
+    """No traced call shows that the command itself has created a directory at path, and it may miss a link."""
     return not os.path.exists(path) or (not os.path.islink(path) and _has_program_signature(path))
 
 

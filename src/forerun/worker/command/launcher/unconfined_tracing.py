@@ -13,7 +13,7 @@ from contextlib import suppress
 from functools import cached_property
 
 from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.call_recorder import convert_i386_call
+from forerun.worker.command.launcher.call_recorder import NAMING_CALLS, convert_i386_call
 from forerun.worker.command.launcher.interruptions import PTRACE_INTERRUPT, may_be_interrupted, prepare_signal
 from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
 from forerun.worker.command.launcher.program_recorder import grants_privileges
@@ -89,6 +89,8 @@ class UnconfinedTracer(Tracer):
             self._detach_threads(list(map(int, os.listdir(f"/proc/{pid}/task"))), pid)
         elif number in seccomp.SIGNALLING_CALLS and prepare_signal(pid, registers):
             self._senders.add(pid)
+        elif number in NAMING_CALLS:
+            self._recorder.record_call(pid, registers)
         elif number in seccomp.PATH_CALLS:
             self._reset_call_count(pid)
             fd, address = (call[RDI], call[RSI]) if seccomp.PATH_CALLS[number][0] else (None, call[RDI])
