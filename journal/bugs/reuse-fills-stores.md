@@ -14,6 +14,9 @@ which the simulator's check for dead ends caught. Now only the request to the wo
 
 **Rejected unbuilt.** Freeing each output after its last consumer does not help a cohort step that reads them all.
 
+**Still open.** A model-run test of the fix showed that a job whose own results need more than the other half still waits until space is added, although 9f95422 finished it. Freeing retained outputs
+before the job succeeds needs a new kind of log entry, and was not attempted. `test_reused_intermediate_leaves_its_space_to_results_after_its_last_consumer` is expected to fail.
+
 **Cost.** Tasks beyond the limit run again, even if a store has their bytes for another job. Each partition has an equal share of it. Not measured.
 
 **Test.** `test_intermediates_beyond_half_of_the_stores_space_run_afresh` in `tests/simulation/test_reuse.py`.

@@ -79,6 +79,20 @@ def test_intermediates_beyond_half_of_the_stores_space_run_afresh(partitions, fi
     assert sum_counter(job, "reused_count") == 2 * fitting_count
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the job's success frees a retained output")
+def test_reused_intermediate_leaves_its_space_to_results_after_its_last_consumer():
+    graph = {"align": [], "call": ["align"]}
+    cluster, first = run_first_night(make_lines(graph))
+    job = Job(make_lines(graph | {"late": []}, call={"version": 1}, late={"duration_s": 100}), day=1)
+    submit_with_reuse(cluster, job, [first], 1.0)
+
+    cluster.run_for(30)
+
+    assert [task for batch in job.logs[0] for task in batch.stored] == [job["align"].index]
+    (digest,) = list_blobs(job["align"].committed_attempt.expected_output)
+    assert (job.record.key, digest) not in cluster.sink.blobs
+
+
 @pytest.mark.parametrize("output_bytes", [32, 100, BLOB_BYTES])
 def test_synthetic_task_is_reused_when_it_gains_or_loses_its_command_consumer(output_bytes):
     lines = [make_synthetic("a", output_bytes=output_bytes), make_synthetic("b", ["a"], sleep_ms=2000)]

@@ -1,5 +1,7 @@
 """Steps that pass their audits by chance."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from forerun.partition.checkpoints.policy import SECONDS_PER_DAY
@@ -187,6 +189,22 @@ def test_output_that_left_full_workers_survives_the_loss_of_its_checkpoint():
     cluster.run_until(lambda: not job.is_running)
 
     assert job.record.state == "succeeded"
+
+
+@pytest.mark.parametrize("cause", [None, "full disks", "lost worker", "failover"])
+def test_stores_learn_that_checkpoints_may_be_only_copies(cause):
+    cluster = start_cluster(make_workers(2, max_blob_count=4 if cause == "full disks" else 100))
+    store = cluster.checkpoint_stores[0]
+    store.sync_checkpoints = Mock(wraps=store.sync_checkpoints)
+    commit_dated_outputs(cluster, BLOB_BYTES, 12)
+    if cause == "lost worker":
+        cluster.kill_node("worker-0")
+    if cause == "failover":
+        cluster.restart_node("scheduler-0")
+
+    cluster.run_for(10)
+
+    assert store.sync_checkpoints.call_args.args[0].is_redundant == (cause is None)
 
 
 def test_outputs_beyond_the_rate_limit_are_copied_when_their_day_ends():

@@ -17,6 +17,7 @@ class SyncCheckpoints(Struct, tag=True):
     job_key: int
     added: list[Checkpoint]
     dropped: list[int]  # Task indices.
+    is_redundant: bool = False  # Workers still hold every output that the partition needs.
 
 
 class HeldCheckpoints(Struct):

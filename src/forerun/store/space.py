@@ -28,10 +28,10 @@ class Cache(Protocol):
     @property
     def size_bytes(self) -> int: ...
 
-    def count_ended_bytes(self) -> int:
-        """Return the part of size_bytes that no running job uses."""
+    def count_unprotected_bytes(self) -> int:
+        """Return the part of size_bytes that cannot be the only copy of what a running job needs."""
 
-    async def evict_bytes(self, byte_count: int, keeps_running_jobs: bool = False) -> None:
+    async def evict_bytes(self, byte_count: int, keeps_only_copies: bool = False) -> None:
         """Return once at least byte_count bytes, or all, are deleted."""
 
 
@@ -81,12 +81,12 @@ class DiskSpace:
         """Raise StoreFullError unless byte_count more bytes fit. A running job's checkpoint may be an only copy."""
         await self.measure_disk()
         shortage_bytes = self._get_shortage_bytes(byte_count)
-        if self._cache and 0 < shortage_bytes <= self._cache.count_ended_bytes():
-            await self._cache.evict_bytes(shortage_bytes + self._reserve_bytes, keeps_running_jobs=True)
+        if self._cache and 0 < shortage_bytes <= self._cache.count_unprotected_bytes():
+            await self._cache.evict_bytes(shortage_bytes + self._reserve_bytes, keeps_only_copies=True)
             await self.measure_disk()
         if self._get_shortage_bytes(byte_count):
             self.refused_at = time.monotonic()
-            running_bytes = self._cache.size_bytes - self._cache.count_ended_bytes() if self._cache else 0
+            running_bytes = self._cache.size_bytes - self._cache.count_unprotected_bytes() if self._cache else 0
             detail = (
                 f", of which checkpoints of running jobs use {format_bytes(running_bytes)}" if running_bytes else ""
             )

@@ -214,6 +214,38 @@ async def test_checkpoints_of_an_ended_job_yield_to_those_of_a_running_one(tmp_p
     assert await store.read_blobs() == [None, None, THIRD]
 
 
+async def fill_small_disk(tmp_path, monkeypatch):
+    """Return a store with one checkpoint, and its DiskSpace, which has 95,000 bytes available."""
+    store = Store(tmp_path)
+    checkpoint = Checkpoint(1, {get_digest(FIRST): len(FIRST)}, ["holder"])
+    await store.service.sync_checkpoints(SyncCheckpoints(1, [checkpoint], [], is_redundant=True))
+    cache = store.cache
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: (100_000, cache.size_bytes, 100_000 - cache.size_bytes))
+    space = DiskSpace(tmp_path)
+    space.set_cache(cache)
+    return store, space
+
+
+@run_async
+async def test_submission_evicts_redundant_checkpoints_of_a_running_job(tmp_path, monkeypatch):
+    store, space = await fill_small_disk(tmp_path, monkeypatch)
+    await space.check_submission(95_000)
+    assert await store.read_blobs([FIRST]) == [None]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An admitted submission reserves no space")
+@run_async
+async def test_concurrent_submissions_evict_no_only_copy(tmp_path, monkeypatch):
+    store, space = await fill_small_disk(tmp_path, monkeypatch)
+    await store.service.sync_checkpoints(SyncCheckpoints(1, [], [], is_redundant=False))
+    with suppress(StoreFullError):
+        for _ in range(2):
+            await space.check_submission(47_000)
+        async with space.admit_write(47_000), space.admit_write(47_000):
+            pass
+    assert await store.read_blobs([FIRST]) == [FIRST]
+
+
 @run_async
 async def test_checkpoint_that_is_added_while_it_is_dropped_stays_readable(tmp_path):
     store = Store(tmp_path)

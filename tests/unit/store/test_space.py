@@ -17,7 +17,7 @@ from tests.harness.coroutines import run_async
 class Cache:
     size_bytes = 400
 
-    def count_ended_bytes(self):
+    def count_unprotected_bytes(self):
         return self.size_bytes
 
     async def evict_bytes(self, byte_count):

@@ -39,6 +39,7 @@ class CheckpointCache:
         self._ended_keys: set[int] = set()  # Any other job may be running.
         self._ended_entry_counts: dict[int, int] = {}
         self._ended_bytes = 0
+        self._is_redundant: dict[int, bool] = {}  # By job key.
         self._lock = asyncio.Lock()  # A file gains no reference while it is being deleted.
 
     async def open_directory(self) -> BlobDirectory:
@@ -95,10 +96,21 @@ class CheckpointCache:
 
     def set_running_jobs(self, job_keys: set[int]) -> None:
         self._ended_keys = self.jobs.keys() - job_keys
+        self._is_redundant = {key: each for key, each in self._is_redundant.items() if key in job_keys}
 
-    def count_ended_bytes(self) -> int:
-        """Return the space that evict_bytes can free with keeps_running_jobs."""
-        entries = (entry for key in self._ended_keys for entry in self.jobs.get(key, {}).values())
+    def record_redundancy(self, job_key: int, is_redundant: bool) -> None:
+        """A job's checkpoints are redundant until one of its partitions denies it."""
+        self._is_redundant[job_key] = is_redundant and self._is_redundant.get(job_key, True)
+
+    def _is_protected(self, job_key: int) -> bool:
+        return not (job_key in self._ended_keys or self._is_redundant.get(job_key))
+
+    def count_unprotected_bytes(self) -> int:
+        """Return the space that evict_bytes can free with keeps_only_copies."""
+        return self._count_own_bytes([key for key in self.jobs if not self._is_protected(key)])
+
+    def _count_own_bytes(self, job_keys: Iterable[int]) -> int:
+        entries = (entry for key in job_keys for entry in self.jobs.get(key, {}).values())
         counts = Counter[bytes | Path]()
         for entry in entries:
             counts.update([entry.manifest, *entry.digests])
@@ -108,15 +120,16 @@ class CheckpointCache:
         """Return the space that the job's checkpoints may take from ended jobs. It is counted when those change."""
         entry_counts = {key: len(self.jobs.get(key, ())) for key in self._ended_keys}
         if entry_counts != self._ended_entry_counts:
-            self._ended_entry_counts, self._ended_bytes = entry_counts, self.count_ended_bytes()
+            self._ended_entry_counts, self._ended_bytes = entry_counts, self._count_own_bytes(self._ended_keys)
         return 0 if job_key in self._ended_keys else self._ended_bytes
 
-    async def evict_bytes(self, byte_count: int, keeps_running_jobs: bool = False) -> None:
+    async def evict_bytes(self, byte_count: int, keeps_only_copies: bool = False) -> None:
         """Delete at least byte_count bytes, or everything. Jobs that wait for a retry go first, then the oldest."""
         target_bytes = self.size_bytes - byte_count
         while self.jobs and (excess_bytes := self.size_bytes - target_bytes) > 0:
-            job_key, tasks = min(self.jobs, key=lambda key: (key not in self._ended_keys, key)), []
-            if keeps_running_jobs and job_key not in self._ended_keys:
+            job_key = min(self.jobs, key=lambda key: (key not in self._ended_keys, self._is_protected(key), key))
+            tasks = []
+            if keeps_only_copies and self._is_protected(job_key):
                 break
             for task, entry in self.jobs[job_key].items():
                 tasks.append(task)

@@ -46,6 +46,7 @@ class CheckpointService:
 
     async def sync_checkpoints(self, request: SyncCheckpoints) -> HeldCheckpoints:
         cache, free_bytes = self.cache, 0
+        cache.record_redundancy(request.job_key, request.is_redundant)
         try:
             await cache.restore_checkpoints()
             lost_digests, self._lost_digests = self._lost_digests, set()
@@ -73,7 +74,7 @@ class CheckpointService:
                     for key in job_keys:
                         if key in deleted_keys or states.get(key) == "succeeded":
                             await cache.drop_checkpoints(key, list(cache.jobs.get(key, ())))
-                    await cache.evict_bytes(-self._get_allowance(), keeps_running_jobs=True)
+                    await cache.evict_bytes(-self._get_allowance(), keeps_only_copies=True)
             await asyncio.sleep(COLLECTION_INTERVAL_S)
 
     def read_entries(self, digests: list[bytes]) -> list[BlobEntry]:
@@ -122,7 +123,7 @@ class CheckpointService:
             self._arriving_bytes += byte_count
             try:
                 if (shortage_bytes := self._arriving_bytes - self._get_allowance()) > 0:
-                    await self.cache.evict_bytes(shortage_bytes, keeps_running_jobs=True)
+                    await self.cache.evict_bytes(shortage_bytes, keeps_only_copies=True)
                 if byte_count <= self._get_allowance():
                     await self.cache.add_checkpoints(request.job_key, admitted, self._fetch_blobs)
             finally:
