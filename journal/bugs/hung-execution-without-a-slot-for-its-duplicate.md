@@ -22,6 +22,6 @@ change too: it counted from the attempt's launch, and so included the primary's 
 
 **Cost.** In the simulator, an audit that is 100 times slower than its primary of 1 s loses its first 36 s. Of three healthy tasks of 700 s that
 fill two workers after one of 1 s, two primaries are restarted, after 149 s and 580 s. A step whose first executions fill the cluster for over
-16 hours loses one of them in the same way.
+16 hours loses one of them in the same way. On two real one-slot workers, a task of 110 s after an instant one made its job take 202 to 208 s instead of 113 s.
 
 **Tests.** `tests/simulation/test_hung_executions.py`.

@@ -7,6 +7,7 @@
 **Cause.** Errors from any two domains end an attempt. The broken worker and the faster healthy one always came first, so the second 65 was cancelled, or arrived and was not counted.
 
 **Fix.** All held errors count before any of them ends the attempt. A first 65 that follows another exit status is held until the other execution has ended.
+A model-run test of that fix showed the same failure if the broken worker kills the command, because only exit statuses were held. Every error that can end an attempt is now treated alike, and two data errors outweigh a third of another kind.
 
 **Limit.** The first test also had two broken domains of four. In 2 of 6 layouts both got the same attempt, which by the documented rule prevents the omission. That was left: the cohort step fails, and omits nothing wrongly.
 

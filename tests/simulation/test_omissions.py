@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from itertools import permutations
+from unittest.mock import Mock
 
 import pytest
 
@@ -471,12 +472,17 @@ def test_success_beside_failing_audits_outlasts_its_worker_and_scheduler():
 
 @pytest.mark.parametrize("healthy_indices", list(permutations(range(3), 2)), ids=str)
 @pytest.mark.parametrize("worker_count", [3, 4])
-def test_bad_sample_is_omitted_although_a_broken_worker_fails_it_sooner(worker_count, healthy_indices):
+@pytest.mark.parametrize("kind", [None, ErrorKind.TERMINATED, ErrorKind.OUT_OF_MEMORY])
+def test_bad_sample_is_omitted_although_a_broken_worker_fails_it_sooner(worker_count, healthy_indices, kind):
     slowdowns = dict(zip(healthy_indices, (1, 2), strict=True)) | {3: 3}
     workers = [replace(each, slowdown=slowdowns.get(index, 1)) for index, each in enumerate(make_workers(worker_count))]
     cluster = start_cluster(workers, tick_interval_s=0.1)
     for index, worker in enumerate(cluster.list_workers()):
         worker.executor.missing_versions = set() if index in slowdowns else {1}
+        if kind and index not in slowdowns:
+            script_executions(
+                Mock(list_workers=lambda w=worker: [w]), {role: [kind] * 1000 for role in (PRIMARY, AUDIT)}
+            )
     good, bad = (
         Program(duration_s=1, version=1),
         Program(Behavior.ALWAYS_FAILS, duration_s=1, version=1, exit_status=65),

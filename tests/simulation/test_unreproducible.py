@@ -207,6 +207,22 @@ def test_stores_learn_that_checkpoints_may_be_only_copies(cause):
     assert store.sync_checkpoints.call_args.args[0].is_redundant == (cause is None)
 
 
+def test_drain_hands_a_checkpointed_output_over_only_once():
+    commit_dated_outputs(cluster := start_cluster(make_workers(2), tick_interval_s=0.1), BLOB_BYTES, 12)
+    cluster.submit_job([make_synthetic("long", sleep_ms=60_000)])
+    cluster.run_for(2)
+    holders = cluster.list_workers()
+    cluster.add_worker(WorkerOptions("small", max_blob_count=4))
+    replicator = cluster.nodes["scheduler-0"].core._replicator
+    replicator.end_request = Mock(wraps=replicator.end_request)
+    cluster.run_for(2)
+
+    drain_workers(cluster, holders, timeout_s=1000)
+    cluster.run_for(30)
+
+    assert 12 <= sum(len(call.args[1].replicas) for call in replicator.end_request.call_args_list) <= 12 * len(holders)
+
+
 def test_outputs_beyond_the_rate_limit_are_copied_when_their_day_ends():
     cluster = start_cluster(tick_interval_s=0.25)
     (scheduler,) = cluster.list_schedulers()

@@ -63,7 +63,7 @@ class DiskPressure:
         parts, unused = partition.reactor.parts, list(self._list_unused_outputs(partition, load))
         kept_count = 1 if load.is_disk_full else 2
         released = [blob for blob in unused if _count_other_copies(partition, blob, load) >= kept_count]
-        if load.is_disk_full and released:
+        if released and (load.is_disk_full or partition.replicas.has_seen_drain):
             parts.checkpoints.table.record_lost_replicas()
         if load.is_disk_full and not released:
             by_vertex = {parts.tasks.get_vertex(blob.task): blob for blob in unused}

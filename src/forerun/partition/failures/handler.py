@@ -184,7 +184,7 @@ class FailureHandler:
     def handle_error(self, attempt: Attempt, role: int, site: Site, failure: Failure) -> None:
         """Respond to the error of a current execution."""
         error = HeldError(attempt, role, site, failure, self._is_speculative(attempt))
-        if failure.kind is ErrorKind.TASK_FAILED and attempt.role == PRIMARY:
+        if (failure.kind is ErrorKind.TASK_FAILED and attempt.role == PRIMARY) or self.held.follows_data_error(error):
             self.held.add_error(error)
             if self.held.awaits_confirmation(error):
                 return

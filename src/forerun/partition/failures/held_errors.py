@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from forerun.lineage.tasks import TaskTable
 from forerun.messages.worker import Failure
-from forerun.partition.failures.retries import Site
+from forerun.partition.failures.retries import ATTEMPT_LIMITS, Site
 from forerun.partition.state.attempts import AWAITS_BOTH, CLOSED, Attempt, AttemptTable
 from forerun.partition.state.steps import StepTable
 
@@ -39,6 +39,15 @@ class HeldErrors:
             and attempt.phase == AWAITS_BOTH
             and all(each.role == error.role for each in self.errors[attempt])
             and bool(history and history.has_only_inconclusive_errors(attempt.id))
+        )
+
+    def follows_data_error(self, error: HeldError) -> bool:
+        """Like awaits_confirmation, for another error of the execution that repeats one with a data error."""
+        attempt, history = error.attempt, self._attempts.histories.get(error.attempt.vertex)
+        return (
+            error.failure.kind in ATTEMPT_LIMITS
+            and attempt.phase == AWAITS_BOTH
+            and bool(history and history.has_data_error_only_in_role(attempt.id, error.role))
         )
 
     def take_due_errors(self, attempt: Attempt) -> list[HeldError]:

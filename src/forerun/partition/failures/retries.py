@@ -200,9 +200,13 @@ class TaskHistory:
         return self._error_roles if attempt_id == self._errors_attempt_id else set()
 
     def has_only_inconclusive_errors(self, attempt_id: int) -> bool:
-        """Return whether the attempt has had a TASK_FAILED, but no data error."""
-        has_error = attempt_id == self._errors_attempt_id and ErrorKind.TASK_FAILED in self._errors.values()
+        """Return whether the attempt has had an error that counts, but no data error."""
+        has_error = attempt_id == self._errors_attempt_id and any(map(ATTEMPT_LIMITS.get, self._errors.values()))
         return has_error and not self._data_error_domains
+
+    def has_data_error_only_in_role(self, attempt_id: int, role: int) -> bool:
+        """Return whether the attempt has had a data error, and no error in its other role."""
+        return self.get_error_roles(attempt_id) == {role} and bool(self._data_error_domains)
 
     def record_exit_status(self, attempt_id: int, site: Site, failure: Failure, is_speculative: bool) -> None:
         """Record the part of an error that decides about an omission. Repeating a call changes nothing."""
@@ -234,6 +238,8 @@ class TaskHistory:
 
     def find_confirmed_error(self) -> ErrorKind | None:
         """If two domains have reported errors of the task in the latest attempt, return the more lenient kind."""
+        if len(self._data_error_domains) > 1 and len(self._verified_error_domains) > 1:
+            return ErrorKind.TASK_FAILED  # A third domain's error does not weaken two data errors.
         kinds = [kind for kind in self._errors.values() if kind in ATTEMPT_LIMITS]
         kinds.sort(
             key=lambda kind: (
