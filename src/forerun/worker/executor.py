@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from itertools import chain
@@ -39,7 +38,6 @@ from forerun.worker.transfer.inputs import InputFetcher, InputPlan, list_output_
 from forerun.worker.transfer.manifests import ManifestCache
 
 MAX_RESUMABLE_DISK_USAGE = 0.6  # Below the usage at which schedulers stop dispatching to a worker.
-FULL_DISK_REPORT_S = 5.0  # After an execution did not fit. Schedulers release outputs once a second.
 
 # A command's packed inputs travel to its supervisor in one message.
 _MAX_PACKED_INPUT_BYTES = 64 << 10
@@ -60,7 +58,6 @@ class Executor:
         """Restore the cache of a previous process, start serving blobs and return their address."""
         self._root.mkdir(mode=0o700, parents=True, exist_ok=True)
         (self._root / CACHE_MARKER).mkdir(exist_ok=True)
-        self._full_until = -math.inf
         self._cache = BlobCache(self._root / "blobs", self._node.disk_mb)  # Takes back its files from scratch_root.
         await run_blocking(create_scratch_root, scratch_root := self._root / "executions")
         self.holds = HoldTable(self._cache, HoldLog(self._root / "pins.log", self._config.cluster_id))
@@ -190,16 +187,14 @@ class Executor:
 
     def release_job_for_space(self, job_keys: list[int]) -> None:
         """Release the oldest of the jobs if the budget is nearly used, or something has recently not fit."""
-        if job_keys and (self._cache.take_shortage() or self._cache.get_usage() > MAX_RESUMABLE_DISK_USAGE):
+        if job_keys and (self._cache.take_shortage() or self.get_disk_usage() > MAX_RESUMABLE_DISK_USAGE):
             self.release_job(min(job_keys))
 
     def get_transfer_speeds(self) -> TransferSpeeds:
         return self._fetcher.meter.measure_speeds(self._server.connections)
 
     def get_disk_usage(self) -> float:
-        """An execution can need the space of held outputs although those are within the budget."""
-        usage = self._cache.get_usage()
-        return max(usage, 1.0) if usage and time.monotonic() < self._full_until else usage
+        return self._cache.get_usage()
 
     def take_transferred_bytes(self, key: PartitionKey) -> int:
         """Return the size of the blobs that were fetched for the partition since the last call."""
@@ -254,7 +249,6 @@ class Executor:
             raise ExecutionError(ErrorKind.WORKER_FAULT, f"I/O error on the worker: {error}") from error
         except DiskSpaceError:
             self._cache.record_shortage()
-            self._full_until = time.monotonic() + FULL_DISK_REPORT_S
             await self._cache.evict_all()  # The task's next execution here has all of the space.
             raise
 
