@@ -69,3 +69,9 @@ deleted them; it now leaves them out.
 `test_lost_output_is_recomputed_and_checked_against_its_committed_digest` failed once under load because its job succeeded. It corrupts both
 workers' copies of a committed output, and so raced with the checkpoint that every command's output now gets. Its stores now cannot take
 checkpoints, so the recomputation that it checks always happens. The assertions are unchanged.
+
+## Reused results that do not fit the stores
+
+[Such a result is now rolled back](bugs/reuse-fills-stores.md), which the check for needless rollbacks had to accept. Its first version excused every discarded result once all
+reused outputs exceeded the partition's share, which a second model's reading found too wide. It now counts only the discarded output and those that are still held.
+`test_intermediates_beyond_half_of_the_stores_space_run_afresh` asserts the exact number that is kept.

@@ -352,7 +352,7 @@ class LineageChecker:
             self._counts["reused results that were gone"] += self._has_current_inputs(attempt)
             if not list_blobs(attempt.expected_output):
                 return not attempt.task.program.is_command
-            if self._exceeds_retention_space():
+            if self._exceeds_retention_space(attempt):
                 return True
             workers = attempt.holders or [execution.worker.name for execution in self._list_executions(attempt)]
             return attempt.is_unavailable or all(map(self._scheduler.may_have_lost_blobs, workers))
@@ -364,10 +364,11 @@ class LineageChecker:
         is_audit_blocked = PRIMARY in progress.digests and list_blobs(attempt.expected_output) and has_blob_inputs
         return is_lost and (progress.is_audited or is_audit_blocked)
 
-    def _exceeds_retention_space(self):
-        """Return whether the reused outputs of this partition exceed its share of half of a store."""
+    def _exceeds_retention_space(self, attempt):
+        """Return whether the attempt's output and the partition's other held ones exceed its share of half a store."""
         reused = [each for each in self.job.attempts.values() if each.origin and self._is_own(each.task)]
-        outputs = [each.expected_output for each in reused if list_blobs(each.expected_output)]
+        held = [each for each in reused if each is attempt or (each.holders and not each.is_superseded)]
+        outputs = [each.expected_output for each in held if list_blobs(each.expected_output)]
         available_bytes = min(store.available_bytes for store in self._scheduler._cluster.checkpoint_stores)
         return 2 * len(self.job.logs) * sum(file.size for each in outputs for file in each.files) > available_bytes
 
