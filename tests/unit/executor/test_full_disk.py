@@ -235,3 +235,16 @@ def test_refused_large_write_among_many_deletions_yields_no_result(harness, monk
     task = harness.start_task(worker.executor.run_request(create_command(f"{ALLOCATE.format(62)}; rm filler")))
     harness.wait_until(task.done)
     assert task.exception() is not None
+
+
+@use_small_disk
+def test_full_shared_memory_of_the_host_fails_only_unconfined_commands_that_write_there(harness):
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", "/dev/shm"], check=True)
+    worker = harness.start_worker()
+    command = "head -c {} /dev/zero > /dev/shm/file || :; wc -c < /dev/shm/file"
+    assert worker.read_stdout(command.format(1000), confined=False) == "1000\n"
+    for _ in range(2):  # The second execution finds the file of the first.
+        with pytest.raises(ExecutionError, match="No space left in /dev/shm"):
+            worker.read_stdout(command.format(16 << 20), confined=False)
+    subprocess.run(FILL_BLOCKS, shell=True, cwd="/dev/shm", check=True)
+    assert worker.read_stdout("echo unaffected", confined=False) == "unaffected\n"

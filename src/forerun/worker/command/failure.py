@@ -43,7 +43,7 @@ def classify_failure(result: ProcessResult, launch: Launch) -> ExecutionError:
             kind = ErrorKind.OUT_OF_SPACE if is_full else ErrorKind.WORKER_FAULT
             return ExecutionError(kind, f"I/O error on the worker: {result.detail}")
         case "shared-memory-full":
-            reason = "No space left in /dev/shm, which holds at most half of the worker's memory; write to /tmp instead"
+            reason = "No space left in /dev/shm while the command ran; write to $TMPDIR instead"
             return ExecutionError(ErrorKind.TASK_FAILED, reason, is_inconclusive=True)
         case "disk-full" if result.is_over_quota:
             return ExecutionError(ErrorKind.OUT_OF_SPACE, "Disk quota exceeded on the worker while the command ran")

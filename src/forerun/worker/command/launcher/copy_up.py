@@ -22,10 +22,7 @@ class CopyUpDetector:
 
     def check_call(self, pid: int, registers: list[int]) -> bool:
         """Return whether the call would copy a staged file that a process has mapped."""
-        if not (self._launch.layers and linux.is_native_call(registers) and _may_write(registers)):
-            return False
-        fd, register = (registers[RDI], RSI) if registers[ORIG_RAX] == _OPENAT else (None, RDI)
-        if not os.path.isfile(path := linux.read_absolute_path(pid, fd, registers[register])):
+        if not (self._launch.layers and os.path.isfile(path := read_written_path(pid, registers))):
             return False
         is_staged = (path := os.path.realpath(path)).startswith(f"{self._launch.working_directory}/")
         if is_staged and not os.access(self._upper_root + path, os.F_OK, dir_fd=self._scratch_fd) and _is_mapped(path):
@@ -43,6 +40,14 @@ def copy_up_tree(path: str, check_cancellation: Callable[[], None]) -> None:
             copy_up_tree(f"{path}/{name}", check_cancellation)
     else:
         os.close(os.open(path, os.O_WRONLY))
+
+
+def read_written_path(pid: int, registers: list[int]) -> str:
+    """Return the absolute path that the call opens for writing or truncates, or an empty string."""
+    if not (linux.is_native_call(registers) and _may_write(registers)):
+        return ""
+    fd, register = (registers[RDI], RSI) if registers[ORIG_RAX] == _OPENAT else (None, RDI)
+    return linux.read_absolute_path(pid, fd, registers[register])
 
 
 def _may_write(registers: list[int]) -> bool:

@@ -72,8 +72,13 @@ class DiskMonitor:
         self.restart()
 
     def watch_shared_memory(self, path: str) -> None:
-        """Also watch the tmpfs at path, which no other command uses."""
+        """Also watch the tmpfs at path. If it is full, no other command is stopped."""
         self._memory_gauge = _SpaceGauge(os.open(path, os.O_PATH))
+
+    def record_write(self, path: str) -> None:
+        """Watch the host's /dev/shm once an unconfined command opens a path there. Other programs may keep it full."""
+        if self._memory_gauge is None and os.path.realpath(path).startswith("/dev/shm/"):
+            self.watch_shared_memory("/dev/shm")
 
     def restart(self) -> None:
         """Forget everything before this moment."""

@@ -14,6 +14,7 @@ from functools import cached_property
 
 from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.call_recorder import NAMING_CALLS, convert_i386_call
+from forerun.worker.command.launcher.copy_up import read_written_path
 from forerun.worker.command.launcher.interruptions import PTRACE_INTERRUPT, may_be_interrupted, prepare_signal
 from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
 from forerun.worker.command.launcher.program_recorder import grants_privileges
@@ -81,6 +82,10 @@ class UnconfinedTracer(Tracer):
             return
         call = registers if linux.is_native_call(registers) else convert_i386_call(registers)
         self._remaining_calls[pid] = self._remaining_calls.get(pid, _MAX_IDLE_CALL_COUNT) - 1
+        if written_path := read_written_path(pid, registers):
+            self._disk.record_write(written_path)
+        if written_path or call[ORIG_RAX] in seccomp.FREEING_CALLS:
+            self._disk.check_space()
         if (number := call[ORIG_RAX]) in seccomp.REMAPPING_CALLS or (number, call[RDI]) == (seccomp.PTRACE, _TRACEME):
             self._detach_threads([pid], pid)
         elif number == seccomp.PTRACE and call[RDI] in (_ATTACH, _SEIZE):
