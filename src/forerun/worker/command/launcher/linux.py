@@ -51,7 +51,7 @@ SYSCALL_INSTRUCTION_BYTES = 2
 _REGISTER_COUNT = 27
 _NATIVE_CODE_SEGMENT = 0x33
 _MAX_PATH_BYTES = 4096
-_SYS_OPENAT2, _SYS_PIDFD_GETFD = 437, 438
+_SYS_PIDFD_OPEN, _SYS_OPENAT2, _SYS_PIDFD_GETFD = 434, 437, 438
 _OPEN_WITHOUT_LINKS = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 4)  # A struct open_how with RESOLVE_NO_SYMLINKS.
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -221,7 +221,7 @@ def read_absolute_path(pid: int, directory_fd: int | None, address: int) -> str:
 
 def copy_descriptor(pid: int, fd: int) -> int:
     """Return a duplicate of the descriptor fd of the process pid."""
-    pid_fd = os.pidfd_open(pid)
+    pid_fd = _call_libc("syscall", _SYS_PIDFD_OPEN, pid, 0)
     try:
         return _call_libc("syscall", _SYS_PIDFD_GETFD, pid_fd, fd, 0)
     finally:

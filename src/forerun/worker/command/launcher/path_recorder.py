@@ -73,11 +73,12 @@ class PathRecorder:
 
     def record_program(self, path: str) -> None:
         """Also record the `#!` interpreters, which the kernel opens without a system call."""
+        trace = self._trace
         for each in list_executed_files(path):
             self.record_path(each, follows_link=True)
-            has_room = len(self._trace.programs) < MAX_TRACED_PATH_COUNT
+            has_room = len(trace.programs) < MAX_TRACED_PATH_COUNT
             if has_room and _is_executable(each) and not normalize_path(each).startswith(_UNMOUNTABLE_PREFIXES):
-                self._trace.programs.add(normalize_path(each))
+                trace.programs.add(normalize_path(each))
 
     def record_listing(self, pid: int, path: str, is_import: bool) -> None:
         """path is a directory without links. is_import tells whether pid lists it as Python's importer would."""

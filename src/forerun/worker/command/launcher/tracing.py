@@ -115,9 +115,7 @@ class Tracer:
                 elif linux.is_native_call(registers) and registers[linux.ORIG_RAX] in seccomp.FREEING_CALLS:
                     request = _SYSCALL if self._renames.start_call(pid, registers) else _CONTINUE
                 elif linux.is_native_call(registers) and registers[linux.ORIG_RAX] in seccomp.SIGNALLING_CALLS:
-                    if prepare_signal(pid, registers):
-                        self._senders.add(pid)
-                        request = _SYSCALL
+                    request = _SYSCALL if self._prepare_signal(pid, registers) else _CONTINUE
                 elif self._records_paths:
                     self._recorder.record_call(pid, registers)
             elif event == _EVENT_EXEC:
@@ -137,6 +135,12 @@ class Tracer:
             if error.errno not in (errno.ESRCH, errno.ENOENT, errno.EFAULT):  # It was killed, or its call fails too.
                 self._recorder.mark_incomplete()
         self._resume_thread(pid, request, delivered_signal)
+
+    def _prepare_signal(self, pid: int, registers: list[int]) -> bool:
+        """Return whether other threads were trapped for the signal that pid is about to send."""
+        if has_trapped_threads := prepare_signal(pid, registers):
+            self._senders.add(pid)
+        return has_trapped_threads
 
     def _install_filters(self) -> None:
         for program in seccomp.TRACE_FILTERS[self._records_paths], seccomp.DUMPABLE_FILTER:

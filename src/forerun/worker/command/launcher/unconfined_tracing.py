@@ -10,14 +10,15 @@ import os
 import re
 import signal
 from contextlib import suppress
-from functools import cached_property
 
 from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.call_recorder import NAMING_CALLS, convert_i386_call
-from forerun.worker.command.launcher.copy_up import read_written_path
-from forerun.worker.command.launcher.interruptions import PTRACE_INTERRUPT, may_be_interrupted, prepare_signal
+from forerun.worker.command.launcher.copy_up import CopyUpDetector, read_written_path
+from forerun.worker.command.launcher.disk_space import DiskMonitor
+from forerun.worker.command.launcher.interruptions import PTRACE_INTERRUPT, may_be_interrupted
 from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
 from forerun.worker.command.launcher.program_recorder import grants_privileges
+from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.tracing import Tracer
 
 _TRACEME, _CONTINUE, _ATTACH, _DETACH, _SYSCALL, _SEIZE = 0, 7, 16, 17, 24, 0x4206
@@ -31,17 +32,12 @@ _FUSE_PATH = re.compile(r"^/dev/fuse$|/fusermount\d*$")
 
 
 class UnconfinedTracer(Tracer):
-    _is_abandoned = False  # A lookup of the tracer would deadlock in a FUSE filesystem that a tracee serves.
-
-    @cached_property
-    def _remaining_calls(self) -> dict[int, float]:
-        """By thread."""
-        return {}
-
-    @cached_property
-    def _detaching_threads(self) -> dict[int, int]:
-        """By thread to detach at its next stop: the thread that stays stopped until then."""
-        return {}
+    def __init__(self, launch: Launch, disk: DiskMonitor, copy_ups: CopyUpDetector) -> None:
+        super().__init__(launch, disk, copy_ups)
+        self._is_abandoned = False  # A lookup of the tracer would deadlock in a FUSE filesystem that a tracee serves.
+        self._remaining_calls: dict[int, float] = {}  # By thread.
+        # By thread to detach at its next stop: the thread that stays stopped until then.
+        self._detaching_threads: dict[int, int] = {}
 
     def forget_tracee(self, pid: int) -> None:
         super().forget_tracee(pid)
@@ -92,8 +88,8 @@ class UnconfinedTracer(Tracer):
             self._detach_threads([call[RSI] & 0xFFFF_FFFF], pid)
         elif number == _CLONE and call[RDI] & _CLONE_UNTRACED:  # The child will attach to these threads.
             self._detach_threads(list(map(int, os.listdir(f"/proc/{pid}/task"))), pid)
-        elif number in seccomp.SIGNALLING_CALLS and prepare_signal(pid, registers):
-            self._senders.add(pid)
+        elif number in seccomp.SIGNALLING_CALLS:
+            self._prepare_signal(pid, registers)
         elif number in NAMING_CALLS:
             self._recorder.record_call(pid, registers)
         elif number in seccomp.PATH_CALLS:
