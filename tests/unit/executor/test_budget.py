@@ -48,6 +48,15 @@ def test_stored_files_are_evicted_least_recently_used_first(harness):
     assert worker.executor.get_disk_usage() == 0
 
 
+def test_poll_during_a_download_evicts_no_further_file(harness, monkeypatch):
+    monkeypatch.setattr("forerun.worker.cache.blobs._FREE_SPACE_POLL_INTERVAL_S", 0)
+    worker = harness.start_worker(disk_mb=3)
+    files = store_files(harness, 3)
+    for file in files:
+        worker.run_command("touch out", files=[file])
+    assert list_presence(worker, *files) == [True] * 3
+
+
 def test_released_output_goes_before_an_external_file_and_a_held_one_stays(harness):
     worker = harness.start_worker(disk_mb=3)
     first, second = store_files(harness, 2)

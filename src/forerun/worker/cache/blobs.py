@@ -58,7 +58,7 @@ class BlobCache:
                     other.rmdir()
                 marker.mkdir()
         self.disk = Disk(self.directory.root, self.byte_count, self._budget_mb)
-        await self._evict_excess()
+        await self._evict_excess(counts_reservations=False)
 
     @property
     def byte_count(self) -> int:
@@ -82,7 +82,7 @@ class BlobCache:
         """Evict blobs so that the block can add byte_count bytes within the budget, as far as that is possible."""
         self._reserved_bytes += byte_count
         try:
-            await self._evict_excess()
+            await self._evict_excess(counts_reservations=True)
             yield
         finally:
             self._reserved_bytes -= byte_count
@@ -98,20 +98,21 @@ class BlobCache:
         while True:
             self._may_evict.clear()
             self._is_disk_busy = self.packs.has_high_write_rate() and is_writeback_behind()
-            await self._evict_excess()
+            await self._evict_excess(counts_reservations=False)  # Their blobs may already be in byte_count.
             timer = asyncio.get_running_loop().call_later(_FREE_SPACE_POLL_INTERVAL_S, self._may_evict.set)
             await self._may_evict.wait()
             timer.cancel()
 
-    async def _evict_excess(self) -> None:
+    async def _evict_excess(self, counts_reservations: bool) -> None:
         while True:
-            used_bytes = self.byte_count + self._reserved_bytes
+            reserved_bytes = self._reserved_bytes if counts_reservations else 0
+            used_bytes = self.byte_count + reserved_bytes
             released_limit, self._budget_bytes = self.disk.compute_limits(self.byte_count)
             excess = used_bytes - self._budget_bytes
             self.packs.allow_dead_bytes(int(-excess * _UNCOMPACTED_FRACTION))
             if not self._deletions:
                 self._queue_deletions(self.evictable.take_blobs(used_bytes - released_limit, excess))
-            if self.byte_count + self._reserved_bytes <= self._budget_bytes:
+            if self.byte_count + reserved_bytes <= self._budget_bytes:
                 return
             if not self._deletions:
                 return self.record_shortage()
