@@ -48,6 +48,19 @@ one, and ran the old test again where it could. Figures are from the simulator.
 | The stores may pull a verified output whose ancestor the scheduler lists as a released, unreproducible import. | The checker trusts that list, but still requires verified bytes. |
 | Checkpoints are counted in blocks, and helpers and messages have other signatures. | Required, and still exact. |
 
+## Changes after 4de004b
+
+Model-run checks that wrote none of these read them, without running them. The changes that are not listed were as strict or stricter.
+
+| Change | Verdict |
+| --- | --- |
+| The simulator's checker accepts the rollback of a reused result that does not fit the stores. | **Was too wide:** it excused every one once their total was too large. It now excuses only the excess. That is still looser than before, in the two tests that reduce the space; the one of reuse asserts exact counts. |
+| A worker must answer a ping before its result verifies that of a machine that joins. | Required by the fix for rebooted machines. |
+| The test of incomplete traces uses an overlay instead of `chroot`, and 40,001 paths instead of 20,001. | `chroot` is now traced and has its own case, and the limit grew. |
+| The test of a rebuilt key directory runs on a separate filesystem. | A new test covers the shared one. |
+| A new test of unnamed columns uses `0101` instead of `101`, and a new test of full disks became an expected failure. | **Weaker,** because their fixes were partly undone. Both cases are known issues. |
+| A new test of quotas lost its `fallocate`, which the tracer now catches first. | **Weaker:** it still tests the probe, but makes no refused write. |
+
 ## Seeded bugs
 
 `python -m experiments.mutations.run --seeds 600` uses the seeds of CI, and then its scripted scenarios. It ran at 3cc40d9, and was

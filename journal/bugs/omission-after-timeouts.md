@@ -11,4 +11,5 @@ Data errors are counted by attempt, and one attempt that fails in two domains wi
 
 **The original case no longer sets itself up.** It breaks a host by changing a file in `/usr/local/share`, which tracing now pins, so the task waits
 for its tools instead of failing. A copy that differs only in naming that file `site.jsa`, which is not pinned, kept the sample with exit status 1
-and with 65. No second reader has checked that copy.
+and with 65. A model-run second reading found it as strict: both variants show the bug at 9f95422. Only the one with 65 reaches this fix.
+Without its checks of the set-up, the original also ends with both samples.
