@@ -26,3 +26,9 @@ That check also merged two ids rounded to `1.23457E+011`; the exponent may now h
 
 The first version of that rule tested only the last row above, and compared it with the shortest sample. It missed samples with an empty last cell, and
 refused `Operator,Ann` above a sheet with one single-end row. Every row is now tested, and one with empty cells only by the order of the ids.
+
+**Counting values failed in both directions,** as a further model-run check showed. That version took a row for a sample if it filled most columns. It
+dropped `HG002,,,/d/a`, and refused the padded title `Operator,Ann,` whenever the ids happened to be in order. The count is gone. A row of two or more values
+in sorted position is now a title only if it leaves a column of paths empty, and none of its other values is a path, a marker such as `NA`, or of its column's kind.
+So `Operator,Ann,,` above `sample,condition,fastq_1,fastq_2` may need a `#`: it cannot be told from `NTC,control,,`. An id alone in a wider table still passes for a title.
+The tests are `test_sample_with_empty_cells_above_a_sorted_header_is_refused` and `test_padded_title_is_skipped_in_any_sort_order`.

@@ -397,3 +397,28 @@ def test_title_with_empty_cells_is_not_taken_for_a_sorted_row(read_sheet, text):
 def test_patient_numbers_in_an_unnamed_first_column_are_not_merged(read_sheet):
     with suppress(InvalidInputError):
         assert list_lanes(read_sheet(",sample,lane\n101,T1,1\n102,T1,2\n")) != {"T1": ["1", "2"]}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "HG002,,,/d/a\nNA12878,,,/d/b\nsample,note,kit,dir\nwater,blank,x,NA\n",
+        "HG002,/d/a,,\nsample,dir,note,kit\nwater,NA,blank,x\n",
+        "HG002,0.4,,\nsample,purity,note,kit\nwater,NA,blank,x\n",
+        "NTC,control,,\nsample,condition,fastq_1,fastq_2\nT1,tumor,a.fq,b.fq\n",
+        "NTC,NA,\nsample,fastq_1,fastq_2\nT1,a.fq,b.fq\n",
+        "NTC,2024-01-01,,\nsample,date,fastq_1,fastq_2\nT1,2024-01-02,a.fq,b.fq\n",
+    ],
+)
+def test_sample_with_empty_cells_above_a_sorted_header_is_refused(read_sheet, text):
+    with pytest.raises(InvalidInputError, match=r"line 1: .* precedes the header"):
+        read_sheet(text)
+
+
+@pytest.mark.parametrize("title", ["Date,2024-01-01", "Operator,Ann", "Study,Halvard"])
+@pytest.mark.parametrize("sample_id", ["NA1", "SRR1"])
+@pytest.mark.parametrize(
+    "template", ["{},\nsample,fastq_1,fastq_2\n{},a.fq,b.fq\n", "{},,\nsample,lane,fastq_1,fastq_2\n{},1,a.fq,b.fq\n"]
+)
+def test_padded_title_is_skipped_in_any_sort_order(read_sheet, template, title, sample_id):
+    assert [sample.id for sample in read_sheet(template.format(title, sample_id))] == [sample_id]

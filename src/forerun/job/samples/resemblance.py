@@ -6,6 +6,8 @@ from collections.abc import Sequence, Set
 from functools import lru_cache
 
 _list_tokens = re.compile(r"[^\W_]+").findall
+_is_missing_value = re.compile(r"(?i)#?n/?a|nan|none|null|\W+").fullmatch
+_is_date = re.compile(r"\d+([-/.])\d+\1\d+").fullmatch
 _cache_by_cell = lru_cache(maxsize=4096)  # The comparison of one row uses each of its cells several times.
 
 
@@ -13,6 +15,7 @@ class ColumnProfiles:
     """What the cells in each column of a table have in common."""
 
     def __init__(self, rows: Sequence[list[str]], column_count: int) -> None:
+        self._rows = rows
         self._token_counts = [Counter[str]() for _ in range(column_count)]
         self._kinds = [Counter[str]() for _ in range(column_count)]
         self._get_score = _cache_by_cell(self._compute_score)
@@ -58,6 +61,20 @@ class ColumnProfiles:
                 for token in _collect_tokens(cell)
             )
         )
+
+    def resembles_title(self, cells: list[str], sample_index: int) -> bool:
+        """Return whether cells leave a column of paths empty, and no value besides the id fits its column."""
+        padded = cells + [""] * (len(self._kinds) - len(cells))
+        omits_path = any(not padded[index] and "path" in kinds for index, kinds in enumerate(self._kinds))
+        return omits_path and not any(
+            cell and index != sample_index and self._fits_column(cell, index)
+            for index, cell in enumerate(cells[: len(self._kinds)])
+        )
+
+    def _fits_column(self, cell: str, index: int) -> bool:
+        if _is_date(cell):
+            return any(_is_date(cells[index]) for cells in self._rows if index < len(cells))
+        return bool(_is_missing_value(cell)) or _classify_cell(cell) in {"path", *self._kinds[index]}
 
     def _compute_gain(self, cells: list[str], index: int, offset: int) -> int:
         return self._score_cell(cells, index, index + offset) - self._score_cell(cells, index, index)

@@ -254,7 +254,8 @@ def _check_rows_above_header(rows: list[Row], header: Row, sample_index: int, da
         shape = describe_shape("".join(row.cells[sample_index : sample_index + 1]))
         is_lone_title = not any(row.cells[:-1]) and shape not in id_shapes
         has_numbered_id = any(row.cells[:-1]) and "9" in shape and shape in id_shapes
-        is_sorted = _is_sorted_between(row, header, data_rows, sample_index)
+        is_title = profiles.resembles_title(row.cells, sample_index)
+        is_sorted = not is_title and _is_sorted_between(row, header, data_rows, sample_index)
         if is_sorted or has_numbered_id or (not is_lone_title and profiles.resembles_rows(row.cells, sample_index)):
             reason = f"the row resembles a sample, but precedes the header on line {header.line_number}"
             raise LineError(row.line_number, f"{reason}; move the header to the top, or start the row with '#'")
@@ -263,11 +264,11 @@ def _check_rows_above_header(rows: list[Row], header: Row, sample_index: int, da
 def _is_sorted_between(previous: Row, header: Row, data_rows: list[Row], sample_index: int) -> bool:
     """Return whether previous could be a sample, and sorting by a column puts header between it and data_rows.
 
-    A row with empty cells may be a title, so it must fill most columns, and only the order of the ids counts.
+    A row with empty cells may be a title, so only the order of the ids counts.
     """
     cells, value_count = previous.cells, sum(map(bool, previous.cells))
     max_value_count = max(sum(map(bool, row.cells)) for row in data_rows)
-    is_wide = value_count >= min(2, len(header.cells)) and 2 * value_count > max_value_count
+    is_wide = value_count >= min(2, len(header.cells))
     if header.follows_empty_row or not (is_wide and sample_index < len(cells) <= header.cell_count):
         return False
     if previous.cell_count < min(row.cell_count for row in data_rows):
