@@ -19,3 +19,6 @@ item's task. Operands are now cached, and the tasks of an array are awaited by a
 **Cost.** Ordering by a value instead of a file takes a further job. Not measured.
 
 **Test.** `test_unused_input_orders_calls` in `tests/wdl/test_groups.py`.
+
+**Still open,** from a third model-run check. `defined(check.f[i])` orders nothing, nor does a variable with `defined(check.f)` that is read outside its
+`scatter` or `if`: the analysis skips indexing and does not enter sections. `test_unused_input_orders_calls_through_sections_and_indices` is the expected failure.

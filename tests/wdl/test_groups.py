@@ -305,3 +305,22 @@ def test_number_for_an_ignored_runtime_key_orders_calls(run_source, tmp_path):
         run_source(ECHO + text)
 
     assert not list(tmp_path.rglob("report"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ordering follows neither sections nor array indices")
+@pytest.mark.parametrize("expression", ["checked[j]", "defined(echo.f[j])", "select_first([checked, true])"])
+def test_unused_input_orders_calls_through_sections_and_indices(run_source, tmp_path, expression):
+    check = "call echo { s = ids[i] } Boolean checked = defined(echo.f)"
+    if "[j]" in expression:
+        body = f"scatter (i in [0, 1]) {{ {check} }} scatter (j in [0, 1]) {{"
+    else:
+        body = f"scatter (j in [0, 1]) {{ Int i = j if (true) {{ {check} }}"
+
+    with pytest.raises(ForerunError, match="/echo"):
+        run_source(f"""{ECHO} task report {{ input {{ String s Boolean ready }}
+            command <<< echo ~{{s}} > report.txt >>> output {{ File f = "report.txt" }} }}
+          workflow w {{ Array[String] ids = ["good", "bad"]
+            {body} call report {{ s = ids[j], ready = {expression} }} }}
+            output {{ Array[File] reports = report.f }} }}""")
+
+    assert [path.read_text() for path in tmp_path.rglob("report.txt")] == ["good\n"]
