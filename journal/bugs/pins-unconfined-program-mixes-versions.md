@@ -5,8 +5,11 @@ paths. The tracer that replaced it left unconfined commands out, because a trace
 
 They are now traced too, but without a seccomp filter, which could never be removed. `launcher/unconfined_tracing.py` stops at every call, and so knows when a
 process is about to do what a tracee cannot: execute a program that grants privileges, or use ptrace. It then detaches from that process alone, and also from one that
-mounts. Before a FUSE mount it detaches from all, because its own lookups would wait for a stopped tracee. Stopping at every `read` would be slow, so a thread that has
-made 1,000 calls without a path runs freely until it forks or executes a program.
+mounts. Before a FUSE mount it detaches from all, because its own lookups would wait for a stopped tracee.
+
+To save time, a thread that had made 1,000 calls without a path at first ran freely until it forked or executed a program. A model-run check showed what the tracer then
+missed: a write to a full `/dev/shm`, so a truncated output committed; the write of a command's own script, which was pinned; and the clone of a statically linked
+LeakSanitizer. A late `dlopen` was not pinned either. The threshold is deleted, with its exception for sanitizer libraries.
 
 The first version used the sandbox's filter, and killed such a command to start it again untraced. That repeated its side effects, although a script is promised to start
 once. On a real cluster LeakSanitizer failed too: it clones with `CLONE_UNTRACED`, and the filter fails the calls of a thread without a tracer.
@@ -23,7 +26,9 @@ passed for a temporary file, which now must be gone at the end; and only a path'
 | `LD_DEBUG=files` | It changes the environment, and misses static programs and scripts. |
 | Pin every file that is read | A command that polls a file would be void whenever that changes. |
 
-Unconfined commands now pay for two stops per observed call, which was not measured. Programs that a detached process starts are not pinned, nor a library that a
-freely running thread loads, nor anything on a host that cannot trace. That stays open.
+Unconfined commands pay for two stops per call. On a loaded machine, deleting the threshold slowed `seq 20000 | while read x; do :; done` from 2.6 s to 20 and 38 s
+in two runs, and `cat | gzip -1` of 200 MB from 6 s to 9.6 s in one.
+
+Programs that a detached process starts are not pinned, nor anything on a host that cannot trace. That stays open.
 
 Tests: `tests/unit/executor/test_unconfined_programs.py`.

@@ -155,3 +155,14 @@ while thread.is_alive() and time.monotonic() < deadline:
     subprocess.run(["sleep", "0.1"])
 print(thread.is_alive())"""
     assert run_python(code) == "False\n"
+
+
+def test_partial_receive_ends_at_the_timeout_of_its_socket(run_python):
+    code = """
+import struct
+remote.send(b"x")
+local.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 3, 0))
+start_time = time.monotonic()
+assert local.recv(2, socket.MSG_WAITALL) == b"x"
+print(time.monotonic() - start_time)"""
+    assert 2.9 < float(run_python(code)) < 5.9

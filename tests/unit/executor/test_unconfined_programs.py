@@ -29,6 +29,7 @@ TRACE_ME = "perl -e 'fork or exit(syscall(101, 0, 0, 0, 0) < 0); wait; exit($? >
         f"{TRACE_ME}; {{0}}/tool",
         "/usr/bin/chage --help; {0}/tool",
         "perl -e 'getppid for 1..2000; exec q({0}/tool)'",
+        "perl -e 'getppid for 1..2000; open F, q({0}/tool); print <F>'",
         pytest.param(
             "perl -e 'chroot q(/); exec q({0}/tool)'",
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tracer has detached"),
@@ -67,6 +68,7 @@ def test_library_is_reported(worker, tmp_path):
     [
         "cat data; rm data",
         "cp /bin/true x; ./x",
+        "while read x; do :; done < <(seq 400); echo '#!/bin/sh' > x; chmod +x x; ./x",
         "cp /bin/true x; mv x y; ./y",
         "mkdir d; cp /bin/true d; mv d e; e/true",
         "cp /bin/true x; mv x y; ./y; rm y",

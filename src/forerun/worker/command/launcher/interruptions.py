@@ -5,6 +5,7 @@ import errno
 import os
 import signal
 import socket
+import struct
 from contextlib import suppress
 from typing import Literal, NamedTuple
 
@@ -23,7 +24,8 @@ PTRACE_INTERRUPT = 0x4207
 # Linux does not keep the remaining time of these calls.
 _RELATIVE_WAITS = (128, 208, 220, 232, 281, 441)  # sigtimedwait, io_getevents, semtimedop and those of epoll.
 _SOCKET_WAITS = (0, 1, 19, 20, 40, *range(42, 48), 288, 299, 307)  # connect, accept, and those that send or receive.
-_TIMEVAL_BYTES = 16
+_RECEIVING_CALLS = (45, 47)  # recvfrom and recvmsg. Every other transfer sends.
+_TIMEVAL = struct.Struct("ll")
 
 
 class _Transfer(NamedTuple):
@@ -92,13 +94,18 @@ class InterruptedCalls:
         return True
 
 
-def may_be_interrupted(pid: int, registers: list[int]) -> bool:
+def may_be_interrupted(pid: int, registers: list[int], duration_s: float) -> bool:
     """Return whether a signal may have ended the call at whose exit pid is stopped."""
     call, result = _get_call(registers), registers[RAX]
     if result <= 0 or not (linux.is_native_call(registers) and transfers.is_transfer(pid, call)):
         return result == -errno.EINTR
     # A peek that is short by itself would be restarted without end.
-    return not transfers.is_peek(call) and transfers.build_continuation(pid, call, result) is not None
+    if transfers.is_peek(call) or transfers.build_continuation(pid, call, result) is None:
+        return False
+    option = socket.SO_RCVTIMEO if call.number in _RECEIVING_CALLS else socket.SO_SNDTIMEO
+    with suppress(OSError):
+        return not (_is_socket_wait(pid, call) and 0 < _read_timeouts(pid, call.arguments[0])[option] <= duration_s)
+    return True
 
 
 def prepare_signal(pid: int, registers: list[int]) -> bool:
@@ -150,17 +157,26 @@ def _read_thread_state(thread_id: int) -> Literal["active", "timed", "idle"]:
             return "active"
         call = Call(int(number), [ctypes.c_long(int(each, 16)).value for each in fields])
         fd, is_transfer = call.arguments[0], transfers.is_transfer(thread_id, call)
-        if call.number in _SOCKET_WAITS and os.readlink(f"/proc/{thread_id}/fd/{fd}").startswith("socket:"):
-            return "timed" if _has_timeout(thread_id, fd) else "active" if is_transfer else "idle"
+        if _is_socket_wait(thread_id, call):
+            return "timed" if any(_read_timeouts(thread_id, fd).values()) else "active" if is_transfer else "idle"
         return "timed" if call.number in _RELATIVE_WAITS else "active" if is_transfer else "idle"
     return "timed"
 
 
-def _has_timeout(thread_id: int, socket_fd: int) -> bool:
+def _is_socket_wait(thread_id: int, call: Call) -> bool:
+    path = f"/proc/{thread_id}/fd/{call.arguments[0]}"
+    return call.number in _SOCKET_WAITS and os.readlink(path).startswith("socket:")
+
+
+def _read_timeouts(thread_id: int, socket_fd: int) -> dict[int, float]:
+    """Map SO_RCVTIMEO and SO_SNDTIMEO to seconds, where 0 means no timeout."""
     pid = int(_read_field(linux.read_process_file(thread_id, "status"), "Tgid"))
     with socket.socket(fileno=linux.copy_descriptor(pid, socket_fd)) as duplicate:
         options = socket.SO_RCVTIMEO, socket.SO_SNDTIMEO
-        return any(any(duplicate.getsockopt(socket.SOL_SOCKET, each, _TIMEVAL_BYTES)) for each in options)
+        values = {
+            each: _TIMEVAL.unpack(duplicate.getsockopt(socket.SOL_SOCKET, each, _TIMEVAL.size)) for each in options
+        }
+    return {option: seconds + microseconds / 1e6 for option, (seconds, microseconds) in values.items()}
 
 
 def _get_call(registers: list[int]) -> Call:

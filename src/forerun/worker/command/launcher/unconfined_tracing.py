@@ -5,10 +5,10 @@ tracer stops at every call, and detaches from the threads that need to run untra
 """
 
 import errno
-import math
 import os
 import re
 import signal
+import time
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
@@ -23,11 +23,7 @@ from forerun.worker.command.launcher.tracing import Tracer
 
 _TRACEME, _CONTINUE, _ATTACH, _DETACH, _SYSCALL, _SEIZE = 0, 7, 16, 17, 24, 0x4206
 _SYSCALL_STOP = signal.SIGTRAP | 0x80
-_PROCESS_EVENTS = (1, 2, 4)  # PTRACE_EVENT_FORK, VFORK and EXEC.
 _CLONE, _CLONE_UNTRACED = 56, 0x80_0000
-# After this many calls in a row without a path, a thread is not stopped again until it forks or executes a program.
-_MAX_IDLE_CALL_COUNT = 1000
-_LEAK_CHECKER = re.compile(r"/lib(clang_rt\.)?[al]san[^/]*$")  # It calls ptrace only when the program exits.
 _FUSE_PATH = re.compile(r"^/dev/fuse$|/fusermount\d*$")
 
 
@@ -35,26 +31,26 @@ class UnconfinedTracer(Tracer):
     def __init__(self, launch: Launch, disk: DiskMonitor, copy_ups: CopyUpDetector) -> None:
         super().__init__(launch, disk, copy_ups)
         self._is_abandoned = False  # A lookup of the tracer would deadlock in a FUSE filesystem that a tracee serves.
-        self._remaining_calls: dict[int, float] = {}  # By thread.
+        self._call_start_times: dict[int, float] = {}  # By thread.
         # By thread to detach at its next stop: the thread that stays stopped until then.
         self._detaching_threads: dict[int, int] = {}
 
     def forget_tracee(self, pid: int) -> None:
         super().forget_tracee(pid)
-        self._remaining_calls.pop(pid, None)
+        self._call_start_times.pop(pid, None)
         if (waiter := self._detaching_threads.pop(pid, pid)) != pid:
             self._resume_thread(waiter, _CONTINUE, 0)
 
     def resume_tracee(self, pid: int, wait_status: int) -> None:
-        if wait_status >> 16 in _PROCESS_EVENTS:
-            self._reset_call_count(pid)
         if os.WSTOPSIG(wait_status) != _SYSCALL_STOP or self._senders or pid in self._interrupted_calls:
             return super().resume_tracee(pid, wait_status)
+        now = time.monotonic()
         with suppress(OSError):
             if (registers := linux.read_registers(pid))[RAX] == -errno.ENOSYS:
+                self._call_start_times[pid] = now
                 self._enter_call(pid, registers)
-            elif may_be_interrupted(pid, registers):  # This stop has replaced any trap that was pending.
-                linux.call_ptrace(PTRACE_INTERRUPT, pid, 0, 0)
+            elif may_be_interrupted(pid, registers, now - self._call_start_times.get(pid, now)):
+                linux.call_ptrace(PTRACE_INTERRUPT, pid, 0, 0)  # This stop has replaced any trap that was pending.
         return self._resume_thread(pid, _SYSCALL if pid in self._senders else _CONTINUE, 0)
 
     def _install_filters(self) -> None:
@@ -67,17 +63,12 @@ class UnconfinedTracer(Tracer):
             super()._resume_thread(pid, _DETACH, delivered_signal)
             self.forget_tracee(pid)
         else:
-            stops_at_calls = request == _CONTINUE and self._remaining_calls.get(pid, 1) > 0
-            super()._resume_thread(pid, _SYSCALL if stops_at_calls else request, delivered_signal)
-
-    def _reset_call_count(self, pid: int) -> None:
-        self._remaining_calls[pid] = max(self._remaining_calls.get(pid, 0), _MAX_IDLE_CALL_COUNT)
+            super()._resume_thread(pid, _SYSCALL if request == _CONTINUE else request, delivered_signal)
 
     def _enter_call(self, pid: int, registers: list[int]) -> None:
         if self._is_abandoned or pid in self._detaching_threads:
             return
         call = registers if linux.is_native_call(registers) else convert_i386_call(registers)
-        self._remaining_calls[pid] = self._remaining_calls.get(pid, _MAX_IDLE_CALL_COUNT) - 1
         if written_path := read_written_path(pid, registers):
             self._disk.record_write(written_path)
         if written_path or call[ORIG_RAX] in seccomp.FREEING_CALLS:
@@ -93,7 +84,6 @@ class UnconfinedTracer(Tracer):
         elif number in NAMING_CALLS:
             self._recorder.record_call(pid, registers)
         elif number in seccomp.PATH_CALLS:
-            self._reset_call_count(pid)
             fd, address = (call[RDI], call[RSI]) if seccomp.PATH_CALLS[number][0] else (None, call[RDI])
             path, is_execution = linux.read_absolute_path(pid, fd, address), number in seccomp.EXECUTING_CALLS
             self._recorder.record_call(pid, registers)
@@ -101,8 +91,6 @@ class UnconfinedTracer(Tracer):
                 self._detach_threads([pid], pid)
             if is_execution or number in seccomp.OPEN_FLAGS_REGISTERS:
                 self._is_abandoned = bool(_FUSE_PATH.search(path))
-                if _LEAK_CHECKER.search(path):
-                    self._remaining_calls[pid] = math.inf
 
     def _detach_threads(self, thread_ids: list[int], waiter: int) -> None:
         for thread_id in thread_ids:
