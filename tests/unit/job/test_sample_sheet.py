@@ -422,3 +422,9 @@ def test_sample_with_empty_cells_above_a_sorted_header_is_refused(read_sheet, te
 )
 def test_padded_title_is_skipped_in_any_sort_order(read_sheet, template, title, sample_id):
     assert [sample.id for sample in read_sheet(template.format(title, sample_id))] == [sample_id]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a one-word title")
+def test_lone_id_above_a_sorted_header_is_not_dropped(read_sheet):
+    with suppress(InvalidInputError):
+        assert "NTC" in [sample.id for sample in read_sheet("NTC,,\nsample,fastq_1,fastq_2\nT1,a.fq,b.fq\n")]
