@@ -15,8 +15,8 @@ NOEXEC_SCRIPT = 'mkdir -p "$0" && mount --bind "$0" "$0" && mount -o remount,bin
 def test_noexec_data_directory_gives_right_results_or_none(open_cluster, tmp_path):
     (hook := tmp_path / "hook").write_text("#!/bin/sh\nprintf ran\n")
     hook.chmod(0o755)
-    with open_cluster(worker_count=2) as cluster:
-        for name, method in (("worker-2", "overlay"), ("worker-3", "copy")):
+    with open_cluster(worker_count=1) as cluster:  # So every task needs a worker with a noexec directory.
+        for name, method in (("worker-1", "overlay"), ("worker-2", "copy")):
             prefix = [*NAMESPACE_PREFIX, NOEXEC_SCRIPT, cluster.get_data_dir(name), "env", f"FORERUN_STAGING={method}"]
             assert cluster.add_workers(1, prefix=prefix) == [name]
         cluster.wait_until_ready()
@@ -25,9 +25,9 @@ def test_noexec_data_directory_gives_right_results_or_none(open_cluster, tmp_pat
         job.run_to_end()
         assert set(job.read_outputs().values()) == {"ran"}
         status = cluster.get_status()
-        states = [(worker.state, bool(worker.execution_count)) for worker in status.workers[2:]]
+        states = [(worker.state, bool(worker.execution_count)) for worker in status.workers[1:]]
         assert states == [("healthy", True), ("no-sandbox", False)]
-        assert any("worker-3" in notice.text and "noexec" in notice.text for notice in status.notices)
+        assert any("worker-2" in notice.text and "noexec" in notice.text for notice in status.notices)
 
 
 @pytest.mark.parametrize("confined", [True, False])
