@@ -10,10 +10,21 @@
 
 **Failed attempt.** The first fix spared those of every running job. A model-run test of it showed that a healthy job's redundant checkpoints then fill the stores, and block every submission larger than the reserve.
 
-**Still open.** A write that does not fit otherwise evicts any checkpoint: a result, or the upload of one of several submissions that were admitted together. A store's disk may also be lost.
+**Second failed attempt.** The rule was only in the check that a client requests before it uploads. That reserved nothing, so two concurrent submissions passed it, and
+their writes evicted any checkpoint (80 MB to 0, found by a model-run test of the schedulers). So did a store that had refused a submission, when it copied the files from the other two.
+
+**The rule now** is in the admission of every write, and follows from its bucket.
+- A write to a submission or staging bucket evicts no such checkpoint, whether it is an upload, a forwarded copy or a repair.
+- A result evicts one only while the store has no upload in progress and no garbage. Otherwise an upload would fill the disk, and the next small result would evict in its place. The result waits, and its refusal has abandoned uploads collected.
+- It then evicts only its shortage. It used to take a further reserve, of up to 512 MiB.
+
+Reserving space for each submission was rejected on paper: it would cover neither repairs nor inline files, and would need an expiry.
+
+**Still open.** A result that does not fit otherwise evicts any checkpoint. A store's disk may also be lost.
 Making results wait was rejected on paper, because a job whose checkpoints fill the stores could then never publish, and so never free them.
 
 **Cost.** The mark covers a whole job. A submission that is larger than the reserve can be refused until such a job has dropped checkpoints, even those that workers also hold.
+Two submissions that fit only alone may both be refused. A store that cannot take another job's files stays `full` until the checkpoints go, and after a restart acknowledges no write until then. Time was not measured.
 
 **Tests.** `test_submission_evicts_only_checkpoints_of_ended_jobs` and `test_cache_above_its_allowance_keeps_checkpoints_of_running_jobs` in `tests/unit/store/test_checkpoints.py`.
-`test_output_that_left_full_workers_survives_the_loss_of_its_checkpoint` and `test_concurrent_submissions_evict_no_only_copy` are expected to fail; the second case also showed on real processes.
+`test_concurrent_submissions_evict_no_only_copy` in the same file, and `tests/cluster/test_store_eviction.py` on real stores.

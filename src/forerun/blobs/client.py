@@ -68,9 +68,7 @@ class BlobClient:
         server_role: Role,
         stall_timeout_s: float = DEFAULT_STALL_TIMEOUT_S,
         max_idle_connections: int = 32,
-        reserve_space: Callable[[int], AbstractAsyncContextManager[object]] = nullcontext,  # For a large blob's copy.
     ) -> None:
-        self._reserve_space = reserve_space
         self._credentials = credentials
         self._server_role = server_role
         self._stall_timeout_s = stall_timeout_s
@@ -83,12 +81,17 @@ class BlobClient:
         self._stream_limit = asyncio.Semaphore(_MAX_CONCURRENT_STREAMS)
 
     async def copy_blobs(
-        self, digests: Iterable[bytes], sources: Sequence[str], target: BlobTarget, wait_for_slow_disks: bool = True
+        self,
+        digests: Iterable[bytes],
+        sources: Sequence[str],
+        target: BlobTarget,
+        wait_for_slow_disks: bool = True,
+        reserve_space: Callable[[int], AbstractAsyncContextManager[object]] = nullcontext,  # For a large blob's copy.
     ) -> None:
         """Write blobs to target. Those that could be fetched stay even if others are unavailable."""
 
         async def save_large_blob(digest: bytes, size: int, chunks: Chunks) -> bool:
-            async with self._reserve_space(size):
+            async with reserve_space(size):
                 with PartialFile(target.temporary_directory) as file:
                     if is_intact := await _append_chunks(file, size, chunks) == digest:
                         await target.install_file(digest, file.path)

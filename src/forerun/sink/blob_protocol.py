@@ -135,6 +135,11 @@ def get_owning_bucket(bucket: str) -> str:
     return get_parent_bucket(bucket) if bucket == get_staging_bucket(bucket) else bucket.removesuffix(_RETAINED_SUFFIX)
 
 
+def is_result_bucket(bucket: str) -> bool:
+    """Return whether a running job writes to bucket. `submit` and `restore` write to the others."""
+    return bucket not in (get_parent_bucket(bucket), get_staging_bucket(bucket))
+
+
 def get_parent_bucket(bucket: str) -> str:
     """Return the submission bucket of a result bucket. A submission bucket is its own parent."""
     return bucket.partition("-")[0]

@@ -26,11 +26,11 @@ from forerun.sink.blob_protocol import (
     PrepareUpload,
     PublishBlobs,
     VerifyBlobs,
-    get_parent_bucket,
     get_result_bucket,
     get_retained_bucket,
     get_staging_bucket,
     get_submission_bucket,
+    is_result_bucket,
 )
 from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool, retry_operation, retry_write
 from forerun.sink.records import JobRecord
@@ -281,7 +281,7 @@ class SinkBlobs:
                     await send_blobs(await link.call(CopyBlobs(bucket, list(others)), list[bytes]))
 
             await run_for_each(prepare_batch, _split_streams(list(blobs)), _STREAM_COUNT)
-            if missing and bucket in (get_parent_bucket(bucket), get_staging_bucket(bucket)):
+            if missing and not is_result_bucket(bucket):
                 await link.call(CheckSpace(await asyncio.to_thread(_sum_sizes, map(blobs.__getitem__, missing))), None)
             await run_for_each(upload_batch, _split_streams(missing), _STREAM_COUNT)
 

@@ -74,6 +74,7 @@ class BlobService:
             self.space.get_cache_allowance,
         )
         self.space.set_cache(self._checkpoints.cache)
+        self.space.has_reclaimable_files = self._has_reclaimable_files
         self._checks = asyncio.create_task(self._storage.run_checks())  # Blobs are served in every state.
 
     @property
@@ -169,6 +170,9 @@ class BlobService:
             Sample("store_corrupt_blobs_total", "Damaged blobs or files found.", self._storage.damage.report_count),
             Sample("store_lost_blobs", "Referenced blobs that no store holds.", maintenance.count_lost_blobs()),
         ]
+
+    def _has_reclaimable_files(self) -> bool:
+        return self.receivers.has_streams() or self._maintenance.collector.has_reclaimable_buckets()
 
     async def _run_while_disk_works(
         self, operation: Callable[[*Arguments], Coroutine[Any, Any, T]], *arguments: *Arguments

@@ -46,7 +46,9 @@ class Collector:
         self._hold_counts: Counter[str] = Counter()
         self._hold_times: dict[str, float] = {}  # By bucket: when its latest hold began.
         self._unreferenced_buckets: set[str] = set()
+        self._has_unexpired_uploads = False
         self._checked_bucket_count: int | None = None  # created_bucket_count at the last pass, if it found no garbage.
+        self._clean_bucket_count: int | None = None  # The same, if that pass left no upload either.
 
     async def hold_bucket(self, bucket: str) -> None:
         """Keep a submission bucket until cancelled."""
@@ -56,6 +58,10 @@ class Collector:
             await asyncio.Event().wait()
         finally:
             self._hold_counts -= Counter([bucket])
+
+    def has_reclaimable_buckets(self) -> bool:
+        """Return whether uploads or garbage may take space. After a refusal for space, only held uploads remain."""
+        return bool(self._hold_counts) or self._clean_bucket_count != self._storage.created_bucket_count
 
     def is_collection_due(self) -> bool:
         """Return whether collect_buckets could find garbage without a new tombstone."""
@@ -70,7 +76,9 @@ class Collector:
         self._tombstone_times = times | {get_parent_bucket(bucket): seen_at for bucket, seen_at in times.items()}
         if not await self._find_garbage():
             self._checked_bucket_count = bucket_count
+            self._clean_bucket_count = None if self._has_unexpired_uploads else bucket_count
             return
+        self._clean_bucket_count = None
         # A write that began before the fence can no longer commit with this store's acknowledgement, and a later one
         # updates the use time of its bucket. What is garbage below thus stays garbage.
         fenced_at = time.monotonic()
@@ -95,7 +103,9 @@ class Collector:
         self._unreferenced_buckets = set(map(get_parent_bucket, buckets - garbage)) - set(
             map(get_parent_bucket, result_buckets - garbage)
         )
-        if expired := set(filter(self._has_expired, self._unreferenced_buckets)):
+        expired = set(filter(self._has_expired, self._unreferenced_buckets))
+        self._has_unexpired_uploads = expired != self._unreferenced_buckets
+        if expired:
             expired -= {get_submission_bucket(job.id, job.bucket_key) for job in await self._catalog.list_jobs()}
         return garbage | (buckets & {*expired, *map(get_staging_bucket, expired)})
 

@@ -9,12 +9,11 @@ import asyncio
 import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Collection, Mapping, Sequence
-from contextlib import asynccontextmanager, suppress
-from functools import partial
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from pathlib import Path
 
 from forerun.blobs.client import BlobClient
-from forerun.blobs.files import BlobTarget, DiskFullError
+from forerun.blobs.files import DiskFullError
 from forerun.blobs.protocol import MAX_BATCH_BLOBS, MAX_READ_S, SLOW_READ_S
 from forerun.blobs.reads import limit_total_duration
 from forerun.concurrency import BackgroundTasks, run_for_each, run_until_all, split_batches
@@ -26,6 +25,7 @@ from forerun.sink.blob_protocol import (
     MissingUploadError,
     get_parent_bucket,
     get_retained_bucket,
+    is_result_bucket,
 )
 from forerun.sink.pool import StorePool
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
@@ -58,6 +58,9 @@ class _BucketTarget:
     async def install_file(self, digest: bytes, path: Path) -> None:
         await self._storage.install_file(self._bucket, digest, path)
 
+    def reserve_space(self, byte_count: int) -> AbstractAsyncContextManager[None]:
+        return self._storage.space.admit_write(byte_count, is_result_bucket(self._bucket))
+
 
 class _BufferedTarget(_BucketTarget):
     """Lets the replies of many workers share one flush and one index transaction."""
@@ -87,9 +90,8 @@ class Replica:
         self.copied_count = 0  # Blobs that came from other stores.
         self._storage = storage
         self._pool = pool
-        create_client = partial(BlobClient, credentials, reserve_space=storage.space.admit_write)
-        self._store_client = create_client(Role.STORE, _PULL_STALL_TIMEOUT_S)
-        self._worker_client = create_client(Role.WORKER, _PULL_STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS)
+        self._store_client = BlobClient(credentials, Role.STORE, _PULL_STALL_TIMEOUT_S)
+        self._worker_client = BlobClient(credentials, Role.WORKER, _PULL_STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS)
         self._fetchers = FetcherPool(
             FetcherConfig(credentials, _PULL_STALL_TIMEOUT_S), storage, self._worker_client.demote_source
         )
@@ -168,7 +170,7 @@ class Replica:
         return [blobs[digest] for digest in digests]
 
     @asynccontextmanager
-    async def open_bucket(self, bucket: str) -> AsyncIterator[BlobTarget]:
+    async def open_bucket(self, bucket: str) -> AsyncIterator[_BucketTarget]:
         """Every write passes here. It keeps bucket and its parent from being deleted, and follows a deletion."""
         buckets = {bucket, get_parent_bucket(bucket)}
         self._user_counts.update(buckets)
@@ -177,7 +179,7 @@ class Replica:
                 await asyncio.wait(deletions)
             yield _BucketTarget(self._storage, bucket)
         except DiskFullError as error:
-            raise await self._storage.space.record_failed_write(error) from error
+            raise await self._storage.space.record_failed_write(error, is_result_bucket(bucket)) from error
         except OSError as error:
             raise DiskError(f"cannot write blobs: {error}") from error
         finally:
@@ -226,7 +228,7 @@ class Replica:
             async with self.open_bucket(bucket) as target:
                 missing = await self._storage.adopt_blobs(bucket, sources, MIN_SHARED_FILE_BYTES if is_repair else None)
                 if missing and self._storage.space.is_full:
-                    await self._storage.space.check_reserve()  # A full store transfers nothing.
+                    await self._storage.space.check_reserve(is_result_bucket(bucket))  # A full store transfers nothing.
                 missing = await self._pull_through_fetchers(bucket, {key: sources[key] for key in missing})
                 # The first round asks each worker once, for all blobs of which it is the best source.
                 for is_last_round in (False, True):
@@ -269,11 +271,11 @@ class Replica:
 
 
 async def _copy_blobs(
-    client: BlobClient, digests: list[bytes], addresses: Sequence[str], target: BlobTarget, wait_for_slow_disks: bool
+    client: BlobClient, digests: list[bytes], addresses: Sequence[str], target: _BucketTarget, wait_for_slow_disks: bool
 ) -> list[bytes]:
     """Return the digests that no address supplied."""
     try:
-        await client.copy_blobs(digests, addresses, target, wait_for_slow_disks)
+        await client.copy_blobs(digests, addresses, target, wait_for_slow_disks, target.reserve_space)
     except BlobUnavailableError as error:
         return error.digests
     return []

@@ -5,7 +5,7 @@ import logging
 import math
 import shutil
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Protocol
@@ -39,16 +39,22 @@ class DiskSpace:
     """Blobs may use the free space except for a reserve, which the records, the index, etcd and logs grow into.
 
     A write that fits the last measurement, less the writes since, costs no system call. A refusal follows a new one.
+
+    Any write evicts the cache's unprotected bytes. Only a result, without which no job ends and frees its checkpoints,
+    evicts the others, and only once no upload or garbage takes the space.
     """
 
     def __init__(self, data_dir: Path) -> None:
         self.refused_at = -math.inf  # The time.monotonic() of the last refusal.
+        self.has_reclaimable_files: Callable[[], bool] = lambda: False  # Uploads that are no job's yet, or garbage.
+        self._submission_write_count = 0  # Of the admitted writes in progress, those that are not results.
         self._data_dir = data_dir
         self._cache: Cache | None = None
         self._total_bytes, self._free_bytes, self._reserve_bytes = _measure_space(data_dir)
         self._pending_bytes = self._written_bytes = 0  # Of the admitted writes that are in progress, and have ended.
         self._blocked_at = -math.inf  # Like refused_at, without submissions, which do not wait for space.
         self._blocked_bytes = 0
+        self._kept_bytes = 0  # The part of the cache that the last shortage was not allowed to evict.
 
     @property
     def is_full(self) -> bool:
@@ -60,9 +66,11 @@ class DiskSpace:
         return DiskUsage(self._total_bytes, max(self._get_available_bytes(), 0))
 
     def describe_shortage(self) -> str:
+        kept_bytes = min(self._kept_bytes, self._cache.size_bytes) if self._cache else 0
+        detail = f", of which checkpoints of running jobs use {format_bytes(kept_bytes)}" if kept_bytes else ""
         return (
             f"disk full: {self._data_dir} has {format_bytes(self.get_usage().available_bytes)} available "
-            f"beyond its reserve of {format_bytes(self._reserve_bytes)}"
+            f"beyond its reserve of {format_bytes(self._reserve_bytes)}{detail}"
         )
 
     def set_cache(self, cache: Cache) -> None:
@@ -79,28 +87,20 @@ class DiskSpace:
 
     async def check_submission(self, byte_count: int) -> None:
         """Raise StoreFullError unless byte_count more bytes fit. A running job's checkpoint may be an only copy."""
-        await self.measure_disk()
-        shortage_bytes = self._get_shortage_bytes(byte_count)
-        if self._cache and 0 < shortage_bytes <= self._cache.count_unprotected_bytes():
-            await self._cache.evict_bytes(shortage_bytes + self._reserve_bytes, keeps_only_copies=True)
-            await self.measure_disk()
-        if self._get_shortage_bytes(byte_count):
+        if not await self._evict_until_fit(byte_count, is_result=False):
             self.refused_at = time.monotonic()
-            running_bytes = self._cache.size_bytes - self._cache.count_unprotected_bytes() if self._cache else 0
-            detail = (
-                f", of which checkpoints of running jobs use {format_bytes(running_bytes)}" if running_bytes else ""
-            )
-            raise StoreFullError(f"{self.describe_shortage()}{detail}, and the job needs {format_bytes(byte_count)}")
+            raise StoreFullError(f"{self.describe_shortage()}, and the job needs {format_bytes(byte_count)}")
 
-    async def check_reserve(self) -> None:
+    async def check_reserve(self, is_result: bool) -> None:
         """Raise StoreFullError if the reserve is in use, as it may be after a temporary file was written."""
-        await self._require_bytes(0)
+        await self._require_bytes(0, is_result)
 
     @asynccontextmanager
-    async def admit_write(self, byte_count: int) -> AsyncIterator[None]:
+    async def admit_write(self, byte_count: int, is_result: bool = False) -> AsyncIterator[None]:
         """Enter only if byte_count bytes fit beside the writes in progress. Raises StoreFullError."""
         while self._get_shortage_bytes(self._pending_bytes + byte_count):
-            await self._require_bytes(self._pending_bytes + byte_count)
+            await self._require_bytes(self._pending_bytes + byte_count, is_result)
+        self._submission_write_count += not is_result
         self._pending_bytes += byte_count
         try:
             yield
@@ -108,24 +108,32 @@ class DiskSpace:
             self._free_bytes -= byte_count
         finally:
             self._pending_bytes -= byte_count
+            self._submission_write_count -= not is_result
 
-    async def record_failed_write(self, error: Exception) -> StoreFullError:
+    async def record_failed_write(self, error: Exception, is_result: bool) -> StoreFullError:
         """Return the error to raise for ENOSPC or EDQUOT. A quota may not show in the free space."""
-        await self._evict_until_fit(0)
+        await self._evict_until_fit(0, is_result)
         self._record_blocked_write(self._get_available_bytes() + 1)
         return StoreFullError(f"{self.describe_shortage()}: {error}")
 
-    async def _require_bytes(self, byte_count: int) -> None:
-        if not await self._evict_until_fit(byte_count):
-            self._record_blocked_write(byte_count)
+    async def _require_bytes(self, byte_count: int, is_result: bool) -> None:
+        if not await self._evict_until_fit(byte_count, is_result):
+            self._record_blocked_write(byte_count + self._kept_bytes)
             raise StoreFullError(f"{self.describe_shortage()}, and writes need {format_bytes(byte_count)}")
 
-    async def _evict_until_fit(self, byte_count: int) -> bool:
-        """Return whether byte_count bytes fit. Evicts nothing if they would not fit without the cache either."""
+    async def _evict_until_fit(self, byte_count: int, is_result: bool) -> bool:
+        """Return whether byte_count bytes fit. Evicts nothing if all that the write may evict is too little."""
         await self.measure_disk()
-        while self._cache and 0 < self._get_shortage_bytes(byte_count) <= self._cache.size_bytes:
-            cached_bytes = self._cache.size_bytes
-            await self._cache.evict_bytes(self._get_shortage_bytes(byte_count) + self._reserve_bytes)
+        while self._cache and (shortage_bytes := self._get_shortage_bytes(byte_count)):
+            cached_bytes, unprotected_bytes = self._cache.size_bytes, self._cache.count_unprotected_bytes()
+            keeps_only_copies = not is_result or self._submission_write_count or self.has_reclaimable_files()
+            self._kept_bytes = cached_bytes - unprotected_bytes if keeps_only_copies else 0
+            if shortage_bytes > cached_bytes - self._kept_bytes:
+                break
+            if unprotected_bytes:
+                await self._cache.evict_bytes(shortage_bytes + self._reserve_bytes, keeps_only_copies=True)
+            else:
+                await self._cache.evict_bytes(shortage_bytes)
             await self.measure_disk()
             if self._cache.size_bytes >= cached_bytes:
                 break

@@ -233,7 +233,6 @@ async def test_submission_evicts_redundant_checkpoints_of_a_running_job(tmp_path
     assert await store.read_blobs([FIRST]) == [None]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An admitted submission reserves no space")
 @run_async
 async def test_concurrent_submissions_evict_no_only_copy(tmp_path, monkeypatch):
     store, space = await fill_small_disk(tmp_path, monkeypatch)

@@ -244,7 +244,7 @@ async def test_concurrent_requests_transfer_a_blob_once_and_take_over_from_a_can
     blobs = create_blob_set(b"result").inline
     transfers = []
 
-    async def copy_blobs(client, digests, sources, target, wait_for_slow_disks):
+    async def copy_blobs(client, digests, sources, target, *options):
         if digests:
             transfers.append(sources)
             await (asyncio.Event().wait() if len(transfers) == 1 else target.write_blobs(blobs))

@@ -20,7 +20,7 @@ class Cache:
     def count_unprotected_bytes(self):
         return self.size_bytes
 
-    async def evict_bytes(self, byte_count):
+    async def evict_bytes(self, byte_count, keeps_only_copies=False):
         self.size_bytes = max(self.size_bytes - byte_count, 0)
 
 

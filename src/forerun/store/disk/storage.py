@@ -13,7 +13,7 @@ from forerun.blobs.files import DiskFullError
 from forerun.blobs.protocol import CHUNK_BYTES, MIN_DISK_BYTES_PER_S, SLOW_READ_S, BlobEntry, SlowReadError
 from forerun.blobs.reads import list_hanging_paths, run_reads
 from forerun.errors import ClusterUnavailableError
-from forerun.sink.blob_protocol import get_owning_bucket, get_parent_bucket, get_staging_bucket
+from forerun.sink.blob_protocol import get_owning_bucket, get_parent_bucket, get_staging_bucket, is_result_bucket
 from forerun.store.disk.batcher import WriteBatcher
 from forerun.store.disk.damage import BlobDamageLog
 from forerun.store.disk.index import BlobIndex
@@ -152,11 +152,11 @@ class BlobStorage:
 
     async def write_entries(self, bucket: str, entries: memoryview, extents: list[Extent]) -> None:
         """Write padded entries whose digests were checked, from memory that starts at a page boundary."""
-        async with self.space.admit_write(len(entries)):
+        async with self.space.admit_write(len(entries), is_result_bucket(bucket)):
             await self._run_write(bucket, lambda: self._writer.write_entries(bucket, entries, extents, is_aligned=True))
 
     async def install_file(self, bucket: str, digest: bytes, path: Path) -> None:
-        await self.space.check_reserve()
+        await self.space.check_reserve(is_result_bucket(bucket))
         timeout_s = WRITE_TIMEOUT_S + (await self._run_reads(path.stat)).st_size / MIN_DISK_BYTES_PER_S
         await self._run_write(bucket, lambda: self._writer.install_file(bucket, digest, path), timeout_s)
 
@@ -256,7 +256,7 @@ class BlobStorage:
     async def _write_batch(
         self, bucket: str, blobs: Mapping[bytes, bytes], max_packed_bytes: int = CHUNK_BYTES
     ) -> None:
-        async with self.space.admit_write(sum(map(len, blobs.values()))):
+        async with self.space.admit_write(sum(map(len, blobs.values())), is_result_bucket(bucket)):
             await self._run_write(bucket, lambda: self._writer.write_blobs(bucket, blobs, max_packed_bytes))
 
     async def _run_write(self, bucket: str, function: Callable[[], object], timeout_s: float = WRITE_TIMEOUT_S) -> None:

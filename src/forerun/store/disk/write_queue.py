@@ -8,6 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from forerun.errors import ClusterUnavailableError
 from forerun.net.dialer import describe_error
+from forerun.sink.blob_protocol import is_result_bucket
 from forerun.spare_files import DISK_FULL_ERRNOS
 from forerun.store.space import DiskSpace
 
@@ -53,7 +54,7 @@ class WriteQueue:
                 await asyncio.wrap_future(future)
         except OSError as error:
             if error.errno in DISK_FULL_ERRNOS:
-                raise await self._space.record_failed_write(error) from error
+                raise await self._space.record_failed_write(error, is_result_bucket(bucket)) from error
             description = f"cannot write blobs: {describe_error(error)}"
             if not self._errors:
                 logger.error("%s", description)

@@ -36,6 +36,9 @@ class ReceiverTable:
         self._receivers: dict[bytes, _Receiver] = {}  # By token.
         self._tasks = BackgroundTasks()
 
+    def has_streams(self) -> bool:
+        return bool(self._receivers)
+
     def register_handlers(self, server: RpcServer, run_handler: Callable[..., object]) -> None:
         """See register_upload_handlers for run_handler."""
         server.register(OpenReceiver, self._open_receiver, {Role.CLIENT})

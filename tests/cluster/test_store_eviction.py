@@ -1,0 +1,81 @@
+"""Which writes may evict a checkpoint that is an only copy, on stores with small file systems."""
+
+import os
+from array import array
+from contextlib import ExitStack, asynccontextmanager
+from hashlib import sha256
+
+import pytest
+
+from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
+from forerun.net.tls import Role
+from forerun.sink.blob_protocol import BlobSet, StoreBlobs, StoreFullError, get_result_bucket, get_staging_bucket
+from tests.cluster.test_full_disks import MEGABYTE, mount_small_disk
+from tests.harness.coroutines import run_async, wait_until
+from tests.harness.stores import run_stores, serve_worker_blobs
+
+pytestmark = pytest.mark.usefixtures("require_mount_namespaces")
+
+UPLOAD_BUCKET = "0" * 32
+CHECKPOINT_COUNT = 4
+
+
+class NearlyFullStore:
+    """store-0, with checkpoints of 2 MiB each and 4 MiB of free space beyond its reserve."""
+
+    def __init__(self, cluster, job):
+        self.cluster, self.job = cluster, job
+
+    async def count_checkpoints(self, added=()):
+        request = SyncCheckpoints(self.job.key, list(added), [])
+        return len(array("i", (await self.cluster.scheduler.blobs.sync_checkpoints("store-0", request)).tasks))
+
+    async def store_blobs(self, bucket, blobs, name="store-0"):
+        """Return whether blobs fit."""
+        try:
+            return bool(await self.cluster.call_store(Role.STORE, StoreBlobs(bucket, blobs), int, name))
+        except StoreFullError:
+            return False
+
+
+def create_blobs(size_mb):
+    return BlobSet({sha256(data := os.urandom(size_mb * MEGABYTE)).digest(): data})
+
+
+@asynccontextmanager
+async def run_nearly_full_store(tmp_path):
+    with ExitStack() as stack:
+        async with run_stores(tmp_path, start=False) as cluster:
+            disk = stack.enter_context(mount_small_disk(cluster.get_data_dir("store-0"), 260))
+            cluster.launch_options["store-0"].prefix = disk.prefix
+            cluster.start_nodes(*cluster.stores, bootstrap=True)
+            await cluster.wait_until_ready()
+            store = NearlyFullStore(cluster, await cluster.submit_job("running"))
+            contents = [os.urandom(2 * MEGABYTE) for _ in range(CHECKPOINT_COUNT)]
+            async with serve_worker_blobs(cluster, contents) as (sources, digests):
+                added = [Checkpoint(task, {digest: 2 * MEGABYTE}, sources) for task, digest in enumerate(digests)]
+                assert await store.count_checkpoints(added) == CHECKPOINT_COUNT
+            (disk.root / "filler").write_bytes(bytes(disk.get_free_bytes() - (13 + 4) * MEGABYTE))
+            await cluster.wait_for_status("store-0", lambda status: status.disk.available_bytes < 13 * MEGABYTE)
+            yield store
+
+
+@run_async
+async def test_no_copy_of_a_submission_or_restore_evicts_an_only_copy(tmp_path):
+    async with run_nearly_full_store(tmp_path) as store:
+        assert await store.store_blobs(get_result_bucket(store.job), create_blobs(3))
+        for bucket in ("1" * 32, get_staging_bucket("2" * 32)):
+            assert not await store.store_blobs(bucket, blobs := create_blobs(3))
+            assert await store.store_blobs(bucket, blobs, "store-1")
+            assert not await store.store_blobs(bucket, BlobSet(uploaded=[*blobs.inline]))
+        assert await store.count_checkpoints() == CHECKPOINT_COUNT
+
+
+@run_async
+async def test_result_takes_the_space_of_an_abandoned_upload_first_and_then_evicts_only_its_shortage(tmp_path):
+    async with run_nearly_full_store(tmp_path) as store:
+        assert await store.store_blobs(UPLOAD_BUCKET, create_blobs(3))
+        await wait_until(lambda: store.store_blobs(get_result_bucket(store.job), create_blobs(3)))
+        assert await store.count_checkpoints() == CHECKPOINT_COUNT
+        await wait_until(lambda: store.store_blobs(get_result_bucket(store.job), create_blobs(2)))
+        assert await store.count_checkpoints() == CHECKPOINT_COUNT - 1
