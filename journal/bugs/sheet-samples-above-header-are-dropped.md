@@ -30,5 +30,9 @@ refused `Operator,Ann` above a sheet with one single-end row. Every row is now t
 **Counting values failed in both directions,** as a further model-run check showed. That version took a row for a sample if it filled most columns. It
 dropped `HG002,,,/d/a`, and refused the padded title `Operator,Ann,` whenever the ids happened to be in order. The count is gone. A row of two or more values
 in sorted position is now a title only if it leaves a column of paths empty, and none of its other values is a path, a marker such as `NA`, or of its column's kind.
-So `Operator,Ann,,` above `sample,condition,fastq_1,fastq_2` may need a `#`: it cannot be told from `NTC,control,,`. An id alone in a wider table still passes for a title.
+So `Operator,Ann,,` above `sample,condition,fastq_1,fastq_2` may need a `#`: it cannot be told from `NTC,control,,`.
 The tests are `test_sample_with_empty_cells_above_a_sorted_header_is_refused` and `test_padded_title_is_skipped_in_any_sort_order`.
+
+**A lone id** such as `NTC,,` is now refused too, if it is one word, as wide as the rows, and the whole column of ids is sorted with it and the header. Comparing only
+leading letters, to allow for different collations, took `Samples,,` above `S1` and `S2` for a descending sort. In an unsorted sheet, that row has exactly the
+form of a title, which the format skips, so it remains a known issue. The test is `test_lone_id_above_a_sorted_header_is_refused`.

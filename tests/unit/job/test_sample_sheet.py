@@ -393,6 +393,24 @@ def test_title_with_empty_cells_is_not_taken_for_a_sorted_row(read_sheet, text):
     assert [sample.id for sample in read_sheet(text)] == ["A", "B"]
 
 
+@pytest.mark.parametrize("rows", ["101,T1,1\n101,T1,2\n102,T2,1\n103,T2,2\n", "7,T2,1\n7,T2,2\n8,T2,3\n"])
+def test_unnamed_first_column_that_repeats_within_a_sample_is_no_row_index(read_sheet, rows):
+    with pytest.raises(InvalidInputError, match=r"sample 'T2' has \(column 1\)"):
+        read_sheet(f",sample,lane\n{rows}")
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "0,T1,1\n1,T2,1\n2,T3,1\n0,T1,2\n1,T3,2\n",
+        "0,T1,1\n1,T1,2\n0,T2,1\n0,T3,1\n1,T3,2\n",
+        "0,T1,1\n0,T1,2\n0,T2,1\n0,T3,1\n0,T3,2\n",
+    ],
+)
+def test_index_of_concatenated_data_frames_is_accepted(read_sheet, rows):
+    assert list_lanes(read_sheet(f",sample,lane\n{rows}")) == {"T1": ["1", "2"], "T2": ["1"], "T3": ["1", "2"]}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they cannot be told from a data frame's index")
 def test_patient_numbers_in_an_unnamed_first_column_are_not_merged(read_sheet):
     with suppress(InvalidInputError):
@@ -424,7 +442,18 @@ def test_padded_title_is_skipped_in_any_sort_order(read_sheet, template, title, 
     assert [sample.id for sample in read_sheet(template.format(title, sample_id))] == [sample_id]
 
 
+@pytest.mark.parametrize(("above", "below"), [("NTC", "T1"), ("blank-2", "tumor"), ("water", "NA12878")])
+def test_lone_id_above_a_sorted_header_is_refused(read_sheet, above, below):
+    with pytest.raises(InvalidInputError, match=r"line 1: .* precedes the header"):
+        read_sheet(f"{above},,\nsample,fastq_1,fastq_2\n{below},a.fq,b.fq\n")
+
+
+@pytest.mark.parametrize("title", ["Cohort", "Cohort,,\n,,", "Cohort of May,,", "Samples,,"])
+def test_lone_title_that_sorting_cannot_have_moved_is_skipped(read_sheet, title):
+    assert [sample.id for sample in read_sheet(f"{title}\nsample,fastq_1,fastq_2\nT1,a.fq,b.fq\n")] == ["T1"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a one-word title")
-def test_lone_id_above_a_sorted_header_is_not_dropped(read_sheet):
+def test_lone_id_typed_above_the_header_is_not_dropped(read_sheet):
     with suppress(InvalidInputError):
-        assert "NTC" in [sample.id for sample in read_sheet("NTC,,\nsample,fastq_1,fastq_2\nT1,a.fq,b.fq\n")]
+        assert "NTC" in [sample.id for sample in read_sheet("NTC,,\nsample,fastq_1,fastq_2\nA1,a.fq,b.fq\n")]

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Sequence, Set
 from functools import lru_cache
 
+is_single_word = re.compile(r"[\w.+-]+").fullmatch
 _list_tokens = re.compile(r"[^\W_]+").findall
 _is_missing_value = re.compile(r"(?i)#?n/?a|nan|none|null|\W+").fullmatch
 _is_date = re.compile(r"\d+([-/.])\d+\1\d+").fullmatch

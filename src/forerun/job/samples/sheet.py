@@ -4,14 +4,14 @@ import os
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from itertools import product
+from itertools import pairwise, product
 from pathlib import Path
 from unicodedata import normalize
 
 from forerun.errors import InvalidInputError
 from forerun.job.format.paths import find_path_violation
 from forerun.job.format.schema import LineError, quote_value
-from forerun.job.samples.resemblance import describe_shape
+from forerun.job.samples.resemblance import describe_shape, is_single_word
 from forerun.job.samples.table import Row, is_formula_error, normalize_column, read_table, remove_comment_marker
 
 MAX_SHEET_LENGTH = 256 << 20
@@ -121,7 +121,7 @@ def read_sample_sheet(
     if not rows:
         raise InvalidInputError(f"sample sheet {str(path)!r} has no rows below its header, apart from '#' comments")
 
-    unnamed_cells = _collect_unnamed_cells(columns, rows)
+    unnamed_cells = _collect_unnamed_cells(columns, rows, columns.index(sample_column))
     lanes_by_sample: dict[str, list[Lane]] = {}
     for row in rows:
         values = row.cells + [""] * (len(columns) - len(row.cells))
@@ -162,16 +162,23 @@ def read_sample_sheet(
     return samples
 
 
-def _collect_unnamed_cells(columns: list[str], rows: list[Row]) -> dict[int, dict[str, str]]:
+def _collect_unnamed_cells(columns: list[str], rows: list[Row], sample_index: int) -> dict[int, dict[str, str]]:
     """Return the cells of the columns without a name, by line number. They count as repetitions of the name ""."""
     indices = {index for row in rows for index, cell in enumerate(row.cells) if cell}
     indices -= {index for index, name in enumerate(columns) if name}
-    if all(re.fullmatch(r"0|[1-9]\d*", row.cells[0]) for row in rows):
-        indices.discard(0)  # pandas and R write a data frame's index there.
+    if _has_row_index(rows, sample_index):
+        indices.discard(0)
     names = {index: f" (column {index + 1})" for index in sorted(indices)}
     return {
         row.line_number: {name: "".join(row.cells[index : index + 1]) for index, name in names.items()} for row in rows
     }
+
+
+def _has_row_index(rows: list[Row], sample_index: int) -> bool:
+    """Return whether the first column numbers the rows, as pandas and R do, and not the samples or their patients."""
+    keys = [(row.cells[0], row.cells[sample_index : sample_index + 1]) for row in rows]
+    has_integers = all(re.fullmatch(r"0|[1-9]\d*", row.cells[0]) for row in rows)
+    return has_integers and all(first != second for first, second in pairwise(keys))
 
 
 def _check_notes(rows: list[Row], sample_index: int, column_count: int) -> None:
@@ -186,7 +193,7 @@ def _check_notes(rows: list[Row], sample_index: int, column_count: int) -> None:
     lone_rows = [row for row in rows if not any(row.cells[:-1])]
     # Without complete rows to compare with, only ids that are one word each are unambiguous.
     if len(lone_rows) == len(rows):
-        lone_rows = [row for row in rows if row.follows_empty_row or re.search(r"[^\w.+-]", row.cells[-1])]
+        lone_rows = [row for row in rows if row.follows_empty_row or not is_single_word(row.cells[-1])]
     expected_traits = set().union(*(list_traits(row) for row in rows if any(row.cells[:-1])))
     for row in lone_rows:
         if not list_traits(row) <= expected_traits:

@@ -9,7 +9,7 @@ from functools import cached_property
 from itertools import islice, pairwise, product, takewhile
 
 from forerun.job.format.schema import LineError, quote_value
-from forerun.job.samples.resemblance import ColumnProfiles, describe_shape
+from forerun.job.samples.resemblance import ColumnProfiles, describe_shape, is_single_word
 
 DELIMITERS = ",\t;"
 MAX_HEADER_ROW_NUMBER = 100
@@ -256,6 +256,7 @@ def _check_rows_above_header(rows: list[Row], header: Row, sample_index: int, da
         has_numbered_id = any(row.cells[:-1]) and "9" in shape and shape in id_shapes
         is_title = profiles.resembles_title(row.cells, sample_index)
         is_sorted = not is_title and _is_sorted_between(row, header, data_rows, sample_index)
+        is_sorted = is_sorted or _is_sorted_lone_id(row, header, data_rows, sample_index)
         if is_sorted or has_numbered_id or (not is_lone_title and profiles.resembles_rows(row.cells, sample_index)):
             reason = f"the row resembles a sample, but precedes the header on line {header.line_number}"
             raise LineError(row.line_number, f"{reason}; move the header to the top, or start the row with '#'")
@@ -280,6 +281,19 @@ def _is_sorted_between(previous: Row, header: Row, data_rows: list[Row], sample_
         if above and all((above < name) == (name < each) for each in below if each):
             return bool(cells[sample_index])
     return False
+
+
+def _is_sorted_lone_id(previous: Row, header: Row, data_rows: list[Row], sample_index: int) -> bool:
+    """Return whether previous is a full-width row with only a one-word id, and the whole column of ids is sorted."""
+    if header.follows_empty_row or any(previous.cells[:-1]) or len(previous.cells) != sample_index + 1:
+        return False
+    if previous.cell_count < min(row.cell_count for row in data_rows) or not is_single_word(previous.cells[-1]):
+        return False
+    ids = ["".join(row.cells[sample_index : sample_index + 1]) for row in (previous, header, *data_rows)]
+    # Spreadsheets ignore case, and some also punctuation.
+    folded_ids = list(map(str.casefold, ids))
+    key_lists = ids, folded_ids, ["".join(filter(str.isalnum, each)) for each in folded_ids]
+    return any(keys == sorted(keys, reverse=is_descending) for keys, is_descending in product(key_lists, (False, True)))
 
 
 def _check_alignment(header: Row, data_rows: list[Row]) -> None:
