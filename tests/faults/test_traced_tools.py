@@ -2,13 +2,15 @@
 
 import signal
 import sys
+from itertools import permutations
 
 import pytest
 
 from tests.faults import test_host_programs
 from tests.faults.cluster import build_bind_prefix
-from tests.faults.jobs import BARRIER, SubmittedJob, create_command, list_suspected_workers
+from tests.faults.jobs import BARRIER, SubmittedJob, create_command, list_suspected_workers, release_executions
 from tests.harness.support import write_job_file
+from tests.unit.executor.test_tracing import mount_before
 
 cluster = test_host_programs.cluster
 
@@ -106,6 +108,46 @@ def test_hosts_that_forbid_tracing_mix_no_versions(cluster, first_can_trace, lat
     job = start_job(cluster, "name=call; $name > output")
     add_hosts(cluster, "cd", {"call": "echo v2"}, later_can_trace, slot_count=8)
     assert collect_outputs(cluster, job) == {"v1"}
+
+
+OVERLAY_OPTIONS = "lowerdir=/usr/local/bin/data:/usr/share"
+READ_COMMANDS = {
+    "traced": "cat /usr/local/bin/data/version > output",
+    "untraced": "mkdir x; " + mount_before("cat x/version > output", "none", "overlay", OVERLAY_OPTIONS),
+}
+
+
+def start_two_steps(cluster, order):
+    """Return the job once the first of READ_COMMANDS in order is committed."""
+    tasks = [create_command(order[0], READ_COMMANDS[order[0]]), create_command("barrier", BARRIER, "touch output")]
+    job = SubmittedJob(cluster, [*tasks, create_command(order[1], READ_COMMANDS[order[1]], inputs=["barrier"])])
+    job.wait_for_commits(1)
+    return job
+
+
+@pytest.mark.parametrize("order", list(permutations(READ_COMMANDS)), ids="-".join)
+def test_step_in_its_own_overlay_uses_the_version_of_a_traced_step(cluster, order):
+    add_hosts(cluster, "ab", {"data/version": "v1"}, slot_count=2)
+    job = start_two_steps(cluster, order)
+    add_hosts(cluster, "cde", {"data/version": "v2"}, slot_count=8)
+    assert collect_outputs(cluster, job) == {"v1"}
+
+
+@pytest.mark.parametrize("order", list(permutations(READ_COMMANDS)), ids="-".join)
+def test_upgrade_between_a_traced_step_and_one_in_its_own_overlay_is_noticed_after_a_failover(cluster, order):
+    add_hosts(cluster, "ab", {"data/version": "v1"})
+    job = start_two_steps(cluster, order)
+    cluster.kill_nodes(*cluster.schedulers)
+    for host in "ab":
+        (cluster.directory / f"bin-{host}/data/version").write_text("v2")
+    cluster.start_nodes(*cluster.schedulers)
+
+    def is_waiting(report):
+        release_executions(job.list_blocked_executions())
+        return any("differs from the job's pinned version" in reason for reason in report.wait_reasons)
+
+    job.wait_while_running(is_waiting)
+    assert order[1] not in job.read_outputs()
 
 
 @pytest.mark.parametrize("can_trace", [True, False])

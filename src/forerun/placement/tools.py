@@ -94,7 +94,7 @@ class ToolRegistry:
 
     def _query_workers(self, entry: _JobTools, workers: Iterable[str], asks_again: bool) -> None:
         table = entry.table
-        open_tools = table.list_open_tools()
+        open_tools, joint_tools = table.list_open_tools(), table.list_joint_tools()
         for name in workers:
             if name in entry.awaited_workers:
                 continue
@@ -105,6 +105,8 @@ class ToolRegistry:
                 if doubted_tools := [*worker.differing_tools.values(), *open_tools]:
                     repeat_count = entry.repeat_counts[name] = repeat_count + 1
                     tools = sorted({*tools, *doubted_tools})
+            if not joint_tools.issubset(worker.joint_tools if worker else ()):
+                tools = sorted(joint_tools.union(tools))
             if tools:
                 entry.awaited_workers.add(name)
                 self._outbox.queue_message(name, GetToolVersions(entry.job.key, tools, repeat_count))

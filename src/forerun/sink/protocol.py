@@ -162,6 +162,7 @@ class PinTools(Struct, tag=True):
     """Answered by the pins that the tools in proposals have afterwards, or by none if job.run has ended.
 
     Each proposal pins all of its unpinned tools, or none if one of its versions differs from a pin. None only asks.
+    One that lacks a required INSTALLATION (tools/installation.py) pins nothing either, and the answer has that pin too.
     """
 
     job: JobRecord

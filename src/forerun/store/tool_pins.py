@@ -11,7 +11,8 @@ from msgspec.structs import replace
 from forerun.sink.records import MAX_PIN_SET_SIZE, Assignment, PinSet
 from forerun.store.ordering.table import RecordReader, Table, Transaction
 from forerun.store.tables import format_job_key
-from forerun.tools.names import PIN_KEY_BYTES, compute_pin_key, is_mount
+from forerun.tools.installation import encode_page, fit_pages, is_installed, name_page
+from forerun.tools.names import INSTALLATION, PIN_KEY_BYTES, compute_pin_key, is_mount
 from forerun.tools.sets import count_packed_entries, pack_pins, unpack_pins
 
 _PIN_BUCKET_COUNT = 256  # A pin's bucket is the first byte of its key.
@@ -32,23 +33,42 @@ class JobPins:
         self._job_key = assignment.job.key
         self._buckets: dict[int, dict[bytes, bytes]] = {}
         self._is_lost = _LOST in _get_set_ids(transaction, self._job_key).values()
+        self._added_pins: dict[bytes, bytes] = {}
+        self._page_index = 0  # No earlier page is free.
 
     def pin_versions(self, proposals: list[dict[str, bytes | None]]) -> dict[str, bytes]:
         """See protocol.PinTools."""
-        added_pins = {}
+        answered_tools = list(chain(*proposals))
         for proposal in proposals:
-            if all(self._get_pin(tool) in (None, version) for tool, version in proposal.items()):
-                for tool, version in proposal.items():
-                    if version is None or self._get_pin(tool) is not None:
-                        continue
-                    fingerprints = self.assignment.mount_fingerprints
-                    if is_mount(tool):
-                        self.assignment = replace(self.assignment, mount_fingerprints=fingerprints | {tool: version})
-                    else:
-                        key = compute_pin_key(tool, fingerprints)
-                        self._buckets[key[0]][key] = added_pins[key] = version
-        _add_pins(self._transaction, self._job_key, added_pins)
-        return {tool: pin for tool in chain(*proposals) if (pin := self._get_pin(tool)) is not None}
+            if not all(self._get_pin(tool) in (None, version) for tool, version in proposal.items()):
+                continue
+            versions = {tool: version for tool, version in proposal.items() if version is not None}
+            if new_tools := [tool for tool in versions if is_installed(tool) and self._get_pin(tool) is None]:
+                if self._get_pin(INSTALLATION) is None:
+                    self._append_page(new_tools)
+                elif INSTALLATION not in versions:
+                    answered_tools.append(INSTALLATION)
+                    continue
+            for tool, version in versions.items():
+                self._add_pin(tool, version)
+        _add_pins(self._transaction, self._job_key, self._added_pins)
+        return {tool: pin for tool in answered_tools if (pin := self._get_pin(tool)) is not None}
+
+    def _append_page(self, tools: list[str]) -> None:
+        while self._get_pin(name_page(self._page_index)) is not None:
+            self._page_index += 1
+        self._add_pin(name_page(self._page_index), encode_page(tools))
+
+    def _add_pin(self, tool: str, version: bytes) -> None:
+        """Does nothing if tool has a pin."""
+        if self._get_pin(tool) is not None:
+            return
+        fingerprints = self.assignment.mount_fingerprints
+        if is_mount(tool):
+            self.assignment = replace(self.assignment, mount_fingerprints=fingerprints | {tool: version})
+        else:
+            key = compute_pin_key(tool, fingerprints)
+            self._buckets[key[0]][key] = self._added_pins[key] = version
 
     def _get_pin(self, tool: str) -> bytes | None:
         if is_mount(tool):
@@ -62,7 +82,8 @@ def export_pin_sets(records: RecordReader, job_key: int) -> dict[str, PinSet]:
     if not (set_ids := _get_set_ids(records, job_key)):
         return {}
     buckets = (_read_pins(records, job_key, index).items() for index in range(_PIN_BUCKET_COUNT))
-    pins = dict(islice(chain.from_iterable(buckets), MAX_PIN_SET_SIZE + 1))
+    # Each page names at least one other pin.
+    pins = fit_pages(dict(islice(chain.from_iterable(buckets), 2 * MAX_PIN_SET_SIZE + 2)), MAX_PIN_SET_SIZE)
     is_complete = count_packed_entries(pins.values()) <= MAX_PIN_SET_SIZE and _LOST not in set_ids.values()
     return {_OWN_SET_NAME: PinSet(pack_pins(pins) if is_complete else None)}
 

@@ -15,9 +15,11 @@ from msgspec.structs import replace
 from forerun.host_cache import get_cache_root
 from forerun.job.format.paths import normalize_mount
 from forerun.job.format.spec import CommandSpec, JobSettings
+from forerun.lru import LruCache
 from forerun.messages.worker import ErrorKind
 from forerun.sink.records import CommandRecord
 from forerun.tools import names
+from forerun.tools.installation import is_installed
 from forerun.tools.names import ABSENT, VERSION_BYTES, describe_tool
 from forerun.tools.sets import Program, ToolSet, encode_tool_set
 from forerun.worker.command.launcher.path_recorder import Trace
@@ -40,6 +42,7 @@ logger = logging.getLogger(__name__)
 MAX_OPENED_FILE_COUNT = 100_000  # Of the large files of one mount, in one execution.
 MAX_SNAPSHOT_AGE_S = 1.0  # Before an execution. The check after it finds a change in that time.
 _MOUNT_IDLE_TIMEOUT_S = 3600.0
+_MAX_CONFIRMED_ANSWER_COUNT = 64
 _MAX_CLOCK_SKEW_S = 60.0  # Between the submitting client and a mount's filesystem.
 _REHASH_REPEAT_COUNTS = frozenset(2 * 8**power for power in range(8))  # A lasting difference may be a misread, or real.
 
@@ -57,18 +60,21 @@ class ToolObserver:
         self._calls = BlockingCalls()
         self._scanners: dict[str, MountScanner] = {}
         self._used_mounts = Counter[str]()  # The number of executions.
+        self._confirmed_answers = LruCache[int, bool](_MAX_CONFIRMED_ANSWER_COUNT)  # By hash.
         self.host_programs = HostPrograms(self._private_paths, self._calls, lambda: self._watcher)
 
     async def read_versions(self, tools: list[str], repeat_count: int) -> dict[str, bytes]:
         """Answer GetToolVersions."""
         is_rehash, versions = repeat_count in _REHASH_REPEAT_COUNTS, dict.fromkeys(tools, ABSENT)
-        for tool in tools:
+        for tool in sorted(tools, key=names.INSTALLATION.__ne__):
             if names.is_mount(tool) and (is_rehash or not repeat_count):
                 self._get_scanner(tool).request_scan(is_rehash)
             try:
                 versions[tool] = await self._read_version(tool, is_rehash, is_rehash or not repeat_count)
             except OSError as error:
                 logger.warning("cannot read the %s: %s", describe_tool(tool), error)
+        if names.INSTALLATION in versions and any(map(is_installed, versions)):
+            await self._confirm_installation(versions)
         for path, scanner in list(self._scanners.items()):
             if not self._used_mounts[path] and time.monotonic() > scanner.read_at + _MOUNT_IDLE_TIMEOUT_S:
                 self._scanners.pop(path).close()
@@ -153,6 +159,15 @@ class ToolObserver:
                 raise build_change_error(names.INSTALLATION)
             versions[names.INSTALLATION] = record.tools[:VERSION_BYTES]
         return ToolSet(versions, programs)
+
+    async def _confirm_installation(self, versions: dict[str, bytes]) -> None:
+        """Make INSTALLATION, which was read first, ABSENT if it has changed while the other versions were read."""
+        if self._confirmed_answers.get(key := hash(frozenset(versions.items()))):
+            return
+        if (await self.host_programs.read_fingerprint())[:VERSION_BYTES] == versions[names.INSTALLATION]:
+            self._confirmed_answers[key] = True
+        else:
+            versions[names.INSTALLATION] = ABSENT
 
     async def _hash_large_file(self, snapshot: MountSnapshot, suffix: bytes, is_rehash: bool) -> bytes:
         return await self._calls.run_call(hash_large_file, snapshot.root + suffix, snapshot.image_id, is_rehash)

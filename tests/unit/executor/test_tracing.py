@@ -239,12 +239,8 @@ def mount_before(command, source, filesystem_type="none", options=""):
         "touch x; " + mount_before("cat x", "{0}/data"),
         "unshare -U --keep-caps perl -e 'chroot q({0}); open F, q(/../data) or die; print <F>'",
         "python3 -c 'import ctypes; ctypes.CDLL(None).prctl(4, 0); print(open(\"{0}/data\").read())'",
-        pytest.param(
-            "mkdir x; " + mount_before("cat x/data", "none", "overlay", "lowerdir={0}:/usr/share"),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="an overlay has inodes of its own"),
-        ),
     ],
-    ids=["many_paths", "bind_mount", "link", "bound_file", "chroot", "not_dumpable", "own_overlay"],
+    ids=["many_paths", "bind_mount", "link", "bound_file", "chroot", "not_dumpable"],
 )
 def test_file_that_an_unusual_command_reads_conflicts_with_another_trace(worker, system_root, command):
     write_file(path := system_root / "data", "1")

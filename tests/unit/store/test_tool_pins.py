@@ -6,8 +6,9 @@ from msgspec.structs import replace
 from forerun.sink.records import PinSet
 from forerun.store import commands, tool_pins
 from forerun.store.tables import format_job_key
+from forerun.tools.installation import decode_page, name_page
 from forerun.tools.modules import encode_module_names
-from forerun.tools.names import ABSENT, compute_pin_key, name_large_file
+from forerun.tools.names import ABSENT, INSTALLATION, compute_pin_key, name_large_file
 from tests.unit.store.job_records import JobRecords
 
 FILE, TOOL, OTHER = name_large_file("/mount", b"/\xff"), "program /usr/bin/tool", "program /usr/bin/other"
@@ -65,6 +66,32 @@ def test_restored_job_has_the_module_names_of_a_step():
     pin_tools(records := JobRecords(), job := records.create_job("first"), pins)
     restored = (other := JobRecords()).create_job("first", tool_pins.export_pin_sets(records.transaction, job.key))
     assert pin_tools(other, restored, {"/mount": pins["/mount"]}, dict.fromkeys(pins)) == pins
+
+
+def test_installation_is_pinned_only_by_a_proposal_that_knows_every_page_of_names():
+    job = (records := JobRecords()).create_job("first")
+    pin_tools(records, job, {"file /usr/a": V1}, {"file /usr/a": V1, "file /usr/b": ABSENT, FILE: V1})
+    job = (other := JobRecords()).create_job("first", tool_pins.export_pin_sets(records.transaction, job.key))
+    for index, tool in enumerate(["file /usr/a", "file /usr/b"]):
+        (page,) = pin_tools(other, job, {INSTALLATION: V1, name_page(index): ABSENT}).values()
+        assert decode_page(page) == [tool]
+    assert pin_tools(other, job, {INSTALLATION: V1, name_page(2): ABSENT})[INSTALLATION] == V1
+
+
+def test_file_is_pinned_only_together_with_the_pinned_installation():
+    pin_tools(records := JobRecords(), job := records.create_job("first"), {INSTALLATION: V1})
+    assert pin_tools(records, job, {"file /usr/a": V2}) == {INSTALLATION: V1}
+    assert pin_tools(records, job, proposal := {"file /usr/a": V1, INSTALLATION: V1}) == proposal
+
+
+def test_backup_without_room_for_the_names_keeps_the_pins_and_matches_no_installation(monkeypatch):
+    monkeypatch.setattr(tool_pins, "MAX_PIN_SET_SIZE", 110)
+    pins = {f"file /usr/{index}": V1 for index in range(100)}
+    pin_tools(records := JobRecords(), job := records.create_job("first"), pins)
+    job = (other := JobRecords()).create_job("first", tool_pins.export_pin_sets(records.transaction, job.key))
+    assert pin_tools(other, job, dict.fromkeys(pins)) == pins
+    (tool,) = decode_page(pin_tools(other, job, {name_page(0): None})[name_page(0)])
+    assert tool not in pins and pin_tools(other, job, {tool: ABSENT}) != {tool: ABSENT}
 
 
 def test_shared_pin_set_of_an_earlier_release_applies_and_is_deleted_with_its_last_job():

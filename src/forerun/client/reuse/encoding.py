@@ -21,7 +21,8 @@ from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.job.format.manifest import MANIFEST_FORMAT
 from forerun.job.format.reuse import REUSE_PLAN_FORMAT, SHORT_OUTPUT_TYPE, ReusePlan
 from forerun.outputs import FileSet, Output
-from forerun.sink.records import PinSet
+from forerun.sink.records import MAX_PIN_SET_SIZE, PinSet
+from forerun.tools.installation import encode_page, fit_pages, is_installed, name_page
 from forerun.tools.names import compute_pin_key
 from forerun.tools.sets import pack_pins
 from forerun.worker.synthetic.outputs import wrap_as_file
@@ -37,8 +38,9 @@ def attach_plans(
     """Return compiled with one ReusePlan per partition, or unchanged if every task will run."""
     if selection.preview.run_count == len(job):
         return compiled
-    pins = {compute_pin_key(tool, tools.mount_fingerprints): version for tool, version in selection.pins.items()}
-    compiled = replace_fields(compiled, pin_sets={"": PinSet(pack_pins(pins))})
+    versions = selection.pins | {name_page(0): encode_page(filter(is_installed, selection.pins))}
+    pins = {compute_pin_key(tool, tools.mount_fingerprints): version for tool, version in versions.items()}
+    compiled = replace_fields(compiled, pin_sets={"": PinSet(pack_pins(fit_pages(pins, MAX_PIN_SET_SIZE)))})
 
     def encode_plan(partition: int) -> tuple[bytes, bytes]:
         blob = REUSE_PLAN_FORMAT.encode(_build_plan(job, partition, sources, tools, selection))

@@ -11,8 +11,9 @@ from forerun.job.arrays import Array
 from forerun.job.format.spec import SANDBOX_VERSION
 from forerun.messages.fingerprints import WorkerFingerprints
 from forerun.sink.records import MAX_PIN_SET_SIZE, CommandRecord
+from forerun.tools.installation import is_installed
 from forerun.tools.modules import add_claims, is_claim, list_references
-from forerun.tools.names import HOST_KINDS, compute_pin_key, is_mount
+from forerun.tools.names import HOST_KINDS, HOST_PROGRAMS, INSTALLATION, compute_pin_key, is_mount
 from forerun.tools.sets import count_packed_entries, decode_tool_set, unpack_pins
 
 
@@ -69,6 +70,8 @@ def compare_tools(
                     return False
                 if pin is not None and tool not in pins:
                     new_pins[tool] = pin
+        if new_pins and (INSTALLATION in pins or INSTALLATION in new_pins) and not _has_host(tools, pins | new_pins):
+            return False
         if has_room := entry_count + (new_count := count_packed_entries(new_pins.values())) <= MAX_PIN_SET_SIZE:
             pins.update(new_pins)
             entry_count += new_count
@@ -88,3 +91,12 @@ def compare_tools(
 
     records = map(source.templates.__getitem__, source.template_indices[rows].data)
     return list(map(compare_result, tasks.data, records, source.batch_indices[rows].data))
+
+
+def _has_host(tools: ClusterTools, pins: dict[str, bytes]) -> bool:
+    """Return whether one worker has both the INSTALLATION of pins and their installed tools."""
+    files = {item for item in pins.items() if is_installed(item[0])}
+    return any(
+        worker.fingerprints[HOST_PROGRAMS].startswith(pins[INSTALLATION]) and files <= worker.fingerprints.items()
+        for worker in tools.workers
+    )

@@ -17,7 +17,7 @@ from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable, Ende
 from forerun.partition.state.steps import StepTable
 from forerun.partition.tools.table import CapableWorkers, ToolTable
 from forerun.tools.modules import add_claims, is_claim, list_references, merge_references
-from forerun.tools.names import ABSENT, FILE, LARGE_FILE, TRACING, get_requirement, is_mount
+from forerun.tools.names import ABSENT, FILE, INSTALLATION, LARGE_FILE, TRACING, get_requirement, is_mount
 from forerun.tools.sets import decode_tool_set
 
 _PINNED_SET_CACHE_BYTES = 1 << 20
@@ -44,7 +44,7 @@ class ToolChecks:
         self._pinned_sets = LruCache[tuple[str, bytes], bytes](_PINNED_SET_CACHE_BYTES, len)
         self._void_tools: dict[int, set[str]] = {}  # By vertex: those in which one of its executions differed.
         self._step_tools: dict[str, set[str]] = {}  # The same by step.
-        self._pin_version = 0
+        self._table_versions = 0, 0
 
     def attach_table(self, table: ToolTable) -> None:
         """Share table with the job's other partitions."""
@@ -84,10 +84,14 @@ class ToolChecks:
     def take_released(self) -> list[Attempt]:
         """Like select_decidable, for the held attempts. Call this after every batch of events."""
         self._require_programs()
-        if self._pin_version == self.table.pin_version:
+        if self._table_versions == (table_versions := (self.table.pin_version, self.table.eligibility_version)):
             return []
-        self._pin_version, pins = self.table.pin_version, self.table.pins.keys()
-        attempts = [attempt for attempt, tools in self.held_attempts.items() if not pins.isdisjoint(tools)]
+        self._table_versions, pins = table_versions, self.table.pins.keys()
+        attempts = [
+            attempt
+            for attempt, tools in self.held_attempts.items()
+            if not pins.isdisjoint(tools) or INSTALLATION in tools  # It may have unseen conflicts now.
+        ]
         for attempt in attempts:
             del self.held_attempts[attempt]
         return self.select_decidable([attempt for attempt in attempts if attempt.phase != CLOSED])
@@ -143,14 +147,14 @@ class ToolChecks:
         return not unpinned
 
     def _open_ballot(self, attempt: Attempt, tools: Iterable[str], present_tools: list[str]) -> None:
-        files = [tool for tool in present_tools if tool.startswith((FILE, TRACING))]
+        files = [tool for tool in present_tools if tool.startswith((FILE, TRACING, INSTALLATION))]
         size = attempt.requirements.cpus, attempt.requirements.memory_mb
         capable_workers: CapableWorkers = {size: partial(self._instructions.list_capable_workers, attempt.requirements)}
         self.table.open_ballot(filter(_needs_ballot, tools), files, capable_workers)
 
     def _report_conflicts(self, site: Site, vertex: int, versions: dict[str, bytes]) -> bool:
         """Return whether an execution that saw versions is void."""
-        if conflicts := self.table.find_conflicts(versions):
+        if conflicts := self.table.find_conflicts(versions) | self.table.find_unseen_conflicts(site.worker, versions):
             self.table.record_versions(site.worker, site.domain, conflicts)
             requirements = set(map(get_requirement, conflicts))
             self._void_tools.setdefault(vertex, set()).update(requirements)

@@ -13,7 +13,8 @@ from forerun.job.format.spec import JobSettings
 from forerun.messages.fingerprints import EMPTY_FINGERPRINT
 from forerun.partition.failures.retries import CapableWorker
 from forerun.text import join_names
-from forerun.tools.names import ABSENT, HOST_KINDS, describe_tool, get_requirement, is_mount
+from forerun.tools.installation import decode_page, is_installed, name_page
+from forerun.tools.names import ABSENT, HOST_KINDS, INSTALLATION, describe_tool, get_requirement, is_mount
 
 AGREEMENT_DELAY_S = 2.0  # How long two agreeing domains wait for the other workers, which may outnumber them.
 MAX_PIN_REQUEST_BYTES = 256 << 10
@@ -31,7 +32,11 @@ class WorkerTools:
     domain: str
     versions: dict[str, bytes] = field(default_factory=dict)
     differing_tools: dict[str, str] = field(default_factory=dict)  # By get_requirement.
+    joint_tools: set[str] = field(default_factory=set)  # Those of versions that it had together with INSTALLATION.
     is_failing: bool = False  # Its last execution in the job ended in an error.
+
+    def has_answered(self, tools: Iterable[str], joint_tools: Iterable[str]) -> bool:
+        return all(tool in self.versions for tool in tools) and self.joint_tools.issuperset(joint_tools)
 
 
 @dataclass
@@ -55,6 +60,8 @@ class ToolTable:
         self.pin_version = self.eligibility_version = 0  # They grow when pins, or results of is_usable, change.
         self._ballots: dict[tuple[str, ...], _Ballot] = {}
         self._proposals: list[dict[str, bytes | None]] = []
+        self._page_count = 0  # See tools/installation.py.
+        self._paged_tools: list[str] = []  # Those of the first _page_count pages.
         for mounts in (settings.mounts, *([path] for path in settings.task_mounts)):
             self.open_ballot(mounts, mounts)
 
@@ -67,9 +74,17 @@ class ToolTable:
             if mounts := {tool: pins[tool] for tool in new_tools if is_mount(tool)}:
                 self.mount_pins = self.mount_pins | mounts
                 self.eligibility_version += 1
-            if any(tool in self.queried_tools for tool in new_tools):
+            self._read_pages()
+            if any(tool in self.queried_tools or tool == INSTALLATION for tool in new_tools):
                 self._ballots = {tools: each for tools, each in self._ballots.items() if self.list_unpinned(tools)}
                 self._compare_workers(self.workers.values())
+
+    def _read_pages(self) -> None:
+        while INSTALLATION not in self.pins and (page := self.pins.get(name_page(self._page_count))):
+            self._page_count += 1
+            self._paged_tools += (tools := decode_page(page))
+            self.queried_tools.update(dict.fromkeys(tools))
+            self.propose_pins(dict.fromkeys([*self.list_unpinned(tools), name_page(self._page_count)]))
 
     def list_unpinned(self, tools: Iterable[str]) -> list[str]:
         return [tool for tool in tools if tool not in self.pins]
@@ -85,15 +100,17 @@ class ToolTable:
             self._ballots[key] = _Ballot(present_tools)
             self.queried_tools.update(dict.fromkeys(key))
             self.propose_pins(dict.fromkeys(unpinned))
+            if INSTALLATION in unpinned:
+                self.propose_pins(dict.fromkeys([INSTALLATION, name_page(self._page_count)]))
         if capable_workers and key in self._ballots:
             self._ballots[key].capable_workers |= capable_workers
 
     def propose_pins(self, versions: Mapping[str, bytes | None]) -> None:
-        """Queue a proposal for protocol.PinTools, in parts if it exceeds one request."""
+        """Queue a proposal for protocol.PinTools, in parts if it exceeds one request. Each repeats INSTALLATION."""
         byte_count: float = inf
         for tool, version in versions.items():
             if byte_count > MAX_PIN_REQUEST_BYTES:
-                self._proposals.append({})
+                self._proposals.append({INSTALLATION: versions[INSTALLATION]} if INSTALLATION in versions else {})
                 byte_count = 0
             self._proposals[-1][tool] = version
             byte_count += _count_bytes({tool: version})
@@ -113,6 +130,26 @@ class ToolTable:
     def list_open_tools(self) -> list[str]:
         return self.list_unpinned(dict.fromkeys(tool for tools in self._ballots for tool in tools))
 
+    def list_joint_tools(self) -> set[str]:
+        """Return the tools that a worker must report in one answer in order to vote."""
+        return {tool for tools in self._ballots for tool in self._list_joint_tools(tools)}
+
+    def _list_joint_tools(self, tools: Collection[str]) -> list[str]:
+        """Return INSTALLATION and the tools that a ballot on tools must compare with it, if there are any."""
+        if INSTALLATION in self.pins:
+            compared_tools = self.list_unpinned(filter(is_installed, tools))
+        else:
+            compared_tools = self._paged_tools if INSTALLATION in tools else []
+        return [INSTALLATION, *compared_tools] if compared_tools else []
+
+    def _propose_winner(self, versions: dict[str, bytes]) -> None:
+        if INSTALLATION in self.pins:
+            self.propose_pins(versions | {INSTALLATION: self.pins[INSTALLATION]})
+        elif INSTALLATION not in versions:
+            self.propose_pins(versions)
+        elif not self.list_unpinned(self._paged_tools):  # The next count proposes the other tools.
+            self.propose_pins({INSTALLATION: versions[INSTALLATION], name_page(self._page_count): ABSENT})
+
     def list_deadlocked_tools(self) -> set[str]:
         """Return the unpinned tools that wait for neither a worker's answer nor the sink's."""
         pending_tools = {tool for tools, ballot in self._ballots.items() if not ballot.is_deadlocked for tool in tools}
@@ -122,9 +159,10 @@ class ToolTable:
         """Propose the winner of each ballot that is decided. domains has the responsive workers."""
         for tools, ballot in self._ballots.items():
             votes: defaultdict[tuple[bytes, ...], list[WorkerTools]] = defaultdict(list)
-            silent_domains, requirements = set(), [*self.settings.mounts, *map(get_requirement, tools)]
+            silent_domains, joint_tools = set(), self._list_joint_tools(tools)
+            requirements = [*self.settings.mounts, *map(get_requirement, tools), *joint_tools]
             for name, domain in domains.items():
-                if (worker := self.workers.get(name)) is None or not all(tool in worker.versions for tool in tools):
+                if (worker := self.workers.get(name)) is None or not worker.has_answered(tools, joint_tools):
                     silent_domains.add(domain)
                 elif all(map(worker.versions.get, ballot.present_tools)) and self._matches_pins(name, requirements):
                     votes[tuple(worker.versions[tool] for tool in tools)].append(worker)
@@ -144,7 +182,7 @@ class ToolTable:
                     2 * domain_count > len(set(domains.values())) or now >= ballot.agreed_at + AGREEMENT_DELAY_S
                 )
                 if not silent_domains or (is_decided and EMPTY_FINGERPRINT not in best[0]):
-                    self.propose_pins(dict(zip(tools, best[0], strict=True)))
+                    self._propose_winner(dict(zip(tools, best[0], strict=True)))
             if self.list_unpinned(
                 self.settings.mounts
             ):  # Their ballot is the first, and decides who votes in the rest.
@@ -171,9 +209,20 @@ class ToolTable:
     def has_differences(self, worker: str) -> bool:
         return worker in self.workers and bool(self.workers[worker].differing_tools)
 
+    def find_unseen_conflicts(self, name: str, versions: Mapping[str, bytes]) -> dict[str, bytes]:
+        """Return the installed tools in which the INSTALLATION of versions is known to differ from the pins."""
+        worker = self.workers.get(name)
+        if INSTALLATION not in versions or not worker or worker.versions.get(INSTALLATION) != versions[INSTALLATION]:
+            return {}
+        tools = worker.joint_tools.intersection(worker.differing_tools)
+        return {tool: worker.versions[tool] for tool in tools if is_installed(tool)}
+
     def record_versions(self, name: str, domain: str, versions: Mapping[str, bytes]) -> None:
         worker = self.workers.setdefault(name, WorkerTools(domain))
         self.eligibility_version += any(is_mount(tool) and tool not in worker.versions for tool in versions)
+        changed_tools = {tool for tool, version in versions.items() if worker.versions.get(tool) != version}
+        worker.joint_tools -= worker.joint_tools if INSTALLATION in changed_tools else changed_tools
+        worker.joint_tools.update(versions if INSTALLATION in versions else ())
         worker.versions.update(versions)
         self._compare_workers([worker])
 
@@ -205,6 +254,7 @@ class ToolTable:
     def describe_differences(self, requirements: Collection[str] | None = None) -> Iterator[str]:
         """Name the workers that differ in those tools from the pins, or from each other. None stands for all tools."""
         names: defaultdict[tuple[str, bool], list[str]] = defaultdict(list)
+        requirements = requirements and {*requirements, *self._list_joint_tools(requirements)}
         for name, worker in self.workers.items():
             if requirements is None or not self._matches_pins(name, requirements):
                 for tool in worker.differing_tools.values():
