@@ -62,6 +62,20 @@ def test_lack_of_memory_or_a_machine_fault_cannot_omit_a_task(worker, line, expe
     assert run_failing_command(worker, f"tool {line} {redirection} || exit 65").is_inconclusive is expected
 
 
+@pytest.mark.parametrize(
+    ("task_id", "line", "expected"),
+    [
+        ("heat-killed-2/check", "heat-killed-2.fastq is truncated", False),
+        ("check/UV killed", "UV killed: no reads", False),
+        ("heat-killed-2/check", "heat-killed-2: line 3: 17 Killed", True),
+        ("Killed/check", "line 3: 17 Killed", True),
+        ("s1/allocate", "Cannot allocate memory", True),
+    ],
+)
+def test_name_of_the_task_is_no_sign_of_a_lack_of_memory(worker, task_id, line, expected):
+    assert worker.get_error(f"echo '{line}' >&2; exit 65", task_id=task_id).is_inconclusive is expected
+
+
 @pytest.mark.parametrize("command", ["exit 1", "exit 64", "exit 255", "kill -XCPU $$", "(exit 65) | false"])
 def test_only_exit_status_65_is_a_data_error(worker, command):
     assert worker.get_error(command).is_inconclusive

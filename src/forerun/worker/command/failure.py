@@ -19,10 +19,10 @@ _MACHINE_FAULT_MESSAGES = (
     *("ModuleNotFoundError: ", "there is no package called", ".pm in @INC"),
 )
 # A program whose allocation fails, or whose child the kernel kills, often exits with an ordinary status.
-_mentions_lack_of_memory = re.compile(
+_find_memory_errors = re.compile(
     r"(?i)MemoryError|bad_alloc|(out of|not enough|insufficient) memory|memory exhausted|memory allocation"
     r"|(cannot|could not|couldn't|unable to|failed to) allocate|\bkilled\b|SIGKILL|signal 9\b"
-).search
+).finditer
 _FULL_HEAP_MESSAGES = ("OutOfMemoryError: Java heap space", "OutOfMemoryError: GC overhead limit exceeded")
 _SIGNALS_BY_EXIT_STATUS: dict[int | None, signal.Signals] = {128 + number: number for number in signal.Signals}
 # The errors by which a sandbox differs from a plain directory.
@@ -82,6 +82,17 @@ def _describe_full_heap(result: ProcessResult, launch: Launch) -> str:
     return ""
 
 
+def _mentions_lack_of_memory(text: str, task_id: str) -> bool:
+    """A match within a longer segment of task_id, such as the sample "heat-killed-2", does not count."""
+    name_spans = [each.span() for name in task_id.split("/") for each in re.finditer(re.escape(name), text)]
+    return any(
+        not any(
+            start <= match.start() and match.end() <= end and match.span() != (start, end) for start, end in name_spans
+        )
+        for match in _find_memory_errors(text)
+    )
+
+
 def _classify_exit_status(result: ProcessResult, launch: Launch) -> ExecutionError:
     fatal_signal = _SIGNALS_BY_EXIT_STATUS.get(result.exit_status)
     text = f"{result.stderr_text}\n{result.stdout_text}"  # A script may redirect either stream to the other.
@@ -112,7 +123,7 @@ def _classify_exit_status(result: ProcessResult, launch: Launch) -> ExecutionErr
         result.exit_status != os.EX_DATAERR
         or bool(hints)
         or any(message in text for message in _MACHINE_FAULT_MESSAGES)
-        or bool(_mentions_lack_of_memory(text))
+        or _mentions_lack_of_memory(text, launch.environment.get("FORERUN_TASK_ID", ""))
     )
     return ExecutionError(ErrorKind.TASK_FAILED, "\nhint: ".join([reason, *hints]), is_inconclusive=is_inconclusive)
 
