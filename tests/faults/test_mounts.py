@@ -136,12 +136,15 @@ def test_job_resumes_when_either_of_two_large_files_is_repaired(hosts, repaired_
     assert job.read_outputs() == {"task": "v1"}
 
 
-def test_job_keeps_to_the_large_files_of_the_results_that_it_reuses(hosts):
+@pytest.mark.parametrize("drops_pins", [False, True])
+def test_job_keeps_to_the_large_files_of_the_results_that_it_reuses(hosts, drops_pins):
     hosts.has_large_file = True
     for host in "ab":
         hosts.add_host(host, "v1")
     job = hosts.submit_job(["second"], ["first"])
     job.wait_for_commits(1)
+    if drops_pins:
+        job.run_command("retry", job.id, "--accept-changed-mounts")
     job.run_command("cancel", job.id)
     wait_until(lambda: not job.list_blocked_executions())
     job.id = hosts.cluster.observer.submit(hosts.cluster.directory / "job.jsonl", reuse=["job"])

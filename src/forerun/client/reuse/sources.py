@@ -26,6 +26,7 @@ class SourceJob:
         tasks = _move_column(parts, "tasks")
         self.graph = graph
         self.pin_sets = image.pin_sets if image else {}
+        self.is_retried = bool(image and image.assignment.job.run > 1)  # A retry may have dropped the pins.
         summaries = image.summaries if image else []
         self.unreproducible_steps = {name for each in summaries for name in each.counters.unreproducible_steps}
         self.rows = np.full(len(graph), -1, np.int32)  # By task index.

@@ -35,7 +35,7 @@ def compare_tools(
     has_new_programs = bool(tools.host_fingerprints - {record.tools for record in source.templates if record})
     job_mounts = frozenset(job.settings.mounts)
     source_pins = unpack_pins(each.pins for each in source.pin_sets.values())
-    has_all_pins = all(each.pins is not None for each in source.pin_sets.values())
+    has_all_pins = not source.is_retried and all(each.pins is not None for each in source.pin_sets.values())
     entry_count = count_packed_entries(pins.values())
 
     @cache
