@@ -10,9 +10,9 @@ when unused.
 that can still fail to evaluate, the call waits for a further job. A constant output is unknown until its task commits. The other
 type is an error, and an unused `File?` is not kept.
 
-A call still does not wait for the other items of a gathered array or the other calls of a subworkflow. Those edges would let one
-bad sample block the others, and would stage every file of the subworkflow. Such a failure changes no committed result, and fails
-the run.
+This fix did not make a call wait for the other items of a gathered array or the other calls of a subworkflow. Those edges would let
+one bad sample block the others, and would stage every file of the subworkflow. The [later rule](wdl-ordering-input-is-ignored.md)
+waits for a subworkflow without edges.
 
 **Cost.** The predecessor's files are staged, and `after` or a constant output may take a further job. Not measured.
 

@@ -13,7 +13,7 @@ from tests.wdl.test_workflows import write_wdl
 
 ECHO_TASK = """
 task echo {
-  input { String text String image = "" }
+  input { String text String image = "" File? previous }
   command <<< echo ~{text} > ~{text} >>>
   runtime { container: image }
   output { File file = text }
@@ -185,7 +185,7 @@ CASES = {
           Measured measured = Measured { file: echo.file, bytes: size(echo.file) }
           File file = measured.file
           scatter (pair in zip(["b"], flatten([[measured.bytes]]))) {
-            call echo as again { input: text = basename(file) + pair.left, image = "~{pair.right}" }
+            call echo as again { input: text = basename(file) + pair.left, image = "~{pair.right}", previous = file }
           }
           output { Array[File] files = again.file }
         }""",

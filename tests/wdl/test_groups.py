@@ -296,7 +296,6 @@ def test_oversized_variable_fails_only_its_call(run_source, tmp_path):
     assert [path.read_text() for path in tmp_path.rglob("size")] == ["131069\n"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a number for an ignored runtime key is not awaited")
 def test_number_for_an_ignored_runtime_key_orders_calls(run_source, tmp_path):
     text = """task t { input { Int n } command <<< touch report >>> runtime { disks: n } output { File f = "report" } }
       workflow w { call echo { s = "bad" } call t { n = echo.constant } }"""
@@ -307,7 +306,6 @@ def test_number_for_an_ignored_runtime_key_orders_calls(run_source, tmp_path):
     assert not list(tmp_path.rglob("report"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ordering follows neither sections nor array indices")
 @pytest.mark.parametrize("expression", ["checked[j]", "defined(echo.f[j])", "select_first([checked, true])"])
 def test_unused_input_orders_calls_through_sections_and_indices(run_source, tmp_path, expression):
     check = "call echo { s = ids[i] } Boolean checked = defined(echo.f)"
@@ -324,3 +322,20 @@ def test_unused_input_orders_calls_through_sections_and_indices(run_source, tmp_
             output {{ Array[File] reports = report.f }} }}""")
 
     assert [path.read_text() for path in tmp_path.rglob("report.txt")] == ["good\n"]
+
+
+@pytest.mark.parametrize(
+    ("output", "declaration", "inputs"),
+    [
+        ('Int n = read_json("f")', "", "f = check.f"),
+        ('Int n = read_json("f")', "", "ready = defined(check.f)"),
+        ("", "Boolean passed = read_boolean(check.f)", "f = check.f, ready = passed"),
+        ("", "", "f = check.f, ready = read_boolean(check.f)"),
+    ],
+)
+def test_sample_that_references_a_failed_expression_is_never_released(list_releases, output, declaration, inputs):
+    releases = list_releases(f"""task check {{ command <<< echo NA > f >>> output {{ File f = "f" {output} }} }}
+      task report {{ input {{ File? f Boolean? ready }} command <<< >>> }}
+      workflow w {{ call check {declaration} scatter (s in ["a"]) {{ call report {{ {inputs} }} }} }}""")
+
+    assert releases and not any(releases)

@@ -224,7 +224,6 @@ class Evaluator:
         self._libraries: dict[str, _Library] = {}
         self._map_indexes: dict[int, tuple[Value.Map, _MapIndex]] = {}  # By id, which the reference keeps unique.
         self._referring_values: dict[int, tuple[PartialValue, bool]] = {}  # Likewise.
-        self._producers: dict[int, tuple[Value.Base, list[str], bool]] = {}  # Likewise.
 
     def evaluate(self, expression: Expr.Base, scope: Scope) -> PartialValue:
         """Raises miniwdl's RuntimeError if the expression fails."""
@@ -269,20 +268,6 @@ class Evaluator:
             is_referring = can_contain_outputs(value) or any(iterate_referenced_outputs(value, self.files))
             self._referring_values[id(value)] = value, is_referring
         return self._referring_values[id(value)][1]
-
-    def list_producer_ids(self, value: Value.Base) -> list[str]:
-        """Return the tasks whose outputs value has as paths or within texts."""
-        return self._index_producers(value)[1]
-
-    def are_producers_committed(self, value: Value.Base) -> bool:
-        return self._index_producers(value)[2]
-
-    def _index_producers(self, value: Value.Base) -> tuple[Value.Base, list[str], bool]:
-        if id(value) not in self._producers:
-            outputs = chain(iterate_outputs(value), iterate_referenced_outputs(value, self.files))
-            task_ids = list(dict.fromkeys(output.task_id for output in outputs))
-            self._producers[id(value)] = value, task_ids, all(map(self.files.is_committed, task_ids))
-        return self._producers[id(value)]
 
     def check_paths(self, value: Value.Base, value_type: Type.Base, scope: Scope) -> Value.Base:
         """Replace each missing path with None, or raise if value_type does not allow that."""

@@ -3,17 +3,26 @@
 import os
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Set
+from contextlib import suppress
 from graphlib import TopologicalSorter
 from typing import NamedTuple, TypeVar
 
 from WDL import Error, Expr, Tree, Type, Value
 
 from forerun.wdl.calls import CallOptions, TaskCall, TaskLine
+from forerun.wdl.dependencies import (
+    Dependencies,
+    create_dependencies,
+    find_dependencies,
+    gather_dependencies,
+    list_itemized_names,
+    merge_dependencies,
+)
 from forerun.wdl.document import describe_error
 from forerun.wdl.evaluation import Evaluator, Scope, iterate_nodes, list_items
 from forerun.wdl.files import RunFiles
 from forerun.wdl.labels import LabelTable, can_name_group, format_segment
-from forerun.wdl.ordering import list_inspected_names, list_ordering_inputs
+from forerun.wdl.ordering import BLOCKED, SATISFIED, UNVERIFIED, Prerequisites, TaskGraph, merge_prerequisites
 from forerun.wdl.paths import CallOutput, resolve_host_path
 from forerun.wdl.preconditions import can_fail
 from forerun.wdl.references import can_embed_path, can_return_reference
@@ -28,6 +37,7 @@ from forerun.wdl.values import (
     convert_parts,
     create_array,
     has_paths,
+    has_type,
     iterate_outputs,
     require_value,
     rewrite_paths,
@@ -46,6 +56,7 @@ class Position(NamedTuple):
     group: str | None = None
     indices: tuple[int, ...] = ()  # In the scatters inside the outermost one.
     predecessor_ids: tuple[str, ...] = ()  # The tasks that `after` clauses name.
+    prerequisites: Prerequisites = SATISFIED  # Of the enclosing sections and calls.
 
     @property
     def step(self) -> str:
@@ -55,6 +66,15 @@ class Position(NamedTuple):
     def task_id(self) -> str:
         name = "-".join([self.step, *map(str, self.indices)])
         return f"{format_segment(self.group)}/{name}" if self.group else name
+
+    def add_prerequisites(self, *added: Prerequisites) -> "Position":
+        return self._replace(prerequisites=merge_prerequisites([self.prerequisites, *added]))
+
+
+class ExpandedCall(NamedTuple):
+    outputs: Values
+    dependencies: Dependencies  # Of a reference to the call, or to an output that output_dependencies lacks.
+    output_dependencies: Mapping[str, Dependencies] = {}
 
 
 class Expansion:
@@ -84,32 +104,37 @@ class Expansion:
         self.unverified_groups: set[str] = set()  # With an unknown value whose evaluation can fail.
         self._incomplete_groups: set[str] = set()
         self._options = options
+        self._graph = TaskGraph(files.failed_ids)
+        self._task_prerequisites: dict[str, Prerequisites] = {}  # Of a reference to each task.
         position = Position((target.name,) if isinstance(target, Tree.Task) else ())
-        self.outputs = self.expand_call(target, inputs, position)
+        self.outputs = self.expand_call(target, inputs, {}, position).outputs
 
     def expand_call(
         self,
         callee: Tree.Workflow | Tree.Task,
         inputs: Values,
+        input_dependencies: Mapping[str, Dependencies],
         position: Position,
         unused_names: Set[str] = frozenset(),
-    ) -> Values:
+    ) -> ExpandedCall:
+        itemized_names = list_itemized_names(callee) if isinstance(callee, Tree.Workflow) else ()
+        position = position.add_prerequisites(
+            *(each.common if name in itemized_names else each.total for name, each in input_dependencies.items())
+        )
         defaulted = _list_defaulted_inputs(callee)
         inputs = {
             name: each for name, each in inputs.items() if not (isinstance(each, Value.Null) and name in defaulted)
         }
         if isinstance(callee, Tree.Task):
             outputs = self.catch_errors(position, lambda: self._expand_task(callee, inputs, position, unused_names))
-            if outputs is not None:
-                return outputs
-            names = {name for name, each in inputs.items() if self.evaluator.can_name_outputs(each)}
-            return _describe_pending_outputs(callee, names)
-        scope = _WorkflowScope(self, callee, callee, inputs, position)
+            if outputs is None:
+                names = {name for name, each in inputs.items() if self.evaluator.can_name_outputs(each)}
+                outputs = _describe_pending_outputs(callee, names)
+            return ExpandedCall(outputs, create_dependencies(self._task_prerequisites.get(position.task_id, BLOCKED)))
+        scope = _WorkflowScope(self, callee, callee, inputs, input_dependencies, position)
         for path in _sort_nodes(callee):
             scope.expand_node(*path)
-        if callee.outputs is None:
-            return {binding.name: scope.get_value(binding.name) for binding in callee.effective_outputs}
-        return {each.name: scope.get_value(each.name) for each in callee.outputs}
+        return scope.collect_outputs()
 
     def list_incomplete_groups(self) -> set[str]:
         """Return the groups that have a failed expression or may lack a call."""
@@ -136,12 +161,20 @@ class Expansion:
     def _expand_task(self, task: Tree.Task, inputs: Values, position: Position, unused_names: Set[str]) -> Values:
         added_outputs = self._added_outputs.get(position.task_id, ())
         call = TaskCall(self.evaluator, self._options, task, position.task_id, inputs, unused_names, added_outputs)
-        call.line["inputs"] = list(dict.fromkeys([*call.line["inputs"], *position.predecessor_ids]))
+        task_id, prerequisites = position.task_id, position.prerequisites
+        input_ids = [*call.line["inputs"], *position.predecessor_ids]
+        call.line["inputs"] = self._graph.add_task(task_id, input_ids, prerequisites, position.group is not None)
         self.lines.append(call.line | {"step": position.step} | ({"group": position.group} if position.group else {}))
         self.commands[position.task_id] = call.command
         outputs = call.evaluate_outputs()
-        if position.group and call.has_unchecked_outputs:
+        is_unverified = prerequisites.is_unverified or call.has_unchecked_outputs
+        if position.group and is_unverified:
             self.unverified_groups.add(position.group)
+        has_succeeded = self.evaluator.files.is_committed(task_id) and not call.has_unchecked_outputs
+        if has_succeeded:
+            self._task_prerequisites[task_id] = UNVERIFIED if is_unverified else SATISFIED
+        else:
+            self._task_prerequisites[task_id] = Prerequisites(task_id, is_unverified=is_unverified)
         return outputs
 
 
@@ -189,6 +222,13 @@ def _has_named_scatter(node: Error.SourceNode) -> bool:
     if isinstance(node, Tree.Call):
         return isinstance(node.callee, Tree.Workflow) and _has_named_scatter(node.callee)
     return isinstance(node, Tree.Workflow | Tree.Conditional) and any(map(_has_named_scatter, node.body))
+
+
+@cache_by_identity
+def _has_scatter(node: Error.SourceNode) -> bool:
+    if isinstance(node, Tree.Call):
+        return isinstance(node.callee, Tree.Workflow) and _has_scatter(node.callee)
+    return isinstance(node, Tree.Scatter) or any(map(_has_scatter, node.children))
 
 
 @cache_by_identity
@@ -245,10 +285,12 @@ class _WorkflowScope(Scope):
         workflow: Tree.Workflow,
         block: Block,
         inputs: Values,
+        given_dependencies: Mapping[str, Dependencies],
         position: Position,
         parent: "_WorkflowScope | None" = None,
         variables: Values | None = None,
     ) -> None:
+        """given_dependencies are those of a workflow's inputs, or of an iteration's variables."""
         self.wdl_version, self.task_id = workflow.effective_wdl_version, position.task_id
         if parent is not None:
             self.directory = parent.directory
@@ -258,9 +300,10 @@ class _WorkflowScope(Scope):
         self._inputs, self._position, self._parent = inputs, position, parent
         self._producers = _index_producers(block)
         self._values = dict(variables or {})
-        self._call_outputs: dict[str, Values] = {}
+        self._given_dependencies = given_dependencies
+        self._dependencies = {name: given_dependencies[name] for name in self._values}
+        self._calls: dict[str, ExpandedCall] = {}
         self._task_ids: dict[str, list[str]] = {}  # Of each call that is completely expanded.
-        self._inspected_ids: dict[int, list[str]] = {}  # By the id of an expression.
         self._iterations: dict[int, list[_WorkflowScope] | None] = {}
         self._pending_sections: set[int] = set()  # Whose one iteration only stands for the unknown ones.
 
@@ -279,6 +322,40 @@ class _WorkflowScope(Scope):
             self._values[name] = self._evaluate_name(name)
         return self._values[name]
 
+    def get_dependencies(self, name: str) -> Dependencies:
+        """name is that of a value or a call. The prerequisites of the scope that defines it may be left out."""
+        if name not in self._dependencies:
+            first_name, _, output_name = name.partition(".")
+            node = self._producers.get(first_name)
+            if isinstance(node, Tree.Call):
+                self._get_call_outputs(node)
+                call = self._calls[node.name]
+                return call.output_dependencies.get(output_name, call.dependencies)
+            if isinstance(node, Tree.Decl):
+                self.get_value(name)  # Also records its dependencies.
+            elif isinstance(node, Tree.Scatter | Tree.Conditional):
+                self._dependencies[name] = self._gather_dependencies(node, name)
+            else:
+                assert self._parent is not None, name
+                return self._parent.get_dependencies(name)
+        return self._dependencies[name]
+
+    def collect_outputs(self) -> ExpandedCall:
+        """Each output of a workflow depends on all of its nodes, unless that would let one sample block the others."""
+        workflow, inherited = self._workflow, self._position.prerequisites
+        total = merge_prerequisites([inherited, *(self.get_dependencies(name).total for name in self._producers)])
+        has_samples = self._position.group is None and _has_scatter(workflow)
+        completion = Dependencies(total, inherited if has_samples else total)
+        if workflow.outputs is None:
+            types = {binding.name: binding.value for binding in workflow.effective_outputs}
+        else:
+            types = {each.name: each.type for each in workflow.outputs}
+        dependencies = {}
+        for name, value_type in types.items():
+            added = create_dependencies(inherited) if has_samples and has_paths(value_type) else completion
+            dependencies[name] = merge_dependencies([self.get_dependencies(name), added])
+        return ExpandedCall({name: self.get_value(name) for name in types}, completion, dependencies)
+
     def resolve_path(self, path: str) -> str:
         return resolve_host_path(self.directory, path)
 
@@ -293,6 +370,12 @@ class _WorkflowScope(Scope):
             return outputs[output_name] if output_name in outputs else _index_pending_outputs(node).get(name, Unknown())
         if isinstance(node, Tree.Decl):
             value = self._expansion.catch_errors(self._position, lambda: self._evaluate_declaration(node))
+            given = self._given_dependencies.get(name, Dependencies())
+            if value is None:
+                given = create_dependencies(BLOCKED)
+            elif node.expr:
+                given = merge_dependencies([given, self._find_value_dependencies(node.expr, value, node.type)])
+            self._dependencies[name] = given
             return Unknown() if value is None else value
         assert isinstance(node, Tree.WorkflowSection)
         if (iterations := self._get_iterations(node)) is None:
@@ -307,11 +390,36 @@ class _WorkflowScope(Scope):
             return self._inputs[declaration.name]
         if declaration.expr is None:
             return Value.Null()
-        evaluator, group = self._expansion.evaluator, self._position.group
-        value = self._convert_value(evaluator.evaluate(declaration.expr, self), declaration.type)
-        if group and isinstance(value, Unknown) and can_fail(evaluator, self, declaration.expr, declaration.type):
-            self._expansion.unverified_groups.add(group)
-        return value
+        return self._convert_value(self._expansion.evaluator.evaluate(declaration.expr, self), declaration.type)
+
+    def _find_value_dependencies(self, expression: Expr.Base, value: PartialValue, target: Type.Base) -> Dependencies:
+        """If expression, whose value of the type target is value, can still fail, its group is unverified too."""
+        dependencies = self._find_dependencies(expression)
+        if not (isinstance(value, Unknown) and can_fail(self._expansion.evaluator, self, expression, target)):
+            return dependencies
+        if self._position.group:
+            self._expansion.unverified_groups.add(self._position.group)
+        return dependencies.add_prerequisites(UNVERIFIED)
+
+    def _find_dependencies(self, expression: Expr.Base) -> Dependencies:
+        return find_dependencies(expression, self.get_dependencies, self._evaluate_operand)
+
+    def _evaluate_operand(self, expression: Expr.Base) -> PartialValue:
+        """expression may lie in a branch that is not chosen."""
+        evaluator = self._expansion.evaluator
+        with evaluator.files.discard_reads(), suppress(Error.RuntimeError, FileNotFoundError):
+            return evaluator.evaluate(expression, self)
+        return Unknown()
+
+    def _gather_dependencies(self, section: Tree.Scatter | Tree.Conditional, name: str) -> Dependencies:
+        if (iterations := self._get_iterations(section)) is None:
+            return create_dependencies(BLOCKED)
+        own = self._find_dependencies(section.expr)
+        items = [each.get_dependencies(name).add_prerequisites(each._position.prerequisites) for each in iterations]
+        if isinstance(section, Tree.Conditional):
+            return merge_dependencies(items).add_prerequisites(own.total)
+        gathered = gather_dependencies(items, are_samples=self._position.group is None)
+        return merge_dependencies([gathered, own._replace(get_part=None)])
 
     def _convert_value(self, value: PartialValue, value_type: Type.Base) -> PartialValue:
         """Coerce value, and check and resolve its paths."""
@@ -328,15 +436,15 @@ class _WorkflowScope(Scope):
         return rewrite_paths(checked, lambda path: self.resolve_path(path.value))
 
     def _get_call_outputs(self, call: Tree.Call) -> Values:
-        if call.name not in self._call_outputs:
+        if call.name not in self._calls:
             position = self._position._replace(calls=(*self._position.calls, call.name))
-            outputs = self._expansion.catch_errors(position, lambda: self._expand_call(call, position))
-            self._call_outputs[call.name] = outputs or {}
-            if outputs is None:
+            expanded = self._expansion.catch_errors(position, lambda: self._expand_call(call, position))
+            self._calls[call.name] = expanded or ExpandedCall({}, create_dependencies(BLOCKED))
+            if expanded is None:
                 self._record_unexpanded_node(call)
-        return self._call_outputs[call.name]
+        return self._calls[call.name].outputs
 
-    def _expand_call(self, call: Tree.Call, position: Position) -> Values:
+    def _expand_call(self, call: Tree.Call, position: Position) -> ExpandedCall:
         if isinstance(call, Tree.CallTry):
             raise Error.EvalError(call, "a call that may fail (`try`) is not supported")
         assert call.callee
@@ -345,51 +453,23 @@ class _WorkflowScope(Scope):
             name: self._convert_value(self._expansion.evaluator.evaluate(expression, self), input_types[name])
             for name, expression in call.inputs.items()
         }
+        dependencies = {
+            name: self._find_value_dependencies(expression, inputs[name], input_types[name])
+            for name, expression in call.inputs.items()
+        }
         prefix = f"{call.name}."
         inputs |= {name.removeprefix(prefix): value for name, value in self._inputs.items() if name.startswith(prefix)}
         predecessor_names = () if self._expansion.visits_pending_nodes else call.after
         predecessor_ids = [task_id for name in predecessor_names for task_id in self._list_task_ids(name)]
-        if not self._expansion.visits_pending_nodes:
-            predecessor_ids += self._iterate_ordering_ids(call, inputs)
+        position = position.add_prerequisites(*(self.get_dependencies(name).total for name in predecessor_names))
         position = position._replace(predecessor_ids=(*position.predecessor_ids, *predecessor_ids))
         expansion = self._expansion
         line_count, gap_count = len(expansion.lines), expansion.gap_count
-        outputs = expansion.expand_call(call.callee, inputs, position, _index_unused_outputs(self._workflow)[call.name])
+        unused_names = _index_unused_outputs(self._workflow)[call.name]
+        expanded = expansion.expand_call(call.callee, inputs, dependencies, position, unused_names)
         if expansion.gap_count == gap_count:
             self._task_ids[call.name] = [line["id"] for line in expansion.lines[line_count:]]
-        return outputs
-
-    def _iterate_ordering_ids(self, call: Tree.Call, inputs: Values) -> Iterator[str]:
-        """Yield the tasks behind the inputs that only order call. Raises PendingError while one of those is unknown."""
-        for name in list_ordering_inputs(call):
-            yield from self._expansion.evaluator.list_producer_ids(require_value(inputs[name]))
-            yield from self._list_inspected_ids(call.inputs[name])
-
-    def _list_inspected_ids(self, expression: Expr.Base) -> list[str]:
-        """Return the tasks whose files expression counts, tests or names, also through its variables.
-
-        Several tasks behind one name are awaited instead: in a scatter, the edges to them would be quadratic.
-        """
-        if id(expression) not in self._inspected_ids:
-            evaluator, task_ids = self._expansion.evaluator, list[str]()
-            for name in list_inspected_names(expression):
-                value = require_value(evaluator.evaluate(name, self))
-                if len(producer_ids := evaluator.list_producer_ids(value)) == 1:
-                    task_ids += producer_ids
-                elif not evaluator.are_producers_committed(value):
-                    raise PendingError
-            for node in iterate_nodes(expression):
-                if type(node) is Expr.Ident:
-                    task_ids += self._list_variable_ids(node.name)
-            self._inspected_ids[id(expression)] = list(dict.fromkeys(task_ids))
-        return self._inspected_ids[id(expression)]
-
-    def _list_variable_ids(self, name: str) -> list[str]:
-        if (node := self._producers.get(name)) is None and self._parent is not None:
-            return self._parent._list_variable_ids(name)
-        if isinstance(node, Tree.Decl) and node.expr and name not in self._inputs:
-            return self._list_inspected_ids(node.expr)
-        return []
+        return expanded
 
     def _list_task_ids(self, call_name: str) -> list[str]:
         """Return the tasks of a call in all iterations. Raises PendingError unless their success implies the call's."""
@@ -420,16 +500,27 @@ class _WorkflowScope(Scope):
         return self._iterations[id(section)]
 
     def _create_iterations(self, section: Tree.WorkflowSection) -> "list[_WorkflowScope]":
-        def create_scope(position: Position, variables: Values) -> _WorkflowScope:
-            return _WorkflowScope(self._expansion, self._workflow, section, self._inputs, position, self, variables)
-
         assert isinstance(section, Tree.Scatter | Tree.Conditional)
         value, position = self._expansion.evaluator.evaluate(section.expr, self), self._position
+        dependencies = self._find_dependencies(section.expr)
+
+        def create_scope(position: Position, index: int, item: PartialValue) -> _WorkflowScope:
+            variables, given, prerequisites = {}, {}, dependencies.total
+            if isinstance(section, Tree.Scatter):
+                part = given[section.variable] = dependencies.select_part(index)
+                variables[section.variable] = item
+                is_nested = any(has_type(each, (Type.Array, Type.Map)) for each in section.expr.type.parameters)
+                prerequisites = part.common if is_nested else part.total
+            position = position.add_prerequisites(prerequisites)
+            return _WorkflowScope(
+                self._expansion, self._workflow, section, self._inputs, given, position, self, variables
+            )
+
         if self._expansion.visits_pending_nodes and isinstance(value, Unknown) and value.items is None:
             self._pending_sections.add(id(section))
-            return [create_scope(position, {section.variable: Unknown()} if isinstance(section, Tree.Scatter) else {})]
+            return [create_scope(position, 0, Unknown())]
         if not isinstance(section, Tree.Scatter):
-            return [create_scope(position, {})] if require_value(value).value else []
+            return [create_scope(position, 0, value)] if require_value(value).value else []
         if (items := list_items(value)) is None:
             raise PendingError
         if position.group is not None:
@@ -437,4 +528,4 @@ class _WorkflowScope(Scope):
         else:
             labels = self._expansion.labels.get_labels(position.step, section.workflow_node_id, section.variable, items)
             positions = [position._replace(group=label) for label in labels]
-        return [create_scope(each, {section.variable: item}) for each, item in zip(positions, items, strict=True)]
+        return list(map(create_scope, positions, range(len(items)), items))

@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -27,6 +27,7 @@ class JobResults:
     file_sets: Mapping[str, FileSet] = field(default_factory=dict)  # By task id.
     publisher_ids: Mapping[str, Sequence[str]] = field(default_factory=dict)  # By the id of the call's task.
     read_file: Callable[[OutputFile], bytes] | None = None
+    failed_ids: Set[str] = frozenset()  # The tasks that failed or were blocked.
 
 
 class RunFiles:
@@ -37,6 +38,7 @@ class RunFiles:
         self._host_paths = host_paths
         host_paths.add_path(str(directory))
         self._results = results
+        self.failed_ids = results.failed_ids
         self._listings: dict[str, dict[str, list[OutputFile]]] = {}
         self._expected_outputs: set[tuple[CallOutput, bool]] = set()  # Each with whether it is a directory.
         self._kept_outputs: dict[str, Collection[CallOutput]] = {}  # By task id.

@@ -84,7 +84,9 @@ class JobSeries:
                 break
             self._record_failures(report, lines)
             file_sets = client.list_outputs(job_id)
-            self._expand_workflow(JobResults(file_sets, list_publisher_ids(lines, file_sets), client.read_file))
+            publisher_ids = list_publisher_ids(lines, file_sets)
+            failed_ids = {line["id"] for line in lines} - file_sets.keys()
+            self._expand_workflow(JobResults(file_sets, publisher_ids, client.read_file, failed_ids))
             self._check_convergence()
         if self.job_ids:
             self._supersede_earlier_jobs(client)

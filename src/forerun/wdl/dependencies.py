@@ -1,0 +1,187 @@
+"""Finds the workflow nodes on which an expression depends: those of every name in it, whatever its value.
+
+The one exception keeps samples independent. An item of a gathered array does not depend on the scatter's other
+iterations, also after a function has rearranged the array.
+"""
+
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import cache
+from typing import Any, NamedTuple
+
+from WDL import Expr, Tree, Value
+
+from forerun.wdl.evaluation import iterate_nodes, list_items
+from forerun.wdl.ordering import SATISFIED, Prerequisites, merge_prerequisites
+from forerun.wdl.values import PartialValue, PendingError, cache_by_identity, require_value
+
+Evaluate = Callable[[Expr.Base], PartialValue]
+PartGetter = Callable[[Any], "Dependencies"]  # Takes an index, a key or a member's name.
+
+# Item i of the result stems from item i of each operand. That makes item i of `range(length(x))` stand for `x[i]`.
+_ITEMWISE_FUNCTIONS = {"prefix", "suffix", "quote", "squote", "range", "length", "_add", "_sub", "min", "max"}
+
+
+class Dependencies(NamedTuple):
+    """The prerequisites of a value."""
+
+    total: Prerequisites = SATISFIED  # Of the whole value.
+    common: Prerequisites = SATISFIED  # Those of total on which every item or member depends.
+    get_part: PartGetter | None = None  # Returns the others of one part. May raise PendingError.
+
+    def select_part(self, key: object) -> "Dependencies":
+        try:
+            return (self.get_part(key) if self.get_part else Dependencies()).add_prerequisites(self.common)
+        except PendingError:
+            return create_dependencies(self.total)
+
+    def add_prerequisites(self, added: Prerequisites) -> "Dependencies":
+        return self if added is SATISFIED else merge_dependencies([self, create_dependencies(added)])
+
+
+def create_dependencies(prerequisites: Prerequisites) -> Dependencies:
+    return Dependencies(prerequisites, prerequisites)
+
+
+def merge_dependencies(operands: Sequence[Dependencies]) -> Dependencies:
+    """Each part of the result depends on the same part of every operand."""
+    total = merge_prerequisites(each.total for each in operands)
+    if not (separable := [each for each in operands if each.common is not each.total]):
+        return create_dependencies(total)
+    getters = [each.get_part for each in separable if each.get_part]
+    return Dependencies(
+        total,
+        merge_prerequisites(each.common for each in operands),
+        getters[0] if len(getters) == 1 else lambda key: merge_dependencies([get_part(key) for get_part in getters]),
+    )
+
+
+def gather_dependencies(items: Sequence[Dependencies], are_samples: bool = False) -> Dependencies:
+    total = merge_prerequisites((each.total for each in items), are_samples)
+    return Dependencies(total, SATISFIED, lambda index: items[index] if index in range(len(items)) else Dependencies())
+
+
+def find_dependencies(
+    expression: Expr.Base, get_dependencies: Callable[[str], Dependencies], evaluate: Evaluate
+) -> Dependencies:
+    """get_dependencies takes a name. evaluate must return Unknown for an expression that fails."""
+    if isinstance(expression, Expr.Ident):
+        return get_dependencies(expression.name)
+    children = [child for child in expression.children if isinstance(child, Expr.Base)]
+    operands = [find_dependencies(child, get_dependencies, evaluate) for child in children]
+    merged = operands[0] if len(operands) == 1 else merge_dependencies(operands)
+    if merged.common is merged.total:
+        return merged
+    match expression:
+        case Expr.Get(member=member):
+            return merged.select_part(member) if member else merged
+        case Expr.Array():
+            return _combine_parts(dict(enumerate(operands)))
+        case Expr.Pair():
+            return _combine_pair(*operands)
+        case Expr.Struct(members=members):
+            return _combine_parts(dict(zip(members, operands, strict=True)))
+        case Expr.Map():
+            keys = merge_prerequisites(each.total for each in operands[::2])
+            return merged._replace(get_part=lambda key: merged).add_prerequisites(keys)
+        case Expr.IfThenElse():
+            return merge_dependencies(operands[1:]).add_prerequisites(operands[0].total)
+        case Expr.Apply(function_name="select_first", arguments=[Expr.Array(items=items), *_]):
+            return merge_dependencies([*map(operands[0].select_part, range(len(items))), *operands[1:]])
+        case Expr.Apply(function_name="_at") if isinstance(key := evaluate(children[1]), Value.Base):
+            return operands[0].select_part(_get_key(key)).add_prerequisites(operands[1].total)
+        case Expr.Apply(function_name=name) if name in _ITEMWISE_FUNCTIONS:
+            return merged
+        case Expr.Apply(function_name=name):
+            if get_part := _rearrange_parts(name, operands, cache(lambda index: evaluate(children[index]))):
+                return merged._replace(get_part=get_part)
+    return create_dependencies(merged.total)
+
+
+@cache_by_identity
+def list_itemized_names(workflow: Tree.Workflow) -> set[str]:
+    """Return the names from which workflow takes single items, by an index or a scatter."""
+    declarations, roots = {}, list[Expr.Base]()
+    for node in iterate_nodes(workflow):
+        match node:
+            case Tree.Decl(name=name, expr=Expr.Base() as expression):
+                declarations[name] = expression
+            case Tree.Scatter(expr=expression) | Expr.Apply(function_name="_at", arguments=[expression, _]):
+                roots.append(expression)
+            case Tree.Call(callee=Tree.Workflow() as callee, inputs=inputs):
+                roots += [inputs[name] for name in inputs.keys() & list_itemized_names(callee)]
+    names: set[str] = set()
+    while added := {node.name for root in roots for node in iterate_nodes(root) if type(node) is Expr.Ident} - names:
+        names |= added
+        roots = [declarations[name] for name in added & declarations.keys()]
+    return names
+
+
+def _get_key(key: Value.Base) -> object:
+    """miniwdl also accepts compound keys, whose values are not hashable."""
+    return key.value if isinstance(key.value, str | int | float) else str(key)
+
+
+def _combine_parts(parts: Mapping[Any, Dependencies]) -> Dependencies:
+    return merge_dependencies(list(parts.values()))._replace(get_part=lambda key: parts.get(key, Dependencies()))
+
+
+def _combine_pair(left: Dependencies, right: Dependencies) -> Dependencies:
+    return _combine_parts({"left": left, "right": right})
+
+
+def _rearrange_parts(
+    function_name: str, operands: list[Dependencies], evaluate_argument: Callable[[int], PartialValue]
+) -> PartGetter | None:
+    """Return get_part for the result of a function, if it only moves items. evaluate_argument takes a position."""
+    first, last = operands[0], operands[-1]
+
+    @cache
+    def index_sources() -> dict[object, list[Dependencies]]:
+        sources: dict[object, list[Dependencies]] = {}
+        for key, source in _iterate_sources(function_name, first, evaluate_argument(0)):
+            sources.setdefault(key, []).append(source)
+        return sources
+
+    def get_cross_item(index: int) -> Dependencies:
+        row, column = divmod(index, len(require_value(evaluate_argument(1)).value) or 1)
+        return _combine_pair(first.select_part(row), last.select_part(column))
+
+    def get_chunk(index: int) -> Dependencies:
+        size = require_value(evaluate_argument(1)).value
+        indices = range(len(require_value(evaluate_argument(0)).value))[index * size : (index + 1) * size]
+        return gather_dependencies(list(map(first.select_part, indices)))
+
+    match function_name:
+        case "chunk":
+            return get_chunk
+        case "zip":
+            return lambda index: _combine_pair(first.select_part(index), last.select_part(index))
+        case "cross":
+            return get_cross_item
+        case "select_all" | "flatten" | "as_map" | "as_pairs" | "keys" | "values":
+            return lambda key: merge_dependencies(index_sources().get(key, []))
+        case "collect_by_key" | "transpose" | "unzip":
+            return cache(lambda key: gather_dependencies(index_sources().get(key, []), first.total.sample_count > 0))
+    return None
+
+
+def _iterate_sources(name: str, operand: Dependencies, value: PartialValue) -> Iterable[tuple[object, Dependencies]]:
+    """Pair each part of operand with the part of the result of the function name that holds it."""
+    if name in ("as_pairs", "keys", "values"):
+        parts = (operand.select_part(_get_key(key)) for key, _ in require_value(value).value)
+        return enumerate(_combine_pair(Dependencies(), each) if name == "as_pairs" else each for each in parts)
+    items = [(item, operand.select_part(index)) for index, item in enumerate(_require_items(value))]
+    if name == "select_all":
+        return enumerate(part for item, part in items if not isinstance(require_value(item), Value.Null))
+    if name == "unzip":
+        return ((member, part.select_part(member)) for _, part in items for member in ("left", "right"))
+    if name in ("as_map", "collect_by_key"):
+        return ((_get_key(require_value(item).value[0]), part.select_part("right")) for item, part in items)
+    cells = ((column, part.select_part(column)) for row, part in items for column in range(len(_require_items(row))))
+    return cells if name == "transpose" else enumerate(part for _, part in cells)
+
+
+def _require_items(value: PartialValue) -> list[PartialValue]:
+    if (items := list_items(value)) is None:
+        raise PendingError
+    return items

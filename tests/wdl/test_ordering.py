@@ -1,0 +1,268 @@
+"""A call commits exactly if the calls that it references have, apart from other samples' items of a gathered array."""
+
+import re
+from functools import cache
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+import WDL
+from WDL import Tree
+
+from forerun import ForerunError
+from forerun.wdl import ordering
+from forerun.wdl.calls import CallOptions
+from forerun.wdl.document import Invocation
+from forerun.wdl.expansion import Expansion
+from forerun.wdl.files import JobResults, RunFiles
+from forerun.wdl.labels import LabelTable
+from tests.wdl.test_workflows import read_ledger
+
+LIBRARY = """version 1.2
+struct Holder { File? f Int n Array[File]? files }
+task t {
+  input { String tag File? file Boolean ready = true Int disk = 1 Boolean flag = true Array[File] files = [] }
+  command <<< echo ~{flag} > out; case tag=~{tag} in *fails) exit 1; esac >>>
+  runtime { disks: disk }
+  output { File f = "out" Int n = 1 }
+}
+workflow nested {
+  input { String tag File? file Boolean ready = true Int disk = 1 Boolean flag = true Array[File] files = [] }
+  call t as side { tag }
+  call t { tag = "inner", file }
+  output { File f = t.f Int n = 1 }
+}"""
+COHORT = """version 1.2
+import "library.wdl"
+workflow cohort {
+  input { Array[String] tags Array[File] files Array[File] ready = [] }
+  scatter (i in range(length(tags))) { call library.t { tag = tags[i], file = files[i] } }
+  call library.t as summary { tag = "inner", files = t.f }
+  output { Array[File] f = t.f Array[String] names = tags Boolean done = true }
+}"""
+IMPORTS = 'import "../library.wdl" import "../cohort.wdl"\n'
+SAMPLES = range(3)
+
+# Each is sample i's item of the gathered array `@.f`.
+ITEMS = [
+    "@.f[i]",
+    "select_all(@.f)[i]",
+    "flatten([@.f, @.f])[i + 3]",
+    "zip(ids, @.f)[i].right",
+    "cross(@.f, [1, 2])[2 * i + 1].left",
+    "transpose([@.f, @.f])[i][1]",
+    "unzip(zip(@.f, ids)).left[i]",
+    "as_map(zip(ids, @.f))[ids[i]]",
+    "as_pairs(as_map(zip(ids, @.f)))[i].right",
+    "values(as_map(zip(ids, @.f)))[i]",
+    "collect_by_key(zip(ids, @.f))[ids[i]][0]",
+    "chunk(@.f, 2)[i / 2][i % 2]",
+    "select_first([@.f, []])[i]",
+    "(if i < 0 then [] else @.f)[i]",
+    '{"key": @.f}["key"][i]',
+    "(1, @.f).right[i]",
+]
+# Each is true, whatever the file `@` holds.
+CONDITIONS = [
+    "defined(@)",
+    'basename(@) == "out"',
+    "size(@) >= 0",
+    "length([@]) == 1",
+    "(true || defined(@))",
+    "(if true then true else defined(@))",
+    "(@, true).right",
+    "[defined(@), true][1]",
+    '"~{@}" != ""',
+]
+
+
+@pytest.fixture
+def write_workflow(tmp_path):
+    (tmp_path / "library.wdl").write_text(LIBRARY)
+    (tmp_path / "cohort.wdl").write_text(COHORT)
+    (tmp_path / "source").mkdir()
+
+    def write_body(body):
+        text = f'version 1.2\n{IMPORTS}workflow w {{ Array[String] ids = ["a", "b", "c"]\n{body}\noutput {{}} }}'
+        (path := tmp_path / "source/main.wdl").write_text(text)
+        return path
+
+    return write_body
+
+
+def generate_body(random):
+    """Within a scatter, it uses only the iteration's own item of a gathered array."""
+    shared_files, shared_flags, gathered_calls, gathered_flags, blocks, failed_tags = [], ["true"], [], [], [], set()
+    for block_index in range(6):
+        is_scatter = random.random() < 0.6
+        files, flags, lines = shared_files, shared_flags, []
+        whole_flags = [f"length({name}.f) == 3" for name in gathered_calls]
+        if is_scatter:
+            files = files + [random.choice(ITEMS).replace("@", name) for name in gathered_calls]
+            flags, whole_flags = flags + [f"{name}[i]" for name in gathered_flags], []
+            collection = random.choice(["ids", "ids", *(f"{name}.f" for name in gathered_calls)])
+        for name in (f"c{block_index}_{index}" for index in range(random.randint(1, 2))):
+            candidates = flags + whole_flags + [random.choice(CONDITIONS).replace("@", file) for file in files]
+            flag, condition, variable = random.choices(candidates, k=3)
+            inputs = [f"ready = {flag}", f"flag = {flag}", f"disk = if {flag} then 1 else 2"]
+            inputs = random.sample(inputs, random.randint(0, 1))
+            inputs += [f"file = {random.choice(files)}"] if files and random.random() < 0.4 else []
+            index, failed_index = "i" if is_scatter else "0", random.randrange(9)
+            failed_tags.add(f"{name}-{failed_index}")
+            inputs.append(f'tag = "{name}-~{{{index}}}" + (if {index} == {failed_index} then "fails" else "")')
+            call = f"call library.{random.choice(['t', 't', 'nested'])} as {name} {{ {', '.join(inputs)} }}"
+            if random.random() < 0.3:
+                lines.append(f"if ({condition}) {{ {call} Boolean {name}_defined = defined({name}.f) }}")
+                variable = f"select_first([{name}_defined, true])"
+            else:
+                lines.append(call)
+                files.append(f"{name}.f")
+                flags.append(f"{name}.n == 1")
+                gathered_calls += [name] * is_scatter
+            lines.append(f"Boolean {name}_flag = {variable}")
+            flags.append(f"{name}_flag")
+            gathered_flags += [f"{name}_flag"] * is_scatter
+        text = "\n".join(lines)
+        blocks.append(f"scatter (i in range(length({collection}))) {{\n{text}\n}}" if is_scatter else text)
+    return "\n".join(blocks), failed_tags
+
+
+def list_expected_tags(path, failed_tags):
+    """The reference: miniwdl's dependency graph, with one instance of a scattered node for each sample."""
+    nodes = {}
+
+    def add_nodes(body, section_ids, is_scattered):
+        for node in body:
+            has_samples = is_scattered or isinstance(node, Tree.Scatter)
+            dependency_ids = [re.sub("^(gather-)+", "", each) for each in node.workflow_node_dependencies]
+            nodes[node.workflow_node_id] = node, dependency_ids + section_ids, has_samples
+            add_nodes(getattr(node, "body", ()), [node.workflow_node_id], has_samples)
+
+    @cache
+    def has_succeeded(node_id, sample):
+        node, dependency_ids, has_samples = nodes[node_id]
+        if isinstance(node, Tree.Call) and f"{node.name}-{sample * has_samples}" in failed_tags:
+            return False
+        samples = [sample] if has_samples else SAMPLES
+        return all(has_succeeded(each, index) for each in dependency_ids for index in samples)
+
+    add_nodes(WDL.load(str(path)).workflow.body, [], False)
+    return {
+        f"{node.name}-{sample * has_samples}"
+        for node_id, (node, _, has_samples) in nodes.items()
+        for sample in SAMPLES
+        if isinstance(node, Tree.Call) and has_succeeded(node_id, sample)
+    }
+
+
+def list_tags(commands):
+    return {re.search(r"tag=(\S+)", command)[1] for command in commands} - {"inner"}
+
+
+def simulate_jobs(path):
+    """Return the tags of the calls that each job commits."""
+    invocation, labels, results, jobs, lines = Invocation(path, {}), LabelTable(), JobResults(), [], []
+    file_set = SimpleNamespace(files=[SimpleNamespace(path="@work/out", size=1)])
+    while True:
+        files = RunFiles(path.parent / "files", invocation.host_paths, results)
+        expansion = Expansion(invocation.target, invocation.inputs, files, CallOptions(), labels)
+        assert not expansion.errors
+        if expansion.lines == lines:
+            assert expansion.is_complete or results.failed_ids
+            return jobs
+        assert all(line in expansion.lines for line in lines), "a changed line would not be reused"
+        lines, file_sets = expansion.lines, {}
+        for line in lines:
+            if "fails in" not in line["command"] and file_sets.keys() >= set(line["inputs"]):
+                file_sets[line["id"]] = file_set
+        results = JobResults(file_sets, failed_ids=expansion.commands.keys() - file_sets.keys())
+        jobs.append(list_tags(expansion.commands[task_id] for task_id in file_sets))
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_generated_workflow_commits_the_calls_of_the_reference(write_workflow, seed):
+    body, failed_tags = generate_body(Random(seed))
+    path = write_workflow(body)
+
+    jobs = simulate_jobs(path)
+
+    assert jobs[-1] == set().union(*jobs) == list_expected_tags(path, failed_tags), body
+
+
+@pytest.mark.parametrize("seed", range(60, 63))
+def test_generated_workflow_commits_the_calls_of_the_reference_on_a_cluster(write_workflow, run_source, tmp_path, seed):
+    body, failed_tags = generate_body(Random(seed))
+    path = write_workflow(body)
+
+    with pytest.raises(ForerunError, match="Repeat to continue"):
+        run_source(path.read_text().partition("\n")[2])
+
+    ledger = read_ledger(next((tmp_path / "runs").glob("*-w")))
+    assert list_tags(line["command"] for line in ledger.values()) == list_expected_tags(path, failed_tags)
+
+
+ALIGN = 'scatter (tag in ["inner", "fails", "inner"]) { call library.t as align { tag } }\n'
+REPORT = "call library.t { tag = ids[i], %s }"
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        *(f"scatter (i in range(3)) {{ {REPORT} }}" % f"ready = defined({each})" for each in ITEMS),
+        f"Array[Int] indices = range(length(@.f)) scatter (i in indices) {{ {REPORT % 'disk = indices[i]'} }}",
+        "scatter (pair in zip(ids, @.f)) { call library.t { tag = pair.left } }",
+        """scatter (f in @.f) { Holder holder = Holder { f: f, n: 1 } }
+        scatter (i in range(3)) { call library.t { tag = ids[i], disk = holder[i].n } }""",
+        """Holder holder = Holder { n: 1, files: @.f }
+        scatter (i in range(3)) {
+          call library.t { tag = ids[i], ready = defined(select_first([holder.files])[i]) } }""",
+        "call cohort.cohort as c { tags = ids, files = @.f }",
+        """call cohort.cohort as c { tags = ["inner", "inner", "inner"], files = @.f }
+        scatter (i in range(3)) { call library.t { tag = ids[i], file = c.f[i], ready = c.names[i] != "" } }""",
+        """scatter (f in @.f) { call library.t as next { tag = "inner", ready = defined(f) } }
+        scatter (pair in zip(ids, select_all(next.f))) { call library.t { tag = pair.left, file = pair.right } }""",
+    ],
+)
+def test_failed_sample_blocks_only_its_own_report(write_workflow, body):
+    assert simulate_jobs(write_workflow(ALIGN + body.replace("@", "align")))[-1] == {"a", "c"}
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        'if (length(align.f) == 3) { call library.t { tag = "report" } }',
+        """if (length(align.f) == 0) { call library.t as skipped { tag = "inner" } }
+        call library.t after skipped { tag = "report" }""",
+        "call cohort.cohort as c { tags = ids, files = [index.f, index.f, index.f], ready = align.f }",
+        """call cohort.cohort as c { tags = ["inner", "fails"], files = [index.f, index.f] }
+        scatter (tag in ids) { call library.t { tag, ready = c.done } }""",
+    ],
+)
+def test_failed_sample_blocks_a_reference_to_all_samples(write_workflow, body):
+    assert not any(simulate_jobs(write_workflow(f'{ALIGN} call library.t as index {{ tag = "inner" }} {body}')))
+
+
+def test_reference_to_an_ancestor_costs_no_job(write_workflow):
+    body = """call library.t as index { tag = "index" }
+      scatter (tag in ids) {
+        call library.t as align { tag, file = index.f }
+        call library.t as sort { tag, file = align.f, disk = ceil(size(align.f) + size(index.f)) }
+        File bam = select_first([sort.f, align.f])
+        call library.t { tag, file = bam, flag = basename(index.f) == "out", disk = align.n }
+      }
+      call library.t as joint { tag = "joint", files = bam }
+      scatter (f in align.f) { call library.t as report { tag = "report", file = joint.f } }"""
+
+    assert simulate_jobs(write_workflow(body)) == [{"index", "a", "b", "c", "joint", "report"}]
+
+
+def test_reference_of_each_sample_to_all_samples_takes_linear_time(write_workflow, monkeypatch):
+    visit, iterate_task_ids = Mock(side_effect=str), ordering._iterate_task_ids
+    monkeypatch.setattr(ordering, "_iterate_task_ids", lambda each: map(visit, iterate_task_ids(each)))
+    body = """scatter (i in range(100)) { call library.t as align { tag = "inner" } }
+      call library.t as joint { tag = "inner", files = align.f }
+      scatter (i in range(100)) { call library.t { tag = "~{i}", file = joint.f, disk = length(align.f) } }"""
+
+    assert len(simulate_jobs(write_workflow(body))[-1]) == 100
+    assert visit.call_count < 1000
