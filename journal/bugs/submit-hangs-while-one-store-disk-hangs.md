@@ -27,7 +27,7 @@ time in the queue did not count. So every other read between those stores waited
 
 **Rejected unbuilt.** A store whose writes hang could refuse reads. But a long flush looks the same, and that store may have the only copy.
 
-**What remains.** A publication whose workers are lost still waits up to 120 s for a hanging store, which may hold a checkpoint.
+A publication had [the same wait](publication-waits-for-one-hanging-store.md).
 
 **Cost.** One timer for each queued read; not measured. In three runs all 42 submissions ended within 14 s, of which 10 s are the detection of the hang.
 

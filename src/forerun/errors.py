@@ -24,10 +24,17 @@ class ClusterUnavailableError(ForerunError):
 class BlobUnavailableError(ClusterUnavailableError):
     """No source supplied the bytes of a digest."""
 
-    def __init__(self, message: str, unreachable_sources: Iterable[str] = (), digests: Iterable[bytes] = ()) -> None:
+    def __init__(
+        self,
+        message: str,
+        unreachable_sources: Iterable[str] = (),
+        digests: Iterable[bytes] = (),
+        slow_sources: Iterable[str] = (),
+    ) -> None:
         super().__init__(message)
         self.unreachable_sources = list(unreachable_sources)  # Addresses that did not answer. Not sent over RPC.
         self.digests = list(digests)  # Those that no source supplied. Not sent over RPC.
+        self.slow_sources = list(slow_sources)  # Addresses whose disk read timed out. Not sent over RPC.
 
 
 class FencedError(ForerunError):

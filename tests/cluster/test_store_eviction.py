@@ -7,9 +7,19 @@ from hashlib import sha256
 
 import pytest
 
+from forerun.errors import ClusterUnavailableError
 from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
 from forerun.net.tls import Role
-from forerun.sink.blob_protocol import BlobSet, StoreBlobs, StoreFullError, get_result_bucket, get_staging_bucket
+from forerun.sink.backup import back_up_sink
+from forerun.sink.blob_protocol import (
+    BlobSet,
+    FindMissingBlobs,
+    StoreBlobs,
+    StoreFullError,
+    get_result_bucket,
+    get_staging_bucket,
+)
+from forerun.sink.restore import restore_sink
 from tests.cluster.test_full_disks import MEGABYTE, mount_small_disk
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores, serve_worker_blobs
@@ -79,3 +89,22 @@ async def test_result_takes_the_space_of_an_abandoned_upload_first_and_then_evic
         assert await store.count_checkpoints() == CHECKPOINT_COUNT
         await wait_until(lambda: store.store_blobs(get_result_bucket(store.job), create_blobs(2)))
         assert await store.count_checkpoints() == CHECKPOINT_COUNT - 1
+
+
+@run_async
+async def test_restore_is_refused_before_it_uploads_retained_outputs_that_do_not_fit(tmp_path):
+    async with run_stores(tmp_path / "source") as source:
+        writer = await source.claim_partition(await source.submit_job("job"))
+        async with serve_worker_blobs(source, [os.urandom(2_000_000) for _ in range(3)]) as (sources, digests):
+            await writer.append_batch(dict.fromkeys(digests, sources), retained_digests=frozenset(digests))
+        await back_up_sink(source.client, tmp_path / "backup")
+    async with run_nearly_full_store(tmp_path / "target") as store:
+        await store.cluster.kill_stores("store-2")  # Every majority then includes store-0.
+        await store.cluster.submit_job("small")
+        jobs, client = await store.cluster.client.list_jobs(), store.cluster.client
+        client.blobs = store.cluster.connect(Role.CLIENT, outage_timeout_s=1).blobs
+        with pytest.raises(ClusterUnavailableError, match=r"the job needs 6\.0 MB"):
+            await restore_sink(client, tmp_path / "backup", job_ids=["job"])
+        assert await store.cluster.call_store(Role.STORE, FindMissingBlobs(digests), list[bytes]) == digests
+        assert await client.list_jobs() == jobs
+        assert await store.count_checkpoints() == CHECKPOINT_COUNT

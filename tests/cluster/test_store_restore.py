@@ -13,7 +13,14 @@ from forerun.errors import FencedError, InvalidInputError
 from forerun.net.tls import Role
 from forerun.sink.backup import back_up_sink
 from forerun.sink.backup_directory import BackupDirectory
-from forerun.sink.blob_protocol import CheckSpace, StoreFullError
+from forerun.sink.blob_protocol import (
+    BlobSet,
+    CheckSpace,
+    StoreBlobs,
+    StoreFullError,
+    get_staging_bucket,
+    get_submission_bucket,
+)
 from forerun.sink.restore import restore_sink
 from forerun.store.maintenance import REPAIR_INTERVAL_S
 from forerun.store.recovery.salvage import SalvagedSink
@@ -425,3 +432,64 @@ async def test_restored_retained_output_is_stored_once_and_repaired(tmp_path):
         target.start_nodes(*target.stores)
         await target.wait_until_ready()
         assert list(map(count_copies, target.stores)) == [1, 1, 1]
+
+
+async def back_up_and_delete_job(cluster, directory, retained_content):
+    """Return the staging bucket of the job, and the digest of its retained output."""
+    writer = await cluster.claim_partition(await cluster.submit_job("job"))
+    async with serve_worker_blobs(cluster, [retained_content]) as (sources, (digest,)):
+        await writer.append_batch({digest: sources}, retained_digests=frozenset([digest]))
+    await cluster.client.cancel_job("job")
+    await back_up_sink(cluster.client, directory)
+    await wait_until(lambda: count_holders(cluster, digest) == 3)
+    await cluster.client.delete_job("job")
+    await wait_until(lambda: not count_holders(cluster, digest))
+    return get_staging_bucket(get_submission_bucket("job", writer.job.bucket_key)), digest
+
+
+def count_holders(cluster, digest):
+    return sum(digest in cluster.list_blobs(name) for name in cluster.stores)
+
+
+async def restore_and_count_holders(cluster, directory, digest):
+    """Return how many stores hold digest as soon as the restored job is recorded."""
+    restore_job, holder_counts = cluster.client.restore_job, []
+
+    async def restore_and_count(*arguments):
+        await restore_job(*arguments)
+        holder_counts.append(count_holders(cluster, digest))
+
+    cluster.client.restore_job = restore_and_count
+    await restore_sink(cluster.client, directory)
+    return holder_counts[0]
+
+
+@run_async
+async def test_repeated_restore_brings_a_retained_output_from_one_store_to_a_majority(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        bucket, digest = await back_up_and_delete_job(cluster, tmp_path / "backup", content := os.urandom(5000))
+        await cluster.kill_stores("store-2")
+        (job,) = await cluster.client.list_jobs(deleted=True)
+        with cluster.client.blobs.hold_uploads(job.id, job.bucket_key):  # As the interrupted restore did.
+            await cluster.call_store(Role.STORE, StoreBlobs(bucket, BlobSet({digest: content})), int)
+        assert await restore_and_count_holders(cluster, tmp_path / "backup", digest) == 2
+
+
+@run_async
+async def test_restore_uploads_a_retained_output_again_after_the_replacement_of_its_stores(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        _, digest = await back_up_and_delete_job(cluster, tmp_path / "backup", os.urandom(5000))
+        stage_submission = cluster.client.blobs.stage_submission
+
+        async def stage_and_replace_disks(*arguments):
+            cluster.client.blobs.stage_submission = stage_submission
+            staged = await stage_submission(*arguments)
+            for name in [name for name in cluster.stores if digest in cluster.list_blobs(name)]:
+                await cluster.kill_stores(name)
+                cluster.replace_disk(name, None)
+                cluster.start_nodes(name)
+                await cluster.wait_until_ready()
+            return staged
+
+        cluster.client.blobs.stage_submission = stage_and_replace_disks
+        assert await restore_and_count_holders(cluster, tmp_path / "backup", digest) >= 2

@@ -18,9 +18,11 @@ import pytest
 
 from forerun.blobs.protocol import MAX_READ_S
 from forerun.errors import ClusterUnavailableError
+from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
 from forerun.net.tls import Role
 from forerun.sink.blob_protocol import CopyBlobs, FindMissingBlobs, InstallReceivedBlob, PublishBlobs, get_result_bucket
 from tests.harness.coroutines import run_async, wait_until
+from tests.harness.faulty_store import build_faulty_module
 from tests.harness.stalled_store import build_stalled_module, get_blocked_path, get_index_stall_path
 from tests.harness.stores import run_load, run_stores, serve_worker_blobs, wait_for_appends
 from tests.harness.support import run_forerun
@@ -97,6 +99,36 @@ async def test_copy_of_an_upload_does_not_wait_for_a_store_whose_reads_hang(tmp_
         get_index_stall_path((await start_stores(cluster))["store-0"]).touch()
         copy = cluster.call_store(Role.CLIENT, CopyBlobs("0" * 32, [bytes(32)]), list[bytes], "store-1")
         assert await asyncio.wait_for(copy, MAX_READ_S / 2) == [bytes(32)]
+
+
+@run_async
+async def test_publication_without_workers_does_not_wait_for_a_store_whose_reads_hang(tmp_path):
+    async with run_stores(tmp_path, start=False) as cluster:
+        stall_path = get_index_stall_path((await start_stores(cluster))["store-0"])
+        job, blobs = await cluster.submit_job("job"), cluster.scheduler.blobs
+        async with serve_worker_blobs(cluster, [b"checkpointed"]) as (sources, (digest,)):
+            await blobs.sync_checkpoints(
+                "store-0", SyncCheckpoints(job.key, [Checkpoint(0, {digest: 12}, sources)], [])
+            )
+        stall_path.touch()
+        publication = dict.fromkeys([digest, sha256(b"recomputed").digest()], (12, []))
+        async with asyncio.timeout(MAX_READ_S / 3):
+            assert set(await blobs.publish_blobs(job, publication)) == set(publication)
+            async with serve_worker_blobs(cluster, [b"recomputed"]) as (sources, digests):
+                assert await blobs.publish_blobs(job, dict.fromkeys(digests, (10, sources))) == []
+        stall_path.unlink()  # A disk that is only slow still supplies its copy.
+        await wait_until(lambda: all(digest in cluster.list_blobs(name) for name in ("store-1", "store-2")))
+
+
+@run_async
+async def test_store_catches_up_although_its_snapshot_outlasts_the_compaction_interval(tmp_path):
+    async with run_stores(tmp_path, start=False) as cluster:
+        for name in cluster.stores:
+            cluster.launch_options[name].module = build_faulty_module("delay_snapshots")
+        cluster.start_nodes(*cluster.stores, bootstrap=True)
+        await cluster.wait_until_ready()
+        async with run_load(cluster):
+            await cluster.restart_stores("store-2")
 
 
 @run_async

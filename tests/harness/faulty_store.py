@@ -1,5 +1,6 @@
 """Runs the forerun command with one fault: python -m tests.harness.faulty_store FAULT ARGUMENTS..."""
 
+import asyncio
 import inspect
 import os
 import signal
@@ -35,7 +36,7 @@ FAULTY_LOG_INDEX = 10
 
 
 def build_faulty_module(fault):
-    """Return the LaunchOptions.module of a store with fault, a key of RECOVERY_STEPS or MEMORY_FAULTS."""
+    """Return the LaunchOptions.module for fault: "delay_snapshots", or a key of RECOVERY_STEPS or MEMORY_FAULTS."""
     return __name__, fault
 
 
@@ -92,12 +93,24 @@ def flip_revision_bit():
     RecordCopy.add_command = add_and_flip
 
 
+def delay_snapshots():
+    """Make the transfer of a snapshot last several compaction intervals."""
+    fetch_snapshot, replication._COMPACTION_INTERVAL_S = replication.fetch_snapshot, 0.2
+
+    async def fetch_slowly(*arguments):
+        return await asyncio.sleep(1.5, await fetch_snapshot(*arguments))
+
+    replication.fetch_snapshot = fetch_slowly
+
+
 MEMORY_FAULTS = {function.__name__: function for function in (misapply_command, flip_memory_bit, flip_revision_bit)}
 
 if __name__ == "__main__":
     fault = sys.argv.pop(1)
     if fault in MEMORY_FAULTS:
         MEMORY_FAULTS[fault]()
+    elif fault == "delay_snapshots":
+        delay_snapshots()
     else:
         crash_after(RECOVERY_STEPS[fault], fault)
     main()

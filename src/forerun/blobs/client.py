@@ -207,7 +207,7 @@ class BlobClient:
     ) -> None:
         missing = dict.fromkeys(digests)
         failures = {}
-        unreachable_sources = []
+        unreachable_sources, slow_sources = [], set()
         attempts = deque((address, SLOW_READ_S) for address in self.rank_sources(sources))
         while missing and attempts:
             address, timeout_s = attempts.popleft()
@@ -222,14 +222,17 @@ class BlobClient:
             except (InternalError, BlobUnavailableError, SlowReadError) as error:
                 self.demote_source(address)
                 failures[address] = f"{self._server_role} {address}: {error}"
-                if isinstance(error, SlowReadError) and wait_for_slow_disks and timeout_s < MAX_READ_S:
-                    attempts.append((address, MAX_READ_S))
+                if isinstance(error, SlowReadError):
+                    slow_sources.add(address)
+                    if wait_for_slow_disks and timeout_s < MAX_READ_S:
+                        attempts.append((address, MAX_READ_S))
         if missing:
             raise BlobUnavailableError(
                 f"no source supplied blob {next(iter(missing)).hex()} (missing_count={len(missing)}): "
                 + ("; ".join(failures.values()) or "sources is empty"),
                 unreachable_sources,
                 missing,
+                slow_sources,
             )
 
     async def _fetch_from_source(

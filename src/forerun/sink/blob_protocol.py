@@ -43,6 +43,11 @@ class BlobSet(Struct):
     shareable: Digest | None = (
         None  # One of inline that later jobs may adopt. That copies nothing if it has its own file.
     )
+    staging: "BlobSet | None" = None  # The retained blobs of a restored job, for its staging bucket.
+
+    @property
+    def has_worker_sources(self) -> bool:
+        return bool(self.published or self.retained or (self.staging and self.staging.has_worker_sources))
 
 
 class PrepareUpload(Struct, tag=True):

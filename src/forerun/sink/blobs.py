@@ -105,8 +105,9 @@ class SinkBlobs:
         bucket_key: bytes,
         blobs: Mapping[bytes, bytes | Path],
         reused_digests: Sequence[bytes] = (),
+        retained: Mapping[bytes, Path] | None = None,
     ) -> BlobSet:
-        """reused_digests are blobs of other jobs that this one refers to as well."""
+        """reused_digests are blobs of other jobs that this one refers to as well. Only a restored job has retained."""
         bucket = get_submission_bucket(job_id, bucket_key)
 
         async def adopt_batch(digests: list[bytes]) -> None:
@@ -123,28 +124,30 @@ class SinkBlobs:
             await retry_write(self._outage_timeout_s, partial(adopt_batch, digests))
 
         await run_for_each(adopt_with_retries, split_batches(reused_digests, MAX_BATCH_BLOBS), _STREAM_COUNT)
-        return await self._stage_blobs(bucket, blobs, reused_digests)
+        staged = await self._stage_blobs(bucket, blobs, reused_digests)
+        staged.staging = await self._stage_blobs(get_staging_bucket(bucket), retained) if retained else None
+        return staged
 
     async def restore_lost_blobs(
         self, job: JobRecord, blobs: Mapping[bytes, bytes | Path], are_retained: bool = False
     ) -> bool:
-        """Upload those of a job's blobs that a majority lacks, and return whether there were any."""
+        """Make each of a job's blobs intact on a majority, and return whether a majority lacked one."""
         bucket = get_submission_bucket(job.id, job.bucket_key)
         bucket = get_staging_bucket(bucket) if are_retained else bucket
 
-        async def find_lost_digests(digests: list[bytes]) -> set[bytes]:
+        async def verify_batch(digests: list[bytes]) -> dict[str, set[bytes]]:
             request = VerifyBlobs(get_result_bucket(job), digests)
-            replies = await self._pool.run_on_majority(lambda link: link.call(request, list[bytes]))
-            return set(digests).intersection(*replies.values())
+            return await self._pool.run_on_majority(lambda link: link.call(request, set[bytes]))
 
-        lost = {
-            digest: blobs[digest]
-            for batch in split_batches(blobs, MAX_BATCH_BLOBS)
-            for digest in await retry_write(self._outage_timeout_s, partial(find_lost_digests, batch))
-        }
-        if lost:
-            await retry_write(self._outage_timeout_s, partial(self._upload_blobs, bucket, lost))
-        return bool(lost)
+        incomplete, is_any_lost = {}, False
+        for batch in split_batches(blobs, MAX_BATCH_BLOBS):
+            missing_sets = (await retry_write(self._outage_timeout_s, partial(verify_batch, batch))).values()
+            incomplete.update({digest: blobs[digest] for digest in set.union(*missing_sets)})
+            is_any_lost |= bool(set.intersection(*missing_sets))
+        if incomplete:
+            upload = partial(self._upload_blobs, bucket, incomplete, get_result_bucket(job))
+            await retry_write(self._outage_timeout_s, upload)
+        return is_any_lost
 
     async def stage_commit(
         self,
@@ -250,7 +253,8 @@ class SinkBlobs:
         await retry_write(self._outage_timeout_s, lambda: self._upload_blobs(bucket, {**blobs, **lists}))
         return BlobSet(upload_lists=list(lists)) if lists else BlobSet(uploaded=digests)
 
-    async def _upload_blobs(self, bucket: str, blobs: Mapping[bytes, bytes | Path]) -> None:
+    async def _upload_blobs(self, bucket: str, blobs: Mapping[bytes, bytes | Path], result_bucket: str = "") -> None:
+        """A store skips the blobs of which the job of result_bucket has an intact copy."""
         # The first majority to answer receives the upload, and another store replaces one that fails.
         upload_limit = asyncio.Semaphore(self._pool.majority)
         preferred_links = self._pool.rank_links()[: self._pool.majority]  # An EarlyUploader has supplied these.
@@ -260,6 +264,8 @@ class SinkBlobs:
             missing: list[bytes] = []
 
             async def prepare_batch(digests: list[bytes]) -> None:
+                if result_bucket:
+                    digests = await link.call(VerifyBlobs(result_bucket, digests), list[bytes])
                 missing.extend(await link.call(PrepareUpload(bucket, digests), list[bytes]))
 
             async def send_blobs(digests: list[bytes]) -> None:

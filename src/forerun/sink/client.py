@@ -95,14 +95,15 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         segments: list[list[Segment]],
         blobs: Mapping[bytes, bytes | Path],
         replaced: protocol.JobVersion | None = None,
+        retained: Mapping[bytes, Path] | None = None,
     ) -> JobRecord:
         """Create a job with existing logs, unless a job other than replaced has its id. Return the job with that id.
 
-        blobs must hold every blob that it refers to.
+        retained must hold the blobs that it refers to only until it succeeds, and blobs all others.
         """
         job, build_request = image.assignment.job, partial(protocol.RestoreJob, image, segments, replaced=replaced)
         replaced_key = replaced[0].key if replaced else 0
-        return await self._create_job(job.id, job.bucket_key, blobs, build_request, replaced_key=replaced_key)
+        return await self._create_job(job.id, job.bucket_key, blobs, build_request, (), replaced_key, retained)
 
     async def cancel_job(self, job_id: str) -> JobRecord:
         """Stop a running job: nothing commits after this returns. A job that has ended is left as it is."""
@@ -335,6 +336,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         build_request: Callable[[BlobSet, int], protocol.SubmitJob | protocol.RestoreJob],
         reused_digests: Sequence[bytes] = (),
         replaced_key: int = 0,
+        retained: Mapping[bytes, Path] | None = None,
     ) -> JobRecord:
         """Return the job that has job_id, which is the new one unless the id was taken."""
         check_job_id(job_id)
@@ -342,13 +344,15 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         job: JobRecord | None = None
         preparation = protocol.PrepareSubmission(job_id, replaced_key)
         with ExitStack() as stack:
-            if reused_digests or not can_send_inline(blobs):
+            if reused_digests or retained or not can_send_inline(blobs):
                 stack.enter_context(self.blobs.hold_uploads(job_id, bucket_key))
             while job is None:
                 reply: JobRecord | int = await self._pool.call_any(preparation, JobRecord | int)
                 if isinstance(reply, JobRecord):
                     return reply
-                staged = staged or await self.blobs.stage_submission(job_id, bucket_key, blobs, reused_digests)
+                staged = staged or await self.blobs.stage_submission(
+                    job_id, bucket_key, blobs, reused_digests, retained
+                )
                 try:
                     job = await self._pool.call_any(build_request(staged, reply), JobRecord | None)
                 except MissingUploadError:

@@ -135,8 +135,9 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
             job = replace(job, upload_key=digest)
         image = replace(saved.image, assignment=replace(saved.image.assignment, job=job))
         with sink.blobs.hold_uploads(job.id, job.bucket_key):
+            # Unlike restore_job, this hashes what the stores kept of an earlier attempt.
             await sink.blobs.restore_lost_blobs(replace(job, key=0), retained, are_retained=True)
-            await sink.restore_job(image, saved.segments, blobs, replaced)
+            await sink.restore_job(image, saved.segments, blobs, replaced, retained)
         is_written = True
 
 

@@ -131,7 +131,7 @@ class BlobService:
 
     async def replicate_submission(self, job: JobRecord, blobs: BlobSet) -> Acknowledgements:
         """Like replicate_blobs, for a job that has no key yet."""
-        if blobs.published or blobs.retained:  # Only a scheduler knows whether a worker's bytes are verified.
+        if blobs.has_worker_sources:  # Only a scheduler knows whether a worker's bytes are verified.
             raise InvalidInputError("a submission cannot have published blobs")
         return await self._replicate_blobs(get_submission_bucket(job.id, job.bucket_key), blobs)
 
@@ -155,7 +155,7 @@ class BlobService:
         )
         register(SyncCheckpoints, self._checkpoints.sync_checkpoints, {Role.SCHEDULER})
         register(StoreBlobs, lambda request: self._store_blobs(request.bucket, request.blobs), {Role.STORE})
-        register(VerifyBlobs, self._verify_blobs, {Role.CLIENT})
+        register(VerifyBlobs, lambda request: run(self._verify_blobs, request), {Role.CLIENT})
         register(FindMissingBlobs, self._find_missing_blobs, {Role.STORE})
 
     def get_samples(self) -> list[Sample]:

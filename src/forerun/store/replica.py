@@ -25,6 +25,7 @@ from forerun.sink.blob_protocol import (
     MissingUploadError,
     get_parent_bucket,
     get_retained_bucket,
+    get_staging_bucket,
     is_result_bucket,
 )
 from forerun.sink.pool import StorePool
@@ -97,6 +98,7 @@ class Replica:
         )
         self._worker_pull_limit = asyncio.Semaphore(_CONCURRENT_WORKER_PULLS)
         self._pulls: dict[bytes, asyncio.Event] = {}  # By digest. Set when the pull ends.
+        self._background_digests: set[bytes] = set()  # Pulled from slow stores. No request waits for them.
         self._user_counts: Counter[str] = Counter()
         self._started_at = time.monotonic()
         self._use_times: dict[str, float] = {}
@@ -122,6 +124,8 @@ class Replica:
                 await self._require_uploads(bucket, UPLOAD_LIST_FORMAT.decode((await self.read_blobs([digest]))[0]))
             await self._require_outputs(bucket, blobs.published)
             await self._require_outputs(get_retained_bucket(bucket), blobs.retained)
+            if blobs.staging:
+                await self.store_blobs(get_staging_bucket(bucket), blobs.staging)
         return incarnation
 
     async def prepare_upload(self, bucket: str, digests: Collection[bytes]) -> list[bytes]:
@@ -225,7 +229,7 @@ class Replica:
         pulls = dict.fromkeys(sources, ended := asyncio.Event())
         self._pulls.update(pulls)
         try:
-            async with self.open_bucket(bucket) as target:
+            async with self.open_bucket(bucket):
                 missing = await self._storage.adopt_blobs(bucket, sources, MIN_SHARED_FILE_BYTES if is_repair else None)
                 if missing and self._storage.space.is_full:
                     await self._storage.space.check_reserve(is_result_bucket(bucket))  # A full store transfers nothing.
@@ -235,14 +239,35 @@ class Replica:
                     missing = await self._pull_from_workers(
                         bucket, {key: sources[key] for key in missing}, is_last_round
                     )
-                addresses = self._list_peer_addresses()
-                unavailable = await _copy_blobs(self._store_client, missing, addresses, target, wait_for_slow_stores)
-                self.copied_count += len(missing) - len(unavailable)
-                return unavailable
+                error = await self._pull_from_stores(bucket, missing, wait_for_slow_disks=is_repair)
+                if error and error.slow_sources and wait_for_slow_stores and not is_repair:
+                    error = await self._pull_from_slow_stores(bucket, error)
+                return error.digests if error else []
         finally:
             for key in pulls:
                 del self._pulls[key]
             ended.set()
+
+    async def _pull_from_stores(
+        self, bucket: str, digests: Collection[bytes], wait_for_slow_disks: bool
+    ) -> BlobUnavailableError | None:
+        async with self.open_bucket(bucket) as target:
+            error = await _copy_blobs(
+                self._store_client, digests, self._list_peer_addresses(), target, wait_for_slow_disks
+            )
+        self.copied_count += len(digests) - len(error.digests if error else ())
+        return error
+
+    async def _pull_from_slow_stores(self, bucket: str, error: BlobUnavailableError) -> BlobUnavailableError | None:
+        """Wait only if a majority may hold the blobs. A minority's copy arrives in the background, for a retry."""
+        has_own_copy = await self._storage.find_missing_digests(None, error.digests) != error.digests
+        if len(error.slow_sources) + len(error.unreachable_sources) + has_own_copy >= self._pool.majority:
+            return await self._pull_from_stores(bucket, error.digests, wait_for_slow_disks=True)
+        if digests := set(error.digests) - self._background_digests:
+            self._background_digests |= digests
+            pull = self._tasks.start_task(self._pull_from_stores(bucket, digests, wait_for_slow_disks=True))
+            pull.add_done_callback(lambda _: self._background_digests.difference_update(digests))
+        return error
 
     async def _pull_through_fetchers(self, bucket: str, sources: Sources) -> list[bytes]:
         """Return the digests that are still missing."""
@@ -263,7 +288,8 @@ class Replica:
         async def pull_from_addresses(addresses: tuple[str, ...]) -> None:
             async with self._worker_pull_limit:
                 digests = by_addresses[addresses]
-                missing.extend(await _copy_blobs(self._worker_client, digests, addresses, target, is_last_round))
+                if error := await _copy_blobs(self._worker_client, digests, addresses, target, is_last_round):
+                    missing.extend(error.digests)
 
         await run_for_each(pull_from_addresses, by_addresses, _CONCURRENT_WORKER_PULLS // 2)
         await target.flush_blobs()
@@ -271,11 +297,15 @@ class Replica:
 
 
 async def _copy_blobs(
-    client: BlobClient, digests: list[bytes], addresses: Sequence[str], target: _BucketTarget, wait_for_slow_disks: bool
-) -> list[bytes]:
-    """Return the digests that no address supplied."""
+    client: BlobClient,
+    digests: Collection[bytes],
+    addresses: Sequence[str],
+    target: _BucketTarget,
+    wait_for_slow_disks: bool,
+) -> BlobUnavailableError | None:
+    """Return an error with the digests that no address supplied, if any."""
     try:
         await client.copy_blobs(digests, addresses, target, wait_for_slow_disks, target.reserve_space)
     except BlobUnavailableError as error:
-        return error.digests
-    return []
+        return error
+    return None

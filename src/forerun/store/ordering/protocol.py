@@ -26,6 +26,10 @@ class GetDurableRevision(Struct, tag=True):
     caller: str
 
 
+class GetLoadingRevision(Struct, tag=True):
+    """Answered by the revision from which the store is about to apply etcd's entries, or None if it has caught up."""
+
+
 class ReadSnapshot(Struct, tag=True):
     """Answered by the size of an encoded Snapshot, and a chunk of it. Offset 0 takes a new snapshot for reader."""
 

@@ -64,6 +64,7 @@ class ReplicatedRecords:
         execute: CommandExecutor,
     ) -> None:
         self.last_error = ""  # Why the file does not hold the current records.
+        self.loading_revision: int | None = None  # The reply to GetLoadingRevision.
         self._name = name
         self._etcd = etcd
         self._pool = pool
@@ -172,7 +173,7 @@ class ReplicatedRecords:
                     self.last_error = str(error)
                 await asyncio.sleep(STORE_RETRY_INTERVAL_S)
         finally:
-            self._copy = self._flushed_position = None
+            self._copy = self._flushed_position = self.loading_revision = None
             self._copy_notifier.notify_all()
 
     async def _fetch_newest_snapshot(self, generation: int) -> Snapshot:
@@ -188,8 +189,10 @@ class ReplicatedRecords:
         own_revision = self._copy.durable_head.position.revision if self._copy else 1
         for revision, name in sorted(await asyncio.gather(*map(fetch_revision, self._peers)), reverse=True):
             if revision >= own_revision:
+                self.loading_revision = revision
                 with suppress(ForerunError):
                     return await fetch_snapshot(self._pool.links[name], self._name, generation)
+        self.loading_revision = None
         snapshot = self.take_snapshot(generation)
         await asyncio.to_thread(snapshot.verify_records)
         return snapshot
@@ -235,7 +238,7 @@ class ReplicatedRecords:
         # The file may hold acknowledged writes that copy lacks. All of them precede this empty command.
         etcd_revision = await append_entry(self._etcd, os.urandom(REQUEST_ID_BYTES), b"")
         await self._copy_notifier.wait_until(lambda: copy.applied_head.etcd_revision >= etcd_revision)
-        self._is_caught_up = True
+        self._is_caught_up, self.loading_revision = True, None
         self._copy_notifier.notify_all()
 
         def handle_flush(position: Position) -> None:
@@ -285,13 +288,26 @@ class ReplicatedRecords:
                 )
 
     async def _compact_entries(self, copy: RecordCopy) -> NoReturn:
-        """Discard etcd's entries a while after they are durable. A store that is further behind fetches a snapshot."""
+        """Discard etcd's entries a while after they are durable. A store that is further behind fetches a snapshot.
+
+        The entries after that snapshot stay until it has applied them, however long the transfer takes.
+        """
+
+        async def fetch_loading_revision(link: StoreLink) -> int | None:
+            revision: int | None = None
+            with suppress(ForerunError):
+                revision = await link.client.call(protocol.GetLoadingRevision(), int | None, _MAJORITY_TIMEOUT_S)
+            return revision
+
         compacted_revision = 1
         while True:
-            etcd_revision = copy.durable_head.etcd_revision
+            head = copy.durable_head
             await asyncio.sleep(_COMPACTION_INTERVAL_S)
             with suppress(EtcdError):
-                if etcd_revision > compacted_revision and (await self._etcd.get_status()).is_leader:
+                if head.etcd_revision <= compacted_revision or not (await self._etcd.get_status()).is_leader:
+                    continue
+                revisions = [head.position.revision, *await asyncio.gather(*map(fetch_loading_revision, self._peers))]
+                if (etcd_revision := min(filter(None, revisions)) - head.start_revision + 1) > compacted_revision:
                     compacted_revision = etcd_revision
                     await self._etcd.compact_history(etcd_revision)
 

@@ -108,6 +108,7 @@ class OrderingService:
         register(protocol.WatchFlushedPosition, lambda request: records.watch_flushed_position(request.known), stores)
         register(protocol.GetAppliedRevision, lambda request: records.get_applied_revision(request.generation), stores)
         register(protocol.GetDurableRevision, records.get_durable_revision, stores)
+        register(protocol.GetLoadingRevision, lambda _: records.loading_revision, stores)
         register(protocol.ReadSnapshot, SnapshotServer(self._take_snapshot).read_chunk, stores)
         register(protocol.GetMemberReport, lambda _: self.exchange.publish_report(), stores)
         register(protocol.AdmitMember, lambda request: membership.admit_member(request.name), stores)
