@@ -3,6 +3,7 @@
 import json
 import os
 import warnings
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -170,3 +171,36 @@ def test_further_job_waits_until_a_worker_answers(run_source, start_cluster, mon
         result = run_source(ECHO + text, client=client, on_progress=kill_workers)
 
     assert len(result.job_ids) == 2 and any("no worker answers" in message for message in messages)
+
+
+COPIES = """task copy { input { File f Int n } command <<< cat ~{f} > report # ~{n} >>> output { File g = "report" } }
+  workflow w { input { File f }
+    scatter (path in read_lines(f)) { call copy { f = path, n = ceil(size(path)) } }
+    FURTHER_CALL output { Array[File] reports = copy.g } }"""
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("name", ["sheet", "alice"])
+def test_file_that_changes_during_the_only_job_changes_no_output(run_night, tmp_path, name, is_deleted):
+    (reads := tmp_path / "alice").write_text("monday")
+
+    def change_file(report):
+        (tmp_path / name).unlink(missing_ok=True) if is_deleted else (tmp_path / name).write_text("")
+
+    result = run_night(str(reads), COPIES.replace("FURTHER_CALL", ""), on_progress=change_file)
+
+    assert [Path(path).read_text() for path in result.outputs["w.reports"]] == ["monday"]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_outputs_are_kept_if_a_staged_file_changes_before_a_further_job(run_night, tmp_path, is_deleted):
+    (reads := tmp_path / "alice").write_text("monday")
+    text = COPIES.replace("FURTHER_CALL", "call copy as last { f, n = ceil(size(copy.g)) }")
+
+    def change_file(report):
+        reads.unlink(missing_ok=True) if is_deleted else reads.write_text("tuesday")
+
+    with pytest.raises(ForerunError, match="was refused") if is_deleted else nullcontext():
+        run_night(str(reads), text, on_progress=change_file)
+
+    assert "monday" in [path.read_text() for path in tmp_path.rglob("report")]

@@ -10,7 +10,6 @@ from hashlib import sha256
 from pathlib import Path
 
 from WDL import Error
-from WDL._util import pathsize
 
 from forerun.job.format.patterns import PathPattern
 from forerun.outputs import FileSet, OutputFile, compute_output_digest
@@ -197,15 +196,16 @@ class RunFiles:
         return False
 
     def measure_size(self, path: str) -> int:
-        if not (self.has_path(path, os.path.isdir(path)) or self.check_path_type(path, True)):
-            raise Error.InputError(f"size(): {path!r} does not exist")
         output = parse_output_path(path)
-        return sum(file.size for file in self.list_entries(output)) if output else pathsize(path)
+        is_directory = not output and self._host_paths.is_directory(path)
+        if not (self.has_path(path, is_directory) or self.check_path_type(path, True)):
+            raise Error.InputError(f"size(): {path!r} does not exist")
+        return sum(file.size for file in self.list_entries(output)) if output else self._host_paths.measure_size(path)
 
     def fetch_file(self, path: str) -> str:
         """Return a path of this host that has the file's content."""
         if not (output := parse_output_path(path)):
-            return self._host_paths.check_path(path)
+            return path if self.is_written(path) else self._snapshot_host_file(self._host_paths.check_path(path))
         self.require_collected([output])
         self._missed_reads[output] = None
         files = [file for file in self.list_entries(output) if file.path == output.path]
@@ -218,6 +218,16 @@ class RunFiles:
         path = self._store_content(files[0].digest.hex(), files[0].digest, partial(self._results.read_file, files[0]))
         self._unscanned_paths.add(path)
         return path
+
+    def _snapshot_host_file(self, path: str) -> str:
+        snapshot_paths = self._host_paths.snapshot_paths
+        if path not in snapshot_paths:
+            try:
+                digest = sha256(content := Path(path).read_bytes()).digest()
+            except OSError as error:
+                raise Error.InputError(f"cannot read {path!r}: {error.strerror}") from None
+            snapshot_paths[path] = self._store_content(digest.hex(), digest, lambda: content)
+        return snapshot_paths[path]
 
     def list_printed_lines(self) -> set[bytes]:
         """Return the stripped lines that name an output, of the commands' files that expressions have read."""

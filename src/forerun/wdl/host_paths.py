@@ -3,8 +3,10 @@
 import os
 import re
 from collections.abc import Iterable, Iterator
+from functools import cache
 
 from WDL import Error
+from WDL._util import pathsize
 
 from forerun.wdl.paths import is_uri, list_ancestors, resolve_host_path
 
@@ -14,7 +16,10 @@ _FIELD_PATTERNS = [re.compile(r"""[^,;"'\t\r\n]+"""), re.compile(r"""[^,;"'\s\[\
 
 
 class HostPaths:
-    """Allows a path that was added or lies below one, and a file that an added string or text file names."""
+    """Allows a path that was added or lies below one, and a file that an added string or text file names.
+
+    It serves all expansions of an invocation and repeats its first answers, so a change on the host drops no call.
+    """
 
     def __init__(self) -> None:
         self._roots: set[str] = set()
@@ -22,10 +27,14 @@ class HostPaths:
         self._named_paths: set[str] = set()
         self._unread_files: list[str] = []
         self._is_sorted = False
+        self._is_file, self.is_directory = cache(os.path.isfile), cache(os.path.isdir)
+        self.measure_size = cache(pathsize)
+        self.snapshot_paths: dict[str, str] = {}  # The copy of each file that an expression has read.
 
     def add_path(self, path: str) -> None:
-        if path not in self._roots and os.path.isfile(path):
+        if path not in self._roots and self._is_file(path):
             self._unread_files.append(path)
+            self.measure_size(path)
         self._roots.add(path.rstrip("/"))
 
     def allow_path(self, path: str) -> None:
@@ -34,7 +43,7 @@ class HostPaths:
 
     def has_path(self, path: str, is_directory: bool) -> bool:
         """Raises for a missing file outside the added directories, so a typo in a sample sheet does not become None."""
-        if is_uri(path) or (os.path.isdir(path) if is_directory else os.path.isfile(path)):
+        if is_uri(path) or (self.is_directory(path) if is_directory else self._is_file(path)):
             return bool(self.check_path(path))
         if self._roots.isdisjoint(list_ancestors(path)):
             raise Error.InputError(f"{path!r} is not an existing {'directory' if is_directory else 'file'}")
@@ -49,7 +58,7 @@ class HostPaths:
         if is_uri(path):
             raise Error.InputError(f"{path!r} is a URI; download the file and give its path")
         is_below_root = any(each in self._roots or each in self._allowed_roots for each in list_ancestors(path))
-        if not (is_below_root or (os.path.isfile(path) and self._is_named(path))):
+        if not (is_below_root or (self._is_file(path) and self._is_named(path))):
             raise Error.InputError(
                 f"{path!r} is neither among the workflow's inputs nor an output of a call; --allow-path permits it"
             )
@@ -58,16 +67,17 @@ class HostPaths:
     def _is_named(self, path: str) -> bool:
         """Reads the smallest files first, so that finding a sample sheet reads no reference genome."""
         if not self._is_sorted:
-            self._unread_files.sort(key=os.path.getsize, reverse=True)
+            self._unread_files.sort(key=self.measure_size, reverse=True)
             self._is_sorted = True
         while path not in self._named_paths and self._unread_files:
-            self.add_strings(_iterate_fields(self._unread_files.pop()))
+            sheet_path = self._unread_files.pop()
+            self.add_strings(_iterate_fields(self.snapshot_paths.get(sheet_path, sheet_path)))
         return path in self._named_paths
 
 
 def _iterate_fields(path: str) -> Iterator[str]:
-    """Yield the fields of a CSV, TSV, JSON or YAML file, and nothing for a binary one."""
-    if os.path.getsize(path) > MAX_SAMPLE_SHEET_BYTES:
+    """Yield the fields of a CSV, TSV, JSON or YAML file, and nothing for a binary or deleted one."""
+    if not os.path.exists(path) or os.path.getsize(path) > MAX_SAMPLE_SHEET_BYTES:
         return
     try:
         with open(path, encoding="utf-8-sig") as file:

@@ -22,9 +22,11 @@ from forerun.client.status.report import Report
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.job.compile.parser import Chunk, parse_chunk
 from forerun.job.format.schema import LineError
+from forerun.outputs import compute_output_digest
 from forerun.wdl.calls import CallOptions, TaskLine
 from forerun.wdl.document import Invocation
 from forerun.wdl.expansion import Expansion
+from forerun.wdl.exports import archive_job, replace_export
 from forerun.wdl.files import JobResults, RunFiles
 from forerun.wdl.image_search import ImageSearch
 from forerun.wdl.labels import LabelTable, format_segment
@@ -70,7 +72,7 @@ class JobSeries:
         self, client: Client, reuse: Sequence[str], priority: int, on_progress: Callable[[Report], object] | None
     ) -> Report | None:
         """Return the report of the last job, or None if the workflow has no call."""
-        report, submitted = None, list[TaskLine]()
+        report, submitted, results = None, list[TaskLine](), JobResults()
         while (lines := self._list_lines(submitted)) != submitted:
             try:
                 job_id = self._submit_job(client, list(map(self._replace_failed_line, lines)), reuse, priority)
@@ -78,7 +80,10 @@ class JobSeries:
                 self._directory.record_failure()
                 if report is None:
                     raise
-                raise ForerunError(f"the job after {report.job_id!r} was refused: {error}") from None
+                replace_export(client, report.job_id, path := self._directory.path)
+                raise ForerunError(
+                    f"the job after {report.job_id!r} was refused: {error}\nThe finished outputs are in {str(path)!r}."
+                ) from None
             report, submitted = client.wait(job_id, on_progress=on_progress), lines
             if report.state == "cancelled":
                 break
@@ -86,7 +91,10 @@ class JobSeries:
             file_sets = client.list_outputs(job_id)
             publisher_ids = list_publisher_ids(lines, file_sets)
             failed_ids = {line["id"] for line in lines} - file_sets.keys()
-            self._expand_workflow(JobResults(file_sets, publisher_ids, client.read_file, failed_ids))
+            earlier_results, results = results, JobResults(file_sets, publisher_ids, client.read_file, failed_ids)
+            if _has_superseded_outputs(earlier_results, results):
+                archive_job(client, self.job_ids[-2], self._directory.path)
+            self._expand_workflow(results)
             self._check_convergence()
         if self.job_ids:
             self._supersede_earlier_jobs(client)
@@ -223,6 +231,25 @@ class JobSeries:
                     f"the call {task_id!r} was not reused and had {count} different outputs in as many jobs, so the "
                     "commands that depend on its values keep changing; make its output reproducible"
                 )
+
+
+def _has_superseded_outputs(earlier: JobResults, later: JobResults) -> bool:
+    """Return whether later lacks a published file of earlier after executing a task again, as for a replaced input."""
+
+    def list_published_files(results: JobResults) -> set[tuple[str, str, bytes]]:
+        return {
+            (call_id, file.path, file.digest)
+            for call_id, task_ids in results.publisher_ids.items()
+            for task_id in task_ids
+            for file in results.file_sets[task_id].files
+        }
+
+    return not list_published_files(earlier) <= list_published_files(later) and any(
+        task_id in later.failed_ids
+        or compute_output_digest(later.file_sets.get(task_id, file_set)) != compute_output_digest(file_set)
+        for task_id, file_set in earlier.file_sets.items()
+        if not task_id.endswith(_UNEXPANDED_STEP)
+    )
 
 
 def _compute_job_digest(job: PreparedJob, lines: list[TaskLine]) -> str:
