@@ -339,3 +339,49 @@ def test_sample_that_references_a_failed_expression_is_never_released(list_relea
       workflow w {{ call check {declaration} scatter (s in ["a"]) {{ call report {{ {inputs} }} }} }}""")
 
     assert releases and not any(releases)
+
+
+@pytest.mark.parametrize(
+    "declaration",
+    [
+        'Boolean passed = select_first([if read_string(f) == "good" then true else None])',
+        "Int n = 1 / (ceil(size(f)) - 4)",
+        "Int n = ceil(ratio * 2)",
+    ],
+)
+def test_sample_whose_unused_task_declaration_fails_is_never_released(list_releases, declaration):
+    releases = list_releases(f"""task t {{ input {{ File f Float ratio }} {declaration} command <<< >>> }}
+      task check {{ input {{ String s }} command <<< echo ~{{s}} > f; [ ~{{s}} = bad ] && echo nan || echo 1 >>>
+        output {{ File f = "f" Float ratio = read_float(stdout()) }} }}
+      workflow w {{ scatter (s in ["good", "bad"]) {{
+        call check {{ s }} call t {{ f = check.f, ratio = check.ratio }} }} }}""")
+
+    assert set(releases[-1]) == {"good"} and not any("bad" in each for each in releases)
+
+
+def test_disk_size_costs_no_job(list_releases):
+    releases = list_releases("""task t { input { File f Int extra Float factor = 2.5 }
+        Float gigabytes = size(f, "GB") Int disk = ceil(gigabytes * factor / 2) + extra
+        command <<< >>> runtime { disks: disk } }
+      workflow w { scatter (s in ["a"]) { call echo { s } call t { f = echo.f, extra = ceil(size(echo.f)) + 1 } } }""")
+
+    assert list(map(set, releases)) == [{"a"}]
+
+
+@pytest.mark.parametrize("array", ["flatten([[header], t.parts[0]])", "t.all[0]"])
+def test_group_is_released_with_the_match_that_follows_a_host_file(run_source, client, array):
+    result = run_source(f"""task t {{ input {{ File header }} command <<< touch a.vcf b.vcf >>>
+        output {{ Array[File] parts = glob("*.vcf") Array[File] all = flatten([[header], glob("*.vcf")]) }} }}
+      workflow w {{ File header = write_lines(["header"]) scatter (s in ["a"]) {{ call t {{ header }} }}
+        output {{ File first = {array}[1] }} }}""")
+
+    job_id = next(each for each in result.job_ids if "a" in client.iterate_released_groups(each))
+    assert [path.rpartition("/")[2] for each in client.iterate_results(job_id) for path in each.files] == ["a.vcf"]
+
+
+@pytest.mark.parametrize("body", ['if (defined(t.pair)) { call echo { s = "a" } }', "call echo { s = t.pair.left }"])
+def test_condition_or_known_member_of_a_failed_call_releases_no_sample(list_releases, body):
+    releases = list_releases(f"""task t {{ command <<< exit 1 >>> output {{ Pair[String, File] pair = ("a", "f") }} }}
+      workflow w {{ call t scatter (s in ["a"]) {{ {body} }} }}""")
+
+    assert releases and not any(releases)

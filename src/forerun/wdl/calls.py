@@ -15,7 +15,13 @@ from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.kept_files import find_named_outputs, list_inspected_arguments, list_own_outputs
 from forerun.wdl.manifests import iterate_referenced_outputs
 from forerun.wdl.paths import SANDBOX_LINK, STATUS_PATH, CallOutput, get_staged_path, list_ancestors, parse_output_path
-from forerun.wdl.preconditions import Precondition, UncheckableError, list_path_preconditions, list_preconditions
+from forerun.wdl.preconditions import (
+    Precondition,
+    UncheckableError,
+    can_fail,
+    list_path_preconditions,
+    list_preconditions,
+)
 from forerun.wdl.references import can_return_reference
 from forerun.wdl.runtime import IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
 from forerun.wdl.script import iterate_input_lines, render_script
@@ -131,6 +137,19 @@ class TaskCall:
         """Whether an output that is still unknown can fail although the task commits. Follows evaluate_outputs."""
         return any(isinstance(self._scope.get_value(name), Unknown) for name in self._unchecked_names)
 
+    def has_unchecked_declarations(self) -> bool:
+        """Return whether a declaration that did not delay the call can still fail."""
+        unknown = [
+            each
+            for each in (self._task.inputs or []) + self._task.postinputs
+            if each.name not in self._inputs and isinstance(self._scope.get_value(each.name), Unknown)
+        ]
+        if not unknown:
+            return False
+        # A branch that is not chosen must not add an input to the call's own scope.
+        scope = TaskScope(self._evaluator, self._task, self._scope.task_id, self._inputs)
+        return any(each.expr and can_fail(self._evaluator, scope, each.expr, each.type) for each in unknown)
+
     def _evaluate_declarations(self) -> dict[str, str]:
         """Return the variables of `env` declarations. An Unknown that nothing uses does not delay the call."""
         environment = {}
@@ -229,7 +248,8 @@ class TaskCall:
                 }
                 is_listed = (bool(named) and is_listed) or not has_paths(declaration.type)
                 is_listed = is_listed and not self._can_return_reference(declaration)
-                self._unknowns[declaration.name] = Unknown(certain, is_listed=is_listed)
+                is_glob = getattr(declaration.expr, "function_name", "") == "glob"
+                self._unknowns[declaration.name] = Unknown(certain, is_listed=is_listed, is_glob=is_glob)
             else:
                 kept |= dict.fromkeys(list_own_outputs(scope, value), True)
             for part in list_inspected_arguments(declaration.expr):

@@ -340,7 +340,8 @@ class Evaluator:
         if not isinstance(container, Unknown):
             return StdLib._At(self._get_library(scope.wdl_version))._call_eager(expression, [container, key])
         if container.items is None:
-            matches = select_match(container.outputs, key.value) if isinstance(expression.type, Type.File) else []
+            is_match = container.is_glob and isinstance(expression.type, Type.File)
+            matches = select_match(container.outputs, key.value) if is_match else []
             return Unknown(matches, is_listed=container.is_listed and len(matches) == len(container.outputs))
         if not 0 <= (index := int(key.value)) < len(container.items):
             raise Error.OutOfBounds(expression.arguments[1], "Array index out of bounds")

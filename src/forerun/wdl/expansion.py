@@ -167,11 +167,11 @@ class Expansion:
         self.lines.append(call.line | {"step": position.step} | ({"group": position.group} if position.group else {}))
         self.commands[position.task_id] = call.command
         outputs = call.evaluate_outputs()
-        is_unverified = prerequisites.is_unverified or call.has_unchecked_outputs
+        is_unchecked = call.has_unchecked_outputs or call.has_unchecked_declarations()
+        is_unverified = prerequisites.is_unverified or is_unchecked
         if position.group and is_unverified:
             self.unverified_groups.add(position.group)
-        has_succeeded = self.evaluator.files.is_committed(task_id) and not call.has_unchecked_outputs
-        if has_succeeded:
+        if self.evaluator.files.is_committed(task_id) and not is_unchecked:
             self._task_prerequisites[task_id] = UNVERIFIED if is_unverified else SATISFIED
         else:
             self._task_prerequisites[task_id] = Prerequisites(task_id, is_unverified=is_unverified)

@@ -3,10 +3,11 @@
 An output section is evaluated only after the commit, which may release the task's group.
 """
 
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
-from WDL import Error, Expr, Type, Value
+from WDL import Error, Expr, Tree, Type, Value
 
 from forerun.wdl.evaluation import Evaluator, Scope, list_items
 from forerun.wdl.kept_files import list_literal_parts
@@ -31,6 +32,7 @@ CONTENT_SYNTAX = {
 }
 _FILE_FUNCTIONS = {*CONTENT_SYNTAX, "read_string", "read_lines", "size"}
 _TOTAL_FUNCTIONS = {"defined", "flatten", "length", "select_all", "basename"}
+_ARITHMETIC_FUNCTIONS = {"_add", "_sub", "_mul", "_div", "min", "max", "ceil", "floor", "round"}
 
 
 class Precondition(NamedTuple):
@@ -82,7 +84,7 @@ def list_path_preconditions(
 
 
 def can_fail(evaluator: Evaluator, scope: Scope, expression: Expr.Base, value_type: Type.Base) -> bool:
-    """Return whether an expression of a workflow can fail once each name in it has a value."""
+    """Return whether an expression outside a task's outputs can fail once each name in it has a value."""
 
     def evaluate(part: Expr.Base) -> PartialValue:
         with evaluator.files.discard_reads():
@@ -91,12 +93,12 @@ def can_fail(evaluator: Evaluator, scope: Scope, expression: Expr.Base, value_ty
     try:
         if not isinstance(evaluate(expression), Unknown):
             return False
+        parts = list_literal_parts(expression, value_type)
+        if not (parts or (_is_safe_coercion(expression.type, value_type) and _is_total(expression, evaluate))):
+            return True
     except Error.RuntimeError:  # In a branch that a result may choose.
         return True
-    if not (parts := list_literal_parts(expression, value_type)):
-        if not (_is_safe_coercion(expression.type, value_type) and _is_total(expression, evaluate)):
-            return True
-        parts = [(each, each.type) for each in expression.children if isinstance(each, Expr.Base)]
+    parts = parts or [(each, each.type) for each in expression.children if isinstance(each, Expr.Base)]
     return any(can_fail(evaluator, scope, *part) for part in parts if not isinstance(part[0], Expr.Ident))
 
 
@@ -109,9 +111,27 @@ def _is_total(expression: Expr.Base, evaluate: Callable[[Expr.Base], PartialValu
             return not all(item.type.optional for item in items)
         case Expr.Apply(function_name="size", arguments=[file, *units]):
             return has_paths(file.type) and all(each.literal for each in units)
+        case Expr.Apply(function_name="_div", arguments=[_, divisor]) if not getattr(evaluate(divisor), "value", 0):
+            return False
+        case Expr.Apply(function_name=name, arguments=operands) if name in _ARITHMETIC_FUNCTIONS:
+            return all(_is_finite(each, evaluate) for each in operands)
         case Expr.Apply(function_name=name):
             return name in _TOTAL_FUNCTIONS
     return True
+
+
+def _is_finite(expression: Expr.Base, evaluate: Callable[[Expr.Base], PartialValue]) -> bool:
+    """Return whether expression is a finite number unless it fails. A Float that a command prints may be NaN."""
+    if not isinstance(value := evaluate(expression), Unknown):
+        return isinstance(value, Value.Int | Value.Float) and math.isfinite(value.value)
+    match expression:
+        case Expr.Base(type=Type.Int(optional=False)) | Expr.Apply(function_name="size"):
+            return True
+        case Expr.Get(expr=Expr.Ident(referee=Tree.Decl(expr=Expr.Base() as definition)), member=None):
+            return isinstance(evaluate(definition), Unknown) and _is_finite(definition, evaluate)
+        case Expr.Apply(function_name=name) if name in _ARITHMETIC_FUNCTIONS:
+            return _is_total(expression, evaluate)
+    return False
 
 
 def _list_operand_preconditions(evaluator: Evaluator, scope: TaskScope, expression: Expr.Base) -> list[Precondition]:

@@ -36,11 +36,13 @@ class Unknown:
         items: "Sequence[PartialValue] | None" = None,
         members: "Mapping[str, PartialValue] | None" = None,
         is_listed: bool = False,
+        is_glob: bool = False,
     ) -> None:
         self.outputs = list(outputs)  # It contains each that exists. An omission only costs a further job.
         self.items = items  # Of an array whose length is known.
         self.members = members or {}  # Of a struct or a pair.
         self.is_listed = is_listed  # Of the calls that are expanded so far, it can name no other output.
+        self.is_glob = is_glob  # It is an array of the matches of outputs, with no other item.
 
     @property
     def is_defined(self) -> bool:
@@ -95,7 +97,7 @@ def convert_parts(
         return Unknown(members=members)
     if not has_paths(value_type):
         return Unknown(is_listed=not (has_text(value_type) and can_contain_outputs(value)))
-    return Unknown(iterate_outputs(value), is_listed=are_outputs_listed(value))
+    return Unknown(iterate_outputs(value), is_listed=are_outputs_listed(value), is_glob=value.is_glob)
 
 
 def are_outputs_listed(value: PartialValue) -> bool:
