@@ -40,9 +40,9 @@ def test_other_sheet_or_edit_keeps_finished_outputs(run_night, tmp_path):
         with pytest.raises(ForerunError, match="bad/echo"):
             run_night(content, text)
 
-    assert list(tmp_path.glob("runs/*/calls/alice/echo/@work/alice"))
+    assert list(tmp_path.glob("runs/*/calls/alice/echo/_work/alice"))
     (archive,) = tmp_path.glob("runs/*/previous/*")
-    assert (archive / "calls/bob/echo/@work/bob").exists()
+    assert (archive / "calls/bob/echo/_work/bob").exists()
     assert verify_ledger(archive / "ledger.jsonl", archive / "calls", partial=True).passed
 
 
@@ -52,7 +52,7 @@ def test_interrupted_local_run_is_exported_before_its_cluster_is_deleted(run_nig
 
     result = run_night("bob\ncarol", client=None)
 
-    assert list(tmp_path.glob("runs/*/previous/*/calls/alice/echo/@work/alice"))
+    assert list(tmp_path.glob("runs/*/previous/*/calls/alice/echo/_work/alice"))
     assert not list(result.directory.rglob("alice")) and not list(tmp_path.glob("runs/*/cluster"))
     assert read_ledger(result.directory)["bob/echo"]["reused_from"]
 
@@ -77,7 +77,7 @@ def test_state_file_of_version_1_is_continued(run_night, tmp_path):
     result = run_night("bob")
 
     assert result.directory == directory and read_ledger(directory)["bob/echo"]["reused_from"] in state["job_ids"]
-    assert list(directory.glob("previous/*/calls/alice/echo/@work/alice"))
+    assert list(directory.glob("previous/*/calls/alice/echo/_work/alice"))
 
 
 def test_edit_cancels_the_interrupted_job(run_source, client):

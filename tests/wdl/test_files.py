@@ -269,7 +269,7 @@ def test_missing_output_fails_a_call_that_keeps_its_whole_directory(client, tmp_
         command <<< touch a; echo a >>> output { Array[File] files = read_lines(stdout()) File log = "log" }
     }"""
 
-    with pytest.raises(ForerunError, match=r"(?s)make: .*output '@work/log' was not created"):
+    with pytest.raises(ForerunError, match=r"(?s)make: .*output '_work/log' was not created"):
         run_wdl(write_wdl(tmp_path, text), {}, tmp_path, client=client)
 
 
@@ -287,7 +287,7 @@ def test_unused_output_must_exist(client, tmp_path):
         tmp_path, 'task make { command {} output { File log = "log" } } workflow main { call make output {} }'
     )
 
-    with pytest.raises(ForerunError, match=r"(?s)make: .*stderr.*output '@work/log' was not created"):
+    with pytest.raises(ForerunError, match=r"(?s)make: .*stderr.*output '_work/log' was not created"):
         run_wdl(path, {}, tmp_path, client=client)
 
 

@@ -163,7 +163,7 @@ def list_tags(commands):
 def simulate_jobs(path):
     """Return the tags of the calls that each job commits."""
     invocation, labels, results, jobs, lines = Invocation(path, {}), LabelTable(), JobResults(), [], []
-    file_set = SimpleNamespace(files=[SimpleNamespace(path="@work/out", size=1)])
+    file_set = SimpleNamespace(files=[SimpleNamespace(path="_work/out", size=1)])
     while True:
         files = RunFiles(path.parent / "files", invocation.host_paths, results)
         expansion = Expansion(invocation.target, invocation.inputs, files, CallOptions(), labels)

@@ -229,3 +229,12 @@ def test_outage_during_a_read_is_no_error_of_the_expression(run_source, client, 
         run_source(text)
 
     assert run_source(text).outputs == {"w.number": 2}
+
+
+def test_paths_survive_a_double_quoted_string_of_perl(run_source):
+    text = """task make { command <<< echo ok | tee f >>> output { Array[File] files = ["f", stdout()] } }
+        task show { input { File f } command <<< perl -e 'open(F, "~{f}"); print <F>' >>>
+          output { String text = read_string(stdout()) } }
+        workflow w { scatter (name in ["_work"]) { call make scatter (f in make.files) { call show { f } } } }"""
+
+    assert run_source(text).outputs["w.show.text"] == [["ok", "ok"]]

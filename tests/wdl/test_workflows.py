@@ -142,7 +142,7 @@ def test_failure_shows_the_command_as_the_workflow_has_it(client, tmp_path, padd
     with pytest.raises(ForerunError) as error:
         run_wdl(path, {}, tmp_path, client=client)
 
-    assert f"\ncommand: {command[:4000]}" in str(error.value) and "@work" not in str(error.value)
+    assert f"\ncommand: {command[:4000]}" in str(error.value) and "_work" not in str(error.value)
     assert "\nexit status: 3\nend of stderr:\na b\n" in str(error.value)
 
 
@@ -270,7 +270,7 @@ def test_further_job_reuses_a_bam_without_publishing_it(client, shared_cluster, 
     assert read_ledger(result.directory)["align"]["reused_from"] == result.job_ids[0]
     for job_id in result.job_ids:
         published = (each for each in client.iterate_results(job_id) if each.record.published)
-        assert {path for each in published for path in each.files} <= {"@streams/stdout.txt"}
+        assert {path for each in published for path in each.files} <= {"_streams/stdout.txt"}
     digests = {file.digest for file in client.list_outputs(result.job_ids[-1])["align"].files if file.data is None}
     assert len(digests) == 2
     wait_until(

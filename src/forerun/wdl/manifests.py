@@ -14,7 +14,7 @@ from forerun.wdl.paths import INPUT_PREFIX, CallOutput
 from forerun.wdl.values import PartialValue, Unknown
 
 # Only the prefix is consumed, because the path's end is not known: a name may hold spaces and commas.
-_REFERENCE = re.compile(rf"{INPUT_PREFIX}([\w.+/-]+?)/(?=(@[^\n\t]{{0,2048}}))")
+_REFERENCE = re.compile(rf"{INPUT_PREFIX}([\w.+/-]+?)/(?=(_[^\n\t]{{0,2048}}))")
 _PATH_END = re.compile(r"[^\w.+/-]|$")
 
 

@@ -12,12 +12,13 @@ from typing import NamedTuple
 
 SANDBOX_DIRECTORY = "/forerun/work"
 INPUT_PREFIX = f"{SANDBOX_DIRECTORY}/inputs/"
-# Relative to SANDBOX_DIRECTORY. No segment of a task id starts with "@".
-WORK_DIRECTORY = "@work"
-SANDBOX_LINK = "@sandbox"  # To SANDBOX_DIRECTORY, for the files that a command creates beside its inputs.
-STDOUT_PATH = "@streams/stdout.txt"
-STDERR_PATH = "@streams/stderr.txt"
-STATUS_PATH = "@streams/status.txt"
+# Relative to SANDBOX_DIRECTORY. Only the first segment of a task id can start with "_".
+# Commands embed these names in other languages, so they consist of word characters: Perl would interpolate "@work".
+WORK_DIRECTORY = "_work"
+SANDBOX_LINK = "_sandbox"  # To SANDBOX_DIRECTORY, for the files that a command creates beside its inputs.
+STDOUT_PATH = "_streams/stdout.txt"
+STDERR_PATH = "_streams/stderr.txt"
+STATUS_PATH = "_streams/status.txt"
 
 _PATTERN_LITERAL = re.compile(r"[^*?\[\]!^-]+")
 _URI = re.compile(r"[a-z][a-z0-9+]*://")
@@ -58,8 +59,8 @@ def select_match(outputs: list[CallOutput], index: object) -> list[CallOutput]:
 def parse_output_path(path: str) -> CallOutput | None:
     if not path.startswith(INPUT_PREFIX):
         return None
-    task_id, separator, rest = path.removeprefix(INPUT_PREFIX).partition("/@")
-    return CallOutput(task_id, f"@{rest}") if separator else None
+    task_id, separator, rest = path.removeprefix(INPUT_PREFIX).partition("/_")
+    return CallOutput(task_id, f"_{rest}") if separator else None
 
 
 def is_uri(path: str) -> bool:

@@ -111,7 +111,7 @@ class TaskScope(Scope):
                 return staged.format_path()
         if output:
             return path
-        if path.startswith(f"{SANDBOX_DIRECTORY}/@"):
+        if path.startswith(f"{SANDBOX_DIRECTORY}/_"):
             return CallOutput(self.task_id, path.removeprefix(f"{SANDBOX_DIRECTORY}/")).format_path()
         index, _, name = path.removeprefix(_FILE_PREFIX).partition("/")
         first_segment, separator, rest = name.partition("/")
@@ -126,7 +126,7 @@ class TaskScope(Scope):
         values = [value for name in self._outputs if isinstance(value := self._values.get(name), Value.Base)]
         output_paths = (path.value for value in values for path in iterate_paths(value))
         staged_paths = (path for path in output_paths if path.startswith((INPUT_PREFIX, _FILE_PREFIX)))
-        replacements = {f"{SANDBOX_DIRECTORY}/@": f"{INPUT_PREFIX}{self.task_id}/@"}
+        replacements = {f"{SANDBOX_DIRECTORY}/_": f"{INPUT_PREFIX}{self.task_id}/_"}
         replacements |= {path: self.resolve_path(path) for path in staged_paths}
         self._listed_host_paths.update(self.external_files.values())
         pattern = "|".join(map(re.escape, sorted(replacements, key=len, reverse=True)))
