@@ -27,7 +27,7 @@ os.execvp(sys.argv[1], sys.argv[1:])
 """
 
 
-def add_hosts(cluster, hosts, files, can_trace=True, **options):
+def add_hosts(cluster, hosts, files, can_trace=True, target="/usr/local/bin", **options):
     """Return the names of their workers. files has the text of each executable file by name."""
     workers = []
     for host in hosts:
@@ -36,9 +36,7 @@ def add_hosts(cluster, hosts, files, can_trace=True, **options):
             (directory / name).parent.mkdir(parents=True, exist_ok=True)
             (directory / name).write_text(text)
             (directory / name).chmod(0o755)
-        prefix = build_bind_prefix(directory, "/usr/local/bin") + [sys.executable, "-c", FORBID_PTRACE] * (
-            not can_trace
-        )
+        prefix = build_bind_prefix(directory, target) + [sys.executable, "-c", FORBID_PTRACE] * (not can_trace)
         workers += cluster.add_workers(1, domain=host, prefix=prefix, **options)
     cluster.wait_until_ready()
     return workers
@@ -108,6 +106,20 @@ def test_hosts_that_forbid_tracing_mix_no_versions(cluster, first_can_trace, lat
     job = start_job(cluster, "name=call; $name > output")
     add_hosts(cluster, "cd", {"call": "echo v2"}, later_can_trace, slot_count=8)
     assert collect_outputs(cluster, job) == {"v1"}
+
+
+@pytest.mark.parametrize("has_dates", [False, True])
+def test_job_keeps_to_its_version_of_a_directory_that_each_host_generates(cluster, has_dates):
+    def add_host(host, paper, slot_count):
+        files = {"paper": paper, "date": host * has_dates}
+        add_hosts(cluster, host, files, target="/var/lib/dpkg", slot_count=slot_count)
+
+    for host in "ab":
+        add_host(host, "a4", 2)
+    job = start_job(cluster, "cat /var/lib/dpkg/date; cat /var/lib/dpkg/paper > output")
+    for host in "cd":
+        add_host(host, "letter", 8)
+    assert collect_outputs(cluster, job) == {"a4"}
 
 
 OVERLAY_OPTIONS = "lowerdir=/usr/local/bin/data:/usr/share"

@@ -4,6 +4,7 @@ import shlex
 import shutil
 import struct
 import subprocess
+from itertools import product
 
 import pytest
 
@@ -21,11 +22,14 @@ from forerun.tools.names import (
     SEARCH_DIRECTORY,
     STAMP,
     TRACING,
+    TREE,
 )
+from forerun.worker.command import sandbox
 from forerun.worker.command.launcher.path_recorder import Trace, read_identity
 from forerun.worker.command.launcher.seccomp import CAN_TRACE
 from forerun.worker.host import used_files
 from forerun.worker.host import versions as host_versions
+from forerun.worker.mounts import layout
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import create_command
 from tests.unit.executor.test_mounts import WAIT_FOR_TEST, read_version, replace_link, run_during_change, write_file
@@ -34,6 +38,13 @@ from tests.unit.executor.test_programs import DEFAULT_PATH, install_program, lis
 pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
 
 OVERFLOW = "for n in $(seq 40001); do [ ! -e /usr/$n ]; done"
+
+
+def mount_before(command, source, filesystem_type="none", options=""):
+    """Run command with source mounted at x. mount(8) refuses a user without a mapping."""
+    code = f"@a = @ARGV; syscall(165, @a[0..2], {0 if options else 4096}, $a[3]) and die $!; exec 'sh', '-c', $a[4]"
+    arguments = shlex.join([code, source, "x", filesystem_type, options, command])
+    return f"unshare -Um --keep-caps perl -e {arguments}"
 
 
 @pytest.mark.parametrize(
@@ -173,6 +184,69 @@ def test_program_that_a_python_script_selects_beside_itself_is_claimed(worker, s
     assert versions[f"{MODULE_NAME}{system_root}/bin/caller_v2"]
 
 
+@pytest.mark.parametrize("search", ["pass", "importlib.metadata.entry_points()", "list(pkgutil.iter_modules())"])
+@pytest.mark.parametrize("has_glob", [False, True])
+def test_directory_of_a_python_script_is_pinned_only_by_a_glob(worker, system_root, search, has_glob):
+    code = f"import glob, importlib.metadata, pkgutil, sys; {search}; {has_glob} and glob.glob(sys.path[0] + '/*')"
+    install_program(script := system_root / "bin/script", f"#!/usr/bin/python3\n{code}")
+    assert (f"{DIRECTORY}{script.parent}" in read_tools(worker, str(script)).versions) == has_glob
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_installed_file_conflicts_between_tasks_with_and_without_its_mount(worker, system_root, tmp_path, is_linked):
+    write_file(path := system_root / "caller/data", "1")
+    (link := tmp_path / "link").symlink_to(path.parent)
+    mount = link if is_linked else path.parent
+    before = read_tools(worker, f"cat {mount}/data", mounts=[str(mount)])
+    path.write_text("2")
+    assert list_conflicts(before, read_tools(worker, f"cat {path}")) == [f"{FILE}{path}"]
+
+
+def test_listing_of_the_configuration_is_changed_only_by_its_visible_names(worker):
+    def read_trace(names):  # It starts before the last change of /etc.
+        trace = Trace({}, {"/etc": names}, *[set()] * 5, True)
+        return used_files.TraceReader(trace, ["/etc"], [], [], started_ns=0).read_tools()[0]
+
+    names = set(worker.read_stdout("ls -A /etc").split())
+    assert read_trace(names).keys() == {f"{DIRECTORY}/etc"}
+    with pytest.raises(ExecutionError, match="/etc changed"):
+        read_trace(names - {"profile"})
+
+
+@pytest.fixture
+def generated_root(tmp_path, monkeypatch):
+    """A directory that the worker treats like /var/lib/texmf."""
+    write_file((root := tmp_path / "generated") / "config/paper", "a4")
+    for module in layout, sandbox:
+        monkeypatch.setattr(module, "SYSTEM_DIRECTORIES", (*module.SYSTEM_DIRECTORIES, str(root)))
+    return root
+
+
+@pytest.mark.parametrize(
+    ("command", "is_confined"),
+    [
+        *product(["cat {0}/config/paper", "cat {1}/link"], [True, False]),
+        ("mkdir x; " + mount_before("cat x/config/paper", "none", "overlay", "lowerdir={0}:/usr/share"), True),
+    ],
+)
+def test_used_directory_outside_the_installation_is_reported(worker, generated_root, system_root, command, is_confined):
+    (system_root / "link").symlink_to(path := generated_root / "config/paper")
+    before = read_tools(worker, command := command.format(generated_root, system_root), confined=is_confined)
+    path.write_text("letter")
+    after = read_tools(worker, command, confined=is_confined)
+    assert list_conflicts(before, after) == [tool := f"{TREE}{generated_root}"]
+    assert read_version(worker, tool) == after.versions[tool]
+    assert tool not in read_tools(worker, "true", confined=is_confined).versions
+
+
+def test_font_caches_that_differ_only_in_a_time_have_one_version(worker, generated_root):
+    versions = []
+    for seconds, font in (1, b"Sans"), (2, b"Sans"), (2, b"Mono"):
+        (generated_root / "cache").write_bytes(struct.pack("<I44x2q", 0xFC02FC04, seconds, 0) + font)
+        versions.append(read_version(worker, f"{TREE}{generated_root}"))
+    assert versions[0] == versions[1] != versions[2]
+
+
 def test_scan_of_a_directory_does_not_require_the_targets_of_its_links(worker, system_root, tmp_path):
     install_program(target := tmp_path / "vendor/agent", "#!/bin/sh")
     (system_root / "bin/agent").symlink_to(target)
@@ -221,13 +295,6 @@ def test_missing_directory_of_packages_is_like_an_empty_one(worker, system_root)
     assert worker.runner.run(worker.executor.read_tool_versions(list(before.versions))) == before.versions
     write_file(system_root / "site-packages/unrelated.py")
     assert list_conflicts(before, read_tools(worker, command)) == [f"{SEARCH_DIRECTORY}{system_root}/site-packages"]
-
-
-def mount_before(command, source, filesystem_type="none", options=""):
-    """Run command with source mounted at x. mount(8) refuses a user without a mapping."""
-    code = f"@a = @ARGV; syscall(165, @a[0..2], {0 if options else 4096}, $a[3]) and die $!; exec 'sh', '-c', $a[4]"
-    arguments = shlex.join([code, source, "x", filesystem_type, options, command])
-    return f"unshare -Um --keep-caps perl -e {arguments}"
 
 
 @pytest.mark.parametrize(

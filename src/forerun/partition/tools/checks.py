@@ -110,7 +110,8 @@ class ToolChecks:
             self._instructions.request_executions([attempt], execution.role)
             return True
         if not self.table.list_unpinned(versions | list_references(observed, step)):
-            self._pinned_sets[step, tool_set] = tool_set
+            if versions.items() <= self.table.pins.items():  # A pair holds only in its own domains.
+                self._pinned_sets[step, tool_set] = tool_set
         elif not is_error:  # A version that has only failed is not pinned, so that `retry` accepts its repair.
             self._open_ballot(attempt, versions, [tool for tool, version in versions.items() if version])
         return False
@@ -154,7 +155,8 @@ class ToolChecks:
 
     def _report_conflicts(self, site: Site, vertex: int, versions: dict[str, bytes]) -> bool:
         """Return whether an execution that saw versions is void."""
-        if conflicts := self.table.find_conflicts(versions) | self.table.find_unseen_conflicts(site.worker, versions):
+        conflicts = self.table.find_conflicts(versions, site.domain)
+        if conflicts := conflicts | self.table.find_unseen_conflicts(site.worker, versions):
             self.table.record_versions(site.worker, site.domain, conflicts)
             requirements = set(map(get_requirement, conflicts))
             self._void_tools.setdefault(vertex, set()).update(requirements)

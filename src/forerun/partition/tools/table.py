@@ -14,7 +14,8 @@ from forerun.messages.fingerprints import EMPTY_FINGERPRINT
 from forerun.partition.failures.retries import CapableWorker
 from forerun.text import join_names
 from forerun.tools.installation import decode_page, is_installed, name_page
-from forerun.tools.names import ABSENT, HOST_KINDS, INSTALLATION, describe_tool, get_requirement, is_mount
+from forerun.tools.names import ABSENT, HOST_KINDS, INSTALLATION, TREE, describe_tool, get_requirement, is_mount
+from forerun.tools.pairs import encode_pair, is_in_pair
 
 AGREEMENT_DELAY_S = 2.0  # How long two agreeing domains wait for the other workers, which may outnumber them.
 MAX_PIN_REQUEST_BYTES = 256 << 10
@@ -89,8 +90,10 @@ class ToolTable:
     def list_unpinned(self, tools: Iterable[str]) -> list[str]:
         return [tool for tool in tools if tool not in self.pins]
 
-    def find_conflicts(self, versions: Mapping[str, bytes]) -> dict[str, bytes]:
-        return {tool: version for tool, version in versions.items() if self.pins.get(tool, version) != version}
+    def find_conflicts(self, versions: Mapping[str, bytes], domain: str) -> dict[str, bytes]:
+        """versions are those of a worker in domain."""
+        items = ((tool, version) for tool, version in versions.items() if self.pins.get(tool, version) != version)
+        return {tool: version for tool, version in items if not is_in_pair(tool, version, domain, self.pins[tool])}
 
     def open_ballot(
         self, tools: Iterable[str], present_tools: Collection[str], capable_workers: CapableWorkers | None = None
@@ -174,6 +177,8 @@ class ToolTable:
                 if not usable.isdisjoint(votes):
                     votes = defaultdict(list, {key: voters for key, voters in votes.items() if key in usable})
             best = max(votes.items(), key=lambda item: _rank_votes(*item), default=((), []))
+            if not silent_domains and len({each.domain for each in best[1]}) < 2:
+                best = _find_pair(tools, votes) or best
             domain_count = len({each.domain for each in best[1]})
             ballot.is_deadlocked = domain_count < 2 and not silent_domains
             if domain_count > 1:
@@ -242,7 +247,8 @@ class ToolTable:
     def _compare_workers(self, workers: Iterable[WorkerTools]) -> None:
         has_changed = False
         for worker in workers:
-            differing_tools = {get_requirement(tool): tool for tool in self.find_conflicts(worker.versions)}
+            conflicts = self.find_conflicts(worker.versions, worker.domain)
+            differing_tools = {get_requirement(tool): tool for tool in conflicts}
             has_changed |= differing_tools != worker.differing_tools
             worker.differing_tools = differing_tools
         if has_changed:
@@ -288,6 +294,20 @@ class ToolTable:
             yield f"Tasks wait until two failure domains agree on the content of the mount {path}."
             if lacking := [name for name, each in self.workers.items() if each.versions.get(path) == ABSENT]:
                 yield f"The mount {path} is missing on {join_names(lacking)}, so its tasks do not run there."
+
+
+def _find_pair(
+    tools: tuple[str, ...], votes: Mapping[tuple[bytes, ...], list[WorkerTools]]
+) -> tuple[tuple[bytes, ...], list[WorkerTools]] | None:
+    """Return the pins and the voters of two domains that differ only in the content of trees."""
+    groups: defaultdict[Hashable, dict[str, WorkerTools]] = defaultdict(dict)  # Each by domain.
+    for versions, voters in votes.items():
+        key = tuple(bool(each) if tool.startswith(TREE) else each for tool, each in zip(tools, versions, strict=True))
+        groups[key].update({voter.domain: voter for voter in voters})
+    largest_group = max(groups.values(), key=len, default={})
+    if len(pair := sorted(largest_group.values(), key=lambda voter: voter.is_failing)[:2]) < 2:
+        return None
+    return tuple(encode_pair({voter.domain: voter.versions[tool] for voter in pair}) for tool in tools), pair
 
 
 def _rank_votes(versions: tuple[bytes, ...], voters: list[WorkerTools]) -> tuple[bool, int, int]:

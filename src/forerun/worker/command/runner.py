@@ -31,7 +31,7 @@ from forerun.worker.command.launcher.trees import create_tree
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
 from forerun.worker.command.process import Launcher, SupervisorConnection, build_launcher_command
 from forerun.worker.command.redirected_log import append_redirected_log
-from forerun.worker.command.sandbox import Sandbox, build_unavailable_error, list_host_roots
+from forerun.worker.command.sandbox import Sandbox, build_unavailable_error, list_traced_roots
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
 from forerun.worker.command.shell import replace_script
 from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, HoldFiles, Stager, StagingMethod
@@ -263,7 +263,7 @@ class CommandRunner:
             layers=layers,
             outputs=list(map(astuple, list_output_rules(spec.outputs))),
             inline_bytes=request.inline_bytes,
-            traced_roots=() if image else list_host_roots(),
+            traced_roots=() if image else list_traced_roots(mounts),
         )
 
     async def _hold_layer(self, key: str, entries: list[Entry], holds: AsyncExitStack) -> str:

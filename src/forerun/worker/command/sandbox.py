@@ -20,7 +20,7 @@ from forerun.worker.command.launcher.protocol import (
 )
 from forerun.worker.command.layout import list_directory_entries
 from forerun.worker.command.process import build_launcher_command
-from forerun.worker.mounts.layout import PROGRAM_ROOTS, SYSTEM_DIRECTORIES, TOPOLOGY_DIRECTORY, plan_mounts
+from forerun.worker.mounts.layout import PROGRAM_ROOTS, SYSTEM_DIRECTORIES, TOPOLOGY_DIRECTORY, is_inside, plan_mounts
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
 CONFIGURATION_DIRECTORY = "/etc"
@@ -122,6 +122,18 @@ class Sandbox:
 def list_host_roots() -> tuple[str, ...]:
     """Return the directories whose files a job pins, unless it has an image."""
     return (*PROGRAM_ROOTS, CONFIGURATION_DIRECTORY)
+
+
+def list_host_trees() -> tuple[str, ...]:
+    """Return the other directories that a sandbox takes from its host's disks. A job pins each as a whole."""
+    return tuple(path for path in SYSTEM_DIRECTORIES if path not in (*PROGRAM_ROOTS, TOPOLOGY_DIRECTORY))
+
+
+def list_traced_roots(mounts: list[Mount]) -> tuple[str, ...]:
+    """Return the host's roots and trees, and the other paths at which mounts show parts of them."""
+    roots = list_host_roots() + list_host_trees()
+    aliases = (path for kind, source, path in mounts if kind == "read-only" and is_inside(source, *roots))
+    return *roots, *(path for path in aliases if not is_inside(path, *roots))
 
 
 def _is_root_link(path: str) -> bool:

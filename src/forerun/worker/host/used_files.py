@@ -23,16 +23,25 @@ from forerun.tools.names import (
     PROGRAM_DIRECTORY,
     PROGRAM_FILE,
     SEARCH_DIRECTORY,
+    TREE,
     describe_tool,
     name_host_tool,
     split_host_tool,
 )
 from forerun.tools.sets import Program
 from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES
-from forerun.worker.command.launcher.path_recorder import Trace, read_identity
+from forerun.worker.command.launcher.path_recorder import Trace, holds_packages, read_identity
 from forerun.worker.command.launcher.program_recorder import ProgramTrace
+from forerun.worker.command.sandbox import list_host_trees
 from forerun.worker.host.programs import describe_program
-from forerun.worker.host.versions import COPIED_FIELD_COUNT, has_library_moved, list_names, read_host_version
+from forerun.worker.host.trees import scan_tree
+from forerun.worker.host.versions import (
+    COPIED_FIELD_COUNT,
+    has_library_moved,
+    list_names,
+    list_visible_names,
+    read_host_version,
+)
 from forerun.worker.mounts.calls import report_progress
 from forerun.worker.mounts.layout import build_view, is_inside
 from forerun.worker.request import ExecutionError
@@ -53,6 +62,7 @@ class TraceReader:
     ) -> None:
         self._trace = trace
         self._roots = tuple(roots)
+        self._trees = list_host_trees()
         self._mounts = mounts
         self._private_paths = private_paths
         self._started_ns = started_ns
@@ -65,13 +75,13 @@ class TraceReader:
         search_directories = set(filter(self._is_search_directory, directories))
         # The first installation of any package creates such a directory, so a missing one counts as empty.
         search_directories.update(
-            real_path for path, real_path in files.items() if _holds_packages(path) and not self._trace.identities[path]
+            real_path for path, real_path in files.items() if holds_packages(path) and not self._trace.identities[path]
         )
         listed_directories = directories.keys() - (search_directories - self._trace.plain_directories)
         tools = {name_host_tool(DIRECTORY, path) for path in listed_directories}
         module_names = set()
         for path, real_path in files.items():
-            if _holds_packages(path) and real_path in search_directories:
+            if holds_packages(path) and real_path in search_directories:
                 continue
             tools.update(name_host_tool(FILE, each) for each in (path, _PROCESSOR_VARIANT.sub("", path)))
             if is_inside(real_path, *self._roots) and self._trace.identities[path]:
@@ -84,7 +94,9 @@ class TraceReader:
         tools.update(
             name_host_tool(MODULE_NAME, f"{path}/{each}") for path in search_directories for each in module_names
         )
-        versions = {tool: read_host_version(tool) for tool in tools}
+        own_tools = (tool for tool in tools if not is_inside(split_host_tool(tool)[1], *self._trees))
+        versions = {tool: read_host_version(tool) for tool in own_tools}
+        versions |= read_trees([*files, *files.values(), *directories], self._started_ns)
         for path in search_directories:  # As the command saw it, so that another package's installation is no change.
             entries = self._trace.listings.get(path, ())
             versions[name_host_tool(SEARCH_DIRECTORY, path)] = encode_module_names(map(get_module_name, entries))
@@ -110,7 +122,7 @@ class TraceReader:
         return *_REPLACED_PATHS, *map(os.path.realpath, self._private_paths)
 
     def _select_paths(self, paths: Iterable[str]) -> dict[str, str]:
-        """Return the real paths of those that stand for the host's installation."""
+        """Return the real paths of those that stand for the host's installation, even if they are also mounted."""
         real_paths = {}
         # The loader takes single entries from its cache, but ldconfig prints them all, as for ctypes.util.find_library.
         skips_cache = "ldconfig" not in map(os.path.basename, self._trace.programs)
@@ -119,17 +131,16 @@ class TraceReader:
             if _DERIVED_PATH.search(path) or (path == _LOADER_CACHE and skips_cache):
                 continue
             real_path, is_absent = os.path.realpath(path), self._trace.identities.get(path) == ()
-            is_mounted = is_inside(path, *self._mount_roots) and is_inside(real_path, *self._mount_roots)
             is_replaced = is_inside(path, *self._replaced_paths) or is_inside(real_path, *self._replaced_paths)
-            is_host_file = is_inside(real_path, *self._roots, *self._mount_roots)
-            if not (is_mounted or is_replaced) and (is_host_file or is_absent or _was_changed(path, self._started_ns)):
+            is_host_file = is_inside(real_path, *self._roots, *self._trees, *self._mount_roots)
+            if not is_replaced and (is_host_file or is_absent or _was_changed(path, self._started_ns)):
                 real_paths[path] = real_path
         return real_paths
 
     def _is_search_directory(self, path: str) -> bool:
         """Python lists these only to look up modules. Its module `site` does so before the importer."""
         is_package = "__init__" in map(get_module_name, self._trace.listings[path])
-        return _holds_packages(path) or (path in self._trace.import_directories and not is_package)
+        return holds_packages(path) or (path in self._trace.import_directories and not is_package)
 
     def _has_file_changed(self, path: str, real_path: str) -> bool:
         seen, current = self._trace.identities[path], read_identity(path)
@@ -159,8 +170,10 @@ class TraceReader:
         return self._changed_modules[directory]
 
     def _has_listing_changed(self, path: str) -> bool:
-        if is_inside(path, "/etc"):
-            return _was_changed(path, self._started_ns)
+        if is_inside(path, "/etc") and not is_inside(path, *self._mount_roots):
+            entries = self._trace.listings[path] ^ list_visible_names(path)
+            is_visible = any(not is_inside(f"{path}/{name}", *self._replaced_paths) for name in entries)
+            return is_visible and _was_changed(path, self._started_ns)  # Otherwise they are mount points.
         return self._trace.listings[path] != list_names(path)
 
     def _check_missing_paths(self) -> None:
@@ -183,6 +196,17 @@ class TraceReader:
                 is_alias = name in programs and programs[name].sha256 == program.sha256
                 programs.setdefault(name if is_alias or name not in programs else program.path, program)
         return programs
+
+
+def read_trees(paths: Iterable[str], started_ns: int) -> dict[str, bytes]:
+    """Return the version of each tree with one of paths. Raises ExecutionError if it has changed since started_ns."""
+    versions, roots = {}, list_host_trees()
+    paths = [path for path in paths if is_inside(path, *roots)]
+    for root in (root for root in roots if any(is_inside(path, root) for path in paths)):
+        versions[tool := name_host_tool(TREE, root)], changed_ns = scan_tree(root)
+        if started_ns <= changed_ns <= time.time_ns():
+            raise build_change_error(tool)
+    return versions
 
 
 def read_program_directories(paths: Iterable[str], started_ns: int) -> dict[str, bytes]:
@@ -216,10 +240,6 @@ def build_change_error(tool: str) -> ExecutionError:
     return ExecutionError(ErrorKind.TERMINATED, f"the {describe_tool(tool)} changed while the task ran")
 
 
-def _holds_packages(path: str) -> bool:
-    return path.endswith(("/site-packages", "/dist-packages"))
-
-
 def _list_module_names(path: str, search_directories: Iterable[str]) -> list[str]:
     """Return the names under which a lookup in search_directories leads to path."""
     suffixes = (path.removeprefix(f"{each}/") for each in search_directories if path.startswith(f"{each}/"))
@@ -231,8 +251,9 @@ def _was_lookup_changed(path: str, started_ns: int) -> bool:
     visited_paths = []
 
     def visit_path(each: str) -> str | None:
-        visited_paths.append(each)
-        return read_link(each)
+        if (target := read_link(each)) or not is_inside(each, "/etc"):  # No directory of its copy is ever replaced.
+            visited_paths.append(each)
+        return target
 
     with suppress(ValueError):
         resolve_links(path, visit_path)

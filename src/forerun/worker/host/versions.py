@@ -14,6 +14,7 @@ from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES, is_pub
 from forerun.worker.command.launcher.path_recorder import read_identity
 from forerun.worker.command.sandbox import list_host_roots
 from forerun.worker.host.programs import forget_cached_reads, hash_file, read_cached, run_program
+from forerun.worker.host.trees import scan_tree
 from forerun.worker.mounts.calls import report_progress
 from forerun.worker.mounts.content import hash_large_file
 from forerun.worker.mounts.layout import get_denied_access, is_inside
@@ -37,6 +38,8 @@ def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
         return _read_visible_version(path, is_rehash)
     if kind == names.PROGRAM_FILE:
         return _read_file_version(path, is_rehash)
+    if kind == names.TREE:
+        return scan_tree(path)[0]
     if kind == names.LIBRARY_NAME:
         return _hash_values(*_read_library_index().get(path, ()))
     if kind == names.MODULE_NAME:
@@ -47,11 +50,17 @@ def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
     if kind == names.PROGRAM_DIRECTORY:
         files = sorted(name for name in list_names(path) if os.path.isfile(f"{path}/{name}"))
         return _hash_values(*((name, _read_file_version(f"{path}/{name}", is_rehash)) for name in files))
-    entries = {name for name in list_names(path) if not name.endswith(_GENERATED_SUFFIXES)}
-    if is_inside(real_path := os.path.realpath(path), _CONFIGURATION_DIRECTORY):
+    entries = {name for name in list_visible_names(path) if not name.endswith(_GENERATED_SUFFIXES)}
+    return _hash_values(path, *sorted(entries)) if os.path.isdir(path) else ABSENT
+
+
+def list_visible_names(directory: str) -> set[str]:
+    """Return those of list_names that a sandbox takes from the host."""
+    entries = list_names(directory)
+    if is_inside(real_path := os.path.realpath(directory), _CONFIGURATION_DIRECTORY):
         entries = {name for name in entries if not _is_hidden(f"{real_path}/{name}")}
         entries.difference_update(EXCLUDED_NAMES if real_path == _CONFIGURATION_DIRECTORY else ())
-    return _hash_values(path, *sorted(entries)) if os.path.isdir(path) else ABSENT
+    return entries
 
 
 def has_library_moved(name: str, cache_identity: tuple[int, ...]) -> bool:

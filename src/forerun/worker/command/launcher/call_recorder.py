@@ -26,7 +26,7 @@ class CallRecorder:
     def __init__(self, launch: Launch) -> None:
         self._is_confined = bool(launch.mounts)
         self._recorder = PathRecorder(launch.traced_roots)
-        self._program_recorder = ProgramRecorder()
+        self._program_recorder = ProgramRecorder(launch.traced_roots)
         self._remapped_paths = RemappedPaths(launch.traced_roots)
         self._is_remapped = False
         self._last_paths: dict[int, tuple[str, int]] = {}  # By thread, with the number of calls in a row that named it.
@@ -41,6 +41,7 @@ class CallRecorder:
     def forget_thread(self, pid: int) -> None:
         self._last_paths.pop(pid, None)
         self._scanned_directories.pop(pid, None)
+        self._recorder.forget_thread(pid)
 
     def record_call(self, pid: int, registers: list[int]) -> None:
         if not (is_native := linux.is_native_call(registers)):
@@ -59,7 +60,7 @@ class CallRecorder:
             self._program_recorder.record_new_name(
                 linux.read_absolute_path(pid, directory_fd, registers[path_register])
             )
-        elif number in seccomp.LISTING_CALLS:
+        elif number in seccomp.LISTING_CALLS and _is_at_start(pid, fd):
             is_import = self._last_paths.get(pid, ("", 0))[1] >= _IMPORTER_CALL_COUNT
             for path in self._list_host_paths(pid, f"/proc/{pid}/fd/{fd}", "."):
                 self._recorder.record_listing(pid, os.path.normpath(path), is_import)
@@ -115,6 +116,10 @@ def convert_i386_call(registers: list[int]) -> list[int]:
     converted = [registers[_I386_ARGUMENTS.get(index, index)] & 0xFFFF_FFFF for index in range(len(registers))]
     converted[linux.ORIG_RAX] = seccomp.I386_CALLS.get(registers[linux.ORIG_RAX], -1)
     return converted
+
+
+def _is_at_start(pid: int, fd: int) -> bool:
+    return linux.read_process_file(pid, f"fdinfo/{fd}").split()[:2] == ["pos:", "0"]
 
 
 def _read_view(process: int | str) -> list[str]:

@@ -3,6 +3,7 @@
 import os
 import re
 import stat
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
@@ -30,7 +31,7 @@ class Trace(NamedTuple):
     identities: dict[str, tuple[int, ...]]  # By path: read_identity at its first use.
     listings: dict[str, set[str]]  # By the real path of each directory that was listed, without __pycache__.
     import_directories: set[str]  # Those of listings that Python's importer has listed.
-    plain_directories: set[str]  # Those of listings that a process without Python has listed.
+    plain_directories: set[str]  # Those of listings that were not only listed as a part of Python's search path.
     changed_paths: set[str]  # Those that a later use found in another state.
     programs: set[str]  # The executed files, also outside the roots.
     missing_paths: set[str]  # Those that were never found, also outside the roots.
@@ -45,11 +46,23 @@ class PathRecorder:
         self._final_directories = {*roots, *_KERNEL_DIRECTORIES}
         self._trace = Trace({}, {}, set(), set(), set(), set(), set(), True)
         self._listing_times: dict[str, int] = {}
+        # By Python thread and directory: its listings, without the importer's first.
+        self._listing_counts = defaultdict[int, Counter[str]](Counter)
 
     def build_trace(self) -> Trace:
         """A path that the command has created is not missing."""
+        for pid in list(self._listing_counts):
+            self.forget_thread(pid)
         return self._trace._replace(
             missing_paths={each for each in self._trace.missing_paths if not read_identity(each)}
+        )
+
+    def forget_thread(self, pid: int) -> None:
+        """A search for packages lists the whole search path, so the standard library too. Other listings are globs."""
+        counts = self._listing_counts.pop(pid, Counter())
+        search_count = max((count for path, count in counts.items() if _STANDARD_LIBRARY.search(path)), default=0)
+        self._trace.plain_directories.update(
+            path for path, count in counts.items() if count > search_count and not holds_packages(path)
         )
 
     def mark_incomplete(self) -> None:
@@ -66,8 +79,9 @@ class PathRecorder:
             trace.missing_paths.discard(path)
         elif follows_link and len(trace.missing_paths) < MAX_TRACED_PATH_COUNT:
             trace.missing_paths.add(path)
-        limit = MAX_TRACED_PATH_COUNT if is_read and identity[:1] == (stat.S_IFREG,) else _MAX_LOOKUP_COUNT
-        is_recorded = path.startswith(self._prefixes) and self._has_room(path, limit)
+        is_file = identity[:1] == (stat.S_IFREG,)
+        limit = MAX_TRACED_PATH_COUNT if is_read and is_file else _MAX_LOOKUP_COUNT
+        is_recorded = (f"{path}/" if is_file else path).startswith(self._prefixes) and self._has_room(path, limit)
         if is_recorded and trace.identities.setdefault(path, identity) != identity:
             trace.changed_paths.add(path)
 
@@ -81,7 +95,7 @@ class PathRecorder:
                 trace.programs.add(normalize_path(each))
 
     def record_listing(self, pid: int, path: str, is_import: bool) -> None:
-        """path is a directory without links. is_import tells whether pid lists it as Python's importer would."""
+        """Call this when pid starts to list path, which has no links. With is_import, it acts like an importer."""
         if not (f"{path}/".startswith(self._prefixes) and self._has_room(path, _MAX_LOOKUP_COUNT)):
             return
         trace = self._trace
@@ -92,8 +106,11 @@ class PathRecorder:
                     trace.changed_paths.add(path)
             if not _PYTHON_MAPPING.search(linux.read_process_file(pid, "maps")):
                 trace.plain_directories.add(path)
-            elif is_import and _is_on_python_path(pid, path):
+            elif is_import and path not in self._listing_counts[pid] and _is_on_python_path(pid, path):
                 trace.import_directories.add(path)
+                self._listing_counts[pid][path] = 0
+            else:
+                self._listing_counts[pid][path] += 1
 
     def is_plugin_directory(self, path: str) -> bool:
         """Return whether path holds programs and Python imports from it, so that a search for plugins tests them."""
@@ -129,6 +146,10 @@ class PathRecorder:
                     resolved, link_count = "" if target[0] == "/" else parent, link_count + 1
                     names += target.split("/")[::-1]
         return normalize_path("/".join([resolved, *names[::-1]]))
+
+
+def holds_packages(path: str) -> bool:
+    return path.endswith(("/site-packages", "/dist-packages"))
 
 
 def is_kernel_path(path: str) -> bool:
