@@ -36,6 +36,41 @@ def write_slowly():
 """
 
 
+# Defines messages, a vector of four struct mmsghdr that divide buffer.
+MESSAGES = """
+import ctypes
+libc, buffer, size = ctypes.CDLL(None), ctypes.create_string_buffer(len(data)), len(data) // 4
+vectors, messages = (ctypes.c_size_t * 8)(), (ctypes.c_size_t * 32)()
+for index in range(4):
+    vectors[2 * index : 2 * index + 2] = ctypes.addressof(buffer) + index * size, size
+    messages[8 * index + 2 : 8 * index + 4] = ctypes.addressof(vectors) + 16 * index, 1
+"""
+# Defines run_i386_call. It executes a program that makes one call, and writes its result and its buffer to a file.
+I386_PROGRAM = """
+import struct
+BASE, size = 0x1000_0000, len(data)
+WORDS, BUFFER = BASE + 1024, BASE + 4096
+def encode_call(*values):
+    return b"".join(struct.pack("<BI", *each) for each in zip(b"\\xb8\\xbb\\xb9\\xba\\xbe", values)) + b"\\xcd\\x80"
+def run_i386_call(arguments, words, buffer, peer):
+    global parent
+    os.set_inheritable(output_fd := os.memfd_create("output"), True)
+    code = encode_call(*arguments) + struct.pack("<BI", 0xA3, BUFFER - 4)
+    code += encode_call(4, output_fd, BUFFER - 4, size + 4) + encode_call(1, 0)
+    header = struct.pack("<16s2H5I6H", b"\\x7fELF\\1\\1\\1", 2, 3, 1, BASE + 84, 52, 0, 0, 52, 32, 1, 0, 0, 0)
+    header += struct.pack("<8I", 1, 0, BASE, BASE, 4096 + size, 4096 + size, 7, 4096)
+    with open(os.open("program", os.O_WRONLY | os.O_CREAT), "wb") as file:
+        file.write((header + code).ljust(1024) + struct.pack(f"{len(words)}I", *words).ljust(3072) + buffer)
+    if (parent := os.fork()) == 0:
+        os.dup2(local.fileno(), 0)
+        os.execl("program", "program")
+    local.close()
+    peer()
+    os.wait()
+    return struct.unpack(f"i{size}s", os.pread(output_fd, size + 4, 0))
+"""
+
+
 @pytest.fixture(params=[True, False], ids=["confined", "unconfined"])
 def run_python(worker, request):
     options = {"timeout_s": 120, "confined": request.param}
@@ -128,17 +163,57 @@ os.wait()"""
     assert run_python(code) == "True\n"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a splice is also short if its pipe is empty")
-def test_splice_to_a_socket_is_complete(run_python):
-    code = """
+@pytest.mark.parametrize("size", ["len(data)", "2 * len(data)"])
+def test_splice_to_a_socket_is_complete(run_python, size):
+    code = f"""
 reader, writer = os.pipe()
 fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1 << 20)
 os.write(writer, data := data[: 1 << 20])
 start_child(read_slowly)
-os.splice(reader, local.fileno(), len(data))
+assert os.splice(reader, local.fileno(), {size}) == len(data)
 local.close()
 os.wait()"""
     assert run_python(code) == "True\n"
+
+
+def test_sendmmsg_is_complete(run_python):
+    code = """
+buffer.raw = data
+start_child(read_slowly)
+assert libc.sendmmsg(local.fileno(), messages, 4, 0) == 4 and messages[7::8] == [size] * 4
+local.close()
+os.wait()"""
+    assert run_python(MESSAGES + code) == "True\n"
+
+
+@pytest.mark.parametrize(("kind", "size"), [("SOCK_STREAM", 4_000_000), ("SOCK_DGRAM", 200_000)])
+def test_recvmmsg_is_complete(run_python, kind, size):
+    code = f"""
+data, (local, remote) = data[:{size}], socket.socketpair(type=socket.{kind}){MESSAGES}
+start_child(write_slowly)
+print(libc.recvmmsg(local.fileno(), messages, 4, socket.MSG_WAITALL, None), set(messages[7::8]), buffer.raw == data)
+os.wait()"""
+    assert run_python(code) == f"4 {{{size // 4}}} True\n"
+
+
+@pytest.mark.parametrize(
+    ("arguments", "words", "result"),
+    [
+        ("4, 0, BUFFER, size", "", 4_000_000),
+        ("146, 0, WORDS, 2", "BUFFER, 9, BUFFER + 9, size - 9", 4_000_000),
+        ("102, 9, WORDS", "0, BUFFER, size, 0", 4_000_000),
+        ("345, 0, WORDS, 1, 0", "0, 0, WORDS + 32, 1, 0, 0, 0, 0, BUFFER, size", 1),
+    ],
+    ids=["write", "writev", "socketcall", "sendmmsg"],
+)
+def test_send_of_a_32_bit_program_is_complete(run_python, arguments, words, result):
+    code = f"print(run_i386_call([{arguments}], [{words}], data, read_slowly)[0])"
+    assert run_python(I386_PROGRAM + code) == f"True\n{result}\n"
+
+
+def test_receive_of_a_32_bit_program_is_complete(run_python):
+    call = "run_i386_call([102, 10, WORDS], [0, BUFFER, size, socket.MSG_WAITALL], bytes(size), write_slowly)"
+    assert run_python(f"{I386_PROGRAM}print({call} == (size, data))") == "True\n"
 
 
 @pytest.mark.parametrize(

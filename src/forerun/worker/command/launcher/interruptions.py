@@ -10,12 +10,11 @@ from contextlib import suppress
 from typing import Literal, NamedTuple
 
 from forerun.worker.command.launcher import linux, seccomp, transfers
-from forerun.worker.command.launcher.linux import ORIG_RAX, R8, R10, RAX, RDI, RDX, RIP, RSI
+from forerun.worker.command.launcher.call_conventions import prepare_call, read_blocked_call, read_call
+from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
 from forerun.worker.command.launcher.process_tree import ProcessTree
 from forerun.worker.command.launcher.transfers import Call
 
-_R9 = 8
-_ARGUMENT_REGISTERS = (RDI, RSI, RDX, R10, R8, _R9)
 _ERESTARTSYS, _ERESTARTNOINTR = 512, 513  # The first restarts a call only for a handler with SA_RESTART.
 _ERESTARTNOHAND = 514  # Restarts the call, unless a handler runs first.
 _IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT)
@@ -23,8 +22,19 @@ _RAISED_BY_WRITES = (signal.SIGPIPE, signal.SIGXFSZ)  # These mean that the rest
 PTRACE_INTERRUPT = 0x4207
 # Linux does not keep the remaining time of these calls.
 _RELATIVE_WAITS = (128, 208, 220, 232, 281, 441)  # sigtimedwait, io_getevents, semtimedop and those of epoll.
-_SOCKET_WAITS = (0, 1, 19, 20, 40, *range(42, 48), 288, 299, 307)  # connect, accept, and those that send or receive.
-_RECEIVING_CALLS = (45, 47)  # recvfrom and recvmsg. Every other transfer sends.
+_SOCKET_WAITS = (
+    0,
+    1,
+    19,
+    20,
+    40,
+    *range(42, 48),
+    275,
+    288,
+    299,
+    307,
+)  # connect, accept, sending and receiving.
+_RECEIVING_CALLS = (45, 47, 299)  # recvfrom, recvmsg and recvmmsg. Every other transfer sends.
 _TIMEVAL = struct.Struct("ll")
 
 
@@ -48,13 +58,13 @@ class InterruptedCalls:
         """Call this before the signal is delivered, or with None after a trap. With True, discard the signal."""
         self.cancel_transfer(pid)
         registers = linux.read_registers(pid)
-        call, result = _get_call(registers), registers[RAX]
+        call, result = read_call(pid, registers), registers[RAX]
         if result == -_ERESTARTSYS and call.number in seccomp.ANSWERED_CALLS and linux.is_native_call(registers):
             registers[RAX] = -_ERESTARTNOINTR  # It waited for the supervisor. The kernel's own call never blocks.
             linux.write_registers(pid, registers)
             return False
-        is_transfer = result > 0 and linux.is_native_call(registers) and transfers.is_transfer(pid, call)
-        if not (is_transfer or (call.number >= 0 and result == -errno.EINTR)):
+        is_transfer = result > 0 and transfers.is_transfer(pid, call)
+        if not (is_transfer or (registers[ORIG_RAX] >= 0 and result == -errno.EINTR)):
             return False
         if signal_number and not _is_ignored(linux.read_process_file(pid, "status"), signal_number):
             return False
@@ -71,7 +81,9 @@ class InterruptedCalls:
             self._transfers[pid] = transfer._replace(has_entered=True)
             return True
         result = linux.read_registers(pid)[RAX]
-        transfer.registers[RAX] += max(result, 0)
+        if result > 0:
+            call = read_call(pid, transfer.registers)
+            transfer.registers[RAX] = transfers.add_result(pid, call, transfer.registers[RAX], result)
         linux.write_registers(pid, transfer.registers)
         # If a signal has ended the call, its stop follows and decides whether the transfer goes on.
         return (result > 0 or result in (-_ERESTARTSYS, -errno.EINTR)) and self._start_transfer(pid, transfer.registers)
@@ -85,26 +97,24 @@ class InterruptedCalls:
         self._transfers.pop(pid, None)
 
     def _start_transfer(self, pid: int, registers: list[int]) -> bool:
-        if (call := transfers.build_continuation(pid, _get_call(registers), registers[RAX])) is None:
+        if (call := transfers.build_continuation(pid, read_call(pid, registers), registers[RAX])) is None:
             return False
-        changes = {RAX: call.number, ORIG_RAX: -1, RIP: registers[RIP] - linux.SYSCALL_INSTRUCTION_BYTES}
-        changes.update(zip(_ARGUMENT_REGISTERS, call.arguments, strict=True))
-        linux.write_registers(pid, [changes.get(index, value) for index, value in enumerate(registers)])
+        linux.write_registers(pid, prepare_call(registers, call))
         self._transfers[pid] = _Transfer(registers)
         return True
 
 
 def may_be_interrupted(pid: int, registers: list[int], duration_s: float) -> bool:
     """Return whether a signal may have ended the call at whose exit pid is stopped."""
-    call, result = _get_call(registers), registers[RAX]
-    if result <= 0 or not (linux.is_native_call(registers) and transfers.is_transfer(pid, call)):
+    call, result = read_call(pid, registers), registers[RAX]
+    if result <= 0 or not transfers.is_transfer(pid, call):
         return result == -errno.EINTR
     # A peek that is short by itself would be restarted without end.
     if transfers.is_peek(call) or transfers.build_continuation(pid, call, result) is None:
         return False
     option = socket.SO_RCVTIMEO if call.number in _RECEIVING_CALLS else socket.SO_SNDTIMEO
     with suppress(OSError):
-        return not (_is_socket_wait(pid, call) and 0 < _read_timeouts(pid, call.arguments[0])[option] <= duration_s)
+        return not (_is_socket_wait(pid, call) and 0 < _read_timeouts(pid, call)[option] <= duration_s)
     return True
 
 
@@ -152,35 +162,29 @@ def _trap_transfers(process_id: int, signal_number: int) -> int:
 def _read_thread_state(thread_id: int) -> Literal["active", "timed", "idle"]:
     """An active thread runs or transfers. A timed one may have a timeout that any interruption restarts."""
     with suppress(OSError):
-        number, *fields = linux.read_process_file(thread_id, "syscall").split()
-        if not number.isdigit():  # It is in no call, or running.
+        if (call := read_blocked_call(thread_id)) is None:
             return "active"
-        call = Call(int(number), [ctypes.c_long(int(each, 16)).value for each in fields])
-        fd, is_transfer = call.arguments[0], transfers.is_transfer(thread_id, call)
+        is_transfer = transfers.is_transfer(thread_id, call)
         if _is_socket_wait(thread_id, call):
-            return "timed" if any(_read_timeouts(thread_id, fd).values()) else "active" if is_transfer else "idle"
-        return "timed" if call.number in _RELATIVE_WAITS else "active" if is_transfer else "idle"
+            return "timed" if any(_read_timeouts(thread_id, call).values()) else "active" if is_transfer else "idle"
+        return "timed" if call.number in (-1, *_RELATIVE_WAITS) else "active" if is_transfer else "idle"
     return "timed"
 
 
 def _is_socket_wait(thread_id: int, call: Call) -> bool:
-    path = f"/proc/{thread_id}/fd/{call.arguments[0]}"
+    path = f"/proc/{thread_id}/fd/{transfers.get_waited_fd(call)}"
     return call.number in _SOCKET_WAITS and os.readlink(path).startswith("socket:")
 
 
-def _read_timeouts(thread_id: int, socket_fd: int) -> dict[int, float]:
+def _read_timeouts(thread_id: int, call: Call) -> dict[int, float]:
     """Map SO_RCVTIMEO and SO_SNDTIMEO to seconds, where 0 means no timeout."""
     pid = int(_read_field(linux.read_process_file(thread_id, "status"), "Tgid"))
-    with socket.socket(fileno=linux.copy_descriptor(pid, socket_fd)) as duplicate:
+    with socket.socket(fileno=linux.copy_descriptor(pid, transfers.get_waited_fd(call))) as duplicate:
         options = socket.SO_RCVTIMEO, socket.SO_SNDTIMEO
         values = {
             each: _TIMEVAL.unpack(duplicate.getsockopt(socket.SOL_SOCKET, each, _TIMEVAL.size)) for each in options
         }
     return {option: seconds + microseconds / 1e6 for option, (seconds, microseconds) in values.items()}
-
-
-def _get_call(registers: list[int]) -> Call:
-    return Call(registers[ORIG_RAX], [registers[each] for each in _ARGUMENT_REGISTERS])
 
 
 def _read_field(status: str, name: str) -> str:

@@ -59,9 +59,9 @@ class PathRecorder:
 
     def forget_thread(self, pid: int) -> None:
         """A search for packages lists the whole search path, so the standard library too. Other listings are globs."""
-        counts = self._listing_counts.pop(pid, Counter())
-        search_count = max((count for path, count in counts.items() if _STANDARD_LIBRARY.search(path)), default=0)
-        self._trace.plain_directories.update(
+        trace, counts = self._trace, self._listing_counts.pop(pid, Counter())
+        search_count = min((count for path, count in counts.items() if _STANDARD_LIBRARY.search(path)), default=0)
+        trace.plain_directories.update(
             path for path, count in counts.items() if count > search_count and not holds_packages(path)
         )
 

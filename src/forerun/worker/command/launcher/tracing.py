@@ -103,6 +103,8 @@ class Tracer:
                 self._finish_allocation(pid)
             elif signal_number == _SYSCALL_STOP:
                 request = _SYSCALL if self._interrupted_calls.continue_transfer(pid) else _CONTINUE
+            elif event == _EVENT_SECCOMP and pid in self._interrupted_calls:
+                request = _SYSCALL
             elif event == _EVENT_SECCOMP:
                 registers = linux.read_registers(pid)
                 if _may_free_space(registers) and self._disk.check_space():

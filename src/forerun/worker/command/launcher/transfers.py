@@ -9,17 +9,21 @@ from typing import NamedTuple
 
 from forerun.worker.command.launcher import linux
 
-_READ, _WRITE, _SENDTO, _RECVFROM = 0, 1, 44, 45
+_READ, _WRITE, _SENDTO, _RECVFROM, _SENDMSG, _RECVMSG = 0, 1, 44, 45, 46, 47
+_SPLICE, _RECVMMSG, _SENDMMSG = 275, 299, 307
+_MSG_WAITFORONE = 0x1_0000
 _MAX_TRANSFER_BYTES = 0x7FFF_F000  # MAX_RW_COUNT of Linux.
 _MEMORY_DEVICE_MAJOR = 1  # Of /dev/zero and /dev/urandom.
 _STREAM_PROTOCOLS = (b"UNIX-STREAM", b"TCP", b"MPTCP")
-_IOVEC = struct.Struct("2q")
-_MESSAGE_HEADER = struct.Struct("16x2q")  # struct msghdr: msg_iov, msg_iovlen.
+_IOV_INDEX, _LENGTH_INDEX, _MESSAGE_WORD_COUNT = 2, 7, 8  # In words of a struct mmsghdr: msg_iov, msg_len, its size.
+_MESSAGE_LENGTH = struct.Struct("I")
 
 
 class Call(NamedTuple):
     number: int
     arguments: list[int]
+    word_bytes: int = 8  # The size of the caller's pointers.
+    timespec_bytes: int = 16
 
 
 def _is_any_file(*_: object) -> bool:
@@ -34,6 +38,10 @@ def _is_not_pipe(path: str, _flags: int) -> bool:
     return not stat.S_ISFIFO(os.stat(path).st_mode)
 
 
+def _is_pipe_or_memory_device(path: str, flags: int) -> bool:
+    return _is_memory_device(path, flags) or not _is_not_pipe(path, flags)
+
+
 def _waits_for_all(path: str, flags: int) -> bool:
     return bool(flags & socket.MSG_WAITALL) and os.getxattr(path, "system.sockprotoname").startswith(_STREAM_PROTOCOLS)
 
@@ -41,7 +49,7 @@ def _waits_for_all(path: str, flags: int) -> bool:
 class _Signature(NamedTuple):
     """The indices are those of arguments. The address of a buffer or of a vector precedes its size."""
 
-    layout: str  # "buffer", "vector", "message", or "count" if the kernel advances the position.
+    layout: str  # "buffer", "vector", "message", "messages", or "count" if the kernel advances the position.
     size_index: int
     continuation: int  # The call that transfers the rest of one buffer.
     is_exhaustive: Callable[[str, int], bool] = _is_any_file  # Takes the first argument's file, and the flags.
@@ -53,14 +61,16 @@ _SIGNATURES = {
     20: _Signature("vector", 2, _WRITE),  # writev.
     328: _Signature("vector", 2, _WRITE, lambda _, offset: offset == -1),  # pwritev2.
     _SENDTO: _Signature("buffer", 2, _SENDTO),
-    46: _Signature("message", 2, _SENDTO, flags_index=2),  # sendmsg.
+    _SENDMSG: _Signature("message", 2, _SENDTO, flags_index=2),
     **dict.fromkeys((_READ, 17), _Signature("buffer", 2, _READ, _is_memory_device)),  # pread64.
     **dict.fromkeys((19, 295, 327), _Signature("vector", 2, _READ, _is_memory_device)),  # readv, preadv, preadv2.
     _RECVFROM: _Signature("buffer", 2, _RECVFROM, _waits_for_all),
-    47: _Signature("message", 2, _RECVFROM, _waits_for_all, flags_index=2),  # recvmsg.
+    _RECVMSG: _Signature("message", 2, _RECVFROM, _waits_for_all, flags_index=2),
     318: _Signature("buffer", 1, 318),  # getrandom.
     40: _Signature("count", 3, 40, _is_not_pipe),  # sendfile.
     326: _Signature("count", 4, 326),  # copy_file_range.
+    _SPLICE: _Signature("count", 4, _SPLICE, _is_pipe_or_memory_device),
+    **{number: _Signature("messages", 2, number) for number in (_RECVMMSG, _SENDMMSG)},
 }
 
 
@@ -78,19 +88,75 @@ def is_peek(call: Call) -> bool:
     return signature.continuation == _RECVFROM and bool(call.arguments[signature.flags_index] & socket.MSG_PEEK)
 
 
-def build_continuation(pid: int, call: Call, byte_count: int) -> Call | None:
-    """Return the next call of a transfer that has moved byte_count bytes, or None if it is complete."""
+def get_waited_fd(call: Call) -> int:
+    """Return the descriptor whose timeout applies to call, if it is a socket."""
+    return call.arguments[2 if call.number == _SPLICE else 0] & 0xFFFF_FFFF
+
+
+def build_continuation(pid: int, call: Call, result: int) -> Call | None:
+    """Return the next call of a transfer that has result so far, or None if it is complete."""
+    if _SIGNATURES[call.number].layout != "messages":
+        return _continue_buffers(pid, call, result)
+    if continuation := _continue_message(pid, call, result - 1):
+        return continuation
+    fd, _, count, flags, timeout_address, _ = call.arguments
+    if call.number == _RECVMMSG and (flags & (_MSG_WAITFORONE | socket.MSG_DONTWAIT) or _has_expired(pid, call)):
+        return None
+    remaining_count = min(count & 0xFFFF_FFFF, os.sysconf("SC_IOV_MAX") if call.number == _SENDMMSG else count) - result
+    arguments = [fd, _get_message_address(call, result), remaining_count, flags, timeout_address, 0]
+    return call._replace(arguments=arguments) if remaining_count > 0 else None
+
+
+def add_result(pid: int, call: Call, result: int, continuation_result: int) -> int:
+    """Return the result of call after the continuation that result has led to."""
+    if _SIGNATURES[call.number].layout != "messages" or not _continue_message(pid, call, result - 1):
+        return result + continuation_result
+    length = _read_message_length(pid, call, result - 1) + continuation_result
+    linux.write_memory(pid, _get_message_address(call, result - 1, _LENGTH_INDEX), _MESSAGE_LENGTH.pack(length))
+    return result
+
+
+def _continue_message(pid: int, call: Call, index: int) -> Call | None:
+    """Return the call that transfers the rest of one message of a sendmmsg or recvmmsg."""
+    arguments = [call.arguments[0], _get_message_address(call, index), call.arguments[3] & ~_MSG_WAITFORONE, 0, 0, 0]
+    message = call._replace(number=_SENDMSG if call.number == _SENDMMSG else _RECVMSG, arguments=arguments)
+    if is_peek(message) or not is_transfer(pid, message):
+        return None
+    return _continue_buffers(pid, message, _read_message_length(pid, call, index))
+
+
+def _get_message_address(call: Call, index: int, word_index: int = 0) -> int:
+    return call.arguments[1] + (index * _MESSAGE_WORD_COUNT + word_index) * call.word_bytes
+
+
+def _read_message_length(pid: int, call: Call, index: int) -> int:
+    return _read_words(pid, call, _get_message_address(call, index, _LENGTH_INDEX), 1)[0] & 0xFFFF_FFFF
+
+
+def _has_expired(pid: int, call: Call) -> bool:
+    """recvmmsg writes the remaining time to its timeout."""
+    return bool(call.arguments[4]) and not any(linux.read_memory(pid, call.arguments[4], call.timespec_bytes))
+
+
+def _read_words(pid: int, call: Call, address: int, count: int) -> tuple[int, ...]:
+    data = linux.read_memory(pid, address, count * call.word_bytes)
+    return struct.unpack(f"{count}{'Q' if call.word_bytes == 8 else 'I'}", data)
+
+
+def _continue_buffers(pid: int, call: Call, byte_count: int) -> Call | None:
     layout, index, number, _, flags_index = _SIGNATURES[call.number]
     arguments = call.arguments.copy()
-    buffers = [(arguments[index - 1], arguments[index])]
+    words = tuple(arguments[index - 1 : index + 1])  # Addresses, each followed by a size.
     if layout == "message":
-        buffers = [_MESSAGE_HEADER.unpack(linux.read_memory(pid, buffers[0][0], _MESSAGE_HEADER.size))]
+        words = _read_words(pid, call, words[0] + _IOV_INDEX * call.word_bytes, 2)
     if layout in ("message", "vector"):
-        buffers = list(_IOVEC.iter_unpack(linux.read_memory(pid, buffers[0][0], buffers[0][1] * _IOVEC.size)))
+        words = _read_words(pid, call, words[0], 2 * words[1])
+    if number == _SPLICE:  # After its first byte it waits only for a socket, to which this flag does not apply.
+        arguments[5] |= os.SPLICE_F_NONBLOCK
     if number in (_SENDTO, _RECVFROM):  # The first part has dealt with the peer's address.
         arguments[3:] = arguments[flags_index] & ~int(socket.MSG_FASTOPEN), 0, 0
     offset = byte_count
-    for address, size in buffers:
+    for address, size in zip(words[::2], words[1::2], strict=True):
         if (remaining_bytes := min(size % (1 << 64) - offset, _MAX_TRANSFER_BYTES - byte_count)) > 0:
             arguments[index - 1 : index + 1] = address + (0 if layout == "count" else offset), remaining_bytes
             return Call(number, arguments)
