@@ -83,6 +83,9 @@ deleted them; it now leaves them out.
 workers' copies of a committed output, and so raced with the checkpoint that every command's output now gets. Its stores now cannot take
 checkpoints, so the recomputation that it checks always happens. The assertions are unchanged.
 
+`test_noexec_data_directory_gives_right_results_or_none` failed once because its `noexec` worker completed no execution, probably while it scanned the host's programs.
+With that scan delayed by 8 s it failed 3 of 3 runs. It now has one ordinary worker instead of two, so every task needs the other. A second model's reading found it as strict.
+
 ## Reused results that do not fit the stores
 
 [Such a result is now rolled back](bugs/reuse-fills-stores.md), which the check for needless rollbacks had to accept. Its first version excused every discarded result once all

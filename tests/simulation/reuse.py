@@ -11,7 +11,7 @@ from forerun.client.reuse.sources import SourceJob
 from forerun.client.reuse.tools import ClusterTools
 from forerun.job.format.spec import SANDBOX_VERSION
 from forerun.sink.protocol import JobImage
-from forerun.sink.records import CommandRecord
+from forerun.sink.records import Assignment, CommandRecord
 from tests.simulation.jobs import Behavior, Program, list_blobs
 
 MOUNT_STAMP = b"stamp"
@@ -54,7 +54,8 @@ def _load_source(job):
                 },
             )
         )
-    return SourceJob(JobGraph(job.manifest, job.compiled.blobs), [columns], JobImage(None, job.summaries, []))
+    image = JobImage(Assignment(job.record, job.owners, job.mount_fingerprints), job.summaries, [])
+    return SourceJob(JobGraph(job.manifest, job.compiled.blobs), [columns], image)
 
 
 def draw_changes(rng, lines):
