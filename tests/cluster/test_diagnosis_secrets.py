@@ -1,0 +1,27 @@
+"""A diagnosis quotes no value of `environment`, whichever way the command exposed it."""
+
+from tests.harness.support import run_forerun, write_job_file
+
+SECRET = "Zx81-qq7-KEY-0123456789"
+COMMANDS = {
+    "excerpt": 'echo "# --key $PASSWORD $(date +%N)" > out',
+    "truncated-excerpt": 'printf "%s%82s%s\\n" "$PASSWORD" "" "$(cat /proc/sys/kernel/random/uuid)" > out',
+    "link": 'ln -s "/absent/$PASSWORD" out',
+    "listing": 'touch "$PASSWORD"',
+    "title": "perl -e '$0 = $ENV{PASSWORD}; sleep 600'",
+    "trace": 'set -x; false "$PASSWORD"',
+}
+
+
+def test_diagnoses_name_the_variable_instead_of_its_value(client, shared_cluster, tmp_path):
+    tasks = [
+        {"id": task_id, "command": command, "outputs": ["out"], "timeout_s": 3 if task_id == "title" else 600}
+        | {"environment": {"PASSWORD": SECRET}}
+        for task_id, command in COMMANDS.items()
+    ]
+    report = client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks)), timeout_s=180)
+
+    texts = {each: "\n".join(client.explain_task(report.job_id, each).history) for each in COMMANDS}
+    texts["status"] = run_forerun("status", report.job_id, "--json", "--cluster", shared_cluster.directory).stdout
+    assert [name for name, text in texts.items() if SECRET[:8] in text or SECRET[-8:] in text] == []
+    assert [name for name, text in texts.items() if "${PASSWORD}" not in text] == []

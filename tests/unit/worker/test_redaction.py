@@ -1,0 +1,22 @@
+import pytest
+
+from forerun.job.format.spec import CommandSpec, JobSettings
+from forerun.worker.redaction import redact_environment
+
+
+@pytest.mark.parametrize(
+    ("value", "message", "expected"),
+    [
+        ("s3cret", "+ mysql -ps3cret", "+ mysql -p${NAME}"),
+        ("mysql://lab:Zx81-qq7-KEY@db", "denied: Zx81-qq7-KEY", "denied: ${NAME}"),
+        ("first-line\nsecond-line", r"'first-line\nsecond-line'", r"'${NAME}\n${NAME}'"),
+        ("/Zx81+qq7/KEY0123456789", "'/Zx81+qq7/KEY01'", "'${NAME}'"),
+        ("/opt/bin:/usr/bin", "/usr/bin/which: none in /opt/bin:/usr/bin", "/usr/bin/which: none in ${NAME}"),
+        ("1", "exit status: 1", "exit status: 1"),
+        ("NA12878", "no reads of NA12878", "no reads of NA12878"),
+        ("samtools", "command: samtools view", "command: samtools view"),
+    ],
+)
+def test_values_are_redacted_and_other_text_is_kept(value, message, expected):
+    spec = CommandSpec("NA12878/view", 0, 0, "samtools view", [], [], None)
+    assert redact_environment(message, spec, JobSettings(environment={"NAME": value})) == expected
