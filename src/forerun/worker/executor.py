@@ -74,9 +74,7 @@ class Executor:
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address, private_paths)
         self.small_tasks = SmallTaskRunner(self._cache, self.holds, self._fetcher, self._address)
         self._tools = ToolObserver(private_paths, lambda: self._command_runner.can_trace())
-        self._command_runner = CommandRunner(
-            self._cache, self._hold_files, self._tools.host_programs, private_paths, scratch_root
-        )
+        self._command_runner = CommandRunner(self._cache, self._tools.host_programs, private_paths, scratch_root)
         self._synthetic_runner = SyntheticTaskRunner(self._cache)
         self._background_tasks.start_task(self.holds.maintain_log())
         self._background_tasks.start_task(self._cache.scrub_blobs())
@@ -105,7 +103,7 @@ class Executor:
                 async with self._hold_files(request, [each.manifest_file for each in spec.directories]):
                     layouts = await self._manifests.load_layouts(spec.directories)
         files = [file for file in (*spec.files, settings.image) if file and not file.is_directory]
-        files += chain.from_iterable(map(method.list_sources, layouts))
+        files += chain.from_iterable(each.sources for each in layouts)
         plan = await self._hold_inputs(request.partition_key, request.input_tasks, request.inputs, files)
         plan.allow_packs(_MAX_PACKED_INPUT_BYTES, _MAX_PACKED_TOTAL_BYTES)
         if not method.has_overlay:

@@ -3,3 +3,4 @@
 from forerun.worker.command.launcher import trees
 
 trees.MIN_LAYER_BYTES = 1
+trees.MAX_COPY_FRACTION = 0

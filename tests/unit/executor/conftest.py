@@ -3,7 +3,7 @@ import asyncio
 import pytest
 import uvloop
 
-from forerun.worker.command import sandbox
+from forerun.worker.command import runner, sandbox
 from forerun.worker.command.staging import StagingMethod
 from forerun.worker.command.trial import METHOD_VARIABLE
 from forerun.worker.mounts import layout
@@ -38,6 +38,12 @@ def method(request, monkeypatch):
     """Where the filesystem has no reflinks, that method copies."""
     monkeypatch.setenv(METHOD_VARIABLE, request.param)
     return request.param
+
+
+@pytest.fixture
+def share_large_files(monkeypatch):
+    """Under the method `overlay`, stage files as if the disk had no space for copies."""
+    monkeypatch.setattr(runner, "MAX_COPY_FRACTION", 0, raising=False)
 
 
 @pytest.fixture

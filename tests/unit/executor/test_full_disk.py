@@ -248,3 +248,16 @@ def test_full_shared_memory_of_the_host_fails_only_unconfined_commands_that_writ
             worker.read_stdout(command.format(16 << 20), confined=False)
     subprocess.run(FILL_BLOCKS, shell=True, cwd="/dev/shm", check=True)
     assert worker.read_stdout("echo unaffected", confined=False) == "unaffected\n"
+
+
+@use_small_disk
+def test_command_that_fits_only_without_copies_of_its_inputs_succeeds_when_repeated(harness):
+    worker, files = start_worker(harness), [harness.store_file("a", bytes(15 << 20))]
+    assert worker.get_error(ALLOCATE.format(40), files=files).kind == ErrorKind.OUT_OF_SPACE
+    worker.run_command(ALLOCATE.format(40), files=files)
+
+
+@use_small_disk
+def test_input_whose_copy_takes_most_of_the_free_space_can_be_changed(harness):
+    files = [harness.store_file("a", bytes(25 << 20))]
+    assert start_worker(harness).read_stdout("echo >> a; wc -c < a", files=files) == f"{(25 << 20) + 1}\n"

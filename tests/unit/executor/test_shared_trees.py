@@ -1,4 +1,4 @@
-"""Large inputs are lower layers that executions share, and that cost no second copy."""
+"""On a disk without space for copies, large inputs are lower layers that executions share."""
 
 import os
 import shutil
@@ -17,7 +17,7 @@ LARGE_DATA = bytes(MIN_LAYER_BYTES)
 
 
 @pytest.fixture
-def worker(harness, monkeypatch):
+def worker(harness, monkeypatch, share_large_files):
     monkeypatch.setenv(METHOD_VARIABLE, "overlay")
     return harness.start_worker(disk_mb=None)
 
@@ -83,7 +83,7 @@ def test_large_directory_is_built_once_and_never_changed(harness, worker, is_in_
         *(add_file(f"c/{index:03}", b"c") for index in range(300)),
     ]
     directory = store_directory(harness, entries)
-    describe = "stat -c '%i %z' d/a d/b; stat -c %Y d d/b d/c/007; find . -xdev -type f | wc -l"
+    describe = "stat -c '%i %z' d/b; stat -c %Y d d/b d/c/007; find . -xdev -type f | wc -l"
     identity = read_outputs(worker, directory, describe, outputs=[OutputRule("**", True)])
     assert identity["out"].split()[-4:] == [b"0", b"1", b"9", b"303"]
     for change in ("echo x > d/a", "rm -r d/c", "mv d/b d/z", "mkdir d/z", "ln d/a z", "mv d z", "touch d/*"):
@@ -94,11 +94,17 @@ def test_large_directory_is_built_once_and_never_changed(harness, worker, is_in_
 
 
 def test_failed_audit_replaces_the_copies_in_a_tree(harness, worker):
-    directory = store_directory(harness, [harness.store_file(f"{index:03}", b"intact") for index in range(300)])
+    directory = store_directory(harness, [harness.store_file(name, b"intact" + LARGE_DATA) for name in "ab"])
     read_outputs(worker, directory, "true")
-    next(worker.data_dir.glob("executor/executions/tree-*/forerun/work/d/007")).write_bytes(b"damage")
+    next(worker.data_dir.glob("executor/executions/tree-*/forerun/work/d/b")).write_bytes(b"damage")
     harness.call(worker.executor.recheck_inputs, JOB_KEY, 0, [])
-    assert read_outputs(worker, directory, "cat d/007") == {"out": b"intact"}
+    assert read_outputs(worker, directory, "head -c 6 d/b") == {"out": b"intact"}
+
+
+def test_mapping_of_a_small_file_in_a_large_directory_shows_a_write(harness, worker):
+    directory = store_directory(harness, [harness.store_file(str(index), b"old") for index in range(300)])
+    code = "import mmap, os; view = mmap.mmap(0, 0, prot=1); os.system('mv d/7 a; printf new 1<> a'); os.write(1, view)"
+    assert read_outputs(worker, directory, f'python3 -c "{code}" < d/7') == {"out": b"new"}
 
 
 def test_join_of_40000_inputs_reads_the_input_list_in_order(worker):

@@ -196,7 +196,10 @@ def test_script_starts_once_whatever_it_does_to_its_files(harness, worker, tmp_p
         harness.store_file("a", LARGE_DATA),
         *(harness.share_file(name, LARGE_DATA + name.encode()) for name in "bc"),
     ]
-    command = 'echo start > "$FIFO"; touch a b c; chmod +x a; ln b link; echo >> c; mv a out; echo end > "$FIFO"'
+    command = """echo start > "$FIFO"
+        python3 -c 'import mmap; view = mmap.mmap(0, 0, prot=1); open("c", "r+b", 0).write(b"x")' < c
+        touch a b c; chmod +x a; ln b link; echo >> c; mv a out; echo end > "$FIFO"
+    """
     with open(fifo, "r+b", buffering=0) as starts:
         worker.run_command(command, files=files, mounts=[str(fifo.parent)], environment={"FIFO": str(fifo)})
         assert starts.read(4096) == b"start\nend\n"
@@ -252,6 +255,7 @@ def test_failure_through_a_difference_of_the_sandbox_is_inconclusive(worker, com
     assert worker.get_error(f"{command} || exit 65").is_inconclusive
 
 
+@pytest.mark.usefixtures("share_large_files")
 @pytest.mark.parametrize("has_image", [False, True])
 def test_directory_with_large_files_can_be_renamed(harness, method, has_image):
     require_programs("perl")
@@ -286,16 +290,23 @@ for name in 'abc': view = mmap.mmap(os.open(name, 0), 0, prot=1); write(name); o
     assert worker.read_stdout("head -qc 1 a b c", files=files) == "abc"
 
 
-COPY_UP_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy-up by chmod is not noticed")
-
-
-@pytest.mark.parametrize("statement", ["pass", pytest.param("os.chmod('a', 0o600)", marks=COPY_UP_XFAIL)])
-def test_earlier_mapping_of_a_large_input_shows_a_write(harness, monkeypatch, statement):
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_earlier_mapping_of_a_large_input_shows_a_write(harness, worker, request, is_shared):
     require_programs("python3")
-    monkeypatch.setenv("FORERUN_STAGING", "overlay")
-    code = f"import mmap, os; m = mmap.mmap(0, 0, prot=1); {statement}; open('a', 'r+b', 0).write(b'x'); print(m[:1])"
+    if is_shared:
+        request.getfixturevalue("share_large_files")
+    map_file, write_file = "m = mmap.mmap(0, 0, prot=1)", "open('{}', 'r+b', 0).write(b'x')".format
     files = [harness.store_file("a", bytes(5_000_000))]
-    assert harness.start_worker().read_stdout(f'python3 -c "{code}" < a', files=files) == "b'x'\n"
+    for code in (
+        f"{map_file}; {write_file('a')}",
+        f"{write_file('a')}; {map_file}",
+        f"{map_file}; os.chmod('a', 0o600); {write_file('a')}",
+        f"{map_file}; os.rename('a', '/tmp/b'); {write_file('/tmp/b')}; os.remove('/tmp/b')",
+        f"{map_file}; os.link('a', 'b'); os.remove('a'); {write_file('b')}",
+        f"{map_file}; w = mmap.mmap(os.open('a', os.O_RDWR), 0); w.write(b'x')",
+    ):
+        command = f'python3 -c "import mmap, os; {code}; print(m[:1])" < a'
+        assert worker.read_stdout(command, files=files) == "b'x'\n", code
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="distinct seconds do not fit after the external file")

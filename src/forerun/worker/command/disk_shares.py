@@ -86,7 +86,10 @@ class DiskShares:
             self._job_shares[claim.job_key] = min(max(2 * share, 2 * claim.share, self._get_share(claim)), 1)
         return False
 
+    def is_blamed(self, claim: DiskClaim) -> bool:
+        return bool(self._blamed_tasks.get((claim.job_key, claim.task_id)))
+
     def _get_share(self, claim: DiskClaim) -> float:
-        if self._blamed_tasks.get((claim.job_key, claim.task_id)):
+        if self.is_blamed(claim):
             return 1.0
         return self._job_shares.get(claim.job_key) or 0.0

@@ -22,7 +22,6 @@ _NS_PER_S = 10**9
 _LEVEL_INTERVAL_NS = 10**6  # Less than any command takes, so that no input is dated in the future.
 _MAX_LEAD_S = 60  # Of one clock over another.
 _CLOCK_TICK_S = 0.02  # The kernel dates files by a clock that lags by less than this.
-_INODE_COST_BYTES = 16 << 10  # Creating and deleting an inode takes about as long as copying this much.
 _INDEX_SUFFIXES = ("bai", "crai", "csi", "tbi", "fai", "gzi", "idx", "dict")
 
 
@@ -42,22 +41,17 @@ class StagedFile(NamedTuple):
 
 
 class DirectoryLayout:
-    """The entries of an external directory, summarized so that an execution need not visit each."""
+    """The entries of an external directory, and in sources the blobs that an execution must hold for it."""
 
     def __init__(self, directory: ExternalDirectory, manifest_blob: bytes) -> None:
         manifest = resolve_directory(directory, manifest_blob)
         files = add_parents(list_external_files(manifest.files, manifest.mtimes_ns))
         files = [file for file in files if len(file.name) >= len(directory.name)]
         self.directory = directory
-        self.root = files[0]
+        self.files = files
         self.latest_mtime_ns = max(file.mtime_ns for file in files)
         self.large_files = [file for file in files if file.is_large]
-        parent_names = {name for file in self.large_files for name in iterate_ancestors(file.name)}
-        self.large_parents = [file for file in files if file.name in parent_names]
-        self.other_files = [file for file in files if not file.is_large]
-        self.has_many_files = sum(file.size + _INODE_COST_BYTES for file in self.other_files) >= MIN_LAYER_BYTES
-        self.large_sources = [file for file in manifest.files if file.size >= MIN_LAYER_BYTES]
-        self.small_sources = [file for file in manifest.files if file.size < MIN_LAYER_BYTES and not file.is_directory]
+        self.sources = [directory.manifest_file, *(file for file in manifest.files if not file.is_directory)]
 
 
 def list_external_files(files: Iterable[ExternalFile], mtimes_ns: Mapping[str, int]) -> list[StagedFile]:

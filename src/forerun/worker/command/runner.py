@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 import os
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
@@ -27,14 +28,14 @@ from forerun.worker.command.environment import build_environment, build_jvm_opti
 from forerun.worker.command.failure import classify_failure, format_failure
 from forerun.worker.command.images import hold_image, plan_image_root
 from forerun.worker.command.launcher.protocol import ROOT_NAME, SHELL, Entry, Launch, Mount, ProcessResult
-from forerun.worker.command.launcher.trees import create_tree
+from forerun.worker.command.launcher.trees import MAX_COPY_FRACTION, create_tree
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
 from forerun.worker.command.process import Launcher, SupervisorConnection, build_launcher_command
 from forerun.worker.command.redirected_log import append_redirected_log
 from forerun.worker.command.sandbox import Sandbox, build_unavailable_error, list_traced_roots
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
 from forerun.worker.command.shell import replace_script
-from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, HoldFiles, Stager, StagingMethod
+from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, Stager, Staging, StagingMethod
 from forerun.worker.command.startup import StartupWindow
 from forerun.worker.command.trial import TRIAL_ENTRIES, TRIAL_SCRIPT, list_candidate_methods
 from forerun.worker.host.scan import HostPrograms
@@ -48,8 +49,8 @@ _SCRIPT_NAME = f"{TASK_DIRECTORY}/command.sh"
 _INPUT_LIST_NAME = f"{TASK_DIRECTORY}/inputs.txt"
 
 
-class _CopyUpError(Exception):
-    """The command was about to write the shared file in args[0] while a process had it mapped."""
+class _SharedWriteError(Exception):
+    """The command wrote to a shared file, which an earlier descriptor or mapping of it may have missed."""
 
 
 class CommandRunner:
@@ -58,7 +59,6 @@ class CommandRunner:
     def __init__(
         self,
         cache: BlobCache,
-        hold_files: HoldFiles,
         host_programs: HostPrograms,
         private_paths: list[Path],
         root: Path,
@@ -67,7 +67,7 @@ class CommandRunner:
         self._cache = cache
         self._root = root
         self._trees = SharedTrees(cache.directory, root)
-        self._stager = Stager(cache, self._trees, hold_files)
+        self._stager = Stager(cache, self._trees)
         self._disk_shares = DiskShares(cache)
         self._host_programs = host_programs
         self._host_scan: asyncio.Future[bytes] | None = None
@@ -100,14 +100,13 @@ class CommandRunner:
         """The caller holds what Stager.stage_files needs. After a success, leaving the context does not suspend."""
         claim = DiskClaim(request.job_key, request.spec.id)
         try:
-            copied_path = ""
-            while True:
+            # A task that has filled the disk may fit without copies.
+            for copy_fraction in 0 if self._disk_shares.is_blamed(claim) else MAX_COPY_FRACTION, math.inf:
                 try:
                     async with AsyncExitStack() as holds:
-                        yield await self._run_command(request, layouts, method, copied_path, claim, holds)
+                        yield await self._run_command(request, layouts, method, copy_fraction, claim, holds)
                     break
-                except _CopyUpError as error:  # The third start has no shared file left.
-                    copied_path = f"/{WORKING_DIRECTORY}" if copied_path else error.args[0]
+                except _SharedWriteError:
                     self._disk_shares.release_claim(claim)
             self._disk_shares.record_success(claim)
         except ExecutionError as error:
@@ -131,7 +130,7 @@ class CommandRunner:
         request: ExecutionRequest,
         layouts: list[DirectoryLayout],
         method: StagingMethod,
-        copied_path: str,
+        copy_fraction: float,
         claim: DiskClaim,
         holds: AsyncExitStack,
     ) -> ProducedOutput:
@@ -147,11 +146,10 @@ class CommandRunner:
                 self._confined_launcher.request_refresh()
         result = None
         try:
-            entries, layers = await self._stager.stage_files(request, layouts, method, holds)
+            staging = await self._stager.stage_files(request, layouts, method, copy_fraction, holds)
             supervisor = await self._take_supervisor(request, directory, holds)
             jvm_options = "" if supervisor.can_intercept else build_jvm_options(request)
-            launch = await self._build_launch(request, method, directory, entries, layers, jvm_options, holds)
-            launch = launch._replace(copied_path=copied_path)
+            launch = await self._build_launch(request, method, directory, staging, jvm_options, holds)
             result = await supervisor.prepare_command(replace_script(launch, shell_fds[0]) if shell_fds else launch)
             if result is None:
                 await request.slot.acquire()
@@ -159,8 +157,8 @@ class CommandRunner:
                     await self._disk_shares.acquire_claim(claim)
                 with self.startup_window.track_command():
                     result = await supervisor.run_command()
-                if result.outcome == "copy-up":
-                    raise _CopyUpError(result.detail)
+                if result.outcome == "shared-write":
+                    raise _SharedWriteError
                 request.slot.release()
                 if result.outcome not in ("lost", "not-started") and not shell_fds:
                     request.set_trace(result.trace)
@@ -210,8 +208,7 @@ class CommandRunner:
         request: ExecutionRequest,
         method: StagingMethod,
         directory: Path,
-        work_entries: list[Entry],
-        layers: list[str],
+        staging: Staging,
         jvm_options: str,
         holds: AsyncExitStack,
     ) -> Launch:
@@ -220,7 +217,7 @@ class CommandRunner:
         entries: list[Entry] = [
             (TASK_DIRECTORY, DIRECTORY_MODE, b"", None),
             (_SCRIPT_NAME, FILE_MODES[False], spec.command.encode(), None),
-            *(work_entries or [(WORKING_DIRECTORY, DIRECTORY_MODE, b"", None)]),
+            *(staging.entries or [(WORKING_DIRECTORY, DIRECTORY_MODE, b"", None)]),
         ]
         input_ids = [value.task_id for value in request.inputs if isinstance(value, FileSet)]
         # With a newline in an id, the list would name other paths. A command that needs it then fails instead.
@@ -228,7 +225,7 @@ class CommandRunner:
             input_list = "".join(f"{INPUTS_DIRECTORY}/{each}\n" for each in input_ids)
             entries.append((_INPUT_LIST_NAME, FILE_MODES[False], input_list.encode(), None))
         image = await hold_image(self._cache, self._trees, settings.image, holds) if settings.image else None
-        visible_root, mounts = "", list[Mount]()
+        visible_root, mounts, layers = "", list[Mount](), staging.layers
         if not settings.confined:
             visible_root = f"{directory}/{ROOT_NAME}"
             entries.append(("tmp", DIRECTORY_MODE, b"", None))
@@ -264,6 +261,7 @@ class CommandRunner:
             outputs=list(map(astuple, list_output_rules(spec.outputs))),
             inline_bytes=request.inline_bytes,
             traced_roots=() if image else list_traced_roots(mounts),
+            shared_paths=staging.shared_paths,
         )
 
     async def _hold_layer(self, key: str, entries: list[Entry], holds: AsyncExitStack) -> str:
@@ -303,7 +301,7 @@ class CommandRunner:
             holds.push_async_callback(self._trees.remove_unused_trees, is_forced=True)
             layers = [] if method is StagingMethod.COPY else [await self._hold_layer("trial", TRIAL_ENTRIES, holds)]
             launch = await self._build_launch(
-                request, method, directory, [] if layers else TRIAL_ENTRIES[1:], layers, "", holds
+                request, method, directory, Staging([] if layers else TRIAL_ENTRIES[1:], layers), "", holds
             )
             supervisor = await self._take_supervisor(request, directory, holds)
             return await supervisor.prepare_command(launch) or await supervisor.run_command()

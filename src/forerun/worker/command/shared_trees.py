@@ -26,6 +26,7 @@ class SharedTree:
     sources: dict[bytes, BlobCopy]  # The tree is valid while the cache has these.
     idle_timeout_s: float
     lent_paths: dict[bytes, str] = field(default_factory=dict)  # Of those sources whose own files are in the tree.
+    copied_digests: set[bytes] = field(default_factory=set)  # A lent source may have a copy under another name.
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)  # Held while the tree is built.
     created_at: float = field(default_factory=time.monotonic)
     is_built: bool = False
@@ -111,7 +112,8 @@ class SharedTrees:
         if time.monotonic() - tree.created_at > MAX_TREE_AGE_S or self._blobs.get_copies(tree.sources) != tree.sources:
             return False
         return all(
-            copy.suspected_at < tree.created_at or digest in tree.lent_paths for digest, copy in tree.sources.items()
+            copy.suspected_at < tree.created_at or (digest in tree.lent_paths and digest not in tree.copied_digests)
+            for digest, copy in tree.sources.items()
         )
 
     def _delete_trees(self, trees: list[SharedTree]) -> None:

@@ -18,7 +18,7 @@ class ManifestCache:
     def __init__(self, cache: BlobCache) -> None:
         self._cache = cache
         self._manifests: LruCache[ExternalDirectory, DirectoryLayout] = LruCache(
-            MAX_CACHED_FILE_COUNT, lambda layout: len(layout.other_files) + len(layout.large_files)
+            MAX_CACHED_FILE_COUNT, lambda layout: len(layout.files)
         )
         self._lock = asyncio.Lock()  # Concurrent executions decode a manifest once.
 

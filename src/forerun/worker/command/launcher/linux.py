@@ -140,6 +140,14 @@ def may_have_quota(fd: int) -> bool:
     return False
 
 
+def watch_files(paths: tuple[str, ...], event_mask: int) -> int:
+    """Return a nonblocking inotify descriptor."""
+    fd = _call_libc("inotify_init1", os.O_NONBLOCK | os.O_CLOEXEC)
+    for path in paths:
+        _call_libc("inotify_add_watch", fd, path, event_mask)
+    return fd
+
+
 def enable_loopback() -> None:
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as control_socket:
         fcntl.ioctl(control_socket, _SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", _IFF_UP))

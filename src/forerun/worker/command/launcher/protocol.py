@@ -55,7 +55,7 @@ Outcome = Literal[
     "memory",
     "disk-full",  # The disk was full or nearly so while the command ran, whatever its exit status.
     "shared-memory-full",  # Likewise for the sandbox's tmpfs.
-    "copy-up",  # The command must start again with the path in detail as its copied_path.
+    "shared-write",  # The command wrote to one of its shared_paths, whatever its exit status.
     "idle",  # The script succeeded, but left processes that made no progress.
     "invalid-outputs",
     "io-error",  # On the worker's disk.
@@ -80,7 +80,7 @@ class Launch(NamedTuple):
     outputs: list[tuple[str, bool, bool]] = []  # noqa: RUF012  # The fields of each OutputRule.
     inline_bytes: int = 0
     traced_roots: tuple[str, ...] = ()  # The directories whose use is recorded. If empty, there is no Trace.
-    copied_path: str = ""  # In the sandbox. The files at or below it leave the lower layers before the start.
+    shared_paths: tuple[str, ...] = ()  # In the sandbox: the staged files that lie in layers.
 
 
 class ProcessResult(NamedTuple):

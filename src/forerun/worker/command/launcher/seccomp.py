@@ -127,7 +127,7 @@ def _build_trace_filter(records_paths: bool) -> bytes:
         instructions += [(_JUMP_IF_EQUAL, 0, 1, number), trace]
     for number, register in OPEN_FLAGS_REGISTERS.items():
         instructions += [(_JUMP_IF_EQUAL, 0, 4, number), (_LOAD, 0, 0, _ARGUMENT_OFFSETS[register])]
-        instructions += [(_JUMP_IF_SET, 0, 1, WRITING_FLAGS), trace, allow]
+        instructions += [(_JUMP_IF_SET, 0, 1, os.O_TRUNC), trace, allow]
     return _encode_instructions([*instructions, allow])
 
 

@@ -16,7 +16,6 @@ from typing import Any
 
 from forerun.worker.command.launcher.collection import OutputCollector
 from forerun.worker.command.launcher.confinement import Confinement
-from forerun.worker.command.launcher.copy_up import CopyUpDetector, copy_up_tree
 from forerun.worker.command.launcher.disk_space import DiskMonitor
 from forerun.worker.command.launcher.interception import Interceptor, can_intercept, install_refusing_filter
 from forerun.worker.command.launcher.protocol import (
@@ -177,15 +176,10 @@ class _Session:
         self._error_outcome = "not-started"
         if confinement:
             confinement.enter_sandbox(launch)
-        if launch.copied_path:
-            self._error_outcome = "io-error"
-            copy_up_tree(launch.copied_path, self._raise_if_closed)
-            self._error_outcome = "not-started"
         interceptor = Interceptor(launch) if self._intercepts else None
         if confinement and not interceptor:
             install_refusing_filter()
-        copy_ups = CopyUpDetector(launch, scratch_fd)
-        supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, interceptor, disk, copy_ups)
+        supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, interceptor, disk)
         if self._exchange_messages(END) and self._exchange_messages(result := self._run_script(supervisor)):
             self._exchange_messages(collector.collect_outputs(result))
 

@@ -9,13 +9,13 @@ import time
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux
-from forerun.worker.command.launcher.copy_up import CopyUpDetector
 from forerun.worker.command.launcher.disk_space import DiskMonitor
 from forerun.worker.command.launcher.idleness import IdlenessDetector
 from forerun.worker.command.launcher.interception import Interceptor
 from forerun.worker.command.launcher.interruptions import trap_writers_of_parent
 from forerun.worker.command.launcher.process_tree import ProcessTree
 from forerun.worker.command.launcher.protocol import Launch, Outcome, ProcessResult
+from forerun.worker.command.launcher.shared_writes import SharedWriteDetector
 from forerun.worker.command.launcher.tracing import Tracer
 from forerun.worker.command.launcher.unconfined_tracing import UnconfinedTracer
 
@@ -40,10 +40,9 @@ class Supervisor:
         wakeup_fd: int,
         interceptor: Interceptor | None,
         disk: DiskMonitor,
-        copy_ups: CopyUpDetector,
     ) -> None:
         self._disk = disk
-        self._copy_ups = copy_ups
+        self._shared_writes = SharedWriteDetector(launch.shared_paths)
         self._launch = launch
         self._worker_fd = worker_fd
         self._wakeup_fd = wakeup_fd
@@ -54,7 +53,7 @@ class Supervisor:
         self._exit_status: int | None = None
         self._exited_at = 0.0
         self._initial_cpu_s = _measure_children_cpu_s()
-        self._tracer = (Tracer if launch.mounts else UnconfinedTracer)(launch, disk, copy_ups)
+        self._tracer = (Tracer if launch.mounts else UnconfinedTracer)(launch, disk)
         self._max_rss_kb = 0
         self._stalled_check_count = 0
         if os.getpid() != 1:
@@ -96,10 +95,10 @@ class Supervisor:
             if self._disk.check_space() and not self._is_shell:
                 outcome = "shared-memory-full" if self._disk.is_shared_memory_full else "disk-full"
             detail = self._tree.describe_descendants() if outcome in ("idle", "timeout") else ""
-            if outcome in ("copy-up", "exited") and self._copy_ups.conflicting_path:
-                outcome, detail = "copy-up", self._copy_ups.conflicting_path
         finally:
             self._kill_descendants()
+        if outcome in ("exited", "idle", "timeout") and not self._is_shell and self._shared_writes.has_write():
+            outcome = "shared-write"
         duration_s = time.monotonic() - self._started_at
         self._handle_events(timeout_s=0)
         if self._interceptor is not None:  # From now on, an intercepted call of this thread fails instead of blocking.
@@ -157,8 +156,8 @@ class Supervisor:
             self._disk.sample_space()
             if self._disk.is_full and not self._is_shell:
                 return "disk-full"
-            if self._copy_ups.conflicting_path:
-                return "copy-up"
+            if not self._is_shell and self._shared_writes.has_write():
+                return "shared-write"
             ends_task = self._exit_status is not None and (self._exit_status != 0 or self._is_shell)
             if ends_task and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
                 return "exited"

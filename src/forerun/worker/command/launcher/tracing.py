@@ -8,7 +8,6 @@ from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.call_recorder import CallRecorder
-from forerun.worker.command.launcher.copy_up import CopyUpDetector
 from forerun.worker.command.launcher.disk_space import DiskMonitor
 from forerun.worker.command.launcher.interruptions import InterruptedCalls, prepare_signal
 from forerun.worker.command.launcher.path_recorder import Trace
@@ -26,11 +25,10 @@ _MAX_ERROR_BYTES = 4096
 class Tracer:
     """One thread must make all calls, and pass each stop and exit of its tracees on."""
 
-    def __init__(self, launch: Launch, disk: DiskMonitor, copy_ups: CopyUpDetector) -> None:
+    def __init__(self, launch: Launch, disk: DiskMonitor) -> None:
         """disk is checked before each call that may free space. If it is full, the thread stays stopped."""
         self._records_paths = bool(launch.traced_roots)
         self._disk = disk
-        self._copy_ups = copy_ups
         self._allocating_threads: set[int] = set()  # Those that are in fallocate.
         self._recorder = CallRecorder(launch)
         self._renames = DirectoryRenames(launch.working_directory, disk.check_space)
@@ -108,8 +106,6 @@ class Tracer:
             elif event == _EVENT_SECCOMP:
                 registers = linux.read_registers(pid)
                 if _may_free_space(registers) and self._disk.check_space():
-                    return
-                if self._copy_ups.check_call(pid, registers):
                     return
                 if linux.is_native_call(registers) and registers[linux.ORIG_RAX] == seccomp.FALLOCATE:
                     self._allocating_threads.add(pid)

@@ -12,6 +12,7 @@ from forerun.worker.command.launcher.protocol import Entry
 
 # A smaller file is always copied. That costs less than an overlay's layer, or than the flush that a reflink needs.
 MIN_LAYER_BYTES = 4 << 20
+MAX_COPY_FRACTION = 1 / 2  # Of the free space. Copies of large files leave as much again for outputs.
 
 _COPY_CHUNK_BYTES = 64 << 20
 _HASH_CHUNK_BYTES = 64 << 10  # A larger buffer would cost each supervisor more page faults.

@@ -13,13 +13,13 @@ from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.call_recorder import NAMING_CALLS, convert_i386_call
-from forerun.worker.command.launcher.copy_up import CopyUpDetector, read_written_path
 from forerun.worker.command.launcher.disk_space import DiskMonitor
 from forerun.worker.command.launcher.interruptions import PTRACE_INTERRUPT, may_be_interrupted
 from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
 from forerun.worker.command.launcher.program_recorder import grants_privileges
 from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.tracing import Tracer
+from forerun.worker.command.launcher.write_calls import read_written_path
 
 _TRACEME, _CONTINUE, _ATTACH, _DETACH, _SYSCALL, _SEIZE = 0, 7, 16, 17, 24, 0x4206
 _SYSCALL_STOP = signal.SIGTRAP | 0x80
@@ -28,8 +28,8 @@ _FUSE_PATH = re.compile(r"^/dev/fuse$|/fusermount\d*$")
 
 
 class UnconfinedTracer(Tracer):
-    def __init__(self, launch: Launch, disk: DiskMonitor, copy_ups: CopyUpDetector) -> None:
-        super().__init__(launch, disk, copy_ups)
+    def __init__(self, launch: Launch, disk: DiskMonitor) -> None:
+        super().__init__(launch, disk)
         self._is_abandoned = False  # A lookup of the tracer would deadlock in a FUSE filesystem that a tracee serves.
         self._call_start_times: dict[int, float] = {}  # By thread.
         # By thread to detach at its next stop: the thread that stays stopped until then.
