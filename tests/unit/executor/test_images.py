@@ -207,8 +207,15 @@ def test_every_method_lets_a_command_change_its_image_privately(harness, method)
     assert [worker.read_stdout(command, image=image) for _ in range(2)] == ["13\n24\n5\n"] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="under `copy`, the image's directories are other mounts")
 def test_file_of_an_image_can_be_linked_under_the_method_copy(harness, monkeypatch):
     monkeypatch.setenv("FORERUN_STAGING", "copy")
     image = harness.store_file("image", create_image([create_base_layer("ln"), create_tar({"opt/a": b""})]))
     assert harness.start_worker().read_stdout("ln /opt/a a && echo linked || :", image=image) == "linked\n"
+
+
+def test_every_method_keeps_the_links_of_an_image_and_renames_its_files(harness, method):
+    files = {"opt/a": b"1", "opt/link": "a", "large": bytes(5_000_000)}
+    image = harness.store_file("image", create_image([create_base_layer("perl"), create_tar(files)]))
+    command = """cat /opt/link; perl -e 'rename "/opt/a", "a" and rename "/large", "/opt/b" or die $!'; cat a"""
+    worker = harness.start_worker(disk_mb=None)
+    assert [worker.read_stdout(command, image=image) for _ in range(2)] == ["11"] * 2

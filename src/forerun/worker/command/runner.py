@@ -26,7 +26,7 @@ from forerun.worker.command.disk_shares import DiskClaim, DiskShares
 from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_success, list_entrypoint_arguments
 from forerun.worker.command.environment import build_environment, build_jvm_options, check_no_jvm_announcement
 from forerun.worker.command.failure import classify_failure, format_failure
-from forerun.worker.command.images import hold_image, plan_image_root
+from forerun.worker.command.images import hold_image, list_image_entries
 from forerun.worker.command.launcher.protocol import ROOT_NAME, SHELL, Entry, Launch, Mount, ProcessResult
 from forerun.worker.command.launcher.trees import MAX_COPY_FRACTION, create_tree
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
@@ -234,8 +234,7 @@ class CommandRunner:
             if image or settings.mounts:
                 mounts = await run_blocking(self._sandbox.list_mounts, request, image)
             if image:
-                root_entries, mounts = await run_blocking(plan_image_root, image, mounts, method.has_overlay)
-                entries += root_entries
+                entries += await run_blocking(list_image_entries, image)
                 layers = [*layers, os.path.relpath(image.root, self._root)] if method.has_overlay else []
             elif method.has_overlay:
                 layers = [*layers, await self._hold_layer("system", self._sandbox.system_entries, holds)]
@@ -262,6 +261,7 @@ class CommandRunner:
             inline_bytes=request.inline_bytes,
             traced_roots=() if image else list_traced_roots(mounts),
             shared_paths=staging.shared_paths,
+            copied_root=image.root if image and not method.has_overlay else "",
         )
 
     async def _hold_layer(self, key: str, entries: list[Entry], holds: AsyncExitStack) -> str:

@@ -22,7 +22,7 @@ from forerun.worker.command.launcher.trees import write_file
 # The launcher covers this directory with a tmpfs. Every host has it, and no mount of a command lies below it.
 _TEMPLATE = "/dev/pts"
 _ROOT = f"{_TEMPLATE}/root"
-_MEMORY = f"{_TEMPLATE}/memory"  # A sandbox's tmpfs, for /dev/shm and the changes to "copy-on-write" mounts.
+_MEMORY = f"{_ROOT}/dev/shm"
 CONFIGURATION_COPY = f"{_TEMPLATE}/etc"
 
 # What a command can leave in a network namespace, such as a connection in TIME_WAIT, shows in these files of /proc.
@@ -56,7 +56,7 @@ class Confinement:
         with open("/proc/cpuinfo", "rb") as file:
             self._processor_descriptions = file.read().decode(errors="replace").strip().split("\n\n")
         linux.mount_filesystem("tmpfs", _TEMPLATE)
-        for name in ("root", "dev", "etc", "memory"):
+        for name in ("root", "dev", "etc"):
             os.mkdir(f"{_TEMPLATE}/{name}")
         _create_device_directory(f"{_TEMPLATE}/dev")
         linux.mount_filesystem("tmpfs", CONFIGURATION_COPY, "mode=755")
@@ -119,27 +119,19 @@ class Confinement:
     def enter_sandbox(self, launch: Launch) -> None:
         """Add launch.mounts, and give up the host's files and all capabilities."""
         linux.mount_filesystem("proc", f"{_ROOT}/proc")
-        linux.mount_filesystem("tmpfs", _MEMORY)
-        os.mkdir(f"{_MEMORY}/shm")
-        os.chmod(f"{_MEMORY}/shm", 0o1777)
-        writable_paths = [_ROOT]
         for is_mask, group in groupby(launch.mounts, lambda mount: mount[0] in ("mask", "mask-on-disk")):
             if is_mask:
                 _add_masks(list(group), launch.directory)
             else:
-                for kind, source, destination in group:
-                    if kind == "copy-on-write" and _add_overlay(source, _ROOT + destination, len(writable_paths)):
-                        writable_paths.append(_ROOT + destination)
-                    else:
-                        _add_mount(source, _ROOT + destination)
+                for _, source, destination in group:
+                    _add_mount(source, _ROOT + destination)
         self._limit_processors(launch.cpus)
         # This covers /proc, where the root user needs no capability to change the kernel's settings.
         linux.restrict_tree(_ROOT, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV)
-        for path in writable_paths:
-            linux.clear_mount_attributes(path, linux.MOUNT_ATTR_RDONLY)
+        linux.clear_mount_attributes(_ROOT, linux.MOUNT_ATTR_RDONLY)
         linux.bind_tree(f"{_TEMPLATE}/dev", f"{_ROOT}/dev")
         linux.mount_filesystem("devpts", f"{_ROOT}/dev/pts", "ptmxmode=0666,mode=620")
-        linux.bind_tree(f"{_MEMORY}/shm", f"{_ROOT}/dev/shm")
+        linux.mount_filesystem("tmpfs", _MEMORY)
         self._enter_root()
         linux.drop_capabilities()
 
@@ -243,19 +235,6 @@ def _rebuild_directory(directory: str, masked_paths: set[str], parent_on_disk: s
             else:
                 _add_mount(name, path)
     os.utime(directory, ns=(status.st_atime_ns, status.st_mtime_ns))
-
-
-def _add_overlay(source: str, path: str, number: int) -> bool:
-    """Show the directory source at path, with its changes in memory. Returns False if the host has no overlays."""
-    _create_mount_point(source, path)
-    os.chdir(source)  # A relative path needs no escapes.
-    os.mkdir(upper := f"{_MEMORY}/upper-{number}")
-    os.mkdir(work := f"{_MEMORY}/work-{number}")
-    os.utime(upper, ns=(time.time_ns(), os.stat(".").st_mtime_ns))
-    with suppress(OSError):
-        linux.mount_filesystem("overlay", path, f"lowerdir=.,upperdir={upper},workdir={work},userxattr")
-        return True
-    return False
 
 
 def _add_mount(source: str, path: str) -> None:

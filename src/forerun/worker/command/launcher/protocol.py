@@ -40,7 +40,7 @@ TEMPORARY_DIRECTORIES = ("tmp", "var/tmp")  # Below ROOT_NAME.
 # (kind, source on the host, destination in the sandbox). The source of a "mask" is empty, or a directory above its
 # destination: from there down to the mask, directories keep the entries that they have when the command starts.
 # They are rebuilt in memory, or for "mask-on-disk" in the execution's directory.
-Mount = tuple[Literal["read-only", "copy-on-write", "mask", "mask-on-disk"], str, str]
+Mount = tuple[Literal["read-only", "mask", "mask-on-disk"], str, str]
 # A file, link or directory to create: (relative path, st_mode, content, mtime_ns or None for the present). The content
 # is a file's bytes, the path of a file that has them, or a link's target. Below the working directory, such a path
 # ends in the content's digest.
@@ -81,6 +81,7 @@ class Launch(NamedTuple):
     inline_bytes: int = 0
     traced_roots: tuple[str, ...] = ()  # The directories whose use is recorded. If empty, there is no Trace.
     shared_paths: tuple[str, ...] = ()  # In the sandbox: the staged files that lie in layers.
+    copied_root: str = ""  # On the host: an image that is no layer. It is copied wherever entries have nothing.
 
 
 class ProcessResult(NamedTuple):

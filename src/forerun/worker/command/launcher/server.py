@@ -30,7 +30,7 @@ from forerun.worker.command.launcher.protocol import (
     encode_message,
 )
 from forerun.worker.command.launcher.supervisor import Supervisor
-from forerun.worker.command.launcher.trees import create_tree, remove_directory
+from forerun.worker.command.launcher.trees import copy_tree, create_tree, remove_directory
 
 _TIOCSCTTY = 0x540E
 _CONFIGURATION_SCAN_INTERVAL_S = 2
@@ -169,6 +169,8 @@ class _Session:
         cleanup.callback(remove_directory, name, scratch_fd := os.open(parent, os.O_PATH))
         cleanup.callback((disk := DiskMonitor(launch.directory)).check_space)
         create_tree(f"{launch.directory}/{ROOT_NAME}", launch.entries, self._raise_if_closed)
+        if launch.copied_root:
+            copy_tree(launch.copied_root, f"{launch.directory}/{ROOT_NAME}", self._raise_if_closed)
         collector = OutputCollector(launch, scratch_fd, self._raise_if_closed)
         if confinement:
             self._error_outcome = "no-sandbox"

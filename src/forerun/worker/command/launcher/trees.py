@@ -37,6 +37,33 @@ def create_tree(root: str, entries: list[Entry], check_cancellation: Callable[[]
     date_entries(root, entries)
 
 
+def copy_tree(source_root: str, root: str, check_cancellation: Callable[[], None]) -> None:
+    """Merge source_root into root, with its hard links. As in an overlay's upper layer, entries of root prevail."""
+    paths_by_inode: dict[int, str] = {}
+    entries: list[Entry] = []
+    pending_names = os.listdir(source_root)
+    while pending_names:
+        check_cancellation()
+        name = pending_names.pop()
+        status, path = os.lstat(source := f"{source_root}/{name}"), f"{root}/{name}"
+        if not os.path.lexists(path):
+            entries.append((name, status.st_mode, b"", status.st_mtime_ns))
+            if stat.S_ISDIR(status.st_mode):
+                os.mkdir(path)
+            elif status.st_nlink > 1 and paths_by_inode.setdefault(status.st_ino, path) != path:
+                os.link(paths_by_inode[status.st_ino], path, follow_symlinks=False)
+            elif stat.S_ISLNK(status.st_mode):
+                os.symlink(os.readlink(source), path)
+            else:
+                write_file(path, source, check_cancellation)
+        if stat.S_ISDIR(status.st_mode) and stat.S_ISDIR(os.lstat(path).st_mode):
+            pending_names += (f"{name}/{child}" for child in os.listdir(source))
+    for name, mode, _, _ in entries:
+        if not stat.S_ISLNK(mode):
+            os.chmod(f"{root}/{name}", stat.S_IMODE(mode))
+    date_entries(root, entries)
+
+
 def date_entries(root: str, entries: list[Entry]) -> None:
     """Set the modification times. Access times are the present, because sites purge scratch space by them."""
     now_ns = time.time_ns()
