@@ -16,8 +16,9 @@ from forerun.messages.worker import ErrorKind
 from forerun.net.tls import Role
 from forerun.worker.command import process, sandbox
 from forerun.worker.command.launcher.seccomp import CALL_NUMBERS
+from tests.images import create_base_layer, create_image
 from tests.unit.executor.harness import WAIT_FOR_TEST, create_command
-from tests.unit.executor.test_full_disk import mount_disk, use_small_disk
+from tests.unit.executor.test_full_disk import DISABLE_TRACING, mount_disk, patch_launcher, use_small_disk
 
 
 def test_path_environment_and_identity_are_equal_on_two_workers(worker, peer, monkeypatch):
@@ -105,6 +106,7 @@ def test_command_has_no_privileges_and_cannot_change_the_kernel_or_a_device(harn
 
 LATE_MOUNT_SCRIPT = """
 import asyncio, pathlib, subprocess, sys
+from tests.images import create_base_layer, create_image
 from tests.unit.executor.harness import Harness
 
 directory = pathlib.Path(sys.argv[1])
@@ -233,8 +235,6 @@ def test_key_that_is_renewed_by_a_rename_stays_masked(harness, tmp_path, monkeyp
         else:
             (renewed / "worker.json").rename(directory / "worker.json")
     assert task.result().output.files[0].data == b"public\n"
-    if renewal == "directory":
-        directory.with_name("previous").joinpath("worker.json").unlink()
     assert worker.read_outputs(command) == {"out": b"public\n"}
 
 
@@ -243,13 +243,62 @@ def test_key_whose_directory_is_replaced_in_a_mount_stays_masked(harness, tmp_pa
     check_replaced_key_directory(harness, tmp_path, None, has_store_key)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rebuilding the mount would change its device")
 @use_small_disk
 def test_key_whose_directory_is_replaced_on_another_filesystem_stays_masked(harness, tmp_path):
     check_replaced_key_directory(harness, tmp_path, mount_disk(harness), has_store_key=False)
 
 
-def check_replaced_key_directory(harness, tmp_path, data_directory, has_store_key):
+@pytest.mark.parametrize(("has_store_key", "has_image"), [(False, True), (True, False)])
+def test_key_whose_directory_is_replaced_in_a_large_mount_stays_masked(harness, tmp_path, has_store_key, has_image):
+    create_large_mount(tmp_path)
+    image = harness.store_file("image", create_image([create_base_layer("grep", "touch", "sleep", "mkfifo")]))
+    check_replaced_key_directory(harness, tmp_path, None, has_store_key, image=image if has_image else None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only samples notice the moved mask")
+def test_key_whose_directory_is_replaced_stays_masked_without_tracing(harness, tmp_path, monkeypatch):
+    """The supervisor takes no sample before the command reads the key."""
+    create_large_mount(tmp_path)
+    patch_launcher(monkeypatch, f"{DISABLE_TRACING}; tracing.Tracer.may_have_opened_key = bool")
+    check_replaced_key_directory(harness, tmp_path, None, has_store_key=False)
+
+
+@pytest.mark.parametrize(
+    "code", [DISABLE_TRACING, "linux.write_registers = lambda *_: None"], ids=["untraced", "replaced-during-the-call"]
+)
+def test_command_that_opens_a_replaced_key_reports_nothing(harness, tmp_path, monkeypatch, code):
+    create_large_mount(tmp_path)
+    patch_launcher(monkeypatch, code)
+    for path in (directory := tmp_path / "mount/keys"), tmp_path / "renewed":
+        path.mkdir()
+        get_config_path(path, Role.STORE).write_text("PRIVATE KEY")
+    harness.config = replace(harness.config, path=directory / "worker.json")
+    command = f"cat {quote(str(directory))}/* | tee out"
+    with harness.pause_command(harness.start_worker(), "true", command, mounts=[str(directory.parent)]) as task:
+        directory.rename(tmp_path / "previous")
+        (tmp_path / "renewed").rename(directory)
+    assert task.exception() is not None
+    assert "PRIVATE KEY" not in f"{task.exception()} {task.exception().command}"
+
+
+@pytest.mark.parametrize("name", ["keys", "keys/worker.json"])
+def test_key_that_is_renamed_in_a_mount_stays_masked_for_later_commands(harness, tmp_path, name):
+    (mount := tmp_path / "mount").joinpath("keys").mkdir(parents=True)
+    (mount / "keys/worker.json").write_text("PRIVATE KEY")
+    (mount / "keys/notes").write_text("public")
+    harness.config = replace(harness.config, path=mount / "keys/worker.json")
+    worker = harness.start_worker()
+    (mount / name).rename(mount / "previous")
+    assert worker.read_stdout(f"grep -rhs . {quote(str(mount))} || :", mounts=[str(mount)]) == "public\n"
+
+
+def create_large_mount(tmp_path):
+    (tmp_path / "mount").mkdir()
+    for index in range(2100):
+        (tmp_path / "mount" / str(index)).touch()
+
+
+def check_replaced_key_directory(harness, tmp_path, data_directory, has_store_key, **options):
     directory, renewed = tmp_path / "mount/keys", tmp_path / "renewed"
     for path in directory, renewed:
         path.mkdir(parents=True)
@@ -261,7 +310,9 @@ def check_replaced_key_directory(harness, tmp_path, data_directory, has_store_ke
     worker = harness.start_worker(data_directory)
     # The changed mount discards the result and the report, so the test reads the running command's file.
     command = f"{WAIT_FOR_TEST}; grep -hs . {quote(str(directory))}/* > seen || :; touch finished; sleep 600"
-    task = harness.start_task(worker.executor.run_request(create_command(command, mounts=[str(directory.parent)])))
+    task = harness.start_task(
+        worker.executor.run_request(create_command(command, mounts=[str(directory.parent)], **options))
+    )
     harness.wait_until(lambda: worker.find_marker() or (task.done() and task.result()))
     directory.rename(tmp_path / "mount/previous")
     renewed.rename(directory)

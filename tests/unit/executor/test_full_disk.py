@@ -19,6 +19,7 @@ NAMESPACE_VARIABLE = "FORERUN_TEST_NAMESPACE"
 FILL_BLOCKS = "cat /dev/zero > filler 2> /dev/null || :"
 ALLOCATE = "head -c {}M /dev/zero > filler; touch out"
 HIDE_DISK_SIZE = "disk_space.measure_free_space = lambda _: (1 << 50, 1 << 40)"
+DISABLE_TRACING = "tracing.seccomp.CAN_TRACE = False"
 FILL_INODES = "for ((index = 0; index < 3000; index++)); do { echo -n > filler$index; } 2> /dev/null || break; done"
 
 
@@ -169,7 +170,7 @@ def test_share_of_a_disk_blocks_others_only_while_its_holder_runs(tmp_path, monk
 
 
 def patch_launcher(monkeypatch, code):
-    imports = "from forerun.worker.command.launcher import confinement, disk_space, linux"
+    imports = "from forerun.worker.command.launcher import confinement, disk_space, linux, tracing"
     launcher_code = sys.modules["forerun.worker.command.process"]._LAUNCHER_CODE
     launcher_code = launcher_code.replace("serve_worker(sys", f"{imports}\n{code}\nserve_worker(sys")
     monkeypatch.setattr("forerun.worker.command.process._LAUNCHER_CODE", launcher_code)

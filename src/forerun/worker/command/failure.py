@@ -42,6 +42,8 @@ def classify_failure(result: ProcessResult, launch: Launch) -> ExecutionError:
             is_full = any(message in result.detail for message in FULL_DISK_MESSAGES)
             kind = ErrorKind.OUT_OF_SPACE if is_full else ErrorKind.WORKER_FAULT
             return ExecutionError(kind, f"I/O error on the worker: {result.detail}")
+        case "unmasked":
+            return ExecutionError(ErrorKind.WORKER_FAULT, "the worker's keys were replaced inside a mount")
         case "shared-memory-full":
             reason = "No space left in /dev/shm while the command ran; write to $TMPDIR instead"
             return ExecutionError(ErrorKind.TASK_FAILED, reason, is_inconclusive=True)

@@ -123,6 +123,7 @@ class CommandRunner:
         """The caller has ended its executions."""
         await asyncio.gather(self._confined_launcher.close(), self._unconfined_launcher.close())
         await self._trees.close()
+        self._sandbox.close()
         await run_blocking(remove_tree, self._root)
 
     async def _run_command(
@@ -159,6 +160,8 @@ class CommandRunner:
                     result = await supervisor.run_command()
                 if result.outcome == "shared-write":
                     raise _SharedWriteError
+                if result.outcome == "unmasked":
+                    raise classify_failure(result, launch)
                 request.slot.release()
                 if result.outcome not in ("lost", "not-started") and not shell_fds:
                     request.set_trace(result.trace)

@@ -3,6 +3,7 @@
 import os
 import stat
 from collections.abc import Iterable
+from contextlib import suppress
 from functools import cached_property
 from itertools import islice
 from pathlib import Path
@@ -40,6 +41,7 @@ class Sandbox:
         self._scratch_root = Path(os.path.realpath(scratch_root))
         self._given_paths = list(private_paths)
         self._private_paths: list[Path] = []
+        self._private_fds: dict[tuple[int, int], int] = {}  # By device and inode.
         self._system_mounts: list[Mount] = []
         self._resolve_private_paths()
 
@@ -75,9 +77,24 @@ class Sandbox:
             mounts += self._list_host_mounts(Path(source), Path(destination))
         return mounts
 
+    def close(self) -> None:
+        while self._private_fds:
+            os.close(self._private_fds.popitem()[1])
+
+    def _locate_private_files(self) -> list[Path]:
+        """Return the present paths of all that has been private. A key stays valid after a renewal has renamed it."""
+        for path in self._given_paths:
+            with suppress(OSError):
+                status = os.stat(fd := os.open(path, os.O_PATH))
+                if self._private_fds.setdefault((status.st_dev, status.st_ino), fd) != fd:
+                    os.close(fd)
+        paths = [os.readlink(f"/proc/self/fd/{fd}") for fd in list(self._private_fds.values())]
+        return [Path(path) for path in paths if os.path.lexists(path)]
+
     def _resolve_private_paths(self) -> bool:
         """Add the present targets of links, which a renewal may redirect. Returns whether there was a new one."""
         paths = {*self._private_paths, *(Path(os.path.realpath(path)) for path in self._given_paths)}
+        paths.update(self._locate_private_files())
         previous, self._private_paths = (
             self._private_paths,
             sorted(each for each in paths if paths.isdisjoint(each.parents)),
@@ -95,19 +112,19 @@ class Sandbox:
                 path = destination / private_path.relative_to(source)
                 if is_system:
                     mounts.append(("mask", str(destination), str(path)))
+                elif self._scratch_root.is_relative_to(private_path):  # It is never replaced while in use.
+                    mounts.append(("mask", "", str(path)))
                 elif self._can_rebuild_on_disk(source, private_path):
                     mounts.append(("mask-on-disk", str(destination), str(path)))
                 else:
-                    mounts.append(("mask", str(path.parent) if os.path.isfile(private_path) else "", str(path)))
+                    mounts.append(("mask-guarded", str(path.parent) if os.path.isfile(private_path) else "", str(path)))
         return mounts
 
     def _can_rebuild_on_disk(self, source: Path, private_path: Path) -> bool:
         """Return whether the directories from source to private_path are small, and keep their device if rebuilt.
 
-        With another device, `find -xdev` would skip the whole mount. The data directory is never replaced while in use.
+        With another device, `find -xdev` would skip the whole mount.
         """
-        if self._scratch_root.is_relative_to(private_path):
-            return False
         device = self._scratch_root.parent.stat().st_dev
         directories = [each for each in private_path.parents if each.is_relative_to(source) and os.path.isdir(each)]
         entry_count = 0

@@ -119,7 +119,7 @@ class Confinement:
     def enter_sandbox(self, launch: Launch) -> None:
         """Add launch.mounts, and give up the host's files and all capabilities."""
         linux.mount_filesystem("proc", f"{_ROOT}/proc")
-        for is_mask, group in groupby(launch.mounts, lambda mount: mount[0] in ("mask", "mask-on-disk")):
+        for is_mask, group in groupby(launch.mounts, lambda mount: mount[0] != "read-only"):
             if is_mask:
                 _add_masks(list(group), launch.directory)
             else:

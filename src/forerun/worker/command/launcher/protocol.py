@@ -39,8 +39,9 @@ TEMPORARY_DIRECTORIES = ("tmp", "var/tmp")  # Below ROOT_NAME.
 
 # (kind, source on the host, destination in the sandbox). The source of a "mask" is empty, or a directory above its
 # destination: from there down to the mask, directories keep the entries that they have when the command starts.
-# They are rebuilt in memory, or for "mask-on-disk" in the execution's directory.
-Mount = tuple[Literal["read-only", "mask", "mask-on-disk"], str, str]
+# They are rebuilt in memory, or for "mask-on-disk" in the execution's directory. A "mask-guarded" is a "mask" that
+# the host can move, with a directory above its source.
+Mount = tuple[Literal["read-only", "mask", "mask-on-disk", "mask-guarded"], str, str]
 # A file, link or directory to create: (relative path, st_mode, content, mtime_ns or None for the present). The content
 # is a file's bytes, the path of a file that has them, or a link's target. Below the working directory, such a path
 # ends in the content's digest.
@@ -56,6 +57,7 @@ Outcome = Literal[
     "disk-full",  # The disk was full or nearly so while the command ran, whatever its exit status.
     "shared-memory-full",  # Likewise for the sandbox's tmpfs.
     "shared-write",  # The command wrote to one of its shared_paths, whatever its exit status.
+    "unmasked",  # The command may have opened a key. The result holds nothing that it wrote.
     "idle",  # The script succeeded, but left processes that made no progress.
     "invalid-outputs",
     "io-error",  # On the worker's disk.

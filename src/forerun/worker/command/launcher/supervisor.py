@@ -106,6 +106,8 @@ class Supervisor:
         trace, start_error = self._tracer.finish_trace()
         if start_error:
             return ProcessResult("not-started", start_error)
+        if self._tracer.may_have_opened_key():
+            return ProcessResult("unmasked")
         stdout_tail, stderr_tail = self._tails.values()
         return ProcessResult(
             outcome,
@@ -158,6 +160,8 @@ class Supervisor:
                 return "disk-full"
             if not self._is_shell and self._shared_writes.has_write():
                 return "shared-write"
+            if self._tracer.may_have_opened_key():
+                return "unmasked"
             ends_task = self._exit_status is not None and (self._exit_status != 0 or self._is_shell)
             if ends_task and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
                 return "exited"

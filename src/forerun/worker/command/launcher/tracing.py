@@ -10,6 +10,7 @@ from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.call_recorder import CallRecorder
 from forerun.worker.command.launcher.disk_space import DiskMonitor
 from forerun.worker.command.launcher.interruptions import InterruptedCalls, prepare_signal
+from forerun.worker.command.launcher.mask_guard import MaskGuard
 from forerun.worker.command.launcher.path_recorder import Trace
 from forerun.worker.command.launcher.program_recorder import ProgramTrace
 from forerun.worker.command.launcher.protocol import Launch
@@ -29,6 +30,7 @@ class Tracer:
         """disk is checked before each call that may free space. If it is full, the thread stays stopped."""
         self._records_paths = bool(launch.traced_roots)
         self._disk = disk
+        self._masks = MaskGuard(launch.mounts)
         self._allocating_threads: set[int] = set()  # Those that are in fallocate.
         self._recorder = CallRecorder(launch)
         self._renames = DirectoryRenames(launch.working_directory, disk.check_space)
@@ -75,6 +77,11 @@ class Tracer:
         with open(self._error_fd, "rb", buffering=0) as file:
             return self._recorder.build_trace() if self._records_paths else None, os.fsdecode(file.readall())
 
+    def may_have_opened_key(self) -> bool:
+        is_traced = self._error_fd is not None
+        self._masks.has_opened_key |= not is_traced and bool(self._masks.list_unmasked_files())
+        return self._masks.has_opened_key
+
     def forget_tracee(self, pid: int) -> None:
         self._forget_calls(pid)
 
@@ -82,6 +89,7 @@ class Tracer:
         self._recorder.forget_thread(pid)
         self._interrupted_calls.forget_thread(pid)
         self._renames.forget_thread(pid)
+        self._masks.forget_thread(pid)
         self._allocating_threads.discard(pid)
         self._deferred_stops.pop(pid, None)
         self._finish_signal(pid)
@@ -95,6 +103,10 @@ class Tracer:
         try:
             if signal_number == _SYSCALL_STOP and pid in self._senders:
                 self._finish_signal(pid)
+            elif signal_number == _SYSCALL_STOP and pid in self._masks:
+                self._masks.finish_call(pid)
+                if self._masks.has_opened_key:
+                    return
             elif signal_number == _SYSCALL_STOP and pid in self._renames:
                 self._renames.finish_call(pid)
             elif signal_number == _SYSCALL_STOP and pid in self._allocating_threads:
@@ -114,8 +126,10 @@ class Tracer:
                     request = _SYSCALL if self._renames.start_call(pid, registers) else _CONTINUE
                 elif linux.is_native_call(registers) and registers[linux.ORIG_RAX] in seccomp.SIGNALLING_CALLS:
                     request = _SYSCALL if self._prepare_signal(pid, registers) else _CONTINUE
-                elif self._records_paths:
-                    self._recorder.record_call(pid, registers)
+                else:
+                    request = _SYSCALL if self._masks.start_call(pid, registers) else _CONTINUE
+                    if self._records_paths:
+                        self._recorder.record_call(pid, registers)
             elif event == _EVENT_EXEC:
                 self._forget_calls(pid)
                 if self._records_paths:
@@ -141,7 +155,8 @@ class Tracer:
         return has_trapped_threads
 
     def _install_filters(self) -> None:
-        for program in seccomp.TRACE_FILTERS[self._records_paths], seccomp.DUMPABLE_FILTER:
+        needs_paths = self._records_paths or bool(self._masks.masked_paths)
+        for program in seccomp.TRACE_FILTERS[needs_paths], seccomp.DUMPABLE_FILTER:
             linux.install_trace_filter(seccomp.SECCOMP_NUMBER, program)
 
     def _resume_thread(self, pid: int, request: int, delivered_signal: int) -> None:
