@@ -227,15 +227,56 @@ def test_command_that_hides_a_refused_preallocation_yields_no_result(harness, ar
     assert other_task.exception() is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small probe fits into the rest of the quota")
+def check_no_result(harness, command, **options):
+    task = harness.start_task(start_worker(harness).executor.run_request(create_command(command, **options)))
+    harness.runner.run(asyncio.wait([task]))
+    assert task.exception() is not None
+    assert task.exception().kind == ErrorKind.OUT_OF_SPACE
+
+
 @use_small_disk
 def test_refused_large_write_among_many_deletions_yields_no_result(harness, monkeypatch):
-    """The budget for large probes is empty, as after many deletions. The disk is as a refusal of 3 MiB leaves it."""
-    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; disk_space._PROBE_BUDGET_S = -3600")
-    worker = start_worker(harness)
-    task = harness.start_task(worker.executor.run_request(create_command(f"{ALLOCATE.format(62)}; rm filler")))
-    harness.wait_until(task.done)
-    assert task.exception() is not None
+    """The disk is as a refusal of 3 MiB leaves it."""
+    patch_launcher(monkeypatch, HIDE_DISK_SIZE)
+    check_no_result(
+        harness, f"touch {{1..500}}; {ALLOCATE.format(58)}; rm {{1..500}}; fallocate -l 62M filler; rm filler"
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe precedes the closing of a deleted file")
+@use_small_disk
+def test_refused_large_write_to_a_deleted_file_yields_no_result(harness, monkeypatch):
+    patch_launcher(monkeypatch, HIDE_DISK_SIZE)
+    check_no_result(harness, "exec 3> filler; rm filler; head -c 62M /dev/zero >&3; exec 3>&-; touch out")
+
+
+@use_small_disk
+def test_unconfined_command_that_hides_a_refused_preallocation_yields_no_result(harness):
+    check_no_result(harness, "fallocate -l 100M filler || :; touch out", confined=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a tracer sees the result of fallocate")
+@use_small_disk
+def test_untraced_command_that_hides_a_refused_preallocation_yields_no_result(harness, monkeypatch):
+    patch_launcher(monkeypatch, DISABLE_TRACING)
+    check_no_result(harness, "fallocate -l 100M filler || :; touch out")
+
+
+@use_small_disk
+def test_unconfined_command_that_hides_another_full_filesystem_yields_no_result(harness):
+    worker, options = harness.start_worker(), {"confined": False, "environment": {"OTHER": str(mount_disk(harness))}}
+    for fill in FILL_BLOCKS, "fallocate -l 100M filler || :", "mkdir filler{1..2100} 2> /dev/null || :":
+        error = worker.get_error(f'touch out; cd "$OTHER"; {fill}; rm -r filler*', **options)
+        assert f"No space left in {harness.directory}/disk " in str(error)
+    assert worker.read_stdout("echo x > /dev/full || echo refused", **options) == "refused\n"
+
+
+@use_small_disk
+def test_untraced_unconfined_command_that_hides_full_shared_memory_yields_no_result(harness, monkeypatch):
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", "/dev/shm"], check=True)
+    patch_launcher(monkeypatch, DISABLE_TRACING)
+    error = harness.start_worker().get_error(f"touch out; cd /dev/shm; {FILL_BLOCKS}", confined=False)
+    assert "No space left in /dev/shm" in str(error)
 
 
 @use_small_disk

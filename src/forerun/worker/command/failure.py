@@ -44,8 +44,8 @@ def classify_failure(result: ProcessResult, launch: Launch) -> ExecutionError:
             return ExecutionError(kind, f"I/O error on the worker: {result.detail}")
         case "unmasked":
             return ExecutionError(ErrorKind.WORKER_FAULT, "the worker's keys were replaced inside a mount")
-        case "shared-memory-full":
-            reason = "No space left in /dev/shm while the command ran; write to $TMPDIR instead"
+        case "directory-full":
+            reason = f"No space left in {result.detail} while the command ran; write to $TMPDIR instead"
             return ExecutionError(ErrorKind.TASK_FAILED, reason, is_inconclusive=True)
         case "disk-full" if result.is_over_quota:
             return ExecutionError(ErrorKind.OUT_OF_SPACE, "Disk quota exceeded on the worker while the command ran")

@@ -8,6 +8,7 @@ from contextlib import suppress
 from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.trees import write_file
 
+SPACE_ERRORS = (errno.EDQUOT, errno.ENOSPC)
 MARKER_NAME = "disk-full"  # Beside the scratch directory. A supervisor that finds the disk full sets its mtime.
 
 # Each pair is for bytes and inodes. The disk counts as full below a share of what was free at the command's start.
@@ -18,12 +19,11 @@ _MAX_USE_PER_S = (8 << 30, 200_000)
 _MIN_SAMPLE_INTERVAL_S = 0.001
 _UNLIMITED = 1 << 62
 
+_SHARED_MEMORY = "/dev/shm"
 _PROBE_NAME = "probe"
 _MIN_PROBE_BYTES = 128 << 10
 _MAX_PROBE_BYTES = 4 << 20  # A filesystem may refuse this much of a write at once, and leave that quota unused.
 _MAX_PROBE_FRACTION = 1 / 256  # Of the free space, which the probes of all commands must not fill.
-# Probes above _MIN_PROBE_BYTES take at most this time, plus this share of the command's.
-_PROBE_BUDGET_S, _PROBE_BUDGET_FRACTION = 0.1, 0.05
 _PROBE_INTERVAL_S = 0.1
 
 
@@ -71,26 +71,26 @@ class DiskMonitor:
         self._memory_gauge: _SpaceGauge | None = None
         self.restart()
 
-    def watch_shared_memory(self, path: str) -> None:
-        """Also watch the tmpfs at path. If it is full, no other command is stopped."""
-        self._memory_gauge = _SpaceGauge(os.open(path, os.O_PATH))
+    def watch_shared_memory(self) -> None:
+        """Also watch /dev/shm. If it is full, no other command is stopped."""
+        with suppress(FileNotFoundError):
+            self._memory_gauge = self._memory_gauge or _SpaceGauge(os.open(_SHARED_MEMORY, os.O_PATH))
 
     def record_write(self, path: str) -> None:
         """Watch the host's /dev/shm once an unconfined command opens a path there. Other programs may keep it full."""
-        if self._memory_gauge is None and os.path.realpath(path).startswith("/dev/shm/"):
-            self.watch_shared_memory("/dev/shm")
+        if self._memory_gauge is None and os.path.realpath(path).startswith(f"{_SHARED_MEMORY}/"):
+            self.watch_shared_memory()
 
     def restart(self) -> None:
         """Forget everything before this moment."""
         self.is_full = False
-        self.is_shared_memory_full = False  # These two imply is_full.
+        self.full_directory = ""  # On another filesystem than the disk. This and is_over_quota imply is_full.
         self.is_over_quota = False
         self.refused_bytes = 0
         self._is_marked = False
         self.sample_interval_s = _MIN_SAMPLE_INTERVAL_S
         self._marked_at_ns = os.stat(self._fd).st_mtime_ns
         self._started_at = self._probed_at = time.monotonic()
-        self._large_probes_s = 0.0
         self._disk_gauge = _SpaceGauge(self._fd)
 
     def check_space(self, is_sample: bool = False) -> bool:
@@ -102,10 +102,11 @@ class DiskMonitor:
                 with suppress(OSError):  # A copy-on-write filesystem may lack the space even for this.
                     os.utime(self._fd, ns=(time.time_ns(),) * 2)
             memory_remaining_s = self._memory_gauge.measure_remaining_s() if self._memory_gauge else _UNLIMITED
-            self.is_shared_memory_full |= memory_remaining_s < 0
+            if memory_remaining_s < 0:
+                self.full_directory = _SHARED_MEMORY
             self.sample_interval_s = max(min(remaining_s, memory_remaining_s), _MIN_SAMPLE_INTERVAL_S)
             self._is_marked = is_disk_full or os.stat(self._fd).st_mtime_ns != self._marked_at_ns
-            self.is_full |= self.is_shared_memory_full or self._is_marked
+            self.is_full |= bool(self.full_directory) or self._is_marked
         return self.is_full
 
     def record_refusal(self, path: str, byte_count: int) -> None:
@@ -113,9 +114,17 @@ class DiskMonitor:
         is_explained, self.is_full = self.check_space(), True
         self.refused_bytes = max(self.refused_bytes, byte_count)
         if self._memory_gauge and self._memory_gauge.contains_file(path):
-            self.is_shared_memory_full = True
+            self.full_directory = _SHARED_MEMORY
         elif not is_explained:
             self.is_over_quota = byte_count <= self._disk_gauge.free_space[0]
+
+    def record_host_refusal(self, path: str, byte_count: int) -> None:
+        """Like record_refusal, for an unconfined command, whose file or directory may lie on any filesystem."""
+        if self._disk_gauge.contains_file(path):
+            self.record_refusal(path, byte_count)
+        else:
+            real_path = os.path.realpath(path)
+            self.is_full, self.full_directory = True, real_path if os.path.isdir(path) else os.path.dirname(real_path)
 
     def sample_space(self) -> None:
         """Call this at least every sample_interval_s, for the releases of space that no tracer announces."""
@@ -130,16 +139,13 @@ class DiskMonitor:
         now = time.monotonic()
         if not self._may_have_quota or (is_sample and now - self._probed_at < _PROBE_INTERVAL_S):
             return False
-        budget_s = _PROBE_BUDGET_S + _PROBE_BUDGET_FRACTION * (now - self._started_at)
-        is_large = not is_sample and self._large_probes_s < budget_s
-        size = min(int(self._disk_gauge.free_space[0] * _MAX_PROBE_FRACTION), _MAX_PROBE_BYTES) if is_large else 0
+        size = 0 if is_sample else min(int(self._disk_gauge.free_space[0] * _MAX_PROBE_FRACTION), _MAX_PROBE_BYTES)
         try:
             write_file(_PROBE_NAME, bytes(max(size, _MIN_PROBE_BYTES)), dir_fd=self._directory_fd)
         except OSError as error:
-            return error.errno in (errno.EDQUOT, errno.ENOSPC)
+            return error.errno in SPACE_ERRORS
         finally:
             with suppress(OSError):
                 os.unlink(_PROBE_NAME, dir_fd=self._directory_fd)
             self._probed_at = time.monotonic()
-            self._large_probes_s += self._probed_at - now if is_large else 0
         return False

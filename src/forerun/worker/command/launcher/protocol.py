@@ -55,7 +55,7 @@ Outcome = Literal[
     "timeout",
     "memory",
     "disk-full",  # The disk was full or nearly so while the command ran, whatever its exit status.
-    "shared-memory-full",  # Likewise for the sandbox's tmpfs.
+    "directory-full",  # Likewise for the filesystem of the directory in detail, such as /dev/shm.
     "shared-write",  # The command wrote to one of its shared_paths, whatever its exit status.
     "unmasked",  # The command may have opened a key. The result holds nothing that it wrote.
     "idle",  # The script succeeded, but left processes that made no progress.

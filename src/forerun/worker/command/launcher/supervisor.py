@@ -49,7 +49,7 @@ class Supervisor:
         self._interceptor = interceptor
         self._tree = ProcessTree("/dev/shm" if launch.mounts else None)
         if launch.mounts:
-            disk.watch_shared_memory("/dev/shm")
+            disk.watch_shared_memory()
         self._exit_status: int | None = None
         self._exited_at = 0.0
         self._initial_cpu_s = _measure_children_cpu_s()
@@ -74,6 +74,8 @@ class Supervisor:
         self._is_shell = bool(standard_fds)
         self._disk.restart()
         traced_pid = None if self._is_shell else self._tracer.start_process(self._execute_script)
+        if traced_pid is None:  # Nothing tells whether it writes there.
+            self._disk.watch_shared_memory()
         self._script_pid = traced_pid or os.posix_spawn(
             self._launch.arguments[0],
             self._launch.arguments,
@@ -93,8 +95,8 @@ class Supervisor:
         try:
             outcome = self._wait_for_outcome()
             if self._disk.check_space() and not self._is_shell:
-                outcome = "shared-memory-full" if self._disk.is_shared_memory_full else "disk-full"
-            detail = self._tree.describe_descendants() if outcome in ("idle", "timeout") else ""
+                outcome = "directory-full" if self._disk.full_directory else "disk-full"
+            detail = self._tree.describe_descendants() if outcome in ("idle", "timeout") else self._disk.full_directory
         finally:
             self._kill_descendants()
         if outcome in ("exited", "idle", "timeout") and not self._is_shell and self._shared_writes.has_write():

@@ -8,13 +8,14 @@ from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.call_recorder import CallRecorder
-from forerun.worker.command.launcher.disk_space import DiskMonitor
+from forerun.worker.command.launcher.disk_space import SPACE_ERRORS, DiskMonitor
 from forerun.worker.command.launcher.interruptions import InterruptedCalls, prepare_signal
 from forerun.worker.command.launcher.mask_guard import MaskGuard
 from forerun.worker.command.launcher.path_recorder import Trace
 from forerun.worker.command.launcher.program_recorder import ProgramTrace
 from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.renames import DirectoryRenames
+from forerun.worker.command.launcher.write_calls import may_free_space, read_allocation
 
 _CONTINUE, _SYSCALL, _SEIZE, _LISTEN = 7, 24, 0x4206, 0x4208
 _OPTIONS = 0x9F  # PTRACE_O_TRACE: SYSGOOD, FORK, VFORK, CLONE, EXEC and SECCOMP.
@@ -117,7 +118,7 @@ class Tracer:
                 request = _SYSCALL
             elif event == _EVENT_SECCOMP:
                 registers = linux.read_registers(pid)
-                if _may_free_space(registers) and self._disk.check_space():
+                if (not linux.is_native_call(registers) or may_free_space(pid, registers)) and self._disk.check_space():
                     return
                 if linux.is_native_call(registers) and registers[linux.ORIG_RAX] == seccomp.FALLOCATE:
                     self._allocating_threads.add(pid)
@@ -167,16 +168,10 @@ class Tracer:
         """XFS and tmpfs refuse a fallocate as a whole, so the free space does not show that it failed."""
         self._allocating_threads.remove(pid)
         registers = linux.read_registers(pid)
-        if -registers[linux.RAX] in (errno.ENOSPC, errno.EDQUOT):
-            self._disk.record_refusal(f"/proc/{pid}/fd/{registers[linux.RDI] & 0xFFFF_FFFF}", registers[linux.R10])
+        if -registers[linux.RAX] in SPACE_ERRORS and (allocation := read_allocation(pid, registers)):
+            self._disk.record_refusal(*allocation)
 
     def _finish_signal(self, pid: int) -> None:
         self._senders.discard(pid)
         while self._deferred_stops and not self._senders:
             self.resume_tracee(*self._deferred_stops.popitem())
-
-
-def _may_free_space(registers: list[int]) -> bool:
-    if (register := seccomp.OPEN_FLAGS_REGISTERS.get(number := registers[linux.ORIG_RAX])) is not None:
-        return bool(registers[register] & os.O_TRUNC) or not linux.is_native_call(registers)
-    return number in seccomp.FREEING_CALLS or not linux.is_native_call(registers)

@@ -13,13 +13,13 @@ from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.call_recorder import NAMING_CALLS, convert_i386_call
-from forerun.worker.command.launcher.disk_space import DiskMonitor
+from forerun.worker.command.launcher.disk_space import SPACE_ERRORS, DiskMonitor
 from forerun.worker.command.launcher.interruptions import PTRACE_INTERRUPT, may_be_interrupted
 from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
 from forerun.worker.command.launcher.program_recorder import grants_privileges
 from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.tracing import Tracer
-from forerun.worker.command.launcher.write_calls import read_written_path
+from forerun.worker.command.launcher.write_calls import may_free_space, read_allocation, read_written_path
 
 _TRACEME, _CONTINUE, _ATTACH, _DETACH, _SYSCALL, _SEIZE = 0, 7, 16, 17, 24, 0x4206
 _SYSCALL_STOP = signal.SIGTRAP | 0x80
@@ -49,6 +49,8 @@ class UnconfinedTracer(Tracer):
             if (registers := linux.read_registers(pid))[RAX] == -errno.ENOSYS:
                 self._call_start_times[pid] = now
                 self._enter_call(pid, registers)
+            elif -registers[RAX] in SPACE_ERRORS and (allocation := read_allocation(pid, registers)):
+                self._disk.record_host_refusal(*allocation)
             elif may_be_interrupted(pid, registers, now - self._call_start_times.get(pid, now)):
                 linux.call_ptrace(PTRACE_INTERRUPT, pid, 0, 0)  # This stop has replaced any trap that was pending.
         return self._resume_thread(pid, _SYSCALL if pid in self._senders else _CONTINUE, 0)
@@ -60,6 +62,7 @@ class UnconfinedTracer(Tracer):
         if any(waiter == pid != thread for thread, waiter in self._detaching_threads.items()):
             return
         if request != _SYSCALL and (self._is_abandoned or pid in self._detaching_threads):
+            self._disk.watch_shared_memory()
             super()._resume_thread(pid, _DETACH, delivered_signal)
             self.forget_tracee(pid)
         else:
@@ -71,7 +74,7 @@ class UnconfinedTracer(Tracer):
         call = registers if linux.is_native_call(registers) else convert_i386_call(registers)
         if written_path := read_written_path(pid, registers):
             self._disk.record_write(written_path)
-        if written_path or call[ORIG_RAX] in seccomp.FREEING_CALLS:
+        if may_free_space(pid, call):
             self._disk.check_space()
         if (number := call[ORIG_RAX]) in seccomp.REMAPPING_CALLS or (number, call[RDI]) == (seccomp.PTRACE, _TRACEME):
             self._detach_threads([pid], pid)

@@ -1,9 +1,24 @@
 """Reads which file a tracee's system call writes."""
 
+import os
+
 from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.linux import ORIG_RAX, RDI, RSI
+from forerun.worker.command.launcher.call_recorder import NAMING_CALLS
+from forerun.worker.command.launcher.linux import ORIG_RAX, R10, RDI, RDX, RSI
 
 _TRUNCATE, _CREAT, _OPENAT = 76, 85, 257
+# The calls that allocate space, with the register of the file's descriptor.
+_FILE_CALLS = {
+    **dict.fromkeys((1, 18, 20, 296, 328), RDI),  # The variants of write.
+    **dict.fromkeys((40, 74, 75, 77, seccomp.FALLOCATE), RDI),  # sendfile, fsync, fdatasync, ftruncate.
+    **dict.fromkeys((275, 326), RDX),  # splice, copy_file_range.
+}
+# Likewise, with the registers of the new entry's directory descriptor and path.
+_ENTRY_CALLS: dict[int, tuple[int | None, int]] = {
+    **dict.fromkeys((2, 83, _CREAT, 133), (None, RDI)),  # open, mkdir, mknod.
+    **dict.fromkeys((_OPENAT, 258, 259, seccomp.OPENAT2), (RDI, RSI)),  # mkdirat, mknodat.
+    **NAMING_CALLS,
+}
 
 
 def read_written_path(pid: int, registers: list[int]) -> str:
@@ -12,6 +27,29 @@ def read_written_path(pid: int, registers: list[int]) -> str:
         return ""
     fd, register = (registers[RDI], RSI) if registers[ORIG_RAX] == _OPENAT else (None, RDI)
     return linux.read_absolute_path(pid, fd, registers[register])
+
+
+def read_allocation(pid: int, registers: list[int]) -> tuple[str, int] | None:
+    """Return the file or directory in which the call allocates space, and the length if it is a fallocate."""
+    number = registers[ORIG_RAX] if linux.is_native_call(registers) else -1
+    if number in _ENTRY_CALLS:
+        fd_register, path_register = _ENTRY_CALLS[number]
+        fd = None if fd_register is None else registers[fd_register]
+        return os.path.dirname(linux.read_absolute_path(pid, fd, registers[path_register]).rstrip("/")), 0
+    if number in _FILE_CALLS and os.path.isfile(
+        path := f"/proc/{pid}/fd/{registers[_FILE_CALLS[number]] & 0xFFFF_FFFF}"
+    ):
+        return path, registers[R10] if number == seccomp.FALLOCATE else 0
+    return None
+
+
+def may_free_space(pid: int, registers: list[int]) -> bool:
+    """For a native call. Under a quota each True costs a probe, which a redirection to a new file must not."""
+    if (register := seccomp.OPEN_FLAGS_REGISTERS.get(number := registers[ORIG_RAX])) is None:
+        return number in seccomp.FREEING_CALLS
+    if not registers[register] & os.O_TRUNC or (path := read_written_path(pid, registers)) == os.devnull:
+        return False
+    return path.startswith(("/dev/fd/", "/proc/")) or os.path.lexists(path)
 
 
 def _may_write(registers: list[int]) -> bool:
