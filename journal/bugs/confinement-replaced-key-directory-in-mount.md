@@ -1,13 +1,13 @@
 # Replacing a key's directory inside a mount shows the key to running commands
 
-**Fixed where the mount and the worker's data directory share a filesystem, and the directories down to the key have at most 2,000 entries. Otherwise open.**
+**Fixed, except on hosts without tracing.** There a running command may read the key until the next sample, but its outputs and its report are discarded.
 
 [The fix for renewed keys](confinement-renewal-unmasks-worker-key.md) left this case out. The worker's key lies in a directory below one of a job's `mounts`. The host renames that directory
 and moves another to its path. A command that is already running can then read the new key.
 
 **Cause.** In a user's mount only the key file's own directory is rebuilt, and the mask moves with it.
 
-**Fix.** Every directory from the mount down to the key is rebuilt, as in system directories. The replacements are ordinary directories of the execution, so they have the mount's device.
+**First fix.** Every directory from the mount down to the key is rebuilt, as in system directories. The replacements are ordinary directories of the execution, so they have the mount's device.
 
 | Rejected on paper | Reason |
 | --- | --- |
@@ -21,5 +21,21 @@ A private directory that holds the data directory, as a local cluster's does, is
 The first version had no bound on the entries, and a model-run check of the fix found that four tasks beside 40,000 files took 49 s instead of 3 to 4 s. With 101,000, none had committed after 100 s.
 That was worse than the exposure, so such a mount is masked as before (`test_large_directory_above_a_key_gets_no_mount_for_each_entry`).
 
-**Tests.** `test_key_whose_directory_is_replaced_in_a_mount_stays_masked` in `tests/unit/executor/test_confinement.py`. `test_key_whose_directory_is_replaced_on_another_filesystem_stays_masked` is expected to fail. The first versions looked for the key in the output and in the report.
-Both were discarded because the mount had changed, so it reads a file of the running command. Whether some replacement lets the key reach a result was not examined.
+**Second fix.** That left large directories, and mounts on another filesystem than the data directory. Their masks can still move, so the tracer guards them. In the sandbox a private path
+is a device or an empty directory, and any regular file at or below one is therefore a key. The tracer refuses an `open` of that inode. The host can also replace the directory during the call, as can
+another NFS client, so the descriptor is checked before the call returns. If it is a key's, the command is killed and nothing of it is reported.
+
+| Rejected on paper | Reason |
+| --- | --- |
+| Refuse such a mount | A shared directory with the configuration in it, beside local scratch space, is an ordinary layout. |
+| Compare paths instead of inodes | A command's own bind mount gives the key another path. |
+| Delete the first fix | Hosts without tracing would lose it. |
+
+With such a mount each `open` stops twice, also in an image. That was not measured.
+
+**A worse variant** turned up in writing this. After `mv keys previous` or `mv worker.json worker.json.old`, every later command could read the old key, which is still valid, and commit it.
+The worker now holds a descriptor of each private path, and also masks wherever that leads. It forgets this when it restarts, and cannot know of a copy.
+
+**Tests.** In `tests/unit/executor/test_confinement.py`: the four `test_key_whose_directory_is_replaced_*`, of which the one without tracing is expected to fail,
+`test_command_that_opens_a_replaced_key_reports_nothing` and `test_key_that_is_renamed_in_a_mount_stays_masked_for_later_commands`. The first versions looked for the key in the output and in the report.
+Both were discarded because the mount had changed, so they read a file of the running command.

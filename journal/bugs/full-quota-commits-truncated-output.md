@@ -15,14 +15,18 @@ knowledge of the filesystem, and covers inodes and expired soft limits. Samples 
 | Write 128 KiB | Caught `head`, `cat` and Perl, but not `dd bs=1M`: Btrfs refuses a large write whole, and the probe fitted into what was left. |
 | Write 4 MiB (chosen) | Caught all five. |
 
-Large probes may take 0.1 s plus 5% of the command's time, and beyond that have 128 KiB. So a refused write of more than 128 KiB can still go unnoticed if its file is deleted
-in the midst of many other deletions, or by an untraced command. `test_refused_large_write_among_many_deletions_yields_no_result` is expected to fail.
+At first large probes had a budget of 0.1 s plus 5% of the command's time, so a refused write went unnoticed among many deletions. The budget is deleted
+(`test_refused_large_write_among_many_deletions_yields_no_result`). In return, a redirection to a new file or to `/dev/null`, which frees nothing, causes no probe.
+The tracer of an unconfined command [reads the error itself](refused-preallocation-commits-truncated-output.md).
+
+**Still open.** No probe precedes the closing of a deleted file, or any deletion by an untraced command. Probing at each `close` and exit, or stopping at each `write`, would slow every
+command on NFS and Btrfs many times, and was not built. `test_refused_large_write_to_a_deleted_file_yields_no_result` is expected to fail.
 
 The quota's size is unknown, so blame cannot follow shares of the free space: an oversized task would have been repeated for ever. A command that ran alone on its worker is blamed, and
 the others double their share until they do run alone.
 
 **Cost.** With a probe of 128 KiB on ext4, deleting 5,000 files took 2.7 to 4.1 s instead of 1.1 to 1.4 s, in three runs each on a loaded machine. Without quotas, ext4 now pays nothing (0.9 to 1.2 s).
-The large probes were not measured separately.
+Each deletion on a filesystem that may have a quota writes 4 MiB; that was not measured.
 
 **Tests.** `test_command_that_hides_an_exceeded_quota_yields_no_result` and `test_refused_write_that_leaves_some_of_the_quota_yields_no_result` in `tests/unit/executor/test_full_disk.py`
 hide the size of a small tmpfs, because a real quota needs root. User quotas of ext4, XFS and NFS were not run.

@@ -10,7 +10,8 @@ The tmpfs is private, so no other command is stopped. The error is an ordinary f
 
 A model-run check of the fix found that it left out unconfined commands, which use the host's `/dev/shm`, in Docker 64 MiB. That is now watched from the moment at which the tracer sees the command open a file there for writing.
 Watching it always would fail every command on a host where another program keeps it full. Ignoring it if it is full at the start would let a retry commit beside the file that the first attempt left.
-An untraced, unconfined command is not covered. `test_full_shared_memory_of_the_host_fails_only_unconfined_commands_that_write_there` shows it.
+`test_full_shared_memory_of_the_host_fails_only_unconfined_commands_that_write_there` shows it. Without a tracer, or once it has detached from a process, nothing tells who writes there, so it is watched after all
+(`test_untraced_unconfined_command_that_hides_full_shared_memory_yields_no_result`). Those are samples, which can miss a brief peak.
 
 **Cost.** A command cannot use the last sixteenth, up to 1 GiB. Each check makes one more `statvfs` call; that was not measured.
 

@@ -4,13 +4,24 @@ A documented difference, which [a model-run check](sandbox-differs-from-plain-ba
 
 **Cause.** The first write copies the file into the overlay's upper layer. A mapping, and any later one made from an older descriptor, stays with the lower file.
 
-**Fix.** It was thought that only a copy of every input could prevent this. But the tracer sees each open for writing. If one names a staged file that is still in a lower layer, and a process has that file
-mapped, the command is killed and starts again in a new directory, with that file copied first. A confined command has no other effect, so the result is that of a single run.
-After a second conflict every staged file is copied, since a loop over 1,000 files would otherwise start 1,000 times. Replacing the mapping inside the process was rejected: it needs injected system calls, and would lose private changes.
+**Fix.** Staged files are private copies or reflinks. Directories of many small files, which had the same fault under `reflink` too, are no longer layers.
+Large files are shared only once their copies would take half of the free space, or after their task has filled the disk. An inotify watch on each shared file then shows
+any write, under any name and without a tracer. That execution is discarded and repeated with copies.
 
-**Still open.** `mv`, `ln` or `chmod` of a mapped file also copies it, and a write after that is missed. So is a write before the mapping, but after the opening of its descriptor.
-Starting again in each of those cases would repeat ordinary commands, such as one under `flock`, that need no repetition. Hosts without tracing notice nothing.
+| Attempt | Result |
+| --- | --- |
+| Start again if the tracer sees an open for writing of a file that a process has mapped (the first fix, now deleted) | It missed a write after `mv`, `ln` or `chmod`, one between `open` and `mmap`, and all on hosts without tracing. It also started a script up to three times on any disk. |
+| Always copy | Rejected on paper: an input of over half the disk could not be staged, which `test_stored_files_that_fit_one_at_a_time` requires. |
+| Copy at the `mmap` | Rejected on paper: the tracer would have to open and close a second descriptor in the process, and that drops its POSIX locks. |
+| Compare the change times of open descriptors at the end | Rejected on paper: a join can have more shared files than a process has descriptors. |
 
-**Cost.** Such a command runs up to three times, each with its whole `timeout_s`. Commands with an image now stop at each open for writing. Neither was measured.
+By reading, one gap remains on a nearly full disk: if the kernel evicts the dentry of a new hard link to a shared file, the link gets an inode that is not watched. It was not reproduced.
 
-**Tests.** In `tests/unit/executor/test_staging.py`: `test_earlier_mapping_of_a_large_input_shows_a_write`, whose case with `chmod` is expected to fail, and `test_mappings_of_shared_files_show_the_writes_of_another_process`.
+Adapting a test showed another bug. If a shared directory had one large blob under two names, a failed audit rehashed the cached file but kept the copy under the second name, damaged or not.
+Such a tree is now rebuilt (`test_failed_audit_replaces_the_copies_in_a_tree`).
+
+**Cost.** Each execution copies its files.
+Concurrent commands no longer share the page cache of a reference. A task that fits only without copies loses one of its 8 attempts on each worker that it tries.
+
+**Tests.** `test_earlier_mapping_of_a_large_input_shows_a_write` and `test_script_starts_once_whatever_it_does_to_its_files` in `tests/unit/executor/test_staging.py`,
+and `test_mapping_of_a_small_file_in_a_large_directory_shows_a_write` in `test_shared_trees.py`.

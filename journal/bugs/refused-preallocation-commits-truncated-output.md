@@ -5,8 +5,13 @@ Found by a model-run check of commands. On two XFS disks of 400 MB, a script ran
 **Cause.** [A full disk](disk-full-commits-truncated-output.md) was inferred from low free space, on the wrong assumption that a failed write first uses what is left. numpy calls `fallocate`, which XFS and tmpfs refuse whole.
 
 **Fix.** The tracer reads the result of each `fallocate`. After `ENOSPC` or `EDQUOT` the execution yields no result, and the requested length counts as its use of the disk. Other commands go on.
-Comparing the length with the free space at the call's entry was rejected, because the range may already be allocated. A command that is not traced can still hide the error.
+Comparing the length with the free space at the call's entry was rejected, because the range may already be allocated.
+
+That left out unconfined commands. Their tracer stops at every call anyway, so it now reads `ENOSPC` and `EDQUOT` from each call that allocates space. This also covers their files on other filesystems,
+such as the host's `/tmp`, where it is an ordinary failure that names the directory. Taking those errors from any call was rejected: `/dev/full` and `inotify_add_watch` return them too.
+
+**Still open** for untraced commands: `test_untraced_command_that_hides_a_refused_preallocation_yields_no_result` is expected to fail. Having seccomp answer `EOPNOTSUPP` was rejected on paper, since a script can hide that as well.
 
 **Cost.** One more stop for each `fallocate`; not measured. A program that asks for more than the disk has, and then makes do with less, now fails.
 
-**Test.** `test_command_that_hides_a_refused_preallocation_yields_no_result` in `tests/unit/executor/test_full_disk.py`.
+**Tests.** The two `test_unconfined_command_that_hides_*` and `test_command_that_hides_a_refused_preallocation_yields_no_result` in `tests/unit/executor/test_full_disk.py`.
