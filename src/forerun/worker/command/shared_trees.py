@@ -80,6 +80,8 @@ class SharedTrees:
         """Move the cached file of digest to path in tree, which is being built, unless another tree has it. Blocks."""
         if is_lent := self._blobs.lend_file(digest, path, mtime_ns):
             tree.lent_paths[digest] = path
+        else:
+            tree.copied_digests.add(digest)
         return is_lent
 
     def retire_trees(self) -> None:

@@ -161,7 +161,6 @@ class Stager:
         for file, (name, mode, blob_path, _) in zip(large_files, large_entries, strict=True):
             path = f"{tree.path}/{name}"
             if not self._trees.borrow_file(tree, file.digest, path, file.mtime_ns):
-                tree.copied_digests.add(file.digest)
                 write_file(path, blob_path, raise_if_cancelled)
             os.chmod(path, stat.S_IMODE(mode))
         date_entries(str(tree.path), large_entries + directories)

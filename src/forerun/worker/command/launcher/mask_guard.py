@@ -46,7 +46,11 @@ class MaskGuard:
     def forget_thread(self, pid: int) -> None:
         self._opening_threads.discard(pid)
 
-    def list_unmasked_files(self) -> list[os.stat_result]:
+    def sample_masks(self) -> None:
+        """Without a tracer, every unmasked file counts as opened."""
+        self.has_opened_key |= bool(self._list_unmasked_files())
+
+    def _list_unmasked_files(self) -> list[os.stat_result]:
         """A mask is a device or an empty directory."""
         files, pending_paths = [], self.masked_paths.copy()
         while pending_paths:
@@ -60,4 +64,4 @@ class MaskGuard:
         return files
 
     def _is_unmasked(self, path: str) -> bool:
-        return any(os.path.samestat(each, os.stat(path)) for each in self.list_unmasked_files())
+        return any(os.path.samestat(each, os.stat(path)) for each in self._list_unmasked_files())

@@ -79,8 +79,8 @@ class Tracer:
             return self._recorder.build_trace() if self._records_paths else None, os.fsdecode(file.readall())
 
     def may_have_opened_key(self) -> bool:
-        is_traced = self._error_fd is not None
-        self._masks.has_opened_key |= not is_traced and bool(self._masks.list_unmasked_files())
+        if self._error_fd is None:
+            self._masks.sample_masks()
         return self._masks.has_opened_key
 
     def forget_tracee(self, pid: int) -> None:
