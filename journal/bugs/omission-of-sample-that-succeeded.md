@@ -18,7 +18,7 @@ and its worker both die, before that entry, which normally follows within a seco
 **Tests.** `test_status_65_after_a_success_on_unverified_inputs_is_not_omitted`,
 `test_success_beside_failing_audits_outlasts_its_worker_and_scheduler` and `test_success_before_a_cancellation_prevents_an_omission_after_retry`.
 
-**The original case no longer sets itself up.** It breaks a host by changing a file in `/usr/local/share`, which tracing now pins, so the task waits
+**The original case holds, but no longer reaches this fix.** It breaks a host by changing a file in `/usr/local/share`, which tracing now pins, so the task waits
 for its tools instead of failing. A copy that differs only in naming that file `site.jsa`, which is not pinned, kept the sample with exit status 1
 and with 65. A model-run second reading found it as strict: both variants show the bug at 9f95422. Only the one with 65 reaches this fix.
-Without its checks of the set-up, the original also ends with both samples.
+The original's set-up failed until [`explain` showed void executions](explain-hides-void-executions.md).

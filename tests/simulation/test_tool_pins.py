@@ -2,10 +2,12 @@
 
 import pytest
 
+from forerun.messages.status import ExplainTasks
+from forerun.scheduler.introspection import explain_tasks
 from forerun.scheduler.tool_shortages import MIN_REDO_S
 from forerun.tools.names import ABSENT
 from tests.simulation.executor import BROKEN_VERSION, PROGRAM_TOOL
-from tests.simulation.jobs import Program, make_command
+from tests.simulation.jobs import Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
     finish_job,
     make_tasks,
@@ -144,3 +146,46 @@ def test_workers_that_are_too_small_for_a_task_do_not_outvote_those_that_run_it(
     job = cluster.submit_job([line | {"cpus": 4} for line in make_chains(3)])
     finish_job(cluster, job)
     assert job.pins == {PROGRAM_TOOL: b"v1"}
+
+
+@pytest.mark.parametrize("tool", [PROGRAM_TOOL, "/opt/tool"])
+def test_version_of_one_large_worker_does_not_win_with_the_votes_of_small_ones(tool):
+    cluster = start_cluster([*make_workers(6)[3:], *make_workers(3, slots=4)])
+    for worker, version in zip(cluster.list_workers(), [b"v2"] * 4 + [b"v1"] * 2, strict=True):
+        setattr(worker.executor, "program_version" if tool == PROGRAM_TOOL else "mount_fingerprint", version)
+    job = cluster.submit_job([line | {"cpus": 4} for line in make_chains(3)], mounts=["/opt/tool"])
+    finish_job(cluster, job)
+
+
+@pytest.mark.parametrize("upgrade_at_s", [1.5, 2.5, 20])
+def test_omission_rests_only_on_failures_with_the_pinned_version(upgrade_at_s):
+    cluster = start_hosts([b"v0"] * 2, tick_interval_s=0.1)
+    job = cluster.submit_job(
+        [
+            make_command("s0/check", [], Program(Behavior.ALWAYS_FAILS, duration_s=1, exit_status=65)),
+            make_synthetic("delay", sleep_ms=30_000),
+            make_command("cohort", ["s0/check", "delay"], Program(), max_failed_inputs=1),
+        ]
+    )
+    cluster.run_for(upgrade_at_s)
+    is_omitted, earlier_executions = bool(job.list_failures()), set(cluster.executions)
+    install_versions(cluster, [b"v1"] * 2)
+    cluster.run_until(job.list_failures)
+    assert job.list_failures()[0].is_omissible
+    assert job.pins == {PROGRAM_TOOL: b"v0" if is_omitted else b"v1"}
+    assert is_omitted or len(cluster.executions.keys() - earlier_executions) >= 6
+
+
+def test_history_names_the_executions_that_saw_another_version():
+    cluster = start_hosts([b"v1"] * 2)
+    delay = make_synthetic("delay", ["first"], sleep_ms=5000)
+    job = cluster.submit_job(
+        [make_command("first", [], Program()), delay, make_command("second", ["delay"], Program())]
+    )
+    cluster.run_until(lambda: job.pins)
+    cluster.run_for(1)
+    install_versions(cluster, [b"v1", BROKEN_VERSION])
+    cluster.run_for(10)
+    request = ExplainTasks(job.record.key, [job["second"].index])
+    (explanation,) = explain_tasks(cluster.nodes["scheduler-0"].core, request)
+    assert explanation.history == ["Attempt 1 on worker-1 saw another version of the file /usr/bin/tool."]

@@ -115,7 +115,7 @@ class Components:
         )
         self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)
         self.attribution = FailureAttribution(
-            specs, steps, tasks, attempts, costs, rollbacks, commits, instructions, manifest.may_omit_inputs
+            specs, steps, tasks, attempts, costs, rollbacks, commits, self.tools, instructions, manifest.may_omit_inputs
         )
         self.failures = failures = FailureHandler(
             specs,

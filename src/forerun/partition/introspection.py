@@ -110,7 +110,7 @@ def explain_task(reactor: PartitionReactor, task: int, attempt_budget: int) -> T
         attempt=attempt_number if attempt_number % ATTEMPTS_PER_EPOCH else 0,
         worker=None,
         auditor=None,
-        history=history.notes if history else [],
+        history=[*(history.notes if history else ()), *parts.tools.void_notes.get(vertex, ())],
         tag=[
             (tasks.get_task(each), tasks.attempt_numbers[each], tasks.states[each] == states.AUDITED)
             for each in tag

@@ -139,6 +139,9 @@ class WorkerRegistry:
     def map_responsive_domains(self) -> dict[str, str]:
         return {name: worker.site.domain for name, worker in self.workers.items() if worker.is_responsive}
 
+    def can_fit(self, name: str, cpus: int, memory_mb: int) -> bool:
+        return self.workers[name].size.can_fit(cpus, memory_mb)
+
     def is_reconnecting(self) -> bool:
         """Return whether no worker responds, or the first one has only just returned."""
         return not self.responsive_count or self._get_time() < self.reconnecting_until

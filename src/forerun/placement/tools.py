@@ -6,7 +6,7 @@ from math import inf
 
 from forerun.messages.worker import GetToolVersions, ToolVersions
 from forerun.partition.failures.retries import Site
-from forerun.partition.tools.table import ToolTable
+from forerun.partition.tools.table import SizePredicate, ToolTable
 from forerun.placement.outbox import WorkerOutbox
 from forerun.sink.protocol import PinTools
 from forerun.sink.records import Assignment, JobRecord
@@ -77,7 +77,9 @@ class ToolRegistry:
             entry.request, entry.has_news = None, entry.has_news or entry.table.has_ballots
             entry.table.add_pins(pins)
 
-    def exchange_messages(self, map_domains: Callable[[], Mapping[str, str]], now: float) -> Iterator[PinTools]:
+    def exchange_messages(
+        self, map_domains: Callable[[], Mapping[str, str]], can_fit: SizePredicate, now: float
+    ) -> Iterator[PinTools]:
         """Query workers, and yield the requests for the sink. map_domains returns those of the responsive workers."""
         for entry in self._jobs.values():
             table, is_due = entry.table, now >= entry.next_query_at
@@ -85,7 +87,7 @@ class ToolRegistry:
             if table.queried_tools and (is_due or has_news or len(table.queried_tools) > entry.queried_tool_count):
                 self._query_workers(entry, domains := map_domains(), is_due and entry.queried_tool_count > 0)
                 if entry.request is None:
-                    table.count_votes(domains, now)
+                    table.count_votes(domains, can_fit, now)
                 entry.queried_tool_count, entry.has_news, entry.counted_at = len(table.queried_tools), False, now
                 entry.next_query_at = now + QUERY_INTERVAL_S if is_due else entry.next_query_at
             if entry.request is None and (proposals := table.take_proposals()):

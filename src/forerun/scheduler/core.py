@@ -407,7 +407,7 @@ class Scheduler:
         registry = self.tables.registry
         for reactor in changed:
             reactor.apply_pins(now)
-        for request in registry.tools.exchange_messages(registry.map_responsive_domains, now):
+        for request in registry.tools.exchange_messages(registry.map_responsive_domains, registry.can_fit, now):
             self.effects.pin_tools(request)
 
     def _write_to_sink(self, changed: list[PartitionReactor], now: float) -> None:

@@ -165,6 +165,7 @@ class OwnedPartitions:
         assignment, tools = self._by_job[reactor.key.job_key], reactor.parts.tools
         reactor.apply_assignment(assignment, self._peers.reachable if self.mark_changed(reactor.key) else ())
         tools.attach_table(self._tables.registry.tools.track_job(assignment, tools.table))
+        tools.add_mount_sizes(reactor.parts.queue.buckets.example_vertices)
         if reactor.parts.builder.needs_confinement:
             self._tables.registry.set_job_confinement(reactor.key.job_key, True)
 

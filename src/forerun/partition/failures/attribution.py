@@ -19,6 +19,7 @@ from forerun.partition.interfaces import Instructions
 from forerun.partition.state.attempts import AttemptTable
 from forerun.partition.state.specs import SpecTable
 from forerun.partition.state.steps import Step, StepTable
+from forerun.partition.tools.checks import ToolChecks
 from forerun.sink.records import TaskFailure
 
 MAX_REASON_LENGTH = 300
@@ -34,6 +35,7 @@ class FailureAttribution:
         costs: CostEstimates,
         rollbacks: Rollbacks,
         commits: CommitPipeline,
+        tools: ToolChecks,
         instructions: Instructions,
         may_omit_inputs: bool,
     ) -> None:
@@ -45,12 +47,14 @@ class FailureAttribution:
         self._costs = costs
         self._rollbacks = rollbacks
         self._commits = commits
+        self._tools = tools
         self._instructions = instructions
         self._may_omit_inputs = may_omit_inputs
         # Until a task of a step is verified, only the first and the last of its tasks to fail are retried.
         self._first_failed_vertices: dict[Step, int] = {}
         self._last_failed_vertices: dict[Step, int] = {}
         self._early_vertices: set[int] = set()  # Undecided since before the first verified task of their step.
+        self._unpinned_vertices: set[int] = set()  # Omissible once the tools of their errors are pinned.
         self._capable_workers: dict[tuple[object, ...], list[CapableWorker]] = {}  # By requirements, within one call.
 
     def add_failure(self, vertex: int, failure: TaskFailure) -> None:
@@ -67,7 +71,11 @@ class FailureAttribution:
         """is_exhausted says that, in the whole job, no task of step can run but the undecided ones."""
         self._capable_workers.clear()
         failures = self.undecided[step]
-        vertices = list(failures) if is_exhausted or step.has_verified_task else []
+        vertices = (
+            list(failures)
+            if is_exhausted or step.has_verified_task
+            else sorted(failures.keys() & self._unpinned_vertices)
+        )
         if is_exhausted and not step.has_verified_task and step not in self._last_failed_vertices:
             candidates = [vertex for vertex in vertices if self._attempts.histories[vertex].has_retries]
             self._last_failed_vertices[step], is_exhausted = (candidates or vertices)[-1], not candidates
@@ -91,6 +99,7 @@ class FailureAttribution:
     def _decide_task(self, vertex: int, failure: TaskFailure, is_step_exhausted: bool) -> bool:
         """Fail the task or let it run again, or else return False."""
         history, step = self._attempts.histories[vertex], self._steps.get_step(vertex)
+        self._unpinned_vertices.discard(vertex)
         if self._tasks.states[vertex] == FAILED:
             return self._fail_task(vertex, failure)
         if step.has_verified_task and history.has_extra_attempts and vertex in self._early_vertices:
@@ -110,9 +119,26 @@ class FailureAttribution:
                     return True
                 if workers and min(each.absence_s for each in workers) <= self._estimate_attempt_s(vertex):
                     return False
+            if self._may_omit_inputs and history.has_only_data_errors:
+                return self._omit_task(vertex, failure, history)
             return self._fail_task(vertex, replace(failure, is_omissible=history.has_only_data_errors))
         reason = f"no task of step {step.name!r} has been executed and verified in this job"
         return is_step_exhausted and self._fail_task(vertex, _add_hint(failure, history, reason))
+
+    def _omit_task(self, vertex: int, failure: TaskFailure, history: TaskHistory) -> bool:
+        """Like _decide_task. An omission enters a result, so it rests on the job's pinned tools as a result does."""
+        match self._tools.pin_errors(vertex, history.data_error_sites):
+            case "pinned":
+                return self._fail_task(vertex, replace(failure, is_omissible=True))
+            case "pending":
+                self._unpinned_vertices.add(vertex)
+                return False
+            case "deadlocked":
+                reason = "no two failure domains have the same version of its tools"
+                return history.has_extra_attempts or self._fail_task(vertex, _add_hint(failure, history, reason))
+            case "void":
+                history.discard_data_errors()
+                return True
 
     def _list_untried_workers(self, vertex: int) -> list[CapableWorker]:
         """Return the workers that are large enough for the task, and on which it has not failed."""

@@ -98,6 +98,10 @@ class Observation(NamedTuple):
     signature: bytes  # Covers everything that the audit compares.
 
 
+def format_note(attempt_id: int, sites: list[Site], description: str) -> str:
+    return f"Attempt {attempt_id >> TASK_BITS} on {' and '.join(site.worker for site in sites)} {description}."
+
+
 class TaskHistory:
     def __init__(self) -> None:
         self.notes: list[str] = []
@@ -105,6 +109,7 @@ class TaskHistory:
         self.blamable_sites: dict[Site, int] = {}  # With the role in which each failed.
         self.error_sites: set[Site] = set()  # Those that have reported TASK_FAILED.
         self.has_data_error = False  # Some execution has declared its input bad.
+        self.data_error_sites: dict[bytes, Site] = {}  # One for each tool set of a data error on verified inputs.
         self.mismatch_count = 0  # On verified inputs.
         self.stall_count = 0  # Failures that moving the task did not prevent, and that use no retry.
         self.stall_reason = ""
@@ -171,8 +176,7 @@ class TaskHistory:
 
     def add_note(self, attempt_id: int, sites: list[Site], description: str) -> None:
         """Record a failure or a reissue. The task's next executions avoid sites."""
-        names = " and ".join(site.worker for site in sites)
-        self.notes.append(f"Attempt {attempt_id >> TASK_BITS} on {names} {description}.")
+        self.notes.append(format_note(attempt_id, sites, description))
         del self.notes[:-MAX_HISTORY_LENGTH]
         for site in sites:
             self._failed_sites[site] = self._failed_sites.pop(site, None)
@@ -218,6 +222,13 @@ class TaskHistory:
             self.has_data_error |= not failure.is_inconclusive
             if not (failure.is_inconclusive or is_speculative):
                 self._data_error_domains.add(site.domain)
+                if failure.command:
+                    self.data_error_sites[failure.command.tool_set] = site
+
+    def discard_data_errors(self) -> None:
+        """Return the retries that data errors have used, because the job has pinned other tools than some saw."""
+        self._data_error_attempt_count = self._failed_attempt_counts[ErrorKind.TASK_FAILED] = 0
+        self.data_error_sites, self.error_sites = {}, set()
 
     def record_error(self, attempt_id: int, role: int, site: Site, failure: Failure, is_speculative: bool) -> bool:
         """Returns whether the attempt already had an error in site's domain."""

@@ -4,20 +4,30 @@ An execution that saw another version is *void*: it is repeated elsewhere, and c
 and its worker. An attempt gets its verdict only once the tools that both executions saw are pinned.
 """
 
-from collections.abc import Iterable, Sequence
-from functools import partial
+from collections.abc import Iterable, Mapping, Sequence
+from functools import reduce
+from typing import Literal
 
 from forerun.job.format.spec import JobSettings
 from forerun.lru import LruCache
 from forerun.messages.worker import Failure, Result
-from forerun.partition.failures.retries import Site
+from forerun.partition.failures.retries import MAX_HISTORY_LENGTH, Site, format_note
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions
 from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable, EndedExecution
 from forerun.partition.state.steps import StepTable
-from forerun.partition.tools.table import CapableWorkers, ToolTable
+from forerun.partition.tools.table import ToolTable
 from forerun.tools.modules import add_claims, is_claim, list_references, merge_references
-from forerun.tools.names import ABSENT, FILE, INSTALLATION, LARGE_FILE, TRACING, get_requirement, is_mount
+from forerun.tools.names import (
+    ABSENT,
+    FILE,
+    INSTALLATION,
+    LARGE_FILE,
+    TRACING,
+    describe_tool,
+    get_requirement,
+    is_mount,
+)
 from forerun.tools.sets import decode_tool_set
 
 _PINNED_SET_CACHE_BYTES = 1 << 20
@@ -35,6 +45,7 @@ class ToolChecks:
     ) -> None:
         self.table = ToolTable(settings)
         self.held_attempts: dict[Attempt, list[str]] = {}  # With the tools whose pins their verdicts await.
+        self.void_notes: dict[int, list[str]] = {}  # By vertex. A TaskHistory would count against the worker.
         self._has_commands = has_commands
         self._steps = steps
         self._attempts = attempts
@@ -49,6 +60,12 @@ class ToolChecks:
     def attach_table(self, table: ToolTable) -> None:
         """Share table with the job's other partitions."""
         self.table = table
+
+    def add_mount_sizes(self, example_vertices: Iterable[int]) -> None:
+        """Tell the ballots on mounts, which precede every execution, the sizes of their tasks."""
+        for each in map(self._attempts.build_requirements, example_vertices if self.table.has_ballots else ()):
+            for mounts in (self.table.settings.mounts, *([path] for path in each.mounts)):
+                self.table.add_task_size(mounts, each.cpus, each.memory_mb)
 
     def list_required_programs(self, vertex: int) -> list[str]:
         """Return the task's tools in which some worker differs. At first, those of its step stand for them."""
@@ -96,6 +113,19 @@ class ToolChecks:
             del self.held_attempts[attempt]
         return self.select_decidable([attempt for attempt in attempts if attempt.phase != CLOSED])
 
+    def pin_errors(
+        self, vertex: int, sites: Mapping[bytes, Site]
+    ) -> Literal["pinned", "pending", "deadlocked", "void"]:
+        """Have the tools of a task's errors pinned, like those of a result. sites are by tool set."""
+        observed = [decode_tool_set(each).versions for each in sites]
+        step = self._steps.get_step(vertex).name
+        for site, versions in zip(sites.values(), observed, strict=True):
+            if self._find_conflicts(site, add_claims(versions, step, self.table.pins.get)[0]):
+                return "void"
+        if not observed or not (unpinned := self._request_pins(vertex, observed)):
+            return "pinned"
+        return "pending" if self.table.list_deadlocked_tools().isdisjoint(unpinned) else "deadlocked"
+
     def _repeat_if_void(self, site: Site, execution: EndedExecution, outcome: Result | Failure) -> bool:
         if outcome.command is None:
             return False
@@ -105,15 +135,15 @@ class ToolChecks:
         if self._pinned_sets.get((step, tool_set)) is not None and not self.table.disputed_tools:
             return False
         observed = decode_tool_set(tool_set).versions
-        if self._report_conflicts(site, attempt.vertex, versions := add_claims(observed, step, self.table.pins.get)[0]):
+        if self._report_conflicts(site, attempt, versions := add_claims(observed, step, self.table.pins.get)[0]):
             self._attempts.update_requirements(attempt)
             self._instructions.request_executions([attempt], execution.role)
             return True
         if not self.table.list_unpinned(versions | list_references(observed, step)):
             if versions.items() <= self.table.pins.items():  # A pair holds only in its own domains.
                 self._pinned_sets[step, tool_set] = tool_set
-        elif not is_error:  # A version that has only failed is not pinned, so that `retry` accepts its repair.
-            self._open_ballot(attempt, versions, [tool for tool, version in versions.items() if version])
+        elif not is_error:  # Unless it is omissible, an error pins nothing, so that `retry` accepts a repair.
+            self._open_ballot(attempt.vertex, versions, [tool for tool, version in versions.items() if version])
         return False
 
     def _check_attempt(self, attempt: Attempt) -> bool:
@@ -123,40 +153,54 @@ class ToolChecks:
         if is_pinned and not table.disputed_tools:
             return True
         observed = [decode_tool_set(each).versions for each in (tool_set, attempt.audit_tool_set)]
-        (first, first_new), (second, second_new) = (add_claims(each, step, table.pins.get) for each in observed)
-        executions = (attempt.worker, first), (attempt.auditor, second)
-        if sum(self._report_conflicts(site, attempt.vertex, versions) for site, versions in executions):
+        claimed = [add_claims(each, step, table.pins.get)[0] for each in observed]
+        executions = zip((attempt.worker, attempt.auditor), claimed, strict=True)
+        if sum(self._report_conflicts(site, attempt, versions) for site, versions in executions):
             if attempt.phase != CLOSED:
                 self._rollbacks.supersede_attempt(attempt)
             return False
-        # What only one execution saw has had no effect if the outputs are equal.
-        tools = [tool for tool in first if tool in second]
-        references = merge_references(*(list_references(each, step) for each in observed))
-        if unpinned := table.list_unpinned(filter(_needs_ballot, tools)):
-            self._open_ballot(attempt, tools, [tool for tool in tools if first[tool] and second[tool]])
-        elif unpinned := table.list_unpinned([*references, *first_new, *second_new]):
-            for tool in unpinned:
-                table.propose_pins({tool: references.get(tool, ABSENT)})
-        elif unpinned := table.list_unpinned(tools):
-            # Other workers are asked for a large file or a claim only if the two executions disagree in it.
-            if disputed_tools := [tool for tool in unpinned if first[tool] != second[tool]][:1]:
-                table.open_ballot(disputed_tools, [tool for tool in disputed_tools if not is_claim(tool)])
-            else:
-                table.propose_pins({tool: first[tool] for tool in tools if not _needs_ballot(tool)})
-        if unpinned:
+        if unpinned := self._request_pins(attempt.vertex, observed):
             self.held_attempts[attempt] = unpinned
         return not unpinned
 
-    def _open_ballot(self, attempt: Attempt, tools: Iterable[str], present_tools: list[str]) -> None:
-        files = [tool for tool in present_tools if tool.startswith((FILE, TRACING, INSTALLATION))]
-        size = attempt.requirements.cpus, attempt.requirements.memory_mb
-        capable_workers: CapableWorkers = {size: partial(self._instructions.list_capable_workers, attempt.requirements)}
-        self.table.open_ballot(filter(_needs_ballot, tools), files, capable_workers)
+    def _request_pins(self, vertex: int, observed: list[dict[str, bytes]]) -> list[str]:
+        """Return the next tools whose pins are awaited, given the versions of executions that had equal outcomes."""
+        table, step = self.table, self._steps.get_step(vertex).name
+        claims = [add_claims(each, step, table.pins.get) for each in observed]
+        claimed, new_modules = [each for each, _ in claims], [tool for _, each in claims for tool in each]
+        # What only some executions saw has had no effect if the outcomes are equal.
+        tools = [tool for tool in claimed[0] if all(tool in each for each in claimed)]
+        references = reduce(merge_references, (list_references(each, step) for each in observed))
+        if unpinned := table.list_unpinned(filter(_needs_ballot, tools)):
+            self._open_ballot(vertex, tools, [tool for tool in tools if all(each[tool] for each in claimed)])
+        elif unpinned := table.list_unpinned([*references, *new_modules]):
+            for tool in unpinned:
+                table.propose_pins({tool: references.get(tool, ABSENT)})
+        elif unpinned := table.list_unpinned(tools):
+            # Other workers are asked for a large file or a claim only if the executions disagree in it.
+            if disputed_tools := [tool for tool in unpinned if len({each[tool] for each in claimed}) > 1][:1]:
+                table.open_ballot(disputed_tools, [tool for tool in disputed_tools if not is_claim(tool)])
+            else:
+                table.propose_pins({tool: claimed[0][tool] for tool in tools if not _needs_ballot(tool)})
+        return unpinned
 
-    def _report_conflicts(self, site: Site, vertex: int, versions: dict[str, bytes]) -> bool:
+    def _open_ballot(self, vertex: int, tools: Iterable[str], present_tools: list[str]) -> None:
+        files = [tool for tool in present_tools if tool.startswith((FILE, TRACING, INSTALLATION))]
+        requirements, tools = self._attempts.build_requirements(vertex), list(filter(_needs_ballot, tools))
+        self.table.open_ballot(tools, files)
+        self.table.add_task_size(tools, requirements.cpus, requirements.memory_mb)
+
+    def _find_conflicts(self, site: Site, versions: dict[str, bytes]) -> dict[str, bytes]:
+        return self.table.find_conflicts(versions, site.domain) | self.table.find_unseen_conflicts(
+            site.worker, versions
+        )
+
+    def _report_conflicts(self, site: Site, attempt: Attempt, versions: dict[str, bytes]) -> bool:
         """Return whether an execution that saw versions is void."""
-        conflicts = self.table.find_conflicts(versions, site.domain)
-        if conflicts := conflicts | self.table.find_unseen_conflicts(site.worker, versions):
+        if conflicts := self._find_conflicts(site, versions):
+            notes = self.void_notes.setdefault(vertex := attempt.vertex, [])
+            notes.append(format_note(attempt.id, [site], f"saw another version of the {describe_tool(min(conflicts))}"))
+            del notes[:-MAX_HISTORY_LENGTH]
             self.table.record_versions(site.worker, site.domain, conflicts)
             requirements = set(map(get_requirement, conflicts))
             self._void_tools.setdefault(vertex, set()).update(requirements)

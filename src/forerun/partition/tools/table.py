@@ -8,10 +8,11 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from math import inf
+from operator import itemgetter
+from typing import NamedTuple
 
 from forerun.job.format.spec import JobSettings
 from forerun.messages.fingerprints import EMPTY_FINGERPRINT
-from forerun.partition.failures.retries import CapableWorker
 from forerun.text import join_names
 from forerun.tools.installation import decode_page, is_installed, name_page
 from forerun.tools.names import ABSENT, HOST_KINDS, INSTALLATION, TREE, describe_tool, get_requirement, is_mount
@@ -22,8 +23,7 @@ MAX_PIN_REQUEST_BYTES = 256 << 10
 _ENTRY_OVERHEAD_BYTES = 8
 _REMEDY = "Restore it, or run `forerun retry --accept-changed-mounts`."
 
-# By the size of a task: a function that lists the workers that are large enough for it.
-CapableWorkers = dict[Hashable, Callable[[], list[CapableWorker]]]
+SizePredicate = Callable[[str, int, int], bool]  # Whether a worker is large enough for a task's cpus and memory_mb.
 
 
 @dataclass
@@ -43,9 +43,19 @@ class WorkerTools:
 @dataclass
 class _Ballot:
     present_tools: Collection[str]  # A worker that lacks one of these has no vote.
-    capable_workers: CapableWorkers = field(default_factory=dict)
+    sizes: dict[int, int] = field(default_factory=dict)  # By cpus: the largest memory_mb of a task with these tools.
     agreed_at: float = inf
     is_deadlocked: bool = False  # Every worker has answered, and no two domains agree.
+
+
+class _Rank(NamedTuple):
+    """Neither an empty mount point, nor a version of too small workers, nor a broken one wins by its numbers."""
+
+    has_content: bool = False
+    auditable_size_count: int = 0  # The task sizes that fit its workers in two domains.
+    runnable_size_count: int = 0  # Those that fit any.
+    working_domain_count: int = 0
+    domain_count: int = 0
 
 
 class ToolTable:
@@ -95,9 +105,7 @@ class ToolTable:
         items = ((tool, version) for tool, version in versions.items() if self.pins.get(tool, version) != version)
         return {tool: version for tool, version in items if not is_in_pair(tool, version, domain, self.pins[tool])}
 
-    def open_ballot(
-        self, tools: Iterable[str], present_tools: Collection[str], capable_workers: CapableWorkers | None = None
-    ) -> None:
+    def open_ballot(self, tools: Iterable[str], present_tools: Collection[str]) -> None:
         """Have tools pinned, unless they are already, perhaps by another scheduler."""
         if (key := tuple(sorted(tools))) not in self._ballots and (unpinned := self.list_unpinned(key)):
             self._ballots[key] = _Ballot(present_tools)
@@ -105,8 +113,11 @@ class ToolTable:
             self.propose_pins(dict.fromkeys(unpinned))
             if INSTALLATION in unpinned:
                 self.propose_pins(dict.fromkeys([INSTALLATION, name_page(self._page_count)]))
-        if capable_workers and key in self._ballots:
-            self._ballots[key].capable_workers |= capable_workers
+
+    def add_task_size(self, tools: Iterable[str], cpus: int, memory_mb: int) -> None:
+        """Have an open ballot on tools prefer the versions with which a task of that size can run."""
+        if ballot := self._ballots.get(tuple(sorted(tools))):
+            ballot.sizes[cpus] = max(memory_mb, ballot.sizes.get(cpus, 0))
 
     def propose_pins(self, versions: Mapping[str, bytes | None]) -> None:
         """Queue a proposal for protocol.PinTools, in parts if it exceeds one request. Each repeats INSTALLATION."""
@@ -158,36 +169,32 @@ class ToolTable:
         pending_tools = {tool for tools, ballot in self._ballots.items() if not ballot.is_deadlocked for tool in tools}
         return set(self.list_open_tools()) - pending_tools
 
-    def count_votes(self, domains: Mapping[str, str], now: float) -> None:
+    def count_votes(self, domains: Mapping[str, str], can_fit: SizePredicate, now: float) -> None:
         """Propose the winner of each ballot that is decided. domains has the responsive workers."""
         for tools, ballot in self._ballots.items():
-            votes: defaultdict[tuple[bytes, ...], list[WorkerTools]] = defaultdict(list)
+            votes: defaultdict[tuple[bytes, ...], dict[str, WorkerTools]] = defaultdict(dict)
             silent_domains, joint_tools = set(), self._list_joint_tools(tools)
             requirements = [*self.settings.mounts, *map(get_requirement, tools), *joint_tools]
             for name, domain in domains.items():
                 if (worker := self.workers.get(name)) is None or not worker.has_answered(tools, joint_tools):
                     silent_domains.add(domain)
                 elif all(map(worker.versions.get, ballot.present_tools)) and self._matches_pins(name, requirements):
-                    votes[tuple(worker.versions[tool] for tool in tools)].append(worker)
-            if len(votes) > 1:  # No task could run with versions that only workers too small for it have.
-                names = {
-                    each.site.worker for list_workers in ballot.capable_workers.values() for each in list_workers()
-                }
-                usable = {tuple(map(self.workers[name].versions.get, tools)) for name in names & self.workers.keys()}
-                if not usable.isdisjoint(votes):
-                    votes = defaultdict(list, {key: voters for key, voters in votes.items() if key in usable})
-            best = max(votes.items(), key=lambda item: _rank_votes(*item), default=((), []))
-            if not silent_domains and len({each.domain for each in best[1]}) < 2:
-                best = _find_pair(tools, votes) or best
-            domain_count = len({each.domain for each in best[1]})
-            ballot.is_deadlocked = domain_count < 2 and not silent_domains
-            if domain_count > 1:
-                ballot.agreed_at = min(ballot.agreed_at, now)
-                is_decided = (
-                    2 * domain_count > len(set(domains.values())) or now >= ballot.agreed_at + AGREEMENT_DELAY_S
+                    votes[tuple(worker.versions[tool] for tool in tools)][name] = worker
+            ranks = {key: _rank_votes(key, voters, ballot.sizes, can_fit) for key, voters in votes.items()}
+            winner, rank = max(ranks.items(), key=itemgetter(1), default=((), _Rank()))
+            if not silent_domains and rank.domain_count < 2 and (pair := _find_pair(tools, votes, ballot, can_fit)):
+                winner = tuple(
+                    encode_pair({each.domain: each.versions[tool] for each in pair.values()}) for tool in tools
                 )
-                if not silent_domains or (is_decided and EMPTY_FINGERPRINT not in best[0]):
-                    self._propose_winner(dict(zip(tools, best[0], strict=True)))
+                rank = _rank_votes(winner, pair, ballot.sizes, can_fit)
+            ballot.is_deadlocked = rank.domain_count < 2 and not silent_domains
+            if rank.domain_count > 1:
+                ballot.agreed_at = min(ballot.agreed_at, now)
+                has_majority = 2 * rank.domain_count > len(set(domains.values()))
+                is_decided = has_majority and rank.auditable_size_count == len(ballot.sizes)
+                is_decided |= now >= ballot.agreed_at + AGREEMENT_DELAY_S
+                if not silent_domains or (is_decided and rank.has_content):
+                    self._propose_winner(dict(zip(tools, winner, strict=True)))
             if self.list_unpinned(
                 self.settings.mounts
             ):  # Their ballot is the first, and decides who votes in the rest.
@@ -297,25 +304,42 @@ class ToolTable:
 
 
 def _find_pair(
-    tools: tuple[str, ...], votes: Mapping[tuple[bytes, ...], list[WorkerTools]]
-) -> tuple[tuple[bytes, ...], list[WorkerTools]] | None:
-    """Return the pins and the voters of two domains that differ only in the content of trees."""
-    groups: defaultdict[Hashable, dict[str, WorkerTools]] = defaultdict(dict)  # Each by domain.
+    tools: tuple[str, ...],
+    votes: Mapping[tuple[bytes, ...], dict[str, WorkerTools]],
+    ballot: _Ballot,
+    can_fit: SizePredicate,
+) -> dict[str, WorkerTools]:
+    """Return the voters of two domains that differ only in the content of trees, if any. Larger workers come first."""
+
+    def rank_voter(item: tuple[str, WorkerTools]) -> tuple[int, bool]:
+        return sum(can_fit(item[0], *size) for size in ballot.sizes.items()), not item[1].is_failing
+
+    groups: defaultdict[Hashable, dict[str, WorkerTools]] = defaultdict(dict)
     for versions, voters in votes.items():
         key = tuple(bool(each) if tool.startswith(TREE) else each for tool, each in zip(tools, versions, strict=True))
-        groups[key].update({voter.domain: voter for voter in voters})
-    largest_group = max(groups.values(), key=len, default={})
-    if len(pair := sorted(largest_group.values(), key=lambda voter: voter.is_failing)[:2]) < 2:
-        return None
-    return tuple(encode_pair({voter.domain: voter.versions[tool] for voter in pair}) for tool in tools), pair
+        groups[key].update(voters)
+    group = max(groups.values(), key=lambda voters: len({each.domain for each in voters.values()}), default={})
+    names_by_domain: dict[str, str] = {}
+    for name, voter in sorted(group.items(), key=rank_voter, reverse=True):
+        names_by_domain.setdefault(voter.domain, name)
+    return {name: group[name] for name in list(names_by_domain.values())[:2]} if len(names_by_domain) > 1 else {}
 
 
-def _rank_votes(versions: tuple[bytes, ...], voters: list[WorkerTools]) -> tuple[bool, int, int]:
-    """Neither the empty mount point of a lost filesystem nor a broken installation wins by its numbers."""
-    working_domains = {each.domain for each in voters if not each.is_failing}
-    if (domain_count := len({each.domain for each in voters})) < 2 and EMPTY_FINGERPRINT not in versions:
-        return True, 0, domain_count
-    return EMPTY_FINGERPRINT not in versions, len(working_domains), domain_count
+def _rank_votes(
+    versions: tuple[bytes, ...], voters: Mapping[str, WorkerTools], sizes: Mapping[int, int], can_fit: SizePredicate
+) -> _Rank:
+    capable_counts = [
+        len({each.domain for name, each in voters.items() if can_fit(name, *size)}) for size in sizes.items()
+    ]
+    has_content, domain_count = EMPTY_FINGERPRINT not in versions, len({each.domain for each in voters.values()})
+    working_domains = {each.domain for each in voters.values() if not each.is_failing}
+    return _Rank(
+        has_content,
+        sum(count > 1 for count in capable_counts),
+        sum(count > 0 for count in capable_counts),
+        0 if has_content and domain_count < 2 else len(working_domains),
+        domain_count,
+    )
 
 
 def _rank_tool(tool: str, requirements: Collection[str] | None) -> tuple[bool, bool, str]:
