@@ -7,11 +7,13 @@ import stat
 import subprocess
 import sys
 import tempfile
+from hashlib import sha256
 from pathlib import Path
 
 import pytest
 
-from forerun import Client, InvalidInputError, Job, verify_ledger
+from forerun import Client, ClusterUnavailableError, InvalidInputError, Job, verify_ledger
+from tests.harness.blob_files import corrupt_blobs, iterate_copies
 from tests.harness.support import TIMEOUT_S, read_ledger, start_forerun, wait_until, write_gated_job
 
 
@@ -268,3 +270,23 @@ def test_export_into_existing_directories_needs_no_symbolic_links(export_and_ver
     monkeypatch.setattr(Path, "symlink_to", None)
     monkeypatch.delattr(os, "symlink")
     export_and_verify()
+
+
+def test_files_that_every_store_has_lost_do_not_prevent_the_export_of_the_others(start_cluster, output, monkeypatch):
+    cluster, job = start_cluster(), Job()
+    contents = {f"s{index}": bytes(100_000 + index) for index in range(6)}
+    for name, content in contents.items():
+        job.add_command(name, f"head -c {len(content)} /dev/zero > out", outputs="out")
+    monkeypatch.setattr("forerun.client.export.files.MAX_STAGED_FILES", 2)
+    with Client(cluster.directory) as client:
+        job_id = client.wait(client.submit(job), timeout_s=TIMEOUT_S).job_id
+        lost_digests = {sha256(contents.pop(name)).digest() for name in ("s0", "s3")}
+        directories = [store.data_dir for store in cluster.list_nodes("store")]
+        wait_until(lambda: all(lost_digests <= {copy[0] for copy in iterate_copies(each)} for each in directories))
+        for directory in directories:
+            corrupt_blobs(directory, lost_digests)
+        with pytest.raises(ClusterUnavailableError) as caught:
+            client.export_results(job_id, ledger=output.with_name("ledger"), output_directory=output)
+    assert {path.parent.name: path.read_bytes() for path in output.glob("*/out")} == contents
+    assert "s0/out" in str(caught.value) and "s3/out" in str(caught.value)
+    assert not output.with_name("ledger").exists()

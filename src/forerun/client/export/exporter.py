@@ -65,6 +65,9 @@ async def export_results(
             is_due = commits.is_latest or buffered_bytes >= MAX_BUFFERED_BYTES
             if exporter and is_due:
                 await exporter.flush()
+            if exporter and exporter.lost_paths:
+                chunks, buffered_bytes = [], 0
+                continue
             if writer and (is_due or is_atomic or not exporter):
                 writer.writelines(chunks)
                 writer.flush()
@@ -74,6 +77,9 @@ async def export_results(
                     await run_blocking(writer.sync)
                 yield ExportProgress(record_count, released_groups)
                 released_groups = []
+        if exporter:  # Before the ledger is replaced.
+            await exporter.flush()
+            exporter.check_lost_files()
     yield ExportProgress(record_count, released_groups)
 
 

@@ -13,11 +13,12 @@ from forerun.blocking import run_blocking
 from forerun.client.export.staging import StagingArea, open_staging_area
 from forerun.client.export.verify import has_digest
 from forerun.client.retry import add_outage_retries
-from forerun.errors import ForerunError, InvalidInputError
+from forerun.errors import BlobUnavailableError, ForerunError, InvalidInputError
 from forerun.job.format.paths import STAGING_DIRECTORY_NAME, find_path_violation, iterate_ancestors
 from forerun.outputs import OutputFile
 from forerun.sink.client import SinkClient
 from forerun.sink.records import JobRecord
+from forerun.text import join_names
 
 MAX_STAGED_FILES = 10_000
 MAX_STAGED_BYTES = 1 << 30
@@ -35,6 +36,8 @@ class FileExporter:
     def __init__(
         self, sink: SinkClient, job: JobRecord, output_directory: Path, staging_area: StagingArea, follow: bool
     ) -> None:
+        self.lost_paths: list[str] = []  # Of the files that no store has. The others are still exported.
+        self._follow = follow
         self._download_blobs = add_outage_retries(sink.blobs.download_blobs, follow)
         self._output_directory = output_directory
         self._staging_area = staging_area
@@ -47,7 +50,7 @@ class FileExporter:
         self._digests_by_inode: dict[tuple[int, int], bytes] = {}  # Of the files that this export wrote or kept.
 
     async def add_files(self, files_by_task: Mapping[str, list[OutputFile]]) -> None:
-        """Start to export the files. They are in place and durable once flush returns."""
+        """Start to export the files. Once flush returns, they are in place and durable, or in lost_paths."""
         for task_id, files in files_by_task.items():
             for file in files:
                 await self._stage_file(_join_export_path(task_id, file.path), file)
@@ -55,14 +58,37 @@ class FileExporter:
                     await self.flush()
 
     async def flush(self) -> None:
-        if self._downloads:
-            await self._download_blobs(self._downloads)
-            self._downloads = {}
+        lost_digests = await self._download_files()
         staged, self._staged = self._staged, defaultdict(list)
+        for entries in staged.values() if lost_digests else ():
+            self.lost_paths += [each.relative_path for each in entries if each.file.digest in lost_digests]
+            entries[:] = [each for each in entries if each.file.digest not in lost_digests]
         await run_blocking(self._install_files, staged)
-        await run_blocking(sync_paths, [self._output_directory / path for path in self._unsynced_paths])
+        paths = [self._output_directory / path for path in self._unsynced_paths]
+        await run_blocking(sync_paths, list(filter(Path.exists, paths)) if lost_digests else paths)
         self._unsynced_paths.clear()
         self._staged_count = self._staged_bytes = 0
+
+    def check_lost_files(self) -> None:
+        if self.lost_paths:
+            names = join_names(list(map(repr, self.lost_paths)))
+            raise BlobUnavailableError(f"no store has an intact copy of {names}; the other files were exported")
+
+    async def _download_files(self) -> set[bytes]:
+        """Return the digests that every store has reported as missing or corrupt."""
+        downloads, self._downloads, lost_digests = self._downloads, {}, set[bytes]()
+        while downloads:
+            try:
+                await self._download_blobs(downloads)
+                break
+            except BlobUnavailableError as error:
+                if self._follow or error.unreachable_sources or error.slow_sources or not error.digests:
+                    raise
+                lost_digests.update(error.digests)
+                downloads = {
+                    path: each for path, each in downloads.items() if not (each in lost_digests or path.exists())
+                }
+        return lost_digests
 
     async def _stage_file(self, relative_path: str, file: OutputFile) -> None:
         path = self._output_directory / relative_path
@@ -133,6 +159,7 @@ async def open_file_exporter(
         exporter = FileExporter(sink, job, output_directory, staging_area, follow)
         yield exporter
         await exporter.flush()
+        exporter.check_lost_files()
 
 
 def check_inline_data(file: OutputFile, data: bytes) -> bytes:
