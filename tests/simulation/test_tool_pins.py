@@ -189,3 +189,20 @@ def test_history_names_the_executions_that_saw_another_version():
     request = ExplainTasks(job.record.key, [job["second"].index])
     (explanation,) = explain_tasks(cluster.nodes["scheduler-0"].core, request)
     assert explanation.history == ["Attempt 1 on worker-1 saw another version of the file /usr/bin/tool."]
+
+
+def start_draining(cluster, worker_count):
+    """Drain the first worker_count workers, which long executions keep connected."""
+    cluster.submit_job(make_tasks("long", len(cluster.list_workers()) // 2 + 1, sleep_ms=300_000))
+    cluster.run_for(2)
+    for worker in cluster.list_workers()[:worker_count]:
+        worker.start_routine(worker.drain_executions(lambda: None))
+    cluster.run_for(1)
+
+
+def test_draining_workers_do_not_outvote_those_that_run_the_job():
+    cluster = start_hosts([b"v0"] * 3 + [b"v1"] * 2, tick_interval_s=0.1)
+    start_draining(cluster, 3)
+    job = cluster.submit_job(make_chains(3))
+    finish_job(cluster, job)
+    assert job.pins == {PROGRAM_TOOL: b"v1"}

@@ -139,8 +139,11 @@ class WorkerRegistry:
     def map_responsive_domains(self) -> dict[str, str]:
         return {name: worker.site.domain for name, worker in self.workers.items() if worker.is_responsive}
 
-    def can_fit(self, name: str, cpus: int, memory_mb: int) -> bool:
-        return self.workers[name].size.can_fit(cpus, memory_mb)
+    def can_fit(self, job_key: int, name: str, cpus: int, memory_mb: int) -> bool:
+        """Like is_eligible, but regardless of the worker's tools and of a backoff."""
+        worker = self.workers[name]
+        lacks_sandbox = worker.confinement_error and job_key in self.confined_job_keys
+        return not (worker.is_draining or lacks_sandbox) and worker.size.can_fit(cpus, memory_mb)
 
     def is_reconnecting(self) -> bool:
         """Return whether no worker responds, or the first one has only just returned."""

@@ -2,11 +2,12 @@
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
+from functools import partial
 from math import inf
 
 from forerun.messages.worker import GetToolVersions, ToolVersions
 from forerun.partition.failures.retries import Site
-from forerun.partition.tools.table import SizePredicate, ToolTable
+from forerun.partition.tools.table import ToolTable
 from forerun.placement.outbox import WorkerOutbox
 from forerun.sink.protocol import PinTools
 from forerun.sink.records import Assignment, JobRecord
@@ -78,7 +79,7 @@ class ToolRegistry:
             entry.table.add_pins(pins)
 
     def exchange_messages(
-        self, map_domains: Callable[[], Mapping[str, str]], can_fit: SizePredicate, now: float
+        self, map_domains: Callable[[], Mapping[str, str]], can_fit: Callable[[int, str, int, int], bool], now: float
     ) -> Iterator[PinTools]:
         """Query workers, and yield the requests for the sink. map_domains returns those of the responsive workers."""
         for entry in self._jobs.values():
@@ -87,7 +88,7 @@ class ToolRegistry:
             if table.queried_tools and (is_due or has_news or len(table.queried_tools) > entry.queried_tool_count):
                 self._query_workers(entry, domains := map_domains(), is_due and entry.queried_tool_count > 0)
                 if entry.request is None:
-                    table.count_votes(domains, can_fit, now)
+                    table.count_votes(domains, partial(can_fit, entry.job.key), now)
                 entry.queried_tool_count, entry.has_news, entry.counted_at = len(table.queried_tools), False, now
                 entry.next_query_at = now + QUERY_INTERVAL_S if is_due else entry.next_query_at
             if entry.request is None and (proposals := table.take_proposals()):
