@@ -385,3 +385,23 @@ def test_condition_or_known_member_of_a_failed_call_releases_no_sample(list_rele
       workflow w {{ call t scatter (s in ["a"]) {{ {body} }} }}""")
 
     assert releases and not any(releases)
+
+
+@pytest.mark.parametrize(
+    ("output", "expected_ids"),
+    [
+        ("Map[String, File] reports = as_map(zip(samples, t.f))", {"good/t"}),
+        ("Array[Array[File]] reports = flatten([transpose([t.f])])", {"good/t"}),
+        ("File manifest = write_lines(t.f)", {"good/t"}),
+        ('String text = "files: ~{sep(",", t.f)}"', {"good/t"}),
+        ("Array[File] reports = if size(t.f) > 0 then t.f else []", set()),
+    ],
+)
+def test_good_sample_is_released_with_its_part_of_an_output_that_has_no_value(list_releases, output, expected_ids):
+    releases = list_releases(f"""task t {{ input {{ String s }} command <<< touch a.txt; [ ~{{s}} = good ] >>>
+        output {{ File f = glob("*.txt")[0] }} }}
+      workflow w {{ Array[String] samples = ["good", "bad"] scatter (s in samples) {{ call t {{ s }} }}
+        output {{ {output} }} }}""")
+
+    assert {each.partition("+")[0] for each in releases[-1]["good"]} == expected_ids
+    assert all(each in ({}, releases[-1]) for each in releases)

@@ -29,6 +29,7 @@ from forerun.wdl.values import (
     convert_parts,
     create_array,
     has_paths,
+    has_text,
     iterate_outputs,
     iterate_paths,
     iterate_required_paths,
@@ -260,7 +261,13 @@ class Evaluator:
         def is_source(part: Expr.Base) -> bool:
             return type(part) is Expr.Ident and self.can_name_outputs(scope.get_value(part.name))
 
-        return Unknown(is_listed=not can_embed_path(expression, is_source))
+        return Unknown(is_listed=not can_embed_path(expression, is_source), list_operands=lambda: [value])
+
+    def evaluate_operand(self, expression: Expr.Base, scope: Scope) -> PartialValue:
+        """Evaluate an expression that may never be reached. It publishes nothing, and a failure is Unknown."""
+        with self.files.discard_reads(), suppress(Error.RuntimeError, FileNotFoundError):
+            return self.evaluate(expression, scope)
+        return Unknown()
 
     def can_name_outputs(self, value: PartialValue) -> bool:
         """Return whether value has, or may come to have, a call's output as a path or within a text."""
@@ -306,7 +313,7 @@ class Evaluator:
             return self._get_item(expression, scope)
         is_literal = isinstance(expression, Expr.Array | Expr.Pair | Expr.Map | Expr.Struct)
         if not is_literal and name not in ("flatten", "select_all", "select_first", "zip"):
-            return Unknown()
+            return Unknown(list_operands=partial(self._list_embedded_operands, expression, scope))
         parts = [self.evaluate(child, scope) for child in _list_children(expression)]
         first_items, last_items = list_items(parts[0]), list_items(parts[-1])
         if isinstance(expression, Expr.Array):
@@ -325,7 +332,16 @@ class Evaluator:
         is_listed = all(
             are_outputs_listed(part) and not any(iterate_referenced_outputs(part, self.files)) for part in parts
         )
-        return Unknown(chain.from_iterable(map(iterate_outputs, parts)), is_listed=is_listed)
+        return Unknown(
+            chain.from_iterable(map(iterate_outputs, parts)), is_listed=is_listed, list_operands=lambda: parts
+        )
+
+    def _list_embedded_operands(self, expression: Expr.Base, scope: Scope) -> list[PartialValue]:
+        """Return the operands whose paths the value of expression can contain."""
+        if getattr(expression, "function_name", "").startswith(("basename", "read_")):
+            return []
+        children = (each for each in _list_children(expression) if has_paths(each.type) or has_text(each.type))
+        return [self.evaluate_operand(child, scope) for child in children]
 
     def _get_item(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
         container, key = (self.evaluate(argument, scope) for argument in expression.arguments)

@@ -3,7 +3,7 @@
 import os
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Set
-from contextlib import suppress
+from functools import partial
 from graphlib import TopologicalSorter
 from typing import NamedTuple, TypeVar
 
@@ -402,14 +402,8 @@ class _WorkflowScope(Scope):
         return dependencies.add_prerequisites(UNVERIFIED)
 
     def _find_dependencies(self, expression: Expr.Base) -> Dependencies:
-        return find_dependencies(expression, self.get_dependencies, self._evaluate_operand)
-
-    def _evaluate_operand(self, expression: Expr.Base) -> PartialValue:
-        """expression may lie in a branch that is not chosen."""
-        evaluator = self._expansion.evaluator
-        with evaluator.files.discard_reads(), suppress(Error.RuntimeError, FileNotFoundError):
-            return evaluator.evaluate(expression, self)
-        return Unknown()
+        evaluate = partial(self._expansion.evaluator.evaluate_operand, scope=self)
+        return find_dependencies(expression, self.get_dependencies, evaluate)
 
     def _gather_dependencies(self, section: Tree.Scatter | Tree.Conditional, name: str) -> Dependencies:
         if (iterations := self._get_iterations(section)) is None:

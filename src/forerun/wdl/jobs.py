@@ -34,7 +34,7 @@ from forerun.wdl.manifests import iterate_referenced_outputs
 from forerun.wdl.paths import CallOutput
 from forerun.wdl.publications import Publications, list_publisher_ids
 from forerun.wdl.run_directory import RunDirectory, iterate_file_versions
-from forerun.wdl.values import iterate_outputs
+from forerun.wdl.values import iterate_outputs, list_undecided_operands
 from forerun.worker.command.failure import format_failure
 
 MAX_VERSIONS_OF_A_VALUE = 4
@@ -176,7 +176,9 @@ class JobSeries:
                 self._added_outputs[output.task_id].add(output)
                 file_sets.pop(output.task_id, None)
             results = replace(results, file_sets=file_sets)
-        values = self.expansion.outputs.values()
+        values = list(self.expansion.outputs.values())
+        if results.failed_ids or self.expansion.errors:  # An output may never get a value, but samples are released.
+            values += list_undecided_operands(values)
         referenced = (iterate_referenced_outputs(value, files) for value in values)
         outputs = chain(files.unavailable_outputs, *map(iterate_outputs, values), *referenced)
         self._publications.add_outputs(output for output in outputs if not files.is_published(output))

@@ -37,12 +37,14 @@ class Unknown:
         members: "Mapping[str, PartialValue] | None" = None,
         is_listed: bool = False,
         is_glob: bool = False,
+        list_operands: "Callable[[], Iterable[PartialValue]]" = tuple,
     ) -> None:
         self.outputs = list(outputs)  # It contains each that exists. An omission only costs a further job.
         self.items = items  # Of an array whose length is known.
         self.members = members or {}  # Of a struct or a pair.
         self.is_listed = is_listed  # Of the calls that are expanded so far, it can name no other output.
         self.is_glob = is_glob  # It is an array of the matches of outputs, with no other item.
+        self.list_operands = list_operands  # The values from which it is built, except alternatives of a choice.
 
     @property
     def is_defined(self) -> bool:
@@ -96,8 +98,15 @@ def convert_parts(
         members = {name: convert(each, types[name]) for name, each in value.members.items() if name in types}
         return Unknown(members=members)
     if not has_paths(value_type):
-        return Unknown(is_listed=not (has_text(value_type) and can_contain_outputs(value)))
-    return Unknown(iterate_outputs(value), is_listed=are_outputs_listed(value), is_glob=value.is_glob)
+        return Unknown(
+            is_listed=not (has_text(value_type) and can_contain_outputs(value)), list_operands=lambda: [value]
+        )
+    return Unknown(
+        iterate_outputs(value),
+        is_listed=are_outputs_listed(value),
+        is_glob=value.is_glob,
+        list_operands=value.list_operands,
+    )
 
 
 def are_outputs_listed(value: PartialValue) -> bool:
@@ -106,6 +115,17 @@ def are_outputs_listed(value: PartialValue) -> bool:
         return True
     parts = (*(value.items or ()), *value.members.values())
     return all(map(are_outputs_listed, parts)) if value.is_defined else value.is_listed
+
+
+def list_undecided_operands(values: Iterable[PartialValue]) -> list[PartialValue]:
+    """Return the values from which each part of values whose outputs are not listed is built, transitively."""
+    stack, operands = list(values), dict[int, PartialValue]()
+    while stack:
+        if isinstance(value := stack.pop(), Unknown) and not value.is_listed:
+            added = {id(each): each for each in value.list_operands() if id(each) not in operands}
+            operands |= added
+            stack += [*added.values(), *(value.items or ()), *value.members.values()]
+    return list(operands.values())
 
 
 def can_contain_outputs(value: PartialValue) -> bool:
