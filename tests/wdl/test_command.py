@@ -9,6 +9,7 @@ from pathlib import Path
 from threading import Thread
 
 import pytest
+from WDL import Error
 
 from forerun import ForerunError
 from forerun.cluster.ports import is_port_free, reserve_ports
@@ -159,6 +160,25 @@ def test_truncated_archive_is_pulled_again(tmp_path, push_image):
         archive.write_bytes(content[:size])
 
         assert ImageTable(tmp_path / "images.json", keeps_pins=True).fetch_image(reference).read_bytes() == content
+
+
+def test_damaged_archive_is_pulled_again(tmp_path, push_image):
+    reference = push_image(b"1")
+    archive = ImageTable(tmp_path / "images.json", keeps_pins=True).fetch_image(reference)
+    damaged = bytearray(content := archive.read_bytes())
+    damaged[len(content) // 2] ^= 1
+    archive.write_bytes(damaged)
+
+    assert ImageTable(tmp_path / "images.json", keeps_pins=True).fetch_image(reference).read_bytes() == content
+
+
+def test_earlier_digest_does_not_replace_a_name_that_cannot_be_resolved(tmp_path, push_image):
+    reference, pin_file = push_image(b"1"), tmp_path / "images.json"
+    ImageTable(pin_file, keeps_pins=False).fetch_image(reference)
+    pin_file.write_text(pin_file.read_text().replace(reference, f"{reference}-absent"))
+
+    with pytest.raises(Error.RuntimeError, match="cannot pull"):
+        ImageTable(pin_file, keeps_pins=False).fetch_image(f"{reference}-absent")
 
 
 def test_repeated_input_key_is_refused_unless_it_is_a_comment(tmp_path):

@@ -1,5 +1,6 @@
 """Pulls the images that a workflow names, with crane. Archives are cached by digest."""
 
+import hashlib
 import json
 import platform
 import subprocess
@@ -19,15 +20,11 @@ _ARCHITECTURES = {"x86_64": "amd64", "aarch64": "arm64"}
 
 
 class ImageTable:
-    """Resolves each reference once. pin_file maps references to digests.
-
-    Without keeps_pins, an earlier invocation's digest is used only if the registry does not supply the current one.
-    """
+    """Resolves each reference once. pin_file maps references to digests, which apply only with keeps_pins."""
 
     def __init__(self, pin_file: Path, keeps_pins: bool) -> None:
         self._pin_file = pin_file
-        self._digests: dict[str, str] = json.loads(pin_file.read_bytes()) if pin_file.exists() else {}
-        self._resolved_references = set(self._digests if keeps_pins else ())
+        self._digests: dict[str, str] = json.loads(pin_file.read_bytes()) if keeps_pins and pin_file.exists() else {}
         self._archives: dict[str, Path | str] = {}  # Or the reason why there is none.
 
     def fetch_image(self, reference: str) -> Path:
@@ -46,13 +43,8 @@ class ImageTable:
                 self._resolve_digest(reference.removeprefix("docker://"))
 
     def _resolve_digest(self, reference: str) -> str:
-        if reference not in self._resolved_references:
-            try:
-                self._digests[reference] = _run_crane("digest", reference)
-            except subprocess.CalledProcessError:
-                if reference not in self._digests:
-                    raise
-            self._resolved_references.add(reference)
+        if reference not in self._digests:
+            self._digests[reference] = _run_crane("digest", reference)
             with open_atomically(self._pin_file) as file:
                 file.write(json.dumps(self._digests, indent=2).encode())
         return self._digests[reference]
@@ -62,7 +54,7 @@ class ImageTable:
         archive = user_cache_path("forerun") / "images" / f"{digest.replace(':', '-')}.tar"
         archive.parent.mkdir(parents=True, exist_ok=True)
         with hold_lock_file(archive.with_suffix(".lock"), None):
-            if not _is_complete_archive(archive):
+            if not _is_intact_archive(archive):
                 partial = archive.with_suffix(".partial")
                 _run_crane("pull", f"{reference.partition('@')[0]}@{digest}", str(partial))
                 sync_path(partial)
@@ -71,13 +63,19 @@ class ImageTable:
         return archive
 
 
-def _is_complete_archive(path: Path) -> bool:
-    """crane writes manifest.json last."""
+def _is_intact_archive(path: Path) -> bool:
+    """crane names the configuration and each layer after its SHA-256."""
     try:
         with tarfile.open(path, "r:") as archive:
-            return "manifest.json" in archive.getnames()
-    except (FileNotFoundError, tarfile.TarError):
+            (manifest,) = json.load(_open_member(archive, "manifest.json"))
+            names = manifest["Config"], *manifest["Layers"]
+            return all(hashlib.file_digest(_open_member(archive, name), "sha256").hexdigest() in name for name in names)
+    except (FileNotFoundError, tarfile.TarError, KeyError, TypeError, ValueError):
         return False
+
+
+def _open_member(archive: tarfile.TarFile, name: str) -> tarfile.ExFileObject:
+    return tarfile.ExFileObject(archive, archive.getmember(name))
 
 
 def _run_crane(verb: str, *arguments: str) -> str:
