@@ -4,6 +4,7 @@ import io
 import os
 import signal
 import sys
+from contextlib import suppress
 from pkgutil import resolve_name
 
 import typer
@@ -85,5 +86,12 @@ def main() -> None:
     except SystemExit as error:  # typer exits with 1 after `| head`, which would mean that the job failed.
         sys.exit(InvalidInputError.exit_status if isinstance(error.__context__, BrokenPipeError) else error.code)
     except (ForerunError, OSError) as error:  # Network errors arrive as ForerunError, so an OSError is about a path.
-        print(f"error: {escape_lines(str(error))}", file=sys.stderr)
+        with suppress(OSError):
+            print(f"error: {escape_lines(str(error))}", file=sys.stderr)
         sys.exit(error.exit_status if isinstance(error, ForerunError) else InvalidInputError.exit_status)
+    finally:
+        try:
+            if sys.stderr:
+                sys.stderr.flush()
+        except OSError:  # The interpreter would flush it again, and replace the exit status with 120.
+            os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stderr.fileno())

@@ -1,3 +1,6 @@
+import subprocess
+import sys
+
 import pytest
 
 import forerun
@@ -13,6 +16,13 @@ def test_help_lists_every_command():
 def test_unknown_command_and_missing_cluster_exit_2(tmp_path):
     assert "stats" in run_forerun("stats", expected_status=2).stderr
     assert str(tmp_path) in run_forerun("status", "--cluster", tmp_path, expected_status=2).stderr
+
+
+@pytest.mark.parametrize("unbuffered", ["", "1"])
+def test_full_stderr_does_not_change_the_exit_status_of_an_error(tmp_path, monkeypatch, unbuffered):
+    monkeypatch.setenv("PYTHONUNBUFFERED", unbuffered)
+    with open("/dev/full", "w") as stderr:
+        assert subprocess.call([sys.executable, "-m", "forerun", "validate", tmp_path / "absent"], stderr=stderr) == 2
 
 
 def test_timeout_must_be_a_number(tmp_path):
