@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from forerun import ClusterUnavailableError, ForerunError, InvalidInputError
+from forerun.wdl import run_wdl
 
 TEXT = "String text = read_string(stdout())"
 INPUT = 'File f = write_lines(["no"])'
@@ -238,3 +239,33 @@ def test_paths_survive_a_double_quoted_string_of_perl(run_source):
         workflow w { scatter (name in ["_work"]) { call make scatter (f in make.files) { call show { f } } } }"""
 
     assert run_source(text).outputs["w.show.text"] == [["ok", "ok"]]
+
+
+def test_input_directory_without_files_is_staged(run_source, tmp_path):
+    for name in "empty", "nested/a b":
+        (tmp_path / name).mkdir(parents=True)
+    text = """task t { input { Directory d } command <<< ls ~{d} >>>
+          output { String names = read_string(stdout()) Directory same = d } }
+        workflow w { input { Array[Directory] all } scatter (d in all) { call t { d } } }"""
+    paths = [str(tmp_path / "empty"), str(tmp_path / "nested")]
+
+    assert run_source(text, {"all": paths}).outputs == {"w.t.names": ["", "a b"], "w.t.same": paths}
+
+
+@pytest.mark.parametrize(("version", "is_absolute"), [("1.0", False), ("1.0", True), ("1.2", True)])
+def test_default_of_a_file_input_is_staged(client, tmp_path, monkeypatch, version, is_absolute):
+    monkeypatch.chdir(tmp_path)
+    (regions := tmp_path / "regions.bed").write_text("chr1 ")
+    (path := tmp_path / "main.wdl").write_text(f"""version {version}
+      task t {{ input {{ File f = "{regions if is_absolute else regions.name}" }}
+        command <<< cat ~{{f}}; echo end >>> output {{ {TEXT} }} }}""")
+
+    assert run_wdl(path, {}, tmp_path / "runs", client=client).outputs == {"t.text": "chr1 end"}
+
+
+def test_string_output_names_the_file_of_the_client(run_source, tmp_path):
+    (reads := tmp_path / "reads.fq").touch()
+    text = """task t { input { File f } command <<< echo ~{f} >>>
+        output { String option = "-i ~{f}" Array[String] printed = read_lines(stdout()) } }"""
+
+    assert run_source(text, {"f": str(reads)}).outputs == {"t.option": f"-i {reads}", "t.printed": [str(reads)]}

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Mapping, Set
 from dataclasses import dataclass, field
 from itertools import chain
 from pathlib import Path
+from shlex import quote
 from typing import Any
 
 from WDL import Error, Expr, Tree, Value
@@ -67,7 +68,10 @@ class TaskCall:
     ) -> None:
         """unused_names are the outputs that the calling workflow never refers to. added_outputs are kept too."""
         self._evaluator, self._task, self._inputs = evaluator, task, inputs
-        self._scope = scope = TaskScope(evaluator, task, task_id, inputs)
+        self._has_image = options.fetch_image is not None and not IMAGE_KEYS.isdisjoint(
+            [*task.runtime, *(name.partition(".")[2] for name in inputs)]
+        )
+        self._scope = scope = TaskScope(evaluator, task, task_id, inputs, self._has_image)
         environment = self._evaluate_declarations()
         self._runtime = runtime = self._evaluate_runtime(inputs, options)
         self._set_task_value()
@@ -94,6 +98,7 @@ class TaskCall:
             inputs_by_task.setdefault(output.task_id, []).append(output.format_path())
         partial_ids = [each for each in inputs_by_task if evaluator.files.has_other_outputs(each, input_paths)]
         input_lines = iterate_input_lines(input_paths, [path for each in partial_ids for path in inputs_by_task[each]])
+        input_lines = chain(self._remove_empty_directories(external_files), input_lines)
         postprocess = options.postprocess.get(task.name)
         verified_paths = sorted(map(get_staged_path, verified))
         self.line: TaskLine = {
@@ -126,6 +131,7 @@ class TaskCall:
             if isinstance(value, Unknown):
                 outputs[name] = self._unknowns.get(name, Unknown())
                 continue
+            value = scope.resolve_strings(value, is_printed=name in self._unknowns)
             outputs[name] = resolved = rewrite_paths(value, lambda path: scope.resolve_path(path.value))
             if not (files.is_committed(scope.task_id) or list_own_outputs(scope, value)):
                 # No file would make a consumer depend on the call.
@@ -147,8 +153,17 @@ class TaskCall:
         if not unknown:
             return False
         # A branch that is not chosen must not add an input to the call's own scope.
-        scope = TaskScope(self._evaluator, self._task, self._scope.task_id, self._inputs)
+        scope = TaskScope(self._evaluator, self._task, self._scope.task_id, self._inputs, self._has_image)
         return any(each.expr and can_fail(self._evaluator, scope, each.expr, each.type) for each in unknown)
+
+    def _remove_empty_directories(self, external_files: dict[str, str]) -> list[str]:
+        """A job file refuses a directory without files. Return the lines of the script that create those instead."""
+        host_paths, lines = self._evaluator.files.host_paths, []
+        for name, path in list(external_files.items()):
+            if host_paths.is_directory(path) and (suffixes := host_paths.list_empty_tree(path)):
+                del external_files[name]
+                lines += [f"mkdir -p {quote(name + suffix)}" for suffix in suffixes]
+        return lines
 
     def _evaluate_declarations(self) -> dict[str, str]:
         """Return the variables of `env` declarations. An Unknown that nothing uses does not delay the call."""

@@ -34,7 +34,7 @@ class RunFiles:
 
     def __init__(self, directory: Path, host_paths: HostPaths, results: JobResults) -> None:
         self._directory = directory
-        self._host_paths = host_paths
+        self.host_paths = host_paths
         host_paths.add_path(str(directory))
         self._results = results
         self.failed_ids = results.failed_ids
@@ -155,7 +155,7 @@ class RunFiles:
         return path in self._written_paths
 
     def check_host_path(self, path: str) -> str:
-        return self._host_paths.check_path(path)
+        return self.host_paths.check_path(path)
 
     def has_other_outputs(self, task_id: str, paths: Collection[str]) -> bool:
         """Return whether the task can have an output that is not among paths."""
@@ -183,7 +183,7 @@ class RunFiles:
                     "name it in the task's output section"
                 )
             return bool(entries) and is_directory == (entries[0].path != output.path)
-        return self._host_paths.has_path(path, is_directory)
+        return self.host_paths.has_path(path, is_directory)
 
     def check_path_type(self, path: str, is_directory: bool) -> bool:
         """Like has_path, but raises for a call's output that exists with the other type."""
@@ -197,15 +197,15 @@ class RunFiles:
 
     def measure_size(self, path: str) -> int:
         output = parse_output_path(path)
-        is_directory = not output and self._host_paths.is_directory(path)
+        is_directory = not output and self.host_paths.is_directory(path)
         if not (self.has_path(path, is_directory) or self.check_path_type(path, True)):
             raise Error.InputError(f"size(): {path!r} does not exist")
-        return sum(file.size for file in self.list_entries(output)) if output else self._host_paths.measure_size(path)
+        return sum(file.size for file in self.list_entries(output)) if output else self.host_paths.measure_size(path)
 
     def fetch_file(self, path: str) -> str:
         """Return a path of this host that has the file's content."""
         if not (output := parse_output_path(path)):
-            return path if self.is_written(path) else self._snapshot_host_file(self._host_paths.check_path(path))
+            return path if self.is_written(path) else self._snapshot_host_file(self.host_paths.check_path(path))
         self.require_collected([output])
         self._missed_reads[output] = None
         files = [file for file in self.list_entries(output) if file.path == output.path]
@@ -220,7 +220,7 @@ class RunFiles:
         return path
 
     def _snapshot_host_file(self, path: str) -> str:
-        snapshot_paths = self._host_paths.snapshot_paths
+        snapshot_paths = self.host_paths.snapshot_paths
         if path not in snapshot_paths:
             try:
                 digest = sha256(content := Path(path).read_bytes()).digest()

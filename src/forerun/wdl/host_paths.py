@@ -27,12 +27,12 @@ class HostPaths:
         self._named_paths: set[str] = set()
         self._unread_files: list[str] = []
         self._is_sorted = False
-        self._is_file, self.is_directory = cache(os.path.isfile), cache(os.path.isdir)
-        self.measure_size = cache(pathsize)
+        self.is_file, self.is_directory = cache(os.path.isfile), cache(os.path.isdir)
+        self.measure_size, self.list_empty_tree = cache(pathsize), cache(_list_empty_tree)
         self.snapshot_paths: dict[str, str] = {}  # The copy of each file that an expression has read.
 
     def add_path(self, path: str) -> None:
-        if path not in self._roots and self._is_file(path):
+        if path not in self._roots and self.is_file(path):
             self._unread_files.append(path)
             self.measure_size(path)
         self._roots.add(path.rstrip("/"))
@@ -43,7 +43,7 @@ class HostPaths:
 
     def has_path(self, path: str, is_directory: bool) -> bool:
         """Raises for a missing file outside the added directories, so a typo in a sample sheet does not become None."""
-        if is_uri(path) or (self.is_directory(path) if is_directory else self._is_file(path)):
+        if is_uri(path) or (self.is_directory(path) if is_directory else self.is_file(path)):
             return bool(self.check_path(path))
         if self._roots.isdisjoint(list_ancestors(path)):
             raise Error.InputError(f"{path!r} is not an existing {'directory' if is_directory else 'file'}")
@@ -58,7 +58,7 @@ class HostPaths:
         if is_uri(path):
             raise Error.InputError(f"{path!r} is a URI; download the file and give its path")
         is_below_root = any(each in self._roots or each in self._allowed_roots for each in list_ancestors(path))
-        if not (is_below_root or (self._is_file(path) and self._is_named(path))):
+        if not (is_below_root or (self.is_file(path) and self._is_named(path))):
             raise Error.InputError(
                 f"{path!r} is neither among the workflow's inputs nor an output of a call; --allow-path permits it"
             )
@@ -73,6 +73,20 @@ class HostPaths:
             sheet_path = self._unread_files.pop()
             self.add_strings(_iterate_fields(self.snapshot_paths.get(sheet_path, sheet_path)))
         return path in self._named_paths
+
+
+def _list_empty_tree(path: str) -> list[str]:
+    """If path is a directory with no file below it, return its directories as suffixes of path. Otherwise return []."""
+    suffixes = []
+    for directory, _, file_names in os.walk(path, onerror=_raise_unreadable, followlinks=True):
+        if file_names:
+            return []
+        suffixes.append(directory.removeprefix(path))
+    return sorted(suffixes)
+
+
+def _raise_unreadable(error: OSError) -> None:
+    raise Error.InputError(f"cannot read {error.filename!r}: {error.strerror}")
 
 
 def _iterate_fields(path: str) -> Iterator[str]:

@@ -20,6 +20,7 @@ from forerun.wdl.paths import (
     CallOutput,
     list_ancestors,
     parse_output_path,
+    resolve_host_path,
 )
 from forerun.wdl.values import (
     PartialValue,
@@ -29,10 +30,13 @@ from forerun.wdl.values import (
     has_optional_paths,
     has_paths,
     iterate_paths,
+    iterate_strings,
     rewrite_paths,
 )
 
 _FILE_PREFIX = f"{SANDBOX_DIRECTORY}/files/"
+# Without an image, a command sees these paths of its worker or its sandbox.
+_SANDBOX_PATH = re.compile(r"/(bin|dev|etc|forerun|lib(32|64)?|proc|sbin|sys|usr)/")
 _PATTERN_SYNTAX = re.compile(r"([{(])|(\[!?]?[^]]*])|\*+")
 
 
@@ -45,7 +49,15 @@ class TaskScope(Scope):
 
     directory = f"{SANDBOX_DIRECTORY}/{WORK_DIRECTORY}"
 
-    def __init__(self, evaluator: Evaluator, task: Tree.Task, task_id: str, inputs: Mapping[str, PartialValue]) -> None:
+    def __init__(
+        self,
+        evaluator: Evaluator,
+        task: Tree.Task,
+        task_id: str,
+        inputs: Mapping[str, PartialValue],
+        has_image: bool = True,
+    ) -> None:
+        self._has_image = has_image
         self.wdl_version = task.effective_wdl_version
         self.task_id = task_id
         self.input_paths: dict[str, None] = {}  # Every file and directory that the command is given.
@@ -133,6 +145,19 @@ class TaskScope(Scope):
         text = re.sub(pattern, lambda match: replacements[match[0]], content.decode())
         return self.resolve_external_paths(text).encode()
 
+    def resolve_strings(self, value: Value.Base, is_printed: bool) -> Value.Base:
+        """Replace the paths of the client's files in the strings of an output, because each call numbers them anew.
+
+        is_printed says that a string may be the command's text, which is changed only if it is exactly one path.
+        """
+        if not any(_FILE_PREFIX in each.value for each in iterate_strings(value)):
+            return value
+        value = Value.rewrite_paths(value, lambda path: path.value)  # A deep copy.
+        for string in iterate_strings(value):
+            if not is_printed or string.value in self._command_paths:
+                string.value = self.resolve_external_paths(string.value)
+        return value
+
     def resolve_external_paths(self, text: str) -> str:
         directories = {str(index): os.path.join(path, "") for path, index in self._host_directories.items()}
         return re.sub(rf"{_FILE_PREFIX}(\d+)/", lambda match: directories.get(match[1], match[0]), text)
@@ -178,6 +203,8 @@ class TaskScope(Scope):
             return value
         if is_given:
             return rewrite_paths(value, lambda path: self.localize_path(path.value))
+        if self.wdl_version == "draft-2" or any(each is declaration for each in self._task.inputs or ()):
+            value = rewrite_paths(value, self._localize_default)
         if not has_source_relative_paths(self.wdl_version):
             return value
 
@@ -185,6 +212,17 @@ class TaskScope(Scope):
             return str(path.value if path.value.startswith("/") else self.localize_path(self.resolve_path(path.value)))
 
         return rewrite_paths(self._evaluator.check_paths(value, declaration.type, self), localize_source_file)
+
+    def _localize_default(self, value: PathValue) -> str:
+        """Stage the client's file that an input's default names, unless the path can be one of the sandbox."""
+        path = str(value.value)
+        if path.startswith("/"):
+            is_host_path = not (self._has_image or _SANDBOX_PATH.match(path))
+        else:
+            is_host_path = not has_source_relative_paths(self.wdl_version)
+        host_path = resolve_host_path(os.getcwd(), path)
+        is_staged = is_host_path and self._evaluator.files.host_paths.is_file(host_path)
+        return self.localize_path(host_path) if is_staged else path
 
     def _evaluate_output(self, declaration: Tree.Decl) -> PartialValue:
         value = self._evaluate_expression(declaration)

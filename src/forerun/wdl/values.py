@@ -160,6 +160,13 @@ def iterate_paths(value: Value.Base) -> Iterator[PathValue]:
         yield from iterate_paths(child)
 
 
+def iterate_strings(value: Value.Base) -> Iterator[Value.String]:
+    if type(value) is Value.String:
+        yield value
+    for child in value.children:
+        yield from iterate_strings(child)
+
+
 def iterate_required_paths(value: Value.Base, value_type: Type.Base) -> Iterator[str]:
     """miniwdl's coercion does not notice None within a collection whose type is unchanged."""
     if isinstance(value, PathValue) and not value_type.optional:
