@@ -42,5 +42,6 @@ subworkflow. `if (length(align.bam) > 0)` now depends on every sample. Expanding
 each on a loaded machine.
 
 **Tests.** `tests/wdl/test_ordering.py` compares generated workflows with miniwdl's `workflow_node_dependencies`, taken per sample.
+The second attempt differs in 36 of its 60 seeds. The rule agreed in all of them, and in 1,400 more.
 In `tests/wdl/test_groups.py`: `test_unused_input_orders_calls`, `test_unused_input_orders_calls_through_sections_and_indices`,
 `test_number_for_an_ignored_runtime_key_orders_calls` and `test_sample_that_references_a_failed_expression_is_never_released`.
