@@ -56,6 +56,7 @@ class InProcessCluster:
                 take_transferred_bytes=lambda _: 0,
                 get_transfer_speeds=lambda: None,
                 get_disk_usage=lambda: 0.0,
+                has_disk_shortage=lambda: False,
             )
             self._workers[name] = WorkerSlots(effects, Random(0), 1, 1024)
             self._workers[name].add_scheduler(SCHEDULER)

@@ -1,11 +1,14 @@
 """Every worker is drained at once and replaced by an empty one, as at a batch system's time limit."""
 
+import shutil
+from hashlib import sha256
 from signal import SIGTERM
 
 import pytest
 
 from tests.faults.cluster import SLOT_COUNT
 from tests.faults.jobs import SubmittedJob, create_command
+from tests.harness.blob_files import list_blobs
 from tests.harness.support import find_paths, wait_until
 
 SIZES = [20_000, 30_000, 3_000_000]
@@ -23,12 +26,24 @@ def test_drain_of_every_worker_keeps_committed_outputs_in_the_stores(open_cluste
     with open_cluster(worker_count=2) as cluster:
 
         def list_checkpoint_files():
-            return [path for path in find_paths(cluster.directory, "data/*/checkpoints/blobs/*") if path.is_file()]
+            """Includes retained outputs, which replace the checkpoints of commands."""
+            patterns = "data/*/checkpoints/blobs/*", "data/*/blobs/groups/*-retained/*"
+            return [path for each in patterns for path in find_paths(cluster.directory, each) if path.is_file()]
 
         job = SubmittedJob(cluster, tasks)
         job.wait_for_commits(len(SIZES))
         job.stop_nodes(SIGTERM, *cluster.workers)
-        assert sorted(path.stat().st_size for path in list_checkpoint_files()) == SIZES
+        if is_synthetic:
+            assert sorted(path.stat().st_size for path in list_checkpoint_files()) == SIZES
+        else:
+            digests = {sha256(bytes(size)).digest() for size in SIZES}
+
+            def count_holding_stores():
+                return sum(digests <= list_blobs(cluster.directory / "data" / name) for name in cluster.stores)
+
+            assert count_holding_stores() >= 2
+            wait_until(lambda: count_holding_stores() == 3)
+            wait_until(lambda: not find_paths(cluster.directory, "data/*/checkpoints/*.manifest"))
         expected_line = (
             f"turnover: 2 workers departed, 0 committed outputs recomputed, {sum(SIZES):,} bytes checkpointed"
         )
@@ -78,6 +93,30 @@ def test_drain_hands_over_the_outputs_of_a_partition_without_an_owner(open_clust
             wait_until(lambda: all(cluster.get_scheduler_status(name).worker_count for name in cluster.schedulers))
             job.stop_nodes(SIGTERM, cluster.workers[1])
         cluster.add_workers(2, slot_count=2 * SLOT_COUNT)
+        assert job.run_to_end().recomputed_count == 0
+
+
+@pytest.mark.parametrize("fault", ["lost checkpoints", "no checkpoints"])
+def test_drain_leaves_two_copies_or_a_holder_of_a_cancelled_jobs_outputs(open_cluster, fault):
+    tasks = [{"id": f"part-{size}", "synthetic": {"output_bytes": size}} for size in SIZES]
+    tasks.append({"id": "join", "synthetic": {}, "inputs": [task["id"] for task in tasks], "cpus": 2 * SLOT_COUNT})
+    with open_cluster(worker_count=2) as cluster:
+        directories = [cluster.directory / "data" / name / "checkpoints" for name in cluster.stores]
+        for directory in directories if fault == "no checkpoints" else ():
+            directory.touch()
+        job, holders = SubmittedJob(cluster, tasks), cluster.workers.copy()
+        job.wait_for_commits(len(SIZES))
+        job.run_command("cancel", job.id)
+        wait_until(lambda: not any(cluster.get_scheduler_status(name).partition_count for name in cluster.schedulers))
+        cluster.add_workers(2, slot_count=2 * SLOT_COUNT)
+        wait_until(lambda: all(cluster.get_scheduler_status(name).worker_count == 4 for name in cluster.schedulers))
+
+        job.stop_nodes(SIGTERM, *holders)
+
+        if fault == "lost checkpoints":
+            with cluster.keep_killed(cluster.stores[0]):
+                shutil.rmtree(directories[0])
+        job.run_command("retry", job.id)
         assert job.run_to_end().recomputed_count == 0
 
 

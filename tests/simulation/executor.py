@@ -36,6 +36,8 @@ class Executor:
         self.flush_duration_s = 0.01
         self.is_disk_full = False
         self.is_unreachable = False  # Its blob port.
+        self.shortage_at = -inf
+        self.preallocated_counts = {}  # By task id: the space that it allocates at once, in blobs.
         self.reaches_stores = True  # Otherwise it cannot read checkpoints.
         self.error_kind = None  # If set, every execution ends with it.
         self.missing_versions = set()  # A command with such a Program.version exits with status 1 at once.
@@ -131,6 +133,12 @@ class Executor:
         if task.program.version in self.missing_versions or program_version in (ABSENT, BROKEN_VERSION):
             yield COLLECTION_DURATION_S
             raise ExecutionError(ErrorKind.TASK_FAILED, "exit status 1")
+        held_blobs = set().union(*self.holds.values()) if task.id in self.preallocated_counts else ()
+        disk_blob_count = self._cluster.worker_options[self._worker_name].disk_blob_count
+        if len(held_blobs) + self.preallocated_counts.get(task.id, 0) > disk_blob_count:
+            self.shortage_at = self._cluster.loop.now
+            task.space_error_count += 1
+            raise ExecutionError(ErrorKind.OUT_OF_SPACE, "No space left on device")
         hangs = has_corrupt_input and task.program.behavior is Behavior.HANGS_ON_CORRUPT_INPUT
         yield HANG_DURATION_S if hangs else task.program.duration_s * slowdown
         request.slot.release()
@@ -182,6 +190,7 @@ class Executor:
 
     def _write_blobs(self, digests):
         if self.is_disk_full or len(self.blobs) >= self._cluster.worker_options[self._worker_name].disk_blob_count:
+            self.shortage_at = self._cluster.loop.now
             raise ExecutionError(ErrorKind.WORKER_FAULT, "the disk is full")
         self._durable_times |= dict.fromkeys(set(digests) - self.blobs, self._cluster.loop.now + WRITEBACK_DELAY_S)
         self.blobs.update(digests)

@@ -106,6 +106,7 @@ class Task:
         self.is_omitted_by_commit = False
         self.committed_epoch = None
         self.termination_count = 0
+        self.space_error_count = 0
         self.command_error_count = 0
         self.attempts = []
         self.committed_attempt = None

@@ -372,6 +372,14 @@ class LineageChecker:
         available_bytes = min(store.available_bytes for store in self._scheduler._cluster.checkpoint_stores)
         return 2 * len(self.job.logs) * sum(file.size for each in outputs for file in each.files) > available_bytes
 
+    def _exceeds_half_of_the_stores(self):
+        committed = (
+            each.committed_attempt for job in self._scheduler._cluster.sink.jobs.values() for each in job.tasks
+        )
+        outputs = [each.expected_output for each in committed if each and list_blobs(each.expected_output)]
+        available_bytes = min(store.available_bytes for store in self._scheduler._cluster.checkpoint_stores)
+        return 2 * len(self.job.logs) * sum(file.size for each in outputs for file in each.files) > available_bytes
+
     def _is_left_by_drain(self, attempt):
         """Such an attempt is not released until its output is back."""
         has_drained = any(self._scheduler.has_drained(each.worker.name) for each in self._list_executions(attempt))
@@ -395,6 +403,8 @@ class LineageChecker:
     def _check_failure(self, task):
         """A task fails only through its own errors or mismatches on verified inputs, or those of a recomputation."""
         if task.program.is_command and self._probe.has_tool_differences and self._scheduler.lacks_tools(self.job):
+            return
+        if task.space_error_count >= MIN_ERROR_COUNT and self._exceeds_half_of_the_stores():
             return
         ancestors = [self.job.tasks[index] for index in task.ancestors]
         min_mismatch_count = MIN_COMMAND_MISMATCH_COUNT if task.program.is_command else MIN_SYNTHETIC_MISMATCH_COUNT

@@ -202,6 +202,7 @@ class SchedulerChecker:
             if task.partition == claim.partition
             for attempt in task.attempts
             if (attempt.is_verified and any(map(lineage.is_unreproducible, [attempt, *attempt.ancestors.values()])))
+            or (attempt is task.committed_attempt and task.program.is_command)
             or (
                 lineage.is_live(attempt)
                 and lineage.get_progress(attempt).is_audited

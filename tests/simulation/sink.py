@@ -1,12 +1,14 @@
 """A model of the stores: one linearizable state that is available or not."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
+from forerun.sink.formats import PublishedList
 from forerun.sink.records import Assignment, Assignments, JobRecord, Ownership, PartitionSummary
+from forerun.sink.retained import RetainedBlobs
 from forerun.tools.names import is_mount
-from tests.simulation.sink_checks import check_append, check_outcome, check_retained_blobs
+from tests.simulation.sink_checks import check_append, check_freed_outputs, check_outcome, check_retained_blobs
 
 SINK_NAME = "sink"
 
@@ -30,6 +32,8 @@ class Sink:
         self._loop = loop
         self._can_fetch_blob = can_fetch_blob
         self._heartbeats = {}
+        self._retained_blobs = defaultdict(RetainedBlobs)  # By job key.
+        self._published_blobs = set()  # Those of blobs that an entry lists as published.
         self._claim_times = {}  # The latest of each scheduler.
 
     def draw_fault(self):
@@ -171,6 +175,16 @@ class Sink:
         )
         return [digest for digest in blobs if (job_key, digest) not in self.blobs]
 
+    def _free_blobs(self, claim, append):
+        key, retained = claim.job.key, self._retained_blobs[claim.job.key]
+        retained.apply_list(claim.partition, PublishedList([], append.retained_digests, append.freed_digests))
+        self._published_blobs.update((key, digest) for digest in append.published.keys() - append.retained_digests)
+        freed = {(key, digest) for digest in retained.freed_digests.intersection(append.freed_digests)}
+        self.blobs -= freed - self._published_blobs
+        if append.batch.freed:
+            self.counts["freed outputs"] += len(append.batch.freed)
+            check_freed_outputs(self.jobs[key], append.batch, self.blobs)
+
     def append_batch(self, claim, append):
         """Return whether the entry is committed. Repeating a request changes nothing."""
         job = self.jobs[claim.job.key]
@@ -190,6 +204,7 @@ class Sink:
         self.counts["omitted inputs"] += sum(map(len, append.batch.omitted_inputs.values()))
         check_append(job, claim.partition, self.blobs)
         check_retained_blobs(job, append)
+        self._free_blobs(claim, append)
         if job.is_running and all(summary.settled for summary in job.summaries):
             check_outcome(job)
             is_complete = sum(summary.committed_count for summary in job.summaries) == len(job.tasks)

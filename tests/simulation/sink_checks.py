@@ -3,6 +3,7 @@
 from forerun.lineage.tags import make_attempt_id
 from forerun.messages.worker import AUDIT, PRIMARY
 from forerun.outputs import DIGEST_BYTES, OMITTED_DIGEST, FileSet, combine_input_digests, compute_output_digest
+from forerun.partition.takeover.replay import collect_retained_tasks
 from tests.simulation.jobs import list_blobs
 from tests.simulation.omission_checks import check_omissions, find_lost_tasks
 from tests.simulation.violations import require
@@ -64,6 +65,23 @@ def check_retained_blobs(job, append):
     for task in map(job.tasks.__getitem__, append.batch.tasks):
         is_freed = not append.retained_digests.isdisjoint(list_blobs(task.committed_attempt.expected_output))
         require(not (is_freed and task.is_published), "published output", "the output of {} is only retained", task)
+
+
+def check_freed_outputs(job, batch, blobs):
+    """No uncommitted task would need a freed output if only the sink's outputs remained, and the others are intact."""
+    retained = {job.tasks[index] for log in job.logs for index in collect_retained_tasks(log)}
+    for task in retained:
+        is_stored = all((job.record.key, each) in blobs for each in list_blobs(task.committed_attempt.expected_output))
+        require(is_stored, "dead end", "a blob of the retained {} is freed", task)
+
+    def is_in_sink(task):
+        is_inline = task.program.is_command and not list_blobs(task.committed_attempt.expected_output)
+        return task in retained or task.is_published or is_inline
+
+    needed = [task for task in job.tasks if not task.committed_attempt]
+    for task in needed:
+        require(task.index not in batch.freed, "dead end", "{} is freed while it is needed", task)
+        needed += [each for each in task.inputs if each not in needed and not is_in_sink(each)]
 
 
 def _check_inputs(attempt, batch, input_digest):

@@ -49,7 +49,9 @@ def list_held(job):
 
 def list_stored(cluster, job):
     stored = {digest for key, digest in cluster.sink.blobs if key == job.record.key}
-    return {task.id for task in job.tasks if stored.intersection(list_blobs(task.committed_attempt.expected_output))}
+    present = [task for task in job.tasks if stored.intersection(list_blobs(task.committed_attempt.expected_output))]
+    freed = [job.tasks[index] for log in job.logs for batch in log for index in batch.freed]
+    return {task.id for task in present + freed}
 
 
 @LAYOUTS
@@ -79,7 +81,6 @@ def test_intermediates_beyond_half_of_the_stores_space_run_afresh(partitions, fi
     assert sum_counter(job, "reused_count") == 2 * fitting_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the job's success frees a retained output")
 def test_reused_intermediate_leaves_its_space_to_results_after_its_last_consumer():
     graph = {"align": [], "call": ["align"]}
     cluster, first = run_first_night(make_lines(graph))
@@ -91,6 +92,43 @@ def test_reused_intermediate_leaves_its_space_to_results_after_its_last_consumer
     assert [task for batch in job.logs[0] for task in batch.stored] == [job["align"].index]
     (digest,) = list_blobs(job["align"].committed_attempt.expected_output)
     assert (job.record.key, digest) not in cluster.sink.blobs
+
+
+def list_freed(job):
+    return [job.tasks[index].id for log in job.logs for batch in log for index in batch.freed]
+
+
+@pytest.mark.parametrize("restarts_schedulers", [False, True])
+@pytest.mark.parametrize("partitions", [None, [0, 1, 1, 1, 0], [0, 0, 1, 2, 2]], ids=str)
+def test_retained_output_stays_while_a_recomputation_could_read_it(partitions, restarts_schedulers):
+    graph = {"align": [], "call": ["align"], "filter": ["call"], "report": ["filter"]}
+    cluster, first = run_first_night(make_lines(graph))
+    lines = make_lines(graph | {"late": []}, call={"version": 1}, report={"duration_s": 30}, late={"duration_s": 100})
+    submit_with_reuse(cluster, job := Job(lines, day=1, partitions=partitions), [first], 1.0)
+    cluster.run_for(10)
+    for name in ("scheduler-0", "scheduler-1") * restarts_schedulers:
+        cluster.restart_node(name)
+    cluster.run_for(10)
+    assert job["filter"].committed_attempt and list_freed(job) == []
+
+    cluster.run_for(30)
+
+    assert job.is_running and list_freed(job) == ["align"]
+
+
+def test_failed_job_retains_only_what_a_retry_reads():
+    graph = {"align0": [], "call0": ["align0"], "align1": [], "call1": ["align1"]}
+    cluster, first = run_first_night(make_lines(graph))
+    failing = {"version": 1, "behavior": Behavior.FAILS_UNTIL_RETRY}
+    lines = make_lines(graph, call0={"version": 1, "duration_s": 30}, call1=failing)
+
+    job, _ = run_next_night(cluster, [first], lines, expected_state="failed")
+
+    assert list_freed(job) == ["align0"]
+    lose_all_blobs(cluster)
+    cluster.sink.retry_job(job)
+    finish_job(cluster, job)
+    assert not cluster.counts["recomputations"]
 
 
 @pytest.mark.parametrize("output_bytes", [32, 100, BLOB_BYTES])

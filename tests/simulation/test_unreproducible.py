@@ -178,7 +178,6 @@ def test_drained_workers_hand_over_outputs_that_have_only_a_checkpoint():
     finish_job(cluster, job)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A full worker leaves only an evictable checkpoint")
 def test_output_that_left_full_workers_survives_the_loss_of_its_checkpoint():
     job = commit_dated_outputs(cluster := start_cluster(make_workers(2, max_blob_count=4)), BLOB_BYTES, 12)
     cluster.run_for(10)
@@ -244,6 +243,8 @@ def test_output_with_an_unnoticed_date_survives_any_loss_of_workers(output_bytes
 
 def checkpoint_unnoticed_date(cluster, inputs=()):
     """Return a job whose consumer needs the only checkpoint, and the store that has it."""
+    for store in cluster.checkpoint_stores:
+        store.available_bytes = BLOB_BYTES  # Too little to retain it.
     lines = [make_dated("s1/qc"), *(make_command(name, ["s1/qc"], Program(output_bytes=BLOB_BYTES)) for name in inputs)]
     job = cluster.submit_job([*lines, make_wide_consumer(lines[-1]["id"])])
     cluster.run_for(5)

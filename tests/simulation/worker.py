@@ -25,6 +25,7 @@ from forerun.messages.worker import (
 )
 from forerun.outputs import compute_output_digest
 from forerun.placement.disk import SURPLUS_USAGE
+from forerun.worker.cache.blobs import SHORTAGE_REPORT_DURATION_S
 from forerun.worker.drain import Handover
 from forerun.worker.request import ExecutionError
 from forerun.worker.slots.machine import WorkerSlots
@@ -204,6 +205,9 @@ class WorkerProcess(Process):
 
     def get_transfer_speeds(self):
         return self.transfer_speeds
+
+    def has_disk_shortage(self):
+        return self.loop.now < self.executor.shortage_at + SHORTAGE_REPORT_DURATION_S
 
     def get_disk_usage(self):
         if (usage := len(self.executor.blobs) / self.options.max_blob_count) > SURPLUS_USAGE:

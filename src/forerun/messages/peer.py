@@ -34,6 +34,18 @@ class Consumed(Message):
     is_final: bool = False  # No recomputation would need them either, even if every worker vanished.
 
 
+class ObsolescenceQuery(Message):
+    """Producer to consumer: asks for an Obsolete for each of these tasks, as soon as that is true."""
+
+    tasks: list[int]
+
+
+class Obsolete(Message):
+    """Consumer to producer: nothing would need these outputs, even if every worker and checkpoint vanished."""
+
+    tasks: list[int]
+
+
 class Missing(Message):
     """Consumer to producer: no known worker supplies this attempt's output. Repeated until one does."""
 
@@ -115,6 +127,8 @@ StepMessage = StepQuery | StepReport | UnreproducibleSteps
 EdgeMessage = (
     Subscribe
     | Consumed
+    | ObsolescenceQuery
+    | Obsolete
     | Missing
     | RequestsEnded
     | NotLoaded

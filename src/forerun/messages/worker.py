@@ -457,6 +457,7 @@ class Pong(Message):
     is_idle: bool  # It has reported every execution of the partitions that the scheduler owns.
     disk_usage: float = 0  # As in Report.
     speeds: TransferSpeeds | None = None
+    has_disk_shortage: bool = False  # An execution has recently not fit. A refused allocation adds no usage.
 
 
 CacheMessage = Release | Replicate | Recheck | GetToolVersions | EndedJobs | DrainProgress | HandoverProgress

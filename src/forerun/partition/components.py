@@ -12,6 +12,7 @@ from forerun.messages.worker import DefinePartition
 from forerun.partition.checkpoints.policy import CheckpointPolicy
 from forerun.partition.checkpoints.redo import RedoCosts
 from forerun.partition.checkpoints.table import CheckpointTable
+from forerun.partition.commit.freeing import RetainedOutputs
 from forerun.partition.commit.frontier import Frontier
 from forerun.partition.commit.pipeline import CommitPipeline
 from forerun.partition.commit.publication import Publisher
@@ -79,12 +80,15 @@ class Components:
         self.queue = queue = ReadyQueue(graph, tasks, exposures, costs, claim.job.speculation)
         self.exports = exports = Exports(graph, tasks, outputs, exposures, replicas, instructions)
         self.imports = imports = Imports(manifest.partition_starts, tasks, outputs, instructions)
+        logged = LoggedOutputs(batches, tasks, instructions)
+        self.retained = retained = RetainedOutputs(log.stored_vertices, tasks, outputs, exports, imports, logged)
         self.checkpoints = CheckpointPolicy(
             claim.job.partition_count,
             next((batch.committed_at for batch in batches if batch.tasks), None),
             stored.previous_turnover,
             tasks,
             outputs,
+            retained,
             exports,
             imports,
             table,
@@ -95,7 +99,7 @@ class Components:
         self.omissions = omissions = Omissions(stored.graph, log, stored.omitted_tasks, tasks, exports)
         self.deferrals = deferrals = DeferralTable(tasks, attempts)
         self.commits = commits = CommitPipeline(
-            claim, log, tasks, outputs, exports, omissions, statistics, costs, steps, instructions
+            claim, log, tasks, outputs, retained, exports, omissions, statistics, costs, steps, instructions
         )
         self.rollbacks = rollbacks = Rollbacks(
             batches, tasks, attempts, outputs, deferrals, exports, commits, statistics, instructions
@@ -106,12 +110,20 @@ class Components:
         absent = AbsentOutputs(
             claim.job.partition_count, tasks, outputs, queue, table, redo_costs, replicas, instructions
         )
-        logged = LoggedOutputs(batches, tasks, instructions)
         self.recovery = Recovery(
             tasks, attempts, outputs, exports, imports, rollbacks, absent, logged, replicas, instructions
         )
         self.retention = OutputRetention(
-            claim.job.partition_count, batches, tasks, steps, outputs, exports, table, statistics, instructions
+            claim.job.partition_count,
+            batches,
+            tasks,
+            steps,
+            outputs,
+            retained,
+            exports,
+            table,
+            statistics,
+            instructions,
         )
         self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)
         self.attribution = FailureAttribution(

@@ -38,6 +38,7 @@ class Append(Struct):
     published: PublishedBlobs
     index: bytes  # From LogIndexer.
     retained_digests: frozenset[bytes]  # Those of published that belong to no published task.
+    freed_digests: list[bytes]  # As in PublishedList.freed.
 
 
 class Fleet(NamedTuple):

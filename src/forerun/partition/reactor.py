@@ -25,6 +25,7 @@ from forerun.partition.components import Components, StoredPartition
 from forerun.partition.edges.handler import apply_envelope
 from forerun.partition.failures.reboots import RebootChecks
 from forerun.partition.failures.retries import Site
+from forerun.partition.failures.sink_checks import CHECK_BATCH_ID
 from forerun.partition.failures.survey import StepSurvey
 from forerun.partition.forecast import Forecaster
 from forerun.partition.interfaces import Claim, Instructions, Replicas
@@ -377,16 +378,21 @@ class PartitionReactor:
     def confirm_entry(self) -> None:
         assert self.parts.commits.in_flight is not None
         self.parts.recovery.logged.record_entry(self.parts.commits.in_flight)
+        self.parts.retention.record_entry(self.parts.commits.in_flight)
         self.parts.redo_costs.record_commits(vertices := self.parts.commits.confirm_entry())
         self.parts.rollbacks.forget_successes((vertices + self.parts.tasks.first_task).data)
+        self.parts.retained.confirm_entry(self._instructions.get_time())
 
     def start_publications(self) -> None:
-        self.parts.publisher.start_batches()
+        self.parts.publisher.start_batches(self.parts.retention.get_batch_limit_bytes())
         self.parts.retention.start_batch()
+        self.parts.recovery.sink_checks.start_batch()
 
     def end_publication(self, batch_id: int, unavailable_digests: list[bytes]) -> None:
         if batch_id == RETENTION_BATCH_ID:
             return self.parts.retention.end_batch(unavailable_digests)
+        if batch_id == CHECK_BATCH_ID:
+            return self.parts.recovery.sink_checks.end_batch(unavailable_digests)
         stored = self.parts.publisher.end_batch(batch_id, unavailable_digests)
         if self._reuse:
             self._reuse.end_copies(stored)
@@ -406,6 +412,8 @@ class PartitionReactor:
         parts.recovery.check_missing(now)
         parts.checkpoints.record_wall_time(self._instructions.get_wall_time())
         parts.checkpoints.run_tick(now)
+        if not self.is_appending:
+            parts.retained.review_outputs(now)
         parts.frontier.release_attempts(parts.publisher.retry_stalled())
         parts.frontier.release_attempts(parts.retention.take_deferred())
         parts.failures.request_due_retries(now)

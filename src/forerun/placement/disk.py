@@ -1,6 +1,6 @@
 """Responds to workers' disks filling up, in steps that each cost more than the previous (journal/disk-pressure.md)."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 
@@ -16,7 +16,7 @@ from forerun.placement.waiting import SubqueueKey
 
 # Shares of a worker's disk budget. loads.FULL_DISK_USAGE, above both, stops launches.
 DEPTH_FIRST_USAGE = 0.4  # On average. Tasks that finish a sample, and so free its files, launch first.
-SURPLUS_USAGE = 0.6  # Third and later copies are released; on a full disk, second ones too.
+SURPLUS_USAGE = 0.6  # Third and later copies are released; on a full disk, those that the stores retain too.
 EVICTION_FRACTION = 0.2  # Of a full worker's outputs, at a time.
 EVICTION_INTERVAL_S = 1.0  # Lets the workers report their usage again.
 
@@ -28,6 +28,7 @@ class DiskPressure:
         self._tables = tables
         self._partitions = partitions
         self._next_eviction_at = 0.0
+        self._committed_count = 0
         self._constrained: dict[SubqueueKey, Subqueue] = {}  # Those that have met a full worker.
         self._irreducible: set[WorkerLoad] = set()  # Full workers with no output to release, move or evict.
 
@@ -52,40 +53,22 @@ class DiskPressure:
             return
         self._next_eviction_at = now + EVICTION_INTERVAL_S
         stalled, self._irreducible = self._find_stalled(loads), set()
+        committed_count = sum(reactor.parts.commits.committed_count for reactor, _ in self._partitions.values())
+        has_commits, self._committed_count = committed_count != self._committed_count, committed_count
         for load in loads:
-            if load.disk_usage > SURPLUS_USAGE:
-                outcomes = [self._free_space(each, load, load in stalled, now) for each in self._partitions.values()]
+            is_freeing_space, blocked_count = False, 0
+            if load.disk_usage > SURPLUS_USAGE or load.has_disk_shortage:
+                holds = [(each, self._find_unused_outputs(each, load)) for each in self._partitions.values()]
+                outcomes = [_free_space(*each, load) for each in holds]
+                is_freeing_space = any(outcomes)
+                if load.has_disk_shortage and not any(outcomes) and any(_list_committed(*each) for each in holds):
+                    blocked_count = 0 if has_commits else load.blocked_check_count
+                    blocked_count += self._is_quiescent(loads, self._partitions)
+                if load.is_disk_full and not any(outcomes):
+                    outcomes = [_evict_outputs(*each, load, load in stalled, now) for each in holds]
                 if load.is_disk_full and not any(outcomes):
                     self._irreducible.add(load)
-
-    def _free_space(self, partition: Partition, load: WorkerLoad, may_evict: bool, now: float) -> bool:
-        """Take the cheapest step that applies. Returns whether the partition has space to free, now or later."""
-        parts, unused = partition.reactor.parts, list(self._list_unused_outputs(partition, load))
-        kept_count = 1 if load.is_disk_full else 2
-        released = [blob for blob in unused if _count_other_copies(partition, blob, load) >= kept_count]
-        if released and (load.is_disk_full or partition.replicas.has_seen_drain):
-            parts.checkpoints.table.record_lost_replicas()
-        if load.is_disk_full and not released:
-            by_vertex = {parts.tasks.get_vertex(blob.task): blob for blob in unused}
-            own = [
-                each for each in by_vertex if each < parts.tasks.task_count and parts.tasks.states[each] == COMMITTED
-            ]
-            if parts.checkpoints.rescue_outputs(np.array(_select_needed_last(partition, own), np.int32)):
-                return True
-            # The producer of a remote input keeps a copy for as long as it is needed.
-            released = [blob for vertex, blob in by_vertex.items() if vertex >= parts.tasks.task_count]
-            evictable = [each for each in own if not _is_awaited(partition, each)]
-            # Another partition may be about to read an exported output, so that stays until an execution has failed.
-            if now >= load.worker.backoff_until + REPEATED_FAULT_WINDOW_S:
-                evictable = [each for each in evictable if not parts.exports.is_exported[each]]
-            if not released and ((unaudited := _list_unaudited_holds(partition, load)) or evictable):
-                if may_evict:
-                    evicted = [by_vertex[vertex] for vertex in _select_needed_last(partition, evictable)]
-                    holds = [(blob.task, blob.digest) for blob in evicted]
-                    partition.replicas.release_worker_holds(load.worker.name, unaudited or holds)
-                return True
-        partition.replicas.release_worker_holds(load.worker.name, [(blob.task, blob.digest) for blob in released])
-        return bool(released)
+            self._tables.loads.record_disk_check(load, is_freeing_space, blocked_count)
 
     def _find_stalled(self, loads: list[WorkerLoad]) -> set[WorkerLoad]:
         """Return the workers on which some work needs space that no execution or commit in progress could free."""
@@ -119,8 +102,8 @@ class DiskPressure:
             self._partitions[key].reactor.parts.commits.uncommitted_count for key in keys
         )
 
-    def _list_unused_outputs(self, partition: Partition, load: WorkerLoad) -> Iterator[BlobOutput]:
-        """Yield the outputs that the worker holds and that none of its unreported executions reads or writes.
+    def _find_unused_outputs(self, partition: Partition, load: WorkerLoad) -> dict[int, BlobOutput]:
+        """Return, by vertex, the worker's outputs that none of its unreported executions reads or writes.
 
         The report of such an execution would make the worker count as a holder again.
         """
@@ -132,10 +115,79 @@ class DiskPressure:
             if each.partition_key == reactor.key
             for blob in (*reactor.list_blob_inputs(each), reactor.parts.outputs.find_blob(each.vertex))
         }
+        unused = {}
         for task, digest in replicas.list_holds(load.worker.name):
-            blob = reactor.parts.outputs.find_blob(reactor.parts.tasks.get_vertex(task))
+            blob = reactor.parts.outputs.find_blob(vertex := reactor.parts.tasks.get_vertex(task))
             if blob and blob.digest == digest and blob not in used:
-                yield blob
+                unused[vertex] = blob
+        return unused
+
+
+def _free_space(partition: Partition, unused: dict[int, BlobOutput], load: WorkerLoad) -> bool:
+    """Take the cheapest step that risks no output. Returns whether one applies, or is in progress."""
+    parts, name = partition.reactor.parts, load.worker.name
+    needs_space = load.is_disk_full or load.has_disk_shortage
+
+    def is_surplus(vertex: int, blob: BlobOutput) -> bool:
+        if parts.retention.is_unprotected(vertex):
+            return partition.replicas.count_remaining_holders(blob.task, blob.digest, name) >= 2
+        return _count_other_copies(partition, blob, load) >= (1 if needs_space else 2)
+
+    released = [blob for vertex, blob in unused.items() if is_surplus(vertex, blob)]
+    if released and (needs_space or partition.replicas.has_seen_drain):
+        parts.checkpoints.table.record_lost_replicas()
+    if needs_space and not released:
+        own = _list_committed(partition, unused)
+        if movable := parts.retention.select_movable(own):
+            # The size of a refused allocation is unknown.
+            parts.retention.move_outputs(movable if load.has_disk_shortage else _select_needed_last(partition, movable))
+            return True
+        uncopied = [vertex for vertex in own if load.is_disk_full and not parts.outputs.is_stored(vertex)]
+        if parts.checkpoints.rescue_outputs(np.array(_select_needed_last(partition, uncopied), np.int32)):
+            return True
+        # The producer of a remote input keeps a copy for as long as it is needed.
+        released = [blob for vertex, blob in unused.items() if vertex >= parts.tasks.task_count]
+    partition.replicas.release_worker_holds(name, [(blob.task, blob.digest) for blob in released])
+    return bool(released)
+
+
+def _evict_outputs(
+    partition: Partition, unused: dict[int, BlobOutput], load: WorkerLoad, is_stalled: bool, now: float
+) -> bool:
+    """Give up copies that the stores cannot retain, if is_stalled. Returns whether the worker has any to give up."""
+    parts = partition.reactor.parts
+    unused = {vertex: blob for vertex, blob in unused.items() if not _is_irreplaceable(partition, blob, load)}
+    own = _list_committed(partition, unused)
+    duplicated = [vertex for vertex, blob in unused.items() if _count_other_copies(partition, blob, load)]
+    unaudited = [] if duplicated else _list_unaudited_holds(partition, load)
+    evictable = [each for each in own if not _is_awaited(partition, each)]
+    # Another partition may be about to read an exported output, so that stays until an execution has failed.
+    if now >= load.worker.backoff_until + REPEATED_FAULT_WINDOW_S:
+        evictable = [each for each in evictable if not parts.exports.is_exported[each]]
+    if load.has_disk_shortage and not (evictable or unaudited):
+        evictable = own  # The launched tasks' inputs together leave no space for any of them to run.
+    evicted = [unused[vertex] for vertex in duplicated or _select_needed_last(partition, evictable)]
+    holds = unaudited or [(blob.task, blob.digest) for blob in evicted]
+    if holds and is_stalled:
+        parts.retention.record_eviction()
+        parts.checkpoints.table.record_lost_replicas()
+        partition.replicas.release_worker_holds(load.worker.name, holds)
+    return bool(holds)
+
+
+def _is_irreplaceable(partition: Partition, blob: BlobOutput, load: WorkerLoad) -> bool:
+    """Return whether the worker is the last holder of a verified output that a recomputation would not restore."""
+    parts = partition.reactor.parts
+    vertex = parts.tasks.get_vertex(blob.task)
+    if not parts.retention.is_unprotected(vertex) or parts.steps.get_step(vertex).is_reproducible:
+        return False
+    holder_count = partition.replicas.count_remaining_holders(blob.task, blob.digest, load.worker.name)
+    return not holder_count and partition.reactor.is_verified(blob.task)
+
+
+def _list_committed(partition: Partition, vertices: Iterable[int]) -> list[int]:
+    tasks = partition.reactor.parts.tasks
+    return [each for each in vertices if each < tasks.task_count and tasks.states[each] == COMMITTED]
 
 
 def has_recomputation_backlog(subqueue: Subqueue) -> bool:

@@ -18,6 +18,7 @@ MAX_PREFETCH_PER_SLOT = 24
 # A full queue of *instant* executions ends before a busy scheduler has answered a grant, so they need none.
 MAX_INSTANT_S = 0.0002
 FULL_DISK_USAGE = 0.8  # Above this share of its disk budget, a worker takes no new attempt and is chosen last.
+MAX_BLOCKED_CHECKS = 60  # One each second. A task that still does not fit then fails.
 
 
 class WorkerLoad:
@@ -29,6 +30,10 @@ class WorkerLoad:
         self.long_running: dict[int, float] = {}  # The latest Occupancy.elapsed_s.
         self.blocked: list[int] = []  # The latest Occupancy.blocked.
         self.disk_usage = 0.0
+        self.has_disk_shortage = False  # As in Pong.
+        self.is_freeing_space = False
+        # Since the last commit: the checks at which nothing ran, and it lacked the space of outputs that cannot move.
+        self.blocked_check_count = 0
         self.execution_count = 0
         self.use_number = 0  # Higher for a worker that was used later.
 
@@ -153,6 +158,12 @@ class LoadTable:
             self.full[load] = None
         else:
             self.full.pop(load, None)
+
+    def record_disk_shortage(self, name: str, has_disk_shortage: bool) -> None:
+        self.by_name[name].has_disk_shortage = has_disk_shortage
+
+    def record_disk_check(self, load: WorkerLoad, is_freeing_space: bool, blocked_check_count: int) -> None:
+        load.is_freeing_space, load.blocked_check_count = is_freeing_space, blocked_check_count
 
     def record_occupancy(self, load: WorkerLoad, occupancy: Occupancy) -> None:
         load.long_running, load.blocked = occupancy.elapsed_s, occupancy.blocked

@@ -124,6 +124,10 @@ class ReplicaIndex:
         """Return a few responsive holders. Successive calls rotate through many of them, so that none is a hot spot."""
         return [worker.name for worker in self._select_holders(task, digest, limit)]
 
+    def count_remaining_holders(self, task: int, digest: bytes, releasing_worker: str) -> int:
+        holders = self._select_holders(task, digest, None)
+        return sum(worker.name != releasing_worker and not worker.is_draining for worker in holders)
+
     def list_sources(self, task: int, digest: bytes) -> list[str]:
         """Return the blob addresses of list_holders, or else the relayed ones."""
         holders = self._select_holders(task, digest, MAX_LISTED_SOURCES)

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from forerun.blobs.protocol import compute_copy_timeout_s
-from forerun.lineage.tasks import COMMITTED
+from forerun.lineage.tasks import COMMITTED, VERIFIED
 from forerun.messages.worker import DrainProgress, PartitionKey, Replicate, Replicated
 from forerun.outputs import FileSet
 from forerun.placement.registry import RECONNECTION_S, Worker
@@ -31,6 +31,8 @@ class _Request(NamedTuple):
 
 class Replicator:
     """A draining worker hands over what no other worker holds: to a worker that stays, or else to a store.
+
+    The stores also retain each output of a command that fewer than two other workers hold.
 
     An absent worker's outputs get a second copy again if that is cheaper than their expected loss.
     """
@@ -91,6 +93,8 @@ class Replicator:
         is_incomplete = False
         for key, partition in self._partitions.items():
             targets = targets_by_job[key.job_key] if self._failure_counts[departing.name] < MAX_FAILED_REQUESTS else []
+            if departing.is_responsive:
+                is_incomplete |= _retain_outputs(partition, departing.name)
             if not targets:
                 is_incomplete |= departing.is_responsive and _copy_to_stores(partition, departing.name)
                 continue
@@ -150,6 +154,17 @@ class Replicator:
             needs_copy = remaining_count == 1 and blob.size / TRANSFER_BYTES_PER_S < parts.checkpoints.turnover * work_s
         sources = [self._registry.workers[name].hello.blob_address for name in holders[:MAX_LISTED_SOURCES]]
         return (replace(blob.decode_files(), sources=sources), holders) if needs_copy else None
+
+
+def _retain_outputs(partition: Partition, worker: str) -> bool:
+    """Returns whether the stores have yet to retain an output that would be left with fewer than two holders."""
+    parts, replicas = partition.reactor.parts, partition.replicas
+    if not parts.retention.has_commands:
+        return False
+    holds = [hold for hold in replicas.list_holds(worker) if replicas.count_remaining_holders(*hold, worker) < 2]
+    movable = parts.retention.select_movable(parts.tasks.get_vertex(task) for task, _ in holds)
+    parts.retention.move_outputs(movable)
+    return bool(movable) or any(parts.tasks.states[parts.tasks.get_vertex(task)] == VERIFIED for task, _ in holds)
 
 
 def _copy_to_stores(partition: Partition, worker: str) -> bool:

@@ -152,6 +152,7 @@ class Scheduler:
                 case Pong():
                     registry.record_pong(worker, message)
                     self.tables.loads.record_disk_usage(name, message.disk_usage)
+                    self.tables.loads.record_disk_shortage(name, message.has_disk_shortage)
                     self.tables.speeds.record_transfers(name, message.speeds)
                     if message.is_idle:
                         self._reissue_unreported(name, message.sent_at)

@@ -1,17 +1,30 @@
-"""Checkpoints what draining workers hold of failed and cancelled jobs. Those have no owner, but `retry` needs it."""
+"""Copies what draining workers hold of failed and cancelled jobs. Those have no owner, but `retry` needs it."""
 
 import asyncio
 from array import array
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from forerun.blobs.protocol import compute_copy_timeout_s
 from forerun.concurrency import run_for_each, run_until_first
 from forerun.errors import ClusterUnavailableError, ForerunError
 from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
-from forerun.messages.worker import FromWorker, HandOverOutputs, HandoverProgress, ToWorker
+from forerun.messages.worker import (
+    FromWorker,
+    HandOverOutputs,
+    HandoverProgress,
+    PartitionKey,
+    Replicate,
+    Replicated,
+    ToWorker,
+)
 from forerun.outputs import FileSet, compute_output_digest
 from forerun.partition.checkpoints.table import MAX_CHECKPOINT_BLOBS, MAX_CHECKPOINT_BYTES
+from forerun.placement.replication import MAX_FAILED_REQUESTS
 from forerun.scheduler.core import Scheduler
 from forerun.sink.client import SinkClient
 from forerun.sink.formats import decode_batch_in_part
@@ -20,6 +33,12 @@ from forerun.sink.records import JobRecord
 PROGRESS_INTERVAL_S = 1.0
 
 _Requests = dict[str, HandOverOutputs]  # By worker.
+
+
+class _HeldOutput(NamedTuple):
+    partition: int
+    files: FileSet
+    checkpoint: Checkpoint
 
 
 class EndedJobHandover:
@@ -39,6 +58,7 @@ class EndedJobHandover:
         self._send_to_worker = send_to_worker
         self._tasks = tasks
         self._requests: dict[int, _Requests] = {}  # By job key, until they are answered.
+        self._replies: dict[tuple[str, PartitionKey], asyncio.Queue[Replicated]] = {}  # By target and partition.
 
     def record_requests(self, worker: str, messages: Sequence[FromWorker]) -> None:
         for message in messages:
@@ -47,6 +67,8 @@ class EndedJobHandover:
                     self._requests[key] = {}
                     self._tasks.create_task(self._serve_job(key))
                 self._requests[key][worker] = message
+            elif type(message) is Replicated and (replies := self._replies.get((worker, message.partition_key))):
+                replies.put_nowait(message)
 
     def _is_running(self, job_key: int) -> bool:
         return any(each.job.key == job_key for each in self._core.partitions.assignments.jobs)
@@ -79,37 +101,82 @@ class EndedJobHandover:
                 self._send_to_worker(worker, [HandoverProgress(job_key, is_complete)])
 
     async def _checkpoint_outputs(self, job_key: int, requests: _Requests) -> None:
-        """Offer each output to one store after another. What none takes is left to be recomputed."""
+        """Offer each output to one store after another until a majority has it, and otherwise to a worker too."""
         job = next((each for each in await self._sink.list_jobs() if each.key == job_key), None)
         if job is None or job.state == "succeeded":
             return
-        remaining = await self._list_checkpoints(job, requests)
+        remaining = await self._list_held_outputs(job, requests)
         listings = await self._send_checkpoints(job, {name: [] for name in self._store_names})
-        for shift in range(len(listings)):
-            names, listed = sorted(listings), set(array("i", b"".join(listings.values())))
-            remaining = [each for each in remaining if each.task not in listed]
-            shares: dict[str, list[Checkpoint]] = {name: [] for name in names}
-            for each in remaining:
-                shares[names[(each.task + shift) % len(names)]].append(each)
-            listings = await self._send_checkpoints(job, shares)
 
-    async def _list_checkpoints(self, job: JobRecord, requests: _Requests) -> list[Checkpoint]:
+        def select_underreplicated() -> list[_HeldOutput]:
+            counts = Counter(array("i", b"".join(listings.values())))
+            return [each for each in remaining if 2 * counts[each.checkpoint.task] <= len(self._store_names)]
+
+        for shift in range(len(listings)):
+            names = sorted(listings)
+            shares: dict[str, list[Checkpoint]] = {name: [] for name in names}
+            for _, _, checkpoint in select_underreplicated():
+                shares[names[(checkpoint.task + shift) % len(names)]].append(checkpoint)
+            listings = await self._send_checkpoints(job, shares)
+        remaining = select_underreplicated()
+        for partition in sorted({each.partition for each in remaining}):
+            outputs = [each for each in remaining if each.partition == partition]
+            await self._copy_to_workers(PartitionKey(job.key, partition), outputs)
+
+    async def _copy_to_workers(self, key: PartitionKey, outputs: list[_HeldOutput]) -> None:
+        """What no worker takes either is left to be recomputed."""
+        files, queue = (
+            {each.checkpoint.task: each.files for each in outputs},
+            deque(each.checkpoint for each in outputs),
+        )
+        failed_targets: set[str] = set()
+        while queue and len(failed_targets) < MAX_FAILED_REQUESTS:
+            usages = {
+                name: load.disk_usage
+                for name, load in self._core.tables.loads.by_name.items()
+                if load.worker.is_responsive
+                and not (load.worker.is_draining or load.is_disk_full or name in failed_targets)
+            }
+            if not usages:
+                return
+            target, batch = min(usages, key=usages.__getitem__), _take_batch(queue)
+            tasks = [each.task for each in batch]
+            request = Replicate(key, tasks, [replace(files[each.task], sources=each.sources) for each in batch])
+            if not await self._replicate_outputs(target, request):
+                failed_targets.add(target)
+                queue.extend(batch)
+
+    async def _replicate_outputs(self, target: str, request: Replicate) -> bool:
+        """Returns whether target holds all of them."""
+        byte_count = sum(file.size for output in request.outputs for file in output.files)
+        replies = self._replies[target, request.partition_key] = asyncio.Queue()
+        try:
+            self._send_to_worker(target, [request])
+            reply = await asyncio.wait_for(replies.get(), compute_copy_timeout_s(byte_count))
+        except (KeyError, TimeoutError):  # It has disconnected, or hangs.
+            return False
+        finally:
+            del self._replies[target, request.partition_key]
+        return request.tasks == [task for task, _, is_complete in reply.replicas if is_complete]
+
+    async def _list_held_outputs(self, job: JobRecord, requests: _Requests) -> list[_HeldOutput]:
         """Only the log says which outputs are committed. A worker may also hold those of superseded attempts."""
         sources = defaultdict(list)
         for name, request in requests.items():
             if worker := self._core.tables.registry.workers.get(name):
                 for replica in request.replicas:
                     sources[replica].append(worker.hello.blob_address)
-        tasks, checkpoints, retained_tasks = {task for task, _ in sources}, [], set()
-        for log in (await self._sink.read_logs(job, dict.fromkeys(range(job.partition_count), 0))).values():
+        tasks, held, retained_tasks = {task for task, _ in sources}, [], set()
+        for partition, log in (await self._sink.read_logs(job, dict.fromkeys(range(job.partition_count), 0))).items():
             for digest in log:
                 batch = await asyncio.to_thread(decode_batch_in_part, await self._sink.read_blob(digest), tasks)
                 retained_tasks.update(batch.stored)
+                retained_tasks.difference_update(batch.freed)
                 for task, output in zip(batch.tasks, batch.outputs, strict=True):
                     if isinstance(output, FileSet) and (holders := sources.get((task, compute_output_digest(output)))):
                         sizes = {file.digest: file.size for file in output.files if file.data is None}
-                        checkpoints.append(Checkpoint(task, sizes, holders))
-        return [each for each in checkpoints if each.task not in retained_tasks]
+                        held.append(_HeldOutput(partition, output, Checkpoint(task, sizes, holders)))
+        return [each for each in held if each.checkpoint.task not in retained_tasks]
 
     async def _send_checkpoints(self, job: JobRecord, shares: dict[str, list[Checkpoint]]) -> dict[str, bytes]:
         """Return HeldCheckpoints.tasks of each store that answers."""

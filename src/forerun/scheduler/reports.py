@@ -9,6 +9,7 @@ from forerun.partition.failures.retries import ATTEMPT_LIMITS, Site
 from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import Attempt
 from forerun.placement.executions import Execution
+from forerun.placement.loads import MAX_BLOCKED_CHECKS
 from forerun.placement.registry import LIVENESS_INTERVAL_S, Worker
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.scheduler.takeover import Takeover
@@ -24,7 +25,7 @@ def apply_report(
 ) -> int:
     """Returns the number of results and errors that were refused as superseded."""
     executions, reactor, name = tables.executions, partition.reactor, worker.name
-    stale_count = 0
+    stale_count, load = 0, tables.loads.by_name[name]
     if report.delayed:
         executions.delay_executions(name, report.delayed, now)
     if report.returned:
@@ -44,9 +45,11 @@ def apply_report(
         (execution,) = executions.end_executions(name, reactor.key, [failure])
         if execution is None:
             stale_count += 1
-        else:
+        elif not (report.disk_usage and reactor.parts.failures.await_space(execution, failure, load.is_freeing_space)):
             _record_worker_fault(tables, worker, execution.attempt, failure)
             reactor.accept_error(worker.site, execution, failure)
+            if load.blocked_check_count >= MAX_BLOCKED_CHECKS:
+                reactor.parts.failures.fail_for_space(execution.attempt, worker.site, failure)
     reactor.count_executions(report.started_count, stale_count)
     reactor.short_executions.record_executions(report.ended_count, report.busy_s, now)
     if report.transferred_bytes:

@@ -302,6 +302,7 @@ class SchedulerServer:
                 claim.generation,
                 append.index,
                 append.retained_digests,
+                append.freed_digests,
             )
         except ForerunError as error:
             logger.warning("partition %d of job %s cannot commit: %s", claim.partition, claim.job.id, error)

@@ -95,36 +95,51 @@ class _BackupWriter:
         self.summary = summary
         self._sink = sink
         self._directory = directory
+        self._intact_digests: set[bytes] = set()  # Of the job that is being saved.
 
     async def save_job(self, job: JobRecord, previous_digest: bytes | None) -> bytes:
         """Return the digest of the SavedJob."""
         directory, image = self._directory, await self._sink.get_job_image(job.id)
+        failure: BlobUnavailableError | None = None
         with suppress(DamagedBackupError):
             if previous_digest and (await asyncio.to_thread(directory.load_job, previous_digest))[0].image == image:
                 return previous_digest
-        longer_logs = await self._sink.read_log_entries(job, dict.fromkeys(range(job.partition_count), 0))
-        logs = [longer_logs[partition][:length] for partition, length in enumerate(image.log_lengths)]
-        entries = [entry for log in logs for entry in log]
-        await self._copy_blobs(list_direct_digests(job, entries))
-        try:
-            saved = image.assignment.job
-            await self._copy_blobs(await asyncio.to_thread(directory.list_indirect_digests, saved, entries))
-        except BlobUnavailableError:
-            if saved.state != "succeeded" == (await self._sink.get_job_image(job.id)).assignment.job.state:
-                return await self.save_job(job, previous_digest)  # The stores have freed its retained blobs.
-            raise
+        self._intact_digests.clear()
+        while True:
+            longer_logs = await self._sink.read_log_entries(job, dict.fromkeys(range(job.partition_count), 0))
+            logs = [longer_logs[partition][:length] for partition, length in enumerate(image.log_lengths)]
+            entries = [entry for log in logs for entry in log]
+            await self._copy_blobs(list_direct_digests(job, entries))
+            digests = await asyncio.to_thread(directory.list_retained_digests, image.assignment.job, logs)
+            if failure and digests.issuperset(failure.digests):
+                raise failure
+            try:
+                await self._copy_blobs(digests)
+                break
+            except BlobUnavailableError as error:  # The job may have freed a retained blob since the image.
+                failure, image = error, await self._sink.get_job_image(job.id)
+        await self._copy_blobs(await asyncio.to_thread(directory.list_indirect_digests, job, entries))
         segments = [await asyncio.to_thread(self._write_segments, log) for log in logs]
         return directory.write_blob(SAVED_JOB_FORMAT.encode(SavedJob(image, segments)))
 
     async def _copy_blobs(self, digests: Collection[bytes]) -> None:
-        directory = self._directory
-        missing = await asyncio.to_thread(lambda: [each for each in digests if not directory.is_blob_intact(each)])
+        directory, unchecked = self._directory, [each for each in digests if each not in self._intact_digests]
+        missing = await asyncio.to_thread(lambda: [each for each in unchecked if not directory.is_blob_intact(each)])
+        self._intact_digests.update(set(unchecked).difference(missing))
         for start in range(0, len(missing), _BLOBS_PER_FLUSH):
             paths = {directory.get_staging_path(digest): digest for digest in missing[start : start + _BLOBS_PER_FLUSH]}
-            await self._sink.blobs.download_blobs(paths)
-            self.summary.copied_blob_count += len(paths)
-            self.summary.copied_bytes += sum(path.stat().st_size for path in paths)
-            await asyncio.to_thread(directory.install_blobs, paths)
+            try:
+                await self._sink.blobs.download_blobs(paths)
+            except BlobUnavailableError:
+                await self._install_blobs({path: digest for path, digest in paths.items() if path.exists()})
+                raise
+            await self._install_blobs(paths)
+
+    async def _install_blobs(self, digests: dict[Path, bytes]) -> None:
+        self.summary.copied_blob_count += len(digests)
+        self.summary.copied_bytes += sum(path.stat().st_size for path in digests)
+        await asyncio.to_thread(self._directory.install_blobs, digests)
+        self._intact_digests.update(digests.values())
 
     def _write_segments(self, log: list[LogEntry]) -> list[Segment]:
         parts = {start: log[start : start + SEGMENT_LENGTH] for start in range(0, len(log), SEGMENT_LENGTH)}

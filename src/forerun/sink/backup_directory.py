@@ -17,6 +17,7 @@ from forerun.locks import hold_lock_file
 from forerun.sink.formats import SEGMENT_FORMAT, decode_published_list
 from forerun.sink.protocol import JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
+from forerun.sink.retained import RetainedBlobs
 
 _CHECKSUM_BYTES = 32
 _STAGING_PREFIX = ".unflushed-"
@@ -118,14 +119,20 @@ class BackupDirectory:
         return digest
 
     def list_indirect_digests(self, job: JobRecord, entries: list[LogEntry]) -> set[bytes]:
-        """Return the digests in the job's manifest and published lists, which must be present."""
+        """Return the digests in the job's manifest, and the published ones. Their lists must be present."""
         manifest = MANIFEST_FORMAT.decode(self._read_blob(job.manifest_digest))
         digests = set(manifest.list_blob_digests())
         for entry in entries:
             if entry.published_list_digest:
-                listed = decode_published_list(self._read_blob(entry.published_list_digest), job)
-                digests.update(listed.published, listed.retained)
+                digests.update(decode_published_list(self._read_blob(entry.published_list_digest), job).published)
         return digests
+
+    def list_retained_digests(self, job: JobRecord, logs: list[list[LogEntry]]) -> set[bytes]:
+        retained = RetainedBlobs()
+        for partition, log in enumerate(logs if job.state != "succeeded" else ()):
+            for digest in filter(None, (entry.published_list_digest for entry in log)):
+                retained.apply_list(partition, decode_published_list(self._read_blob(digest), job))
+        return set(retained.partitions)
 
     def load_logs(self, digest: bytes) -> tuple[SavedJob, list[list[LogEntry]]]:
         """Return a job and the log of each partition. Raises DamagedBackupError."""
@@ -142,6 +149,7 @@ class BackupDirectory:
         digests = {segment.digest for segments in saved.segments for segment in segments}
         entries = [entry for log in logs for entry in log]
         digests |= list_direct_digests(job, entries) | self.list_indirect_digests(job, entries)
+        digests |= self.list_retained_digests(job, logs)
         return saved, {each: self.check_blob(each) for each in digests}
 
     def _read_blob(self, digest: bytes) -> bytes:

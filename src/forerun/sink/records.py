@@ -134,6 +134,7 @@ class CommitBatch(Struct):
     reused_from: dict[str, list[int]] = {}  # Job id -> those of tasks that were executed and audited in that job.
     original_attempts: dict[int, int] = {}  # Reused task -> its attempt in that job, if it differs from attempts.
     stored: list[int] = []  # Retained tasks of this or an earlier entry. Version 3 has none.
+    freed: list[int] = []  # Tasks that are no longer retained, even if stored has them. Version 4 has none.
     unreproducible_steps: dict[int, tuple[int, int]] = {}  # Step index -> Step.explained_count and unexplained_count.
     omitted_inputs: dict[int, list[int]] = {}  # Task index in tasks -> the inputs that it ran without, in its order.
     # (task index, input): in this run, every attempt of the task omits input. The older key "omissions" is ignored.

@@ -15,6 +15,7 @@ from forerun.sink.client import SinkClient
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.protocol import JobVersion, LogEntry, Segment
 from forerun.sink.records import JobRecord
+from forerun.sink.retained import RetainedBlobFollower
 
 _JobWithLogs = tuple[JobRecord, list[list[LogEntry]]]
 
@@ -105,7 +106,7 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
     _, retained = await asyncio.to_thread(directory.load_job, digest)
     # Only what the job refers to even after its success may enter the submission bucket, which outlasts that.
     entries = [entry for log in logs for entry in log]
-    digests = await asyncio.to_thread(directory.list_indirect_digests, replace(job, state="succeeded"), entries)
+    digests = await asyncio.to_thread(directory.list_indirect_digests, job, entries)
     entry_digests = digests | list_direct_digests(job, entries)
     blobs = {
         each: retained.pop(each) for each in entry_digests.union(each.digest for log in saved.segments for each in log)
@@ -121,6 +122,7 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
             existing_logs = list((await sink.read_log_entries(existing, start_indices)).values())
             if _is_extension((existing, existing_logs), (job, logs)):
                 if existing.state != "succeeded":
+                    retained = {each: retained[each] for each in await _select_unfreed(sink, existing, list(retained))}
                     is_written |= await sink.blobs.restore_lost_blobs(existing, retained, are_retained=True)
                 # Its log is readable, so it needs none of the saved segments.
                 referenced = {each: blobs[each] for each in entry_digests}
@@ -139,6 +141,13 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
             await sink.blobs.restore_lost_blobs(replace(job, key=0), retained, are_retained=True)
             await sink.restore_job(image, saved.segments, blobs, replaced, retained)
         is_written = True
+
+
+async def _select_unfreed(sink: SinkClient, job: JobRecord, digests: list[bytes]) -> list[bytes]:
+    async def read_blobs(listed: list[bytes]) -> list[bytes]:
+        return list(map((await sink.blobs.read_blobs(listed)).__getitem__, listed))
+
+    return digests and await RetainedBlobFollower(sink.read_log_entries, read_blobs).select_unfreed(job, digests)
 
 
 def _encode_segments(

@@ -20,6 +20,8 @@ from forerun.sink.blob_protocol import (
     get_owning_bucket,
     get_parent_bucket,
     get_result_bucket,
+    get_retained_bucket,
+    get_staging_bucket,
 )
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
@@ -62,6 +64,7 @@ class Maintenance:
         self._incomplete_keys: set[int] = set()  # Of the jobs that run, or whose blobs may not all be here.
         self._pool = pool
         self._excluded_stores = excluded_stores
+        self._renewal_lock = asyncio.Lock()  # The replica must get the incarnation that was registered last.
         self._collection_requested = asyncio.Event()
         self._next_collection = asyncio.Event()  # Set once a collection that has not begun yet has ended.
         self._stale_buckets: set[str] = set()  # Their jobs must be repaired from the start.
@@ -154,9 +157,10 @@ class Maintenance:
         """Retry until the outcome is known, because the current incarnation may have been revoked."""
         while True:
             with self._record_errors():
-                incarnation = await self._catalog.register_incarnation(self._replica.name)
-                if self._replica.incarnation is not None:
-                    self._replica.incarnation = incarnation
+                async with self._renewal_lock:
+                    incarnation = await self._catalog.register_incarnation(self._replica.name)
+                    if self._replica.incarnation is not None:
+                        self._replica.incarnation = incarnation
                 return
             await asyncio.sleep(_CATCH_UP_RETRY_INTERVAL_S)
 
@@ -245,8 +249,9 @@ class Maintenance:
         if bucket not in self._cursors:
             await self._storage.create_bucket(bucket)
             self._cursors[bucket] = ReferenceCursor(self._catalog, self._replica.read_blobs)
+        await self._delete_freed_blobs(job)  # The repair may need the space.
         is_loss_confirmed = has_ended and self._fingerprints.get(bucket) == fingerprint + _LOSS_MARKER
-        repair_blobs = partial(self._repair_blobs, job, is_loss_confirmed)
+        repair_blobs = partial(self._repair_blobs, job, self._cursors[bucket], is_loss_confirmed)
         await self._cursors[bucket].visit_new_references(job, sealed_digests, repair_blobs)
         is_damaged = any(map(self._storage.damage.is_repair_requested, (bucket, get_parent_bucket(bucket))))
         if has_ended and not is_damaged:
@@ -254,8 +259,29 @@ class Maintenance:
             await self._storage.write_fingerprint(bucket, fingerprint)
             self._fingerprints[bucket] = fingerprint
 
+    async def _delete_freed_blobs(self, job: JobRecord) -> None:
+        bucket = get_result_bucket(job)
+        retained = self._cursors[bucket].retained
+        buckets = await self._storage.select_existing_buckets([get_retained_bucket(bucket), get_staging_bucket(bucket)])
+        if not ((buckets or bucket in self._lost_digests) and await retained.apply_new_entries(job)):
+            return
+        freed = retained.freed_digests.copy()
+        if present := freed.difference(await self._storage.find_missing_digests(get_retained_bucket(bucket), freed)):
+            # An entry that retains one of them again is visible after the fence, or needs a new pull. A store that is
+            # catching up has passed its fence.
+            with self._storage.delay_adoption(get_retained_bucket(bucket)):
+                if self._replica.incarnation is not None:
+                    await self._renew_incarnation()
+                if not await retained.apply_new_entries(job):
+                    return
+                for name in buckets:
+                    await self._storage.delete_blobs(name, present & retained.freed_digests)
+        retained.freed_digests -= freed
+        if lost := self._lost_digests.pop(bucket, set()) - freed:
+            self._lost_digests[bucket] = lost
+
     async def _repair_blobs(
-        self, job: JobRecord, is_loss_confirmed: bool, bucket: str, digests: list[bytes]
+        self, job: JobRecord, cursor: ReferenceCursor, is_loss_confirmed: bool, bucket: str, digests: list[bytes]
     ) -> set[bytes]:
         missing = await self._storage.find_missing_digests(bucket, digests)
         if not missing:
@@ -266,8 +292,9 @@ class Maintenance:
         if lost:
             if not is_loss_confirmed:  # Waiting for an absent store a second time would only stop the cluster.
                 await self._confirm_loss(job, lost)
-            if bucket != get_owning_bucket(bucket) and await self._has_succeeded(job):
-                return set()
+            if bucket != get_owning_bucket(bucket):
+                lost = [] if await self._has_succeeded(job) else await cursor.retained.select_unfreed(job, lost)
+        if lost:
             logger.error("no store holds %d blobs of job %r, such as %s", len(lost), job.id, lost[0].hex())
             self._lost_digests[get_result_bucket(job)].update(lost)
         return set(lost)

@@ -13,13 +13,13 @@ from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.job_ids import check_job_id
 from forerun.sink.protocol import AppendBatch, FindPreviousJob, JobImage, JobProgress, LogEntry, RestoreJob, Segment
 from forerun.sink.records import Assignment, JobRecord, Ownership, PartitionSummary, PinSet
+from forerun.sink.retained import BlobLoader
 from forerun.store import commands, tables
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements, ChangeReader, RetainedJob
 from forerun.store.etcd.client import MAX_VALUE_BYTES
 from forerun.store.job_follower import JobFollower
 from forerun.store.ordering.replication import ReplicatedRecords
 from forerun.store.ordering.table import RecordReader
-from forerun.store.references import BlobLoader
 from forerun.store.tool_pins import export_pin_sets
 
 T = TypeVar("T")

@@ -1,6 +1,7 @@
 """Enumerates the blobs that a job refers to, in bounded batches."""
 
 from collections.abc import Awaitable, Callable
+from functools import cached_property
 
 from msgspec.structs import astuple
 
@@ -10,13 +11,11 @@ from forerun.sink.blob_protocol import get_result_bucket, get_retained_bucket, g
 from forerun.sink.formats import decode_published_list
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import JobRecord
+from forerun.sink.retained import LISTS_PER_READ, BlobLoader, RetainedBlobFollower
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Catalog
 
 # Takes a bucket and digests that belong in it. Returns those that no store holds.
 Visitor = Callable[[str, list[bytes]], Awaitable[set[bytes]]]
-BlobLoader = Callable[[list[bytes]], Awaitable[list[bytes]]]
-
-_LISTS_PER_READ = 256
 
 
 class ReferenceCursor:
@@ -27,6 +26,10 @@ class ReferenceCursor:
         self._read_blobs = read_blobs
         self._visited_sealed_digests: set[bytes] = set()
         self._log_lengths: dict[int, int] = {}  # Empty until the submission has been visited.
+
+    @cached_property
+    def retained(self) -> RetainedBlobFollower:
+        return RetainedBlobFollower(self._catalog.read_logs, self._read_blobs, MAX_PAGE_ENTRIES)
 
     async def visit_new_references(self, job: JobRecord, sealed_digests: list[bytes], visit: Visitor) -> None:
         """Advance to the end of the logs. After an error, the next call repeats the batch that had it."""
@@ -56,8 +59,8 @@ class ReferenceCursor:
         bucket = get_result_bucket(job)
         list_digests = [entry.published_list_digest for entry in entries if entry.published_list_digest]
         lost = await visit(bucket, [digest for entry in entries for digest in astuple(entry) if digest])
-        for batch in split_batches((digest for digest in list_digests if digest not in lost), _LISTS_PER_READ):
+        for batch in split_batches((digest for digest in list_digests if digest not in lost), LISTS_PER_READ):
             lists = [decode_published_list(data, job) for data in await self._read_blobs(batch)]
             await visit(bucket, [digest for each in lists for digest in each.published])
             if retained := [digest for each in lists for digest in each.retained]:
-                await visit(get_retained_bucket(bucket), retained)
+                await visit(get_retained_bucket(bucket), await self.retained.select_unfreed(job, retained))

@@ -23,6 +23,7 @@ from forerun.sink.blob_protocol import (
     UPLOAD_LIST_FORMAT,
     BlobSet,
     MissingUploadError,
+    StoreFullError,
     get_parent_bucket,
     get_retained_bucket,
     get_staging_bucket,
@@ -117,8 +118,13 @@ class Replica:
         if incarnation is None:
             raise ClusterUnavailableError("the store has not caught up")
         async with self.open_bucket(bucket):
-            if blobs.inline:
+            try:
                 await self._write_inline_blobs(bucket, blobs)
+            except StoreFullError:  # Only log entries free retained blobs.
+                retained_buckets = [get_retained_bucket(bucket), get_staging_bucket(bucket)]
+                if not (is_result_bucket(bucket) and await self._storage.select_existing_buckets(retained_buckets)):
+                    raise
+                await self._storage.write_into_reserve(bucket, blobs.inline)
             await self._require_uploads(bucket, blobs.uploaded + blobs.upload_lists)
             for digest in blobs.upload_lists:
                 await self._require_uploads(bucket, UPLOAD_LIST_FORMAT.decode((await self.read_blobs([digest]))[0]))

@@ -95,6 +95,10 @@ class DiskSpace:
         """Raise StoreFullError if the reserve is in use, as it may be after a temporary file was written."""
         await self._require_bytes(0, is_result)
 
+    async def check_reserved_write(self, byte_count: int) -> None:
+        """Raise StoreFullError unless a write of byte_count bytes leaves half of the reserve."""
+        await self._require_bytes(self._pending_bytes + byte_count - self._reserve_bytes // 2, is_result=True)
+
     @asynccontextmanager
     async def admit_write(self, byte_count: int, is_result: bool = False) -> AsyncIterator[None]:
         """Enter only if byte_count bytes fit beside the writes in progress. Raises StoreFullError."""

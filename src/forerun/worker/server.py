@@ -177,6 +177,9 @@ class WorkerServer:
     def get_disk_usage(self) -> float:
         return self._executor.get_disk_usage()
 
+    def has_disk_shortage(self) -> bool:
+        return self._executor.holds.has_disk_shortage()
+
     def take_transferred_bytes(self, key: PartitionKey) -> int:
         return self._executor.take_transferred_bytes(key)
 

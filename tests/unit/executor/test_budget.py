@@ -102,17 +102,17 @@ def test_failed_job_is_released_only_when_space_is_short(harness):
         assert worker.executor.holds.list_job_keys() == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No scheduler learns of a refused allocation")
-def test_disk_with_held_outputs_is_reported_as_full_after_a_command_did_not_fit(harness):
+def test_disk_with_held_outputs_reports_a_shortage_after_a_command_did_not_fit(harness):
     worker = harness.start_worker(disk_mb=10)
     produce_output(worker, 1)
+    assert not worker.executor.holds.has_disk_shortage()
 
     with pytest.raises(DiskSpaceError):
         worker.run_command("echo 'No space left on device' >&2; exit 1")
 
-    assert worker.executor.get_disk_usage() == 1
+    assert worker.executor.holds.has_disk_shortage()
     harness.call(worker.executor.release_job, JOB_KEY)
-    assert worker.executor.get_disk_usage() == 0
+    assert not worker.executor.holds.has_disk_shortage()
 
 
 def test_inputs_are_prefetched_only_while_the_budget_has_room(harness):

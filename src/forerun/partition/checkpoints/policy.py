@@ -7,9 +7,11 @@ from forerun.job.format.graph import COMMAND_FLAG
 from forerun.lineage.tasks import COMMITTED, WAITING, TaskTable
 from forerun.partition.checkpoints.redo import RedoCosts
 from forerun.partition.checkpoints.table import CheckpointTable
+from forerun.partition.commit.freeing import RetainedOutputs
 from forerun.partition.edges.exports import Exports
 from forerun.partition.edges.imports import Imports
 from forerun.partition.interfaces import Fleet, Replicas
+from forerun.partition.state.needs import LISTED_PER_VISIT, MIN_INTERVAL_PER_VISIT_S, find_unneeded
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
 
@@ -20,8 +22,6 @@ MAX_AWAITED_FAILURES = 3  # After that many failed copies of an output, no drain
 MAX_BACKOFF_EXPONENT = 6
 SECONDS_PER_DAY = 86_400  # A command's time zone is UTC.
 REVIEW_INTERVAL_S = 0.25
-LISTED_PER_VISIT = 10  # Listing this many tasks takes as long as visiting one.
-MIN_INTERVAL_PER_VISIT_S = 0.00005  # Keeps the search for unneeded checkpoints to a few percent of a core.
 
 
 class CheckpointPolicy:
@@ -38,6 +38,7 @@ class CheckpointPolicy:
         previous_turnover: float,
         tasks: TaskTable,
         outputs: OutputTable,
+        retained: RetainedOutputs,
         exports: Exports,
         imports: Imports,
         table: CheckpointTable,
@@ -53,6 +54,7 @@ class CheckpointPolicy:
         self._previous_turnover = previous_turnover
         self._tasks = tasks
         self._outputs = outputs
+        self._retained = retained
         self._redo_costs = redo_costs
         self._statistics = statistics
         self._replicas = replicas
@@ -151,19 +153,11 @@ class CheckpointPolicy:
         exported, own = self._exports.collect_unretired(), np.flatnonzero(store_numbers).tolist()
         vertices = np.array([*own, *self._imports.list_unretired()], np.int32)
         candidates = set(vertices[outputs.reference_counts[vertices] == 0].tolist()) - exported
-        # Find the descendants that would be recomputed from the candidates, and go back from the referenced ones.
-        queue, descendants, needed = list(candidates), set(), list[int]()
-        for vertex in queue:
-            for consumer in tasks.get_consumers(vertex):
-                if consumer not in descendants and not outputs.is_stored(consumer):
-                    descendants.add(consumer)
-                    is_needed = outputs.reference_counts[consumer] or tasks.states[consumer] != COMMITTED
-                    (needed if is_needed else queue).append(consumer)
-        unneeded = set(queue)
-        for vertex in needed:
-            inputs = unneeded.intersection(tasks.get_inputs(vertex))
-            unneeded -= inputs
-            needed += inputs & descendants
-        self.table.drop_checkpoints([vertex for vertex in own if vertex in unneeded])
+
+        def is_needed(vertex: int) -> bool:
+            return bool(outputs.reference_counts[vertex]) or tasks.states[vertex] != COMMITTED
+
+        unneeded, visit_count = find_unneeded(tasks, candidates, outputs.is_stored, is_needed)
+        self.table.drop_checkpoints([each for each in own if each in unneeded or self._retained.is_durable(each)])
         self._imports.retire_inputs(unneeded)
-        return len(queue) + len(needed) + (len(vertices) + len(exported)) // LISTED_PER_VISIT
+        return visit_count + (len(vertices) + len(exported)) // LISTED_PER_VISIT

@@ -18,6 +18,7 @@ from forerun.partition.takeover.replay import ReplayedLog
 MAX_CHECKPOINT_BLOBS = 1024  # A request ends with the output that takes it above this or the next limit.
 MAX_CHECKPOINT_BYTES = 64 << 20
 SLOW_REPLY_S = 5.0  # A store whose reply takes longer counts as absent meanwhile.
+MAX_STORE_WAIT_S = 600.0  # For an absent store that may have the only copy. `retry` waits again.
 LISTING_POLL_INTERVAL_S = 1.0  # Of every store that has had a request.
 
 
@@ -77,6 +78,14 @@ class CheckpointTable:
     def max_free_bytes(self) -> float:
         return max([store.free_bytes for store in self._stores if store.absent_since is None], default=inf)
 
+    @property
+    def min_free_bytes(self) -> float:
+        return min([store.free_bytes for store in self._stores if store.absent_since is None], default=0)
+
+    @property
+    def has_absent_store(self) -> bool:
+        return any(store.absent_since is not None for store in self._stores)
+
     def query_available_bytes(self) -> int | None:
         """Return the space of the median store. Until one has answered, ask them and return None."""
         if answers := [store.available_bytes for store in self._stores if store.available_bytes is not None]:
@@ -112,8 +121,16 @@ class CheckpointTable:
         self._outputs.mark_checkpointed(vertex, is_readable=False)
 
     def may_hold_output(self, vertex: int) -> bool:
-        """Return whether a store has listed a checkpoint of the committed task, or has yet to answer this owner."""
-        return bool(self.store_numbers[vertex]) or vertex in self._logged_files
+        """Return whether a store has listed a checkpoint of the committed task, or has yet to answer this owner.
+
+        A store that has been absent for MAX_STORE_WAIT_S does not count, so that the job ends without it.
+        """
+        number, deadline = self.store_numbers[vertex], self._instructions.get_time() - MAX_STORE_WAIT_S
+        return any(
+            store.absent_since is None or store.absent_since > deadline
+            for store in self._stores
+            if store.number == number or (vertex in self._logged_files and not store.is_listed)
+        )
 
     def bypass_checkpoint(self, vertex: int) -> None:
         """Neither offer nor await the checkpoint, so that its output is recomputed. It stays on its store."""
@@ -192,9 +209,8 @@ class CheckpointTable:
                 self._outputs.store_output(vertex, self._logged_files[vertex])
             if not self._outputs.is_committed_blob(vertex):
                 store.dropped.append(vertex)
-            else:
-                if number := self.store_numbers.item(vertex):  # Only the copy that was just listed is known to exist.
-                    self._stores[number - 1].dropped.append(vertex)
+            # A second copy stays while the output is needed, because a drop of the first one may still be in transit.
+            elif not (number := self.store_numbers.item(vertex)) or self._stores[number - 1].absent_since is not None:
                 self._bypassed.discard(vertex)
                 self.store_numbers[vertex], self.has_checkpoints = store.number, True
                 store.unconfirmed.add(vertex)
@@ -207,7 +223,8 @@ class CheckpointTable:
         vertices = np.fromiter(sizes, np.int32)
         is_stored = self.store_numbers[vertices] > 0
         self.failure_counts[vertices] = np.where(is_stored, 0, self.failure_counts[vertices].clip(0, 254) + 1)
-        self._statistics.add_counts(checkpointed_bytes=int(np.fromiter(sizes.values(), np.int64)[is_stored].sum()))
+        is_new = is_stored & (self._outputs.unpublished_bytes[vertices] > 0)  # Its retention has counted any other.
+        self._statistics.add_counts(checkpointed_bytes=int(np.fromiter(sizes.values(), np.int64)[is_new].sum()))
 
     def _forget_checkpoints(self, vertices: list[int]) -> None:
         self.store_numbers[vertices] = 0

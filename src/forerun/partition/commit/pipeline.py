@@ -12,6 +12,7 @@ from forerun.costs.estimates import CostEstimates
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.lineage.tasks import COMMITTED, VERIFIED, TaskTable
 from forerun.outputs import Output
+from forerun.partition.commit.freeing import RetainedOutputs
 from forerun.partition.commit.groups import GroupCounter, encode_task_bitmap
 from forerun.partition.edges.exports import Exports
 from forerun.partition.failures.omissions import Omissions
@@ -46,6 +47,7 @@ class CommitPipeline:
         log: ReplayedLog,
         tasks: TaskTable,
         outputs: OutputTable,
+        retained: RetainedOutputs,
         exports: Exports,
         omissions: Omissions,
         statistics: Statistics,
@@ -62,6 +64,7 @@ class CommitPipeline:
         self._claim = claim
         self._tasks = tasks
         self._outputs = outputs
+        self._retained = retained
         self._exports = exports
         self._omissions = omissions
         self._statistics = statistics
@@ -156,6 +159,7 @@ class CommitPipeline:
         if self.in_flight is not None:
             return False
         has_unlogged_recovery = self._statistics.has_unlogged_recovery or self._outputs.has_unlogged_retained
+        has_unlogged_recovery |= self._retained.has_obsolete_outputs
         if self._is_settlement_recorded:  # Other partitions may still need its outputs.
             return has_unlogged_recovery
         if self._is_urgent or self._omissions.unlogged or now >= self.launches.first_launched_at + MAX_LINGER_S:
@@ -185,7 +189,9 @@ class CommitPipeline:
         if not has_later_retained:  # A failed job takes no further entry.
             self._is_settlement_recorded = self.count_unsettled() == len(attempts) + len(self._failures)
         stored = list(map(self._tasks.get_task, retained))
-        batch = self.in_flight = replace(self._build_batch(attempts, vertices, values, domains), stored=stored)
+        batch = replace(self._build_batch(attempts, vertices, values, domains), stored=stored)
+        freed, freed_digests = self._retained.prepare_entry(batch, self._is_settlement_recorded, now)
+        batch = self.in_flight = replace(batch, freed=freed)
         self._statistics.add_counts(
             command_count=len(batch.commands), reused_count=sum(map(len, batch.reused_from.values()))
         )
@@ -213,7 +219,9 @@ class CommitPipeline:
             summary = replace(summary, committed_tasks=bitmap if len(bitmap) <= MAX_BITMAP_BYTES else b"")
         published = {digest: location for each in blobs.values() for digest, location in each.items()}
         index, retained_digests = self._indexer.add_batch(batch), self._outputs.select_retained_digests(blobs)
-        self._instructions.append_batch(Append(self._log_length, batch, summary, published, index, retained_digests))
+        self._instructions.append_batch(
+            Append(self._log_length, batch, summary, published, index, retained_digests, freed_digests)
+        )
 
     def _list_next_attempts(self) -> list[Attempt | int]:
         entries = self._verified[:MAX_BATCH_TASKS]

@@ -73,18 +73,18 @@ class Publisher:
         self._withheld = [attempt for attempt in withheld if attempt.vertex in self._recovery.missing]
         return [attempt.vertex for attempt in withheld if attempt.vertex not in self._recovery.missing]
 
-    def start_batches(self) -> None:
+    def start_batches(self, max_batch_bytes: int) -> None:
         while self._queue and len(self._in_flight) < MAX_PUBLICATIONS_IN_FLIGHT:
-            if batch := self._take_batch():
+            if batch := self._take_batch(max_batch_bytes):
                 self._in_flight[batch_id := next(self._batch_ids)] = batch
                 blobs = {digest: location for each in batch.values() for digest, location in each.items()}
                 retained = self._outputs.select_retained_digests({each.vertex: batch[each] for each in batch})
                 self._instructions.publish_blobs(batch_id, blobs, retained)
 
-    def _take_batch(self) -> dict[Attempt, PublishedBlobs]:
+    def _take_batch(self, max_bytes: int) -> dict[Attempt, PublishedBlobs]:
         batch = {}
         blob_count = byte_count = 0
-        while self._queue and blob_count < MAX_PUBLICATION_BLOBS and byte_count < MAX_PUBLICATION_BYTES:
+        while self._queue and blob_count < MAX_PUBLICATION_BLOBS and byte_count < max_bytes:
             attempt = self._queue.popleft()
             if attempt.phase == CLOSED:
                 continue

@@ -1,10 +1,20 @@
 """Decides which irreplaceable outputs fit the stores, and retains those that were verified earlier."""
 
+from collections import Counter
+from collections.abc import Iterable
+
 import numpy as np
 
+from forerun.job.format.graph import COMMAND_FLAG, PUBLISH_FLAG
 from forerun.lineage.tasks import COMMITTED, VERIFIED, TaskTable
+from forerun.partition.checkpoints.policy import MAX_AWAITED_FAILURES
 from forerun.partition.checkpoints.table import CheckpointTable
-from forerun.partition.commit.publication import MAX_PUBLICATION_BLOBS, MAX_PUBLICATION_BYTES
+from forerun.partition.commit.freeing import RetainedOutputs
+from forerun.partition.commit.publication import (
+    MAX_PUBLICATION_BLOBS,
+    MAX_PUBLICATION_BYTES,
+    MAX_PUBLICATIONS_IN_FLIGHT,
+)
 from forerun.partition.edges.exports import Exports
 from forerun.partition.interfaces import Instructions, PublishedBlobs
 from forerun.partition.state.attempts import CLOSED, Attempt
@@ -15,7 +25,7 @@ from forerun.sink.records import CommitBatch
 
 RETENTION_BATCH_ID = -1  # The Publisher's ids start at 0.
 PASS_INTERVAL_S = 1.0
-MAX_SPACE_FRACTION = 0.5  # Of the available space. Only the job's success frees it, and its results need the rest.
+MAX_SPACE_FRACTION = 0.5  # Of the available space. The job's results need the rest.
 
 
 class OutputRetention:
@@ -28,6 +38,7 @@ class OutputRetention:
         tasks: TaskTable,
         steps: StepTable,
         outputs: OutputTable,
+        retained: RetainedOutputs,
         exports: Exports,
         checkpoints: CheckpointTable,
         statistics: Statistics,
@@ -36,11 +47,14 @@ class OutputRetention:
         # During the first pass for a step. So no entry names the step while its available outputs are unprotected.
         self.delays_commits = False
         self.released_exports: list[int] = []  # The irreplaceable tasks that other partitions have consumed.
+        self.has_commands = bool((np.frombuffer(tasks.flags, np.uint8, tasks.task_count) & COMMAND_FLAG).any())
         self._space_fraction = MAX_SPACE_FRACTION / partition_count
         self._exports = exports
         self._checkpoints = checkpoints
-        self._admitted: set[int] = set()
-        self._admitted_bytes = 0
+        self._retained = retained
+        self._admitted = {vertex: blob.size for vertex, blob in retained.blobs.items()}
+        self._admitted_bytes = self._inherited_bytes = retained.size_bytes
+        self._max_available_bytes = 0
         self.deferred: list[Attempt] = []
         self._released_imports: set[int] = set()  # Task indices.
         self._tasks = tasks
@@ -51,6 +65,9 @@ class OutputRetention:
         # Earlier releases committed a reused result that only workers held.
         reused = (task - tasks.first_task for each in batches for group in each.reused_from.values() for task in group)
         self._pending = {vertex for vertex in reused if outputs.unpublished_bytes[vertex]}
+        self._moving: set[int] = set()  # Admitted outputs whose workers are about to give them up.
+        self._failed_move_counts = Counter[int]()
+        self._has_evictions = False  # A checkpoint may then be an only copy, which a move must not displace.
         self._queue: list[int] = []  # The rest of the present pass.
         self._in_flight: dict[int, PublishedBlobs] = {}  # By vertex.
         self._visited_step_count = 0
@@ -69,12 +86,73 @@ class OutputRetention:
 
     def admit_output(self, vertex: int) -> bool:
         """Return whether the stores have space to retain the output."""
-        if vertex not in self._admitted and (blob := self._outputs.find_blob(vertex)):
-            available_bytes = self._checkpoints.query_available_bytes() or 0
-            if self._admitted_bytes + blob.size <= self._space_fraction * available_bytes:
-                self._admitted.add(vertex)
-                self._admitted_bytes += blob.size
+        blob = self._outputs.find_blob(vertex)
+        if vertex not in self._admitted and blob and blob.size <= self._compute_admissible_bytes():
+            self._admitted[vertex] = blob.size
+            self._admitted_bytes += blob.size
         return vertex in self._admitted
+
+    def _compute_admissible_bytes(self) -> float:
+        """The share is of the space without the retained outputs. The stores' last answer may not reflect them yet."""
+        available_bytes = self._checkpoints.query_available_bytes() or 0
+        self._max_available_bytes = max(self._max_available_bytes, available_bytes + self._inherited_bytes)
+        total_bytes = min(available_bytes + self._retained.size_bytes, self._max_available_bytes)
+        return self._space_fraction * total_bytes - self._admitted_bytes
+
+    def record_entry(self, batch: CommitBatch) -> None:
+        self._admitted_bytes -= sum(self._admitted.pop(self._tasks.get_vertex(task), 0) for task in batch.freed)
+
+    def get_batch_limit_bytes(self) -> int:
+        """A batch of results commits, and so frees its retained inputs, only if all of it fits the stores."""
+        available_bytes = self._checkpoints.query_available_bytes() if self._admitted else None
+        if available_bytes is None:
+            return MAX_PUBLICATION_BYTES
+        return min(max(available_bytes // (2 * MAX_PUBLICATIONS_IN_FLIGHT), 1), MAX_PUBLICATION_BYTES)
+
+    def is_unprotected(self, vertex: int) -> bool:
+        """Return whether an own command's output, which may hold a date, is only on workers and in a checkpoint."""
+        is_command = vertex < self._tasks.task_count and self._tasks.flags[vertex] & COMMAND_FLAG
+        return bool(is_command and self._outputs.find_blob(vertex)) and not self._retained.is_durable(vertex)
+
+    def select_movable(self, vertices: Iterable[int]) -> list[int]:
+        """Return the committed, needed and unprotected outputs that the stores may be able to retain."""
+        outputs, states = self._outputs, self._tasks.states
+        needed = [each for each in vertices if states[each] == COMMITTED and outputs.reference_counts[each]]
+        needed = [each for each in needed if self.is_unprotected(each) and not self._tasks.flags[each] & PUBLISH_FLAG]
+        if not needed or self._checkpoints.query_available_bytes() is None:
+            return needed
+        max_bytes = self._compute_movable_bytes()
+
+        def is_movable(vertex: int) -> bool:
+            has_space = vertex in self._admitted or outputs.unpublished_bytes[vertex] <= max_bytes
+            return (
+                has_space and self._failed_move_counts[vertex] < MAX_AWAITED_FAILURES and outputs.is_available(vertex)
+            )
+
+        return [] if self._is_blocked() else list(filter(is_movable, needed))
+
+    def move_outputs(self, movable: list[int]) -> None:
+        if not movable or self._checkpoints.query_available_bytes() is None:
+            return
+        for vertex in movable:
+            has_space = self._outputs.unpublished_bytes[vertex] <= self._compute_movable_bytes()
+            if (has_space or vertex in self._admitted) and self.admit_output(vertex):
+                self._moving.add(vertex)
+
+    def record_eviction(self) -> None:
+        self._has_evictions = True
+
+    def _compute_movable_bytes(self) -> float:
+        if not self._has_evictions:
+            return self._compute_admissible_bytes()
+        unlogged_bytes = self._admitted_bytes - self._retained.size_bytes
+        return min(self._compute_admissible_bytes(), self._checkpoints.min_free_bytes - unlogged_bytes)
+
+    def _is_blocked(self) -> bool:
+        """Return whether others have filled the stores since the batch in flight was admitted."""
+        return bool(self._in_flight) and (self._checkpoints.query_available_bytes() or 0) < max(
+            size for blobs in self._in_flight.values() for size, _ in blobs.values()
+        )
 
     def add_released_imports(self, tasks: list[int]) -> None:
         """Apply another partition's released_exports."""
@@ -96,7 +174,7 @@ class OutputRetention:
             is_selected = np.isin(states, (VERIFIED, COMMITTED)) & np.isin(self._steps.indices, new_indices)
             self._pending.update(np.flatnonzero(is_selected).tolist())
             self._queue, self.delays_commits = sorted(self._pending), True
-        if self._in_flight or not (self._pending or self.delays_commits):
+        if self._in_flight or not (self._pending or self._moving or self.delays_commits):
             return
         if self._pending and self._checkpoints.query_available_bytes() is None:
             return
@@ -104,18 +182,41 @@ class OutputRetention:
         if not (self._queue or self.delays_commits) and now >= self._next_pass_at:
             self._queue, self._next_pass_at = sorted(self._pending), now + PASS_INTERVAL_S
         self._in_flight = self._take_batch()
+        if not self._in_flight:
+            self.delays_commits, self._in_flight = False, self._take_moves()
         if blobs := {digest: location for each in self._in_flight.values() for digest, location in each.items()}:
             self._instructions.publish_blobs(RETENTION_BATCH_ID, blobs, frozenset(blobs))
-        else:
-            self.delays_commits = False
 
     def end_batch(self, unavailable_digests: list[bytes]) -> None:
         batch, self._in_flight, unavailable = self._in_flight, {}, set(unavailable_digests)
         for vertex, blobs in batch.items():
             if unavailable.isdisjoint(blobs) and (blob := self._outputs.find_blob(vertex)):
                 self._outputs.mark_retained(vertex)
-                self._statistics.add_counts(checkpointed_bytes=blob.size)
+                self._statistics.add_counts(
+                    checkpointed_bytes=0 if self._checkpoints.store_numbers[vertex] else blob.size
+                )
+            else:
+                self._failed_move_counts[vertex] += 1
+                self._cancel_admission(vertex)
+        self._moving.difference_update(batch)
         self.start_batch()
+
+    def _cancel_admission(self, vertex: int) -> None:
+        if not self._outputs.is_published(vertex):
+            self._admitted_bytes -= self._admitted.pop(vertex, 0)
+
+    def _take_moves(self) -> dict[int, PublishedBlobs]:
+        outputs, batch = self._outputs, {}
+        blob_count = byte_count = 0
+        while self._moving and blob_count < MAX_PUBLICATION_BLOBS and byte_count < MAX_PUBLICATION_BYTES:
+            blob = outputs.find_blob(vertex := self._moving.pop())
+            if blob and outputs.reference_counts[vertex] and not outputs.is_published(vertex):
+                batch[vertex] = outputs.locate_blobs(vertex)
+                blob_count += len(batch[vertex])
+                byte_count += blob.size
+            else:
+                self._cancel_admission(vertex)
+        return batch
 
     def _take_batch(self) -> dict[int, PublishedBlobs]:
         outputs, batch = self._outputs, {}

@@ -8,6 +8,8 @@ from forerun.messages.peer import (
     Envelope,
     Missing,
     NotLoaded,
+    ObsolescenceQuery,
+    Obsolete,
     Outputs,
     RemoteOutput,
     RequestsEnded,
@@ -49,6 +51,10 @@ def apply_envelope(parts: Components, scheduler: str, envelope: Envelope) -> boo
             parts.exports.retire_tasks(envelope.sender, consumed_tasks)
         case Consumed(consumed_tasks):
             parts.exports.set_needed(envelope.sender, consumed_tasks, False)
+        case ObsolescenceQuery(queried_tasks):
+            parts.imports.record_query(envelope.sender, queried_tasks)
+        case Obsolete(obsolete_tasks):
+            parts.exports.record_obsolete(envelope.sender, obsolete_tasks)
         case Missing() as missing:
             parts.recovery.answer_request(envelope.sender, missing)
         case RequestsEnded(requested_tasks):
@@ -59,7 +65,7 @@ def apply_envelope(parts: Components, scheduler: str, envelope: Envelope) -> boo
 def _is_sender_current(parts: Components, envelope: Envelope) -> bool:
     if isinstance(envelope.body, Subscribe):
         return True
-    if isinstance(envelope.body, Consumed | Missing | RequestsEnded):
+    if isinstance(envelope.body, Consumed | Obsolete | Missing | RequestsEnded):
         return parts.exports.is_subscriber(envelope.sender, envelope.sender_epoch)
     subscription = parts.imports.subscriptions[envelope.sender]
     is_in_sequence = subscription.state is SubscriptionState.SYNCHRONIZED or isinstance(

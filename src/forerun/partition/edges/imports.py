@@ -9,7 +9,16 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from forerun.lineage.tasks import COMMITTED, TaskTable
-from forerun.messages.peer import Consumed, EdgeMessage, Missing, RemoteOutput, RequestsEnded, Snapshot, Subscribe
+from forerun.messages.peer import (
+    Consumed,
+    EdgeMessage,
+    Missing,
+    Obsolete,
+    RemoteOutput,
+    RequestsEnded,
+    Snapshot,
+    Subscribe,
+)
 from forerun.partition.interfaces import Instructions
 from forerun.partition.state.outputs import OutputTable
 from forerun.sink.records import Ownership
@@ -31,6 +40,7 @@ class Subscription:
     state: SubscriptionState = SubscriptionState.UNSENT
     snapshot_outputs: list[RemoteOutput] = field(default_factory=list)  # Of the parts that have arrived.
     unretired: Collection[int] = ()  # The vertices of which the present owner has had no final Consumed.
+    queried: set[int] = field(default_factory=set)  # The vertices with an unanswered ObsolescenceQuery.
 
 
 class Imports:
@@ -102,6 +112,18 @@ class Imports:
             if retired := [self._tasks.get_task(each) for each in subscription.unretired if each in vertices]:
                 subscription.unretired = [each for each in subscription.unretired if each not in vertices]
                 self._send_if_synchronized(partition, Consumed(retired, is_final=True))
+
+    def record_query(self, partition: int, tasks: list[int]) -> None:
+        self.subscriptions[partition].queried.update(map(self._tasks.get_vertex, tasks))
+
+    def list_queried(self) -> list[int]:
+        return [vertex for subscription in self.subscriptions.values() for vertex in subscription.queried]
+
+    def report_obsolete(self, vertices: set[int]) -> None:
+        for partition, subscription in self.subscriptions.items():
+            if obsolete := subscription.queried & vertices:
+                subscription.queried -= obsolete
+                self._send_if_synchronized(partition, Obsolete(sorted(map(self._tasks.get_task, obsolete))))
 
     def send_missing(self, vertex: int, failed_holders: list[str], has_checkpoint_failed: bool = False) -> None:
         task = self._tasks.get_task(vertex)

@@ -108,6 +108,9 @@ class AbsentOutputs:
         self._checkpoints.end_bypass(vertex)
         return self._requires_checkpoint(vertex)
 
+    def has_absent_store(self) -> bool:
+        return self._checkpoints.has_absent_store
+
     def _requires_checkpoint(self, vertex: int) -> bool:
         return vertex in self._unrecomputable and self._checkpoints.may_hold_output(vertex)
 

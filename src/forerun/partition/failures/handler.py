@@ -28,7 +28,7 @@ from forerun.partition.failures.retries import (
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions
 from forerun.partition.launch.policy import ReadyQueue
-from forerun.partition.state.attempts import AWAITS_BOTH, CLOSED, Attempt, AttemptTable
+from forerun.partition.state.attempts import AWAITS_BOTH, CLOSED, Attempt, AttemptTable, EndedExecution
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.specs import SpecTable
 from forerun.partition.state.steps import StepTable
@@ -36,6 +36,9 @@ from forerun.sink.records import CommandRecord, TaskFailure
 
 # The errors that a corrupt input can cause.
 _INPUT_DEPENDENT = (ErrorKind.TASK_FAILED, ErrorKind.OUT_OF_MEMORY, ErrorKind.OUT_OF_SPACE, ErrorKind.WORKER_FAULT)
+MIN_SPACE_WAIT_S = 7.0  # Every scheduler hears of a worker's shortage within this time.
+MAX_SPACE_WAIT_S = 300.0
+SPACE_RETRY_DELAY_S = 2.0
 
 
 class _Comparison(NamedTuple):
@@ -272,6 +275,17 @@ class FailureHandler:
         heappush(self._deferred, (due_at, next(self._sequence), attempt, role))
         return True
 
+    def await_space(self, execution: EndedExecution, failure: Failure, is_freeing_space: bool) -> bool:
+        """If its worker's outputs may yet leave, repeat an execution that did not fit, uncounted, and return True."""
+        attempt, now = execution.attempt, self._instructions.get_time()
+        if failure.kind is not ErrorKind.OUT_OF_SPACE or attempt.phase == CLOSED or self._is_speculative(attempt):
+            return False
+        first_error_at = self._attempts.get_history(attempt.vertex).record_space_error(now)
+        timeout_s = MAX_SPACE_WAIT_S if is_freeing_space else MIN_SPACE_WAIT_S
+        if is_repeated := now < first_error_at + timeout_s:
+            heappush(self._deferred, (now + SPACE_RETRY_DELAY_S, next(self._sequence), attempt, execution.role))
+        return is_repeated
+
     def request_due_retries(self, now: float) -> None:
         self.apply_held_errors(self.held.take_verified_attempts())
         while self._deferred and self._deferred[0][0] <= now:
@@ -295,9 +309,22 @@ class FailureHandler:
         else:
             self._fail_task(attempt, _build_failure(attempt, "", message, None))
 
+    def fail_for_space(self, attempt: Attempt, site: Site, failure: Failure) -> None:
+        """Give up a stalled attempt that did not fit on a worker from which no output can leave."""
+        history = self._attempts.histories.get(attempt.vertex)
+        is_stalled = attempt.phase != CLOSED and history and history.stall_count and not self._is_speculative(attempt)
+        if is_stalled and failure.kind in (ErrorKind.OUT_OF_SPACE, ErrorKind.WORKER_FAULT):
+            message = (
+                f"The task does not fit on the disk of {site.worker} beside committed outputs that the stores have no "
+                f"space to retain. Add disk space to the workers or the stores, then run `retry`.\n{failure.message}"
+            )
+            self.fail_attempt(attempt, message)
+
     def _abandon_recomputation(self, vertex: int, cause: str) -> None:
         task_id = self._specs.read_task_id(vertex)
         message = f"The committed output of {task_id!r} was lost and cannot be recomputed"
+        if self._recovery.absent.has_absent_store():
+            message += ", but an absent store may have it for `retry`"
         self.fail_consumers(vertex, f"{message} (a new submission with --reuse runs it afresh): {cause}")
 
     def fail_consumers(self, lost_vertex: int, message: str) -> None:

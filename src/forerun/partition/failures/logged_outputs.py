@@ -4,7 +4,7 @@ import numpy as np
 
 from forerun.job.format.graph import COMMAND_FLAG
 from forerun.lineage.tasks import TaskTable
-from forerun.outputs import FileSet
+from forerun.outputs import FileSet, Output
 from forerun.partition.interfaces import Instructions
 from forerun.sink.records import CommitBatch
 
@@ -25,9 +25,12 @@ class LoggedOutputs:
     def record_entry(self, batch: CommitBatch) -> None:
         self._entry_count += 1
         for task, output in zip(batch.tasks, batch.outputs, strict=True) if self._has_commands else ():
-            is_command = self._tasks.flags[vertex := task - self._tasks.first_task] & COMMAND_FLAG
-            if is_command and type(output) is FileSet and not output.list_blob_digests():
+            if self.is_readable(vertex := task - self._tasks.first_task, output):
                 self._entry_numbers[vertex] = self._entry_count
+
+    def is_readable(self, vertex: int, logged_output: Output | None) -> bool:
+        is_command = bool(self._tasks.flags[vertex] & COMMAND_FLAG)
+        return is_command and type(logged_output) is FileSet and not logged_output.list_blob_digests()
 
     def has_output(self, vertex: int) -> bool:
         return bool(self._entry_numbers[vertex])

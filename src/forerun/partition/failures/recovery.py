@@ -13,6 +13,7 @@ from forerun.partition.failures.absence import AbsentOutputs
 from forerun.partition.failures.logged_outputs import LoggedOutputs
 from forerun.partition.failures.retries import Site
 from forerun.partition.failures.rollbacks import Rollbacks
+from forerun.partition.failures.sink_checks import SinkChecks
 from forerun.partition.interfaces import Instructions, Replicas
 from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable
 from forerun.partition.state.outputs import OutputTable
@@ -59,6 +60,7 @@ class Recovery:
         self.lost_bytes = 0  # Their sum.
         self.absent = absent
         self.logged = logged
+        self.sink_checks = SinkChecks(tasks, outputs, instructions)
         self._tasks = tasks
         self._attempts = attempts
         self._outputs = outputs
@@ -108,7 +110,17 @@ class Recovery:
                     reader = site.domain if address in failure.unreachable_sources else None
                     self._replicas.record_failed_fetch(blob.task, blob.digest, address, reader)
                 had_sources |= self._record_failed_checkpoint(input_vertex)
+                self._suspect_sink(input_vertex)
         return had_sources
+
+    def _suspect_sink(self, vertex: int) -> None:
+        if not self._outputs.is_published(vertex):
+            return
+        if vertex < self._tasks.task_count:
+            self.sink_checks.suspect_output(vertex)
+        else:
+            self._outputs.remove_from_sink([vertex])  # Until the producer answers.
+            self._imports.send_missing(vertex, [], has_checkpoint_failed=True)
 
     def _record_failed_checkpoint(self, vertex: int) -> bool:
         """Returns whether the output has one."""
@@ -131,6 +143,7 @@ class Recovery:
                 self._replicas.remove_holders(task, blob.digest, missing.failed_holders)
             if missing.has_checkpoint_failed:
                 self._record_failed_checkpoint(vertex)
+                self._suspect_sink(vertex)
             self.request_output(vertex)
 
     def check_missing(self, now: float) -> None:
@@ -187,6 +200,7 @@ class Recovery:
             self._instructions.request_executions([attempt], role)
         if is_needed and vertex < tasks.task_count:
             self._exports.announce_outputs([vertex])
+            self.sink_checks.record_return(vertex)
         if self._is_recomputing(vertex):
             self._end_recomputation(vertex)
         return True

@@ -7,6 +7,7 @@ attribution.py adds the evidence of the task's step.
 
 from collections import Counter
 from collections.abc import Set
+from math import inf
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -113,6 +114,7 @@ class TaskHistory:
         self.mismatch_count = 0  # On verified inputs.
         self.stall_count = 0  # Failures that moving the task did not prevent, and that use no retry.
         self.stall_reason = ""
+        self._first_space_error_at = inf
         self.restart_count = 0  # Of executions that seemed to hang.
         self.slow_attempt_ids: set[int] = set()  # The attempts with an execution that was duplicated as slow.
         self._is_judged = False
@@ -187,6 +189,11 @@ class TaskHistory:
     def record_restart(self, attempt_id: int, site: Site, elapsed_s: float) -> None:
         self.add_note(attempt_id, [site], f"was restarted after {elapsed_s:.1f} s")
         self.restart_count += 1
+
+    def record_space_error(self, now: float) -> float:
+        """Returns the time of the first one."""
+        self._first_space_error_at = min(self._first_space_error_at, now)
+        return self._first_space_error_at
 
     def record_stall(self, reason: str) -> None:
         self.stall_count += 1

@@ -160,6 +160,19 @@ class OutputTable:
     def has_unlogged_retained(self) -> bool:
         return bool(self._unlogged_retained)
 
+    def collect_unlogged_digests(self) -> set[bytes]:
+        return {digest for vertex in self._unlogged_retained for digest in self.locate_blobs(vertex)}
+
+    def remove_from_sink(self, vertices: list[int]) -> None:
+        """Record that the sink no longer holds these outputs."""
+        self._published.difference_update(vertices)
+        self._unlogged_retained.difference_update(vertices)
+        for vertex in vertices:
+            if blob := self.find_blob(vertex):
+                self.unpublished_bytes[vertex] = blob.size
+            if not (self.reference_counts[vertex] or vertex in self._checkpoints):
+                self.values[vertex] = None
+
     def take_retained_vertices(self, committing: NDArray[np.int32], max_blob_count: int) -> tuple[list[int], bool]:
         """Return those of CommitBatch.stored for the entry that commits these vertices, and whether more are due.
 

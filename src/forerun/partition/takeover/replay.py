@@ -66,7 +66,7 @@ def replay_log(claim: Claim, graph: PartitionGraph, batches: list[CommitBatch]) 
         if type(output) is FileSet:
             layouts[vertex], file_sets[vertex] = compute_layout(output), output
     is_needed = (consumer_counts[:task_count] + np.diff(graph.export_offsets) > 0) | find_published_inputs(graph)
-    stored_vertices = [task - graph.first_task for batch in batches for task in batch.stored]
+    stored_vertices = [task - graph.first_task for task in sorted(collect_retained_tasks(batches))]
     is_needed[stored_vertices] = True
     rows = np.flatnonzero(is_needed[vertices])
     return ReplayedLog(
@@ -113,6 +113,14 @@ def compute_layout(output: FileSet) -> int:
         checksum = hash((checksum, file.size, file.data is None))
         inline_bytes += len(file.data or b"")
     return (checksum | 1 << 62) & ~INLINE_SIZE_MASK | inline_bytes & INLINE_SIZE_MASK
+
+
+def collect_retained_tasks(batches: list[CommitBatch]) -> set[int]:
+    tasks: set[int] = set()
+    for batch in batches:
+        tasks.update(batch.stored)
+        tasks.difference_update(batch.freed)
+    return tasks
 
 
 def collect_omitted_tasks(batches: list[CommitBatch]) -> frozenset[int]:

@@ -127,6 +127,10 @@ class BlobIndex:
         query = f"SELECT digest FROM blobs WHERE {_IN_BUCKET} AND pack = {NO_PACK}"
         return {digest for (digest,) in self._select_rows(list[tuple[bytes]], query, bucket)}
 
+    def list_packed_locations(self, bucket: str, pack: int) -> list[Location]:
+        query = f"SELECT digest, ?, pack, start, size FROM blobs WHERE {_IN_BUCKET} AND pack = ?"
+        return self._select_rows(list[Location], query, bucket, bucket, pack)
+
     def count_blobs(self, bucket: str) -> int:
         return self._select_rows(list[tuple[int]], f"SELECT count(*) FROM blobs WHERE {_IN_BUCKET}", bucket)[0][0]
 
@@ -204,11 +208,14 @@ class BlobIndex:
 
     @_repeat_in_memory
     def remove_bucket(self, bucket: str) -> None:
-        """Flushes the log. An index that listed a deleted bucket after a power loss would report it as damage."""
         for pack in (*self.list_packs(bucket), NO_PACK):  # Separate transactions let other jobs' writes proceed.
             self.remove_pack(bucket, pack)
         with self._open_transaction() as connection:
             connection.execute("DELETE FROM groups WHERE name = ?", (bucket,))
+        self.flush_log()
+
+    def flush_log(self) -> None:
+        """An index that listed a deleted file after a power loss would report it as damage."""
         sync_existing_paths([Path(f"{self._path}-wal")])
 
     def _check_directory(self) -> None:

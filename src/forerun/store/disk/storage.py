@@ -3,8 +3,8 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Collection, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
@@ -52,6 +52,7 @@ class BlobStorage:
         self._indexing_lock = asyncio.Lock()  # Keeps the indexer from taking a deletion for damage.
         self._indexed_reset_count: int | None = None  # The index is complete while its reset_count equals this.
         self._index_error = ""
+        self._adoption_delays: dict[str, asyncio.Event] = {}  # By bucket.
         with suppress(OSError):  # The first check reports it.
             self._writer.create_directories()
             self._writer.delete_temporary_files()
@@ -121,6 +122,15 @@ class BlobStorage:
         present = await self._run_reads(lambda: self._index.find_digests(digests, _list_searched_buckets(bucket)))
         return [digest for digest in digests if digest not in present]
 
+    @contextmanager
+    def delay_adoption(self, bucket: str) -> Iterator[None]:
+        """Every pull begins with adopt_blobs, so no later one relies on a blob that the context deletes."""
+        self._adoption_delays[bucket] = asyncio.Event()
+        try:
+            yield
+        finally:
+            self._adoption_delays.pop(bucket).set()
+
     async def adopt_blobs(
         self, bucket: str, digests: Collection[bytes], max_packed_bytes: int | None = None
     ) -> list[bytes]:
@@ -128,6 +138,8 @@ class BlobStorage:
 
         A copy from a pack that exceeds max_packed_bytes becomes a file, which further buckets link.
         """
+        while delay := self._adoption_delays.get(bucket):
+            await delay.wait()
         missing = await self.find_missing_digests(bucket, digests)
         candidates = set(missing)
         with suppress(SlowReadError):  # Another node can supply the blob.
@@ -145,6 +157,10 @@ class BlobStorage:
     async def write_blobs(self, bucket: str, blobs: Mapping[bytes, bytes]) -> None:
         if blobs:
             await self._batcher.write_blobs(bucket, blobs)
+
+    async def write_into_reserve(self, bucket: str, blobs: Mapping[bytes, bytes]) -> None:
+        await self.space.check_reserved_write(sum(map(len, blobs.values())))
+        await self._run_write(bucket, lambda: self._writer.write_blobs(bucket, blobs))
 
     async def write_file(self, bucket: str, digest: bytes, data: bytes) -> None:
         """Write a blob of any size outside the packs, so that adopt_blobs links it."""
@@ -166,6 +182,9 @@ class BlobStorage:
     async def list_buckets(self) -> list[str]:
         return await self._run_reads(self._layout.list_buckets)
 
+    async def select_existing_buckets(self, buckets: list[str]) -> list[str]:
+        return await self._run_reads(lambda: [each for each in buckets if self._layout.get_directory(each).is_dir()])
+
     async def list_set_aside_buckets(self) -> set[str]:
         return await self._run_reads(partial(list_set_aside_buckets, self._layout.root.parent))
 
@@ -181,6 +200,12 @@ class BlobStorage:
             finally:
                 self._writes.clear_error(bucket)
         await self._save_index()  # After a restart, the old file would report the bucket as missing.
+
+    async def delete_blobs(self, bucket: str, digests: Collection[bytes]) -> None:
+        """The caller starts no write of digests meanwhile."""
+        async with self._indexing_lock:
+            await self._writes.run_write(bucket, lambda: self._writer.delete_blobs(bucket, digests), timeout_s=None)
+        await self._save_index()
 
     async def delete_migrated_files(self) -> None:
         async with self._indexing_lock:

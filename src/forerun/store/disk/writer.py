@@ -4,7 +4,7 @@ import os
 import secrets
 import shutil
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
@@ -32,6 +32,8 @@ class BlobWriter:
         # By bucket, the number and size of each pack that this process began and that no thread is appending to. The
         # pack of an earlier process may end in a torn entry, so it is never continued.
         self._idle_packs: defaultdict[str, list[tuple[int, int]]] = defaultdict(list)
+        self._open_packs: set[int] = set()  # Those, and the ones that a thread is appending to.
+        self._sparse_packs: defaultdict[str, set[int]] = defaultdict(set)  # By bucket: those with a deleted blob.
 
     def write_blobs(self, bucket: str, blobs: Mapping[bytes, bytes], max_packed_bytes: int = CHUNK_BYTES) -> None:
         for digest, data in blobs.items():
@@ -54,10 +56,17 @@ class BlobWriter:
     def write_entries(self, bucket: str, entries: memoryview, extents: list[Extent], is_aligned: bool) -> None:
         """Append the result of encode_entries to a pack. The caller has checked the digests."""
         pack, size = self._take_pack(bucket)
-        start = append_entries(self._layout.get_path(bucket, pack), size, entries, is_aligned)
-        self._index.add_blobs(bucket, pack, [(digest, start + offset, size) for digest, offset, size in extents])
+        self._open_packs.add(pack)
+        try:
+            start = append_entries(self._layout.get_path(bucket, pack), size, entries, is_aligned)
+            self._index.add_blobs(bucket, pack, [(digest, start + offset, size) for digest, offset, size in extents])
+        except BaseException:
+            self._open_packs.discard(pack)
+            raise
         if (size := start + len(entries)) < MAX_PACK_BYTES:
             self._idle_packs[bucket].append((pack, size))
+        else:
+            self._open_packs.discard(pack)
 
     def install_file(self, bucket: str, digest: bytes, path: Path) -> None:
         size = path.stat().st_size
@@ -112,10 +121,55 @@ class BlobWriter:
 
     def delete_bucket(self, bucket: str) -> None:
         """No write to bucket may be in progress."""
-        self._idle_packs.pop(bucket, None)
+        self._open_packs.difference_update([pack for pack, _ in self._idle_packs.pop(bucket, ())])
+        self._sparse_packs.pop(bucket, None)
         self.deleted_count += self._index.count_blobs(bucket)
         self._index.remove_bucket(bucket)
         shutil.rmtree(self._layout.get_directory(bucket))
+
+    def delete_blobs(self, bucket: str, digests: Collection[bytes]) -> None:
+        """A packed blob takes space until its pack is compacted, and returns if the pack is indexed again."""
+        by_pack = defaultdict(list)
+        for location in self._index.find_locations(digests, [bucket]).values():
+            by_pack[location.pack].append(location.digest)
+        for pack, deleted in by_pack.items():
+            self._index.remove_blobs(bucket, pack, deleted)
+            self.deleted_count += len(deleted)
+        self._index.flush_log()
+        for digest in by_pack.pop(NO_PACK, ()):
+            self._layout.get_path(bucket, NO_PACK, digest).unlink(missing_ok=True)
+        self._sparse_packs[bucket].update(by_pack)
+        for pack in self._sparse_packs[bucket].copy():
+            if self._compact_pack(bucket, pack):
+                self._sparse_packs[bucket].remove(pack)
+
+    def _compact_pack(self, bucket: str, pack: int) -> bool:
+        """Move the blobs of a pack that is half empty to a new one. Returns False if that has to be tried again."""
+        for entry in [entry for entry in self._idle_packs[bucket].copy() if entry[0] == pack]:
+            with suppress(ValueError):  # Another thread has taken it.
+                self._idle_packs[bucket].remove(entry)
+                self._open_packs.discard(pack)
+        if pack in self._open_packs:
+            return False
+        path, locations = self._layout.get_path(bucket, pack), self._index.list_packed_locations(bucket, pack)
+        if 2 * (live_bytes := sum(each.size for each in locations)) > self._index.list_packs(bucket).get(pack, -1):
+            return True
+        if 2 * live_bytes > shutil.disk_usage(self._layout.root).free:
+            return False
+        try:
+            content = path.read_bytes() if locations else b""
+        except OSError:  # A read or the scrub reports the damage, as it does that of a corrupt blob.
+            return True
+        blobs = {each.digest: content[each.offset : each.offset + each.size] for each in locations}
+        if any(sha256(data).digest() != digest for digest, data in blobs.items()):
+            return True
+        if blobs:
+            entries, extents = encode_entries(blobs)
+            self.write_entries(bucket, memoryview(entries), extents, is_aligned=False)
+        self._index.remove_pack(bucket, pack)
+        self._index.flush_log()
+        path.unlink(missing_ok=True)
+        return True
 
     def delete_migrated_files(self) -> None:
         """Delete the files of ROOT_BUCKET whose blobs are in another bucket by now."""

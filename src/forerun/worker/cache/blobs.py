@@ -21,6 +21,7 @@ _SCRUB_TIME_SHARE = 0.05  # Of one thread.
 _SCRUB_POLLS_PER_INTERVAL = 10
 _FREE_SPACE_POLL_INTERVAL_S = 1.0
 _SHORTAGE_DURATION_S = 15.0
+SHORTAGE_REPORT_DURATION_S = 20.0  # Longer than the interval of pings, and than the delay of a retry.
 _UNCOMPACTED_FRACTION = 0.05  # Of the unused budget, for deleted blobs in packs that may soon be empty.
 
 
@@ -39,7 +40,7 @@ class BlobCache:
         self._budget_mb = budget_mb
         self._budget_bytes = self.disk.compute_limits(0)[1]
         self._reserved_bytes = 0
-        self._shortage_until = 0.0
+        self._shortage_until = self._shortage_reported_until = 0.0
         self._is_disk_busy = False
         self._may_evict = asyncio.Event()
         self._reference_counts: dict[bytes, int] = {}
@@ -71,6 +72,10 @@ class BlobCache:
 
     def record_shortage(self) -> None:
         self._shortage_until = time.monotonic() + _SHORTAGE_DURATION_S
+        self._shortage_reported_until = time.monotonic() + SHORTAGE_REPORT_DURATION_S
+
+    def has_recent_shortage(self) -> bool:
+        return time.monotonic() < self._shortage_reported_until
 
     def take_shortage(self) -> bool:
         """Return whether something has not fit recently, and since the last call."""

@@ -89,6 +89,10 @@ class HoldTable:
         for key in [key for key in self._holds if key[0] == job_key]:
             self.release_replicas(*key, [(each.task, each.digest) for each in self._holds[key]])
 
+    def has_disk_shortage(self) -> bool:
+        """Return whether an execution has recently not fit beside holds that are still there."""
+        return bool(self._holds) and self._cache.has_recent_shortage()
+
     def list_job_keys(self) -> list[int]:
         return list(dict.fromkeys(job_key for job_key, _ in self._holds))
 

@@ -39,6 +39,8 @@ class WorkerEffects(Protocol):
     def get_disk_usage(self) -> float:
         """Return Report.disk_usage."""
 
+    def has_disk_shortage(self) -> bool: ...
+
     def take_transferred_bytes(self, key: PartitionKey) -> int:
         """Return Report.transferred_bytes."""
 

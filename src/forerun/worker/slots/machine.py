@@ -172,7 +172,14 @@ class WorkerSlots:
         has_executions = any(each.partition.owner == scheduler for each in self._iterate_accepted())
         is_idle = not (has_executions or self._results.has_unreported(scheduler))
         effects = self._effects
-        pong = Pong(sent_at, effects.get_time(), is_idle, effects.get_disk_usage(), effects.get_transfer_speeds())
+        pong = Pong(
+            sent_at,
+            effects.get_time(),
+            is_idle,
+            effects.get_disk_usage(),
+            effects.get_transfer_speeds(),
+            effects.has_disk_shortage(),
+        )
         self._results.add_message(scheduler, pong)
 
     def _define_partition(self, scheduler: str, definition: DefinePartition) -> None:

@@ -1,0 +1,143 @@
+"""Committed outputs with an unnoticed date, when workers give them up or stores lose them."""
+
+import pytest
+
+from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
+from forerun.partition.checkpoints.table import MAX_STORE_WAIT_S
+from tests.simulation.jobs import BLOB_BYTES, Program, make_command
+from tests.simulation.scenarios import finish_job, lose_all_blobs, make_workers, start_cluster, wait_for_commit
+from tests.simulation.test_turnover import add_wide_workers, drain_all, list_checkpoints
+from tests.simulation.test_unreproducible import (
+    checkpoint_unnoticed_date,
+    commit_dated_outputs,
+    count_retained,
+    finish_on_new_workers,
+    make_wide_consumer,
+)
+from tests.simulation.turnover import drain_workers
+from tests.simulation.worker import WorkerOptions
+
+
+def lose_all_checkpoints(cluster):
+    for store in cluster.checkpoint_stores:
+        store.drop_entries(list(store.entries))
+
+
+def set_available_bytes(cluster, byte_count):
+    for store in cluster.checkpoint_stores:
+        store.available_bytes = byte_count
+
+
+@pytest.mark.parametrize("has_remaining_worker", [False, True])
+def test_output_survives_any_loss_straight_after_a_drain(has_remaining_worker):
+    job = commit_dated_outputs(cluster := start_cluster(make_workers(2)), BLOB_BYTES, 6)
+    holders = cluster.list_workers()
+    if has_remaining_worker:
+        cluster.add_worker(WorkerOptions("remaining"))
+    cluster.run_for(2)
+    drain_workers(cluster, holders, timeout_s=1000)
+    cluster.run_until(lambda: not all(worker.is_alive for worker in holders))
+
+    assert count_retained(job) == 6
+    lose_all_checkpoints(cluster)
+    cluster.restart_node("scheduler-0")
+    finish_on_new_workers(cluster, job)
+
+
+def test_full_workers_keep_what_the_stores_cannot_retain_while_a_task_runs():
+    cluster = start_cluster(make_workers(2, max_blob_count=4), tick_interval_s=0.1)
+    set_available_bytes(cluster, BLOB_BYTES)
+    cluster.submit_job([make_command("long", [], Program(duration_s=60))])
+    commit_dated_outputs(cluster, BLOB_BYTES, 4)
+
+    cluster.run_for(30)
+
+    assert [len(worker.executor.blobs) for worker in cluster.list_workers()] == [4, 4]
+
+
+def submit_preallocating_task(cluster, blob_count):
+    for worker in cluster.list_workers():
+        worker.executor.preallocated_counts["sort"] = blob_count
+    return cluster.submit_job([make_command("sort", [], Program())])
+
+
+def start_unequal_cluster(larger_count=30):
+    workers = [WorkerOptions(f"host-{count}", max_blob_count=15, disk_blob_count=count) for count in (20, larger_count)]
+    return start_cluster(workers, tick_interval_s=0.1)
+
+
+@pytest.mark.parametrize("larger_count", [21, 30])
+def test_held_outputs_move_to_the_stores_for_a_task_that_preallocates(larger_count):
+    dated = commit_dated_outputs(cluster := start_unequal_cluster(larger_count), BLOB_BYTES, 6)
+    job = submit_preallocating_task(cluster, 18)
+
+    cluster.run_for(30)
+
+    assert job.record.state == "succeeded"
+    lose_all_checkpoints(cluster)
+    finish_on_new_workers(cluster, dated)
+
+
+def test_preallocating_task_fails_until_a_retry_if_the_stores_cannot_retain_the_held_outputs():
+    set_available_bytes(cluster := start_unequal_cluster(), BLOB_BYTES)
+    dated = commit_dated_outputs(cluster, BLOB_BYTES, 6)
+    job = submit_preallocating_task(cluster, 18)
+
+    cluster.run_for(120)
+
+    assert job.record.state == "failed"
+    assert "Add disk space" in job.get_failures()["sort"]
+    assert [len(worker.executor.blobs) for worker in cluster.list_workers()] == [6, 6]
+    set_available_bytes(cluster, 1 << 40)
+    cluster.sink.retry_job(job)
+    cluster.run_until(lambda: not job.is_running)
+    assert job.record.state == "succeeded"
+    finish_on_new_workers(cluster, dated)
+
+
+@pytest.mark.parametrize("partitions", [None, [0, 1]])
+@pytest.mark.parametrize("is_published", [False, True])
+def test_output_that_every_store_has_lost_is_recomputed(is_published, partitions):
+    cluster = start_cluster(tick_interval_s=0.1)
+    producer = make_command("align", [], Program(output_bytes=BLOB_BYTES), publish=is_published)
+    job = cluster.submit_job([producer, make_wide_consumer("align")], partitions=partitions)
+    wait_for_commit(cluster, job["align"])
+    drain_all(cluster)
+    assert cluster.sink.blobs
+    cluster.sink.blobs.clear()
+    lose_all_checkpoints(cluster)
+    add_wide_workers(cluster)
+
+    cluster.run_for(60)
+
+    assert job.record.state == "succeeded"
+
+
+def test_job_fails_until_a_retry_if_the_store_with_the_only_copy_stays_absent():
+    job, store = checkpoint_unnoticed_date(cluster := start_cluster(tick_interval_s=0.25))
+    store.is_available = False
+    add_wide_workers(cluster)
+
+    cluster.run_for(MAX_STORE_WAIT_S + 100)
+
+    assert job.record.state == "failed"
+    assert "an absent store may have it" in job.get_failures()["consumer"]
+    store.is_available, recomputation_count = True, cluster.counts["recomputations"]
+    cluster.sink.retry_job(job)
+    finish_job(cluster, job)
+    assert cluster.counts["recomputations"] == recomputation_count
+
+
+def test_late_drop_of_a_second_checkpoint_leaves_the_first():
+    job, first = checkpoint_unnoticed_date(cluster := start_cluster(tick_interval_s=0.1))
+    ((key, sizes),) = first.entries.items()
+    second = next(store for store in cluster.checkpoint_stores if store is not first)
+    second.keys_by_digest |= {digest: set() for digest in sizes}
+    second.sync_checkpoints(SyncCheckpoints(key[0], [Checkpoint(key[1], sizes, [])], []))
+    cluster.run_for(5)
+
+    second.sync_checkpoints(SyncCheckpoints(key[0], [], [key[1]]))
+
+    assert list_checkpoints(cluster, job) == ["s1/qc"]
+    lose_all_blobs(cluster)
+    finish_on_new_workers(cluster, job)
