@@ -1,9 +1,10 @@
 import asyncio
+import os
 
 import pytest
 import uvloop
 
-from forerun.worker.command import runner, sandbox
+from forerun.worker.command import process, runner, sandbox
 from forerun.worker.command.staging import StagingMethod
 from forerun.worker.command.trial import METHOD_VARIABLE
 from forerun.worker.mounts import layout
@@ -31,6 +32,18 @@ def peer(harness):
 @pytest.fixture(params=[True, False], ids=["confined", "unconfined"])
 def confined(request):
     return request.param
+
+
+@pytest.fixture
+def restrict_launcher(monkeypatch):
+    """Returns a function that decides whether unconfined commands may get a seccomp filter, for any user."""
+
+    def set_privileges(allows_filter):
+        root_options = ["--bounding-set=-sys_admin"] * (os.geteuid() == 0)
+        prefix = ["setpriv", *(["--no-new-privs"] * (not root_options) if allows_filter else root_options)]
+        monkeypatch.setattr(runner, "build_launcher_command", lambda: prefix + process.build_launcher_command())
+
+    return set_privileges
 
 
 @pytest.fixture(params=list(StagingMethod))

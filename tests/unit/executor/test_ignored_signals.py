@@ -71,9 +71,11 @@ def run_i386_call(arguments, words, buffer, peer):
 """
 
 
-@pytest.fixture(params=[True, False], ids=["confined", "unconfined"])
-def run_python(worker, request):
-    options = {"timeout_s": 120, "confined": request.param}
+@pytest.fixture(params=["confined", "unconfined", "unfiltered"])
+def run_python(request, restrict_launcher):
+    restrict_launcher(allows_filter=request.param != "unfiltered")
+    worker = request.getfixturevalue("worker")
+    options = {"timeout_s": 120, "confined": request.param == "confined"}
     return lambda code: worker.read_stdout(f"python3 -c {shlex.quote(PRELUDE + code)}", **options)
 
 

@@ -1,11 +1,12 @@
 """A worker reports the programs and libraries of an unconfined command, wherever they are installed."""
 
+import os
 import shutil
 
 import pytest
 
 from forerun.messages.worker import ErrorKind
-from forerun.tools.names import INSTALLATION
+from forerun.tools.names import INSTALLATION, PROGRAM_FILE
 from forerun.worker.command.launcher.seccomp import CAN_TRACE
 from tests.unit.executor.harness import create_command
 from tests.unit.executor.test_mounts import WAIT_FOR_TEST, replace_link, run_during_change, write_file
@@ -14,6 +15,30 @@ from tests.unit.executor.test_programs import install_program, list_conflicts, r
 pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
 
 TRACE_ME = "perl -e 'fork or exit(syscall(101, 0, 0, 0, 0) < 0); wait; exit($? > 0)'"
+# Executes its arguments under a tracer of its own.
+TRACER = (
+    "perl -e '$pid = fork or syscall(101, 0, 0, 0, 0) < 0 && die or exec @ARGV; "
+    "syscall(101, 7, $pid, 0, 0) while wait > 0 && (${^CHILD_ERROR_NATIVE} & 255) == 127; exit($? > 0)'"
+)
+
+
+@pytest.fixture
+def filtering_worker(request, restrict_launcher):
+    restrict_launcher(allows_filter=True)
+    return request.getfixturevalue("worker")
+
+
+@pytest.fixture(params=[True, False], ids=["filtered", "unfiltered"])
+def either_worker(request, restrict_launcher):
+    restrict_launcher(allows_filter=request.param)
+    return request.getfixturevalue("worker")
+
+
+def check_program_conflicts(worker, directory, command):
+    install_program(path := directory / "tool", "#!/bin/sh\necho v1")
+    before = read_tools(worker, command, confined=False, timeout_s=50)
+    path.write_text("#!/bin/sh\necho v2")
+    assert list_conflicts(before, read_tools(worker, command, confined=False)) == [f"{PROGRAM_FILE}{path}"]
 
 
 @pytest.mark.parametrize(
@@ -30,11 +55,8 @@ TRACE_ME = "perl -e 'fork or exit(syscall(101, 0, 0, 0, 0) < 0); wait; exit($? >
         "/usr/bin/chage --help; {0}/tool",
         "perl -e 'getppid for 1..2000; exec q({0}/tool)'",
         "perl -e 'getppid for 1..2000; open F, q({0}/tool); print <F>'",
-        pytest.param(
-            "perl -e 'chroot q(/); exec q({0}/tool)'",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tracer has detached"),
-            id="detached_process",
-        ),
+        "perl -e 'chroot q(/); exec q({0}/tool)'",
+        "bwrap --dev-bind / / --bind {0} /mnt --chdir /mnt ./tool",
     ],
 )
 def test_unconfined_command_reports_a_program_outside_its_search_path(worker, tmp_path, command):
@@ -43,6 +65,28 @@ def test_unconfined_command_reports_a_program_outside_its_search_path(worker, tm
     path.write_text("#!/bin/sh\necho v2")
     assert list_conflicts(before, after := read_tools(worker, command.format(tmp_path), confined=False))
     assert worker.runner.run(worker.executor.read_tool_versions(list(after.versions))) == after.versions
+
+
+@pytest.mark.parametrize("prefix", [TRACER, "(: < /dev/fuse) || true;"], ids=["own_tracer", "fuse"])
+def test_program_of_a_detached_process_is_reported(filtering_worker, tmp_path, prefix):
+    check_program_conflicts(filtering_worker, tmp_path, f"{prefix} {tmp_path}/tool")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing observes that process")
+def test_program_of_a_detached_process_is_reported_without_a_filter(request, restrict_launcher, tmp_path):
+    restrict_launcher(allows_filter=False)
+    check_program_conflicts(request.getfixturevalue("worker"), tmp_path, f"{TRACER} {tmp_path}/tool")
+
+
+def test_reads_do_not_stop(filtering_worker):
+    command = "perl -e 'open F, q(/dev/zero); sysread F, $_, 1 for 1..20000; exec qw(grep ^vol /proc/self/status)'"
+    assert int(filtering_worker.read_stdout(command, confined=False).split()[1]) < 20000
+
+
+def test_detached_process_cannot_install_a_filter_that_would_miss_calls(filtering_worker):
+    code = "syscall(157, 38, 1, 0, 0, 0); print syscall(317, 1, 0, $h = pack(q(Sx6P), 1, $f = pack(q(SxxL), 6, $_)))"
+    command = f"{TRACER} perl -e '{code} for 0x7ff00000, 0x7fff0000'"
+    assert filtering_worker.read_stdout(command, confined=False) == "-10"
 
 
 @pytest.mark.parametrize("command", ["{0}/current/tool", "PATH={0}/2:{0}/1 tool"])
@@ -116,16 +160,21 @@ def test_change_of_a_used_program_replaces_the_result(harness, worker, tmp_path)
         # As LeakSanitizer does, a child that is cloned with CLONE_UNTRACED attaches to its parent.
         "perl -e 'syscall(157, 0x59616d61, -1); syscall(56, 0x800011, 0, 0, 0, 0) "
         "or exit syscall(101, 0x4206, getppid, 0, 0); wait; exit($? > 0)'",
+        "unshare -Urpf perl -e '$pid = fork or kill STOP, $$; waitpid $pid, 2; exit syscall(101, 0x4206, $pid, 0, 0)'",
     ],
-    ids=["traceme", "seize", "untraced_child"],
+    ids=["traceme", "seize", "untraced_child", "stopped_child_in_pid_namespace"],
 )
-def test_command_that_uses_ptrace_starts_once(worker, tmp_path, command):
-    worker.run_command(f"echo x >> {tmp_path}/log; {command} > out", confined=False, timeout_s=50)
+def test_command_that_uses_ptrace_starts_once(either_worker, tmp_path, command):
+    either_worker.run_command(f"echo x >> {tmp_path}/log; {command} > out", confined=False, timeout_s=50)
     assert (tmp_path / "log").read_text() == "x\n"
 
 
-def test_set_group_id_program_runs_with_its_privileges(worker):
+@pytest.mark.parametrize("allows_filter", [False, *[True] * (os.geteuid() == 0)])
+def test_set_group_id_program_runs_with_its_privileges(request, restrict_launcher, allows_filter):
+    restrict_launcher(allows_filter)
     command = "mkfifo pipe; exec 3<> pipe; head -c 65536 /dev/zero >&3; /usr/bin/chage --help >&3 &"
     command += " status=/proc/$!/status; until grep -q chage $status; do :; done"
-    command += "; grep -E 'TracerPid|NoNewPrivs' $status; kill $!"
-    assert worker.read_stdout(command, confined=False).split() == ["TracerPid:", "0", "NoNewPrivs:", "0"]
+    command += "; grep -E 'TracerPid|^Gid|NoNewPrivs' $status; kill $!"
+    fields = request.getfixturevalue("worker").read_stdout(command, confined=False).split()
+    assert (fields[1] != "0") == allows_filter and fields[-2:] == ["NoNewPrivs:", "0"]
+    assert int(fields[4]) == os.stat("/usr/bin/chage").st_gid

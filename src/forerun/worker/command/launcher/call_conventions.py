@@ -45,9 +45,21 @@ def prepare_call(registers: list[int], call: Call) -> list[int]:
     if not linux.is_native_call(registers):
         is_same_call = _NATIVE_NUMBERS.get(registers[ORIG_RAX]) == number
         number, indices = registers[ORIG_RAX] if is_same_call else _I386_NUMBERS[number], _I386_REGISTERS
-    changes = {RAX: number, ORIG_RAX: -1, RIP: registers[RIP] - linux.SYSCALL_INSTRUCTION_BYTES}
-    changes.update(zip(indices, call.arguments, strict=True))
+    changes = {ORIG_RAX: number, **dict(zip(indices, call.arguments, strict=True))}
+    return postpone_call([changes.get(index, value) for index, value in enumerate(registers)])
+
+
+def postpone_call(registers: list[int]) -> list[int]:
+    """Return registers, which are those at the entry of a system call, so that it is skipped and then made again."""
+    changes = {RAX: registers[ORIG_RAX], ORIG_RAX: -1, RIP: registers[RIP] - linux.SYSCALL_INSTRUCTION_BYTES}
     return [changes.get(index, value) for index, value in enumerate(registers)]
+
+
+def build_registers(number: int, arguments: list[int], is_native: bool) -> list[int]:
+    """Return the registers at the entry of a call that a seccomp notification describes."""
+    values = dict(zip(_NATIVE_REGISTERS if is_native else _I386_REGISTERS, arguments, strict=True))
+    values |= {ORIG_RAX: number, linux.CS: linux.NATIVE_CODE_SEGMENT if is_native else 0}
+    return [values.get(index, 0) for index in range(linux.REGISTER_COUNT)]
 
 
 def _convert_i386_call(pid: int, number: int, arguments: list[int]) -> Call:

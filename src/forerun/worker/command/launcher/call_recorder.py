@@ -2,12 +2,14 @@
 
 import ctypes
 import os
+from collections.abc import Callable
+from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.path_recorder import PathRecorder, Trace
 from forerun.worker.command.launcher.program_recorder import ProgramRecorder, ProgramTrace
 from forerun.worker.command.launcher.protocol import Launch
-from forerun.worker.command.launcher.remapped_paths import RemappedPaths
+from forerun.worker.command.launcher.remapped_paths import RemappedPaths, list_unconfined_paths
 
 _AT_SYMLINK_NOFOLLOW = 0x100
 _RBX, _RCX = 5, 11
@@ -31,8 +33,12 @@ class CallRecorder:
         self._is_remapped = False
         self._last_paths: dict[int, tuple[str, int]] = {}  # By thread, with the number of calls in a row that named it.
         self._scanned_directories: dict[int, set[str]] = {}  # By thread, those that it has listed and not left since.
+        self._deferred_calls: set[tuple[Callable[..., None], tuple[object, ...]]] = set()
 
     def build_trace(self) -> Trace | ProgramTrace:
+        for method, arguments in self._deferred_calls:
+            with suppress(OSError):
+                method(*arguments)
         return (self._recorder if self._is_confined else self._program_recorder).build_trace()
 
     def mark_incomplete(self) -> None:
@@ -55,17 +61,26 @@ class CallRecorder:
             if not is_native and self._last_paths.get(pid, ("", 0))[0] == "/etc/ld.so.cache":
                 self._recorder.mark_incomplete()  # Only the locations of 64-bit libraries are pinned.
         elif number in NAMING_CALLS and not self._is_confined:
-            fd_register, path_register = NAMING_CALLS[number]
-            directory_fd = None if fd_register is None else registers[fd_register]
-            self._program_recorder.record_new_name(
-                linux.read_absolute_path(pid, directory_fd, registers[path_register])
-            )
+            self._program_recorder.record_new_name(_read_new_name(pid, registers))
         elif number in seccomp.LISTING_CALLS and _is_at_start(pid, fd):
             is_import = self._last_paths.get(pid, ("", 0))[1] >= _IMPORTER_CALL_COUNT
             for path in self._list_host_paths(pid, f"/proc/{pid}/fd/{fd}", "."):
                 self._recorder.record_listing(pid, os.path.normpath(path), is_import)
                 if self._recorder.is_plugin_directory(os.path.normpath(path)):
                     self._scanned_directories.setdefault(pid, set()).add(os.path.normpath(path))
+
+    def defer_call(self, pid: int, registers: list[int]) -> None:
+        """Like record_call for an unconfined command, but its path is not looked up before build_trace."""
+        recorder, number = self._program_recorder, registers[linux.ORIG_RAX] if linux.is_native_call(registers) else -1
+        if number in NAMING_CALLS:
+            self._deferred_calls.add((recorder.record_new_name, (_read_new_name(pid, registers),)))
+        elif number in seccomp.PATH_CALLS:
+            fd = registers[linux.RDI] if seccomp.PATH_CALLS[number][0] else None
+            path = linux.read_absolute_path(pid, fd, registers[linux.RDI if fd is None else linux.RSI])
+            if number in seccomp.EXECUTING_CALLS:
+                self._deferred_calls.add((recorder.record_program, (path,)))
+            else:
+                self._deferred_calls.add((recorder.record_lookup, (path, _read_open_flags(pid, registers))))
 
     def _record_path_call(self, pid: int, fd: int, registers: list[int]) -> None:
         has_directory, flags_register, follows_link = seccomp.PATH_CALLS[number := registers[linux.ORIG_RAX]]
@@ -96,7 +111,8 @@ class CallRecorder:
     def _list_host_paths(self, pid: int, directory: str, path: str) -> list[str]:
         """Return the absolute paths that stand for path in this process. directory is a link in /proc."""
         if self._is_remapped and _read_view(pid) != _read_view("thread-self"):
-            return list(self._remapped_paths.list_host_paths(pid, directory, path))
+            list_paths = self._remapped_paths.list_host_paths if self._is_confined else list_unconfined_paths
+            return list(list_paths(pid, directory, path))
         return [path if path[0] == "/" else f"{os.readlink(directory)}/{path}"]
 
     def record_mappings(self, pid: int) -> None:
@@ -116,6 +132,12 @@ def convert_i386_call(registers: list[int]) -> list[int]:
     converted = [registers[_I386_ARGUMENTS.get(index, index)] & 0xFFFF_FFFF for index in range(len(registers))]
     converted[linux.ORIG_RAX] = seccomp.I386_CALLS.get(registers[linux.ORIG_RAX], -1)
     return converted
+
+
+def _read_new_name(pid: int, registers: list[int]) -> str:
+    fd_register, path_register = NAMING_CALLS[registers[linux.ORIG_RAX]]
+    fd = None if fd_register is None else registers[fd_register]
+    return linux.read_absolute_path(pid, fd, registers[path_register])
 
 
 def _is_at_start(pid: int, fd: int) -> bool:

@@ -10,11 +10,11 @@ from contextlib import suppress
 from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.protocol import Launch
 
-_RECEIVE, _SEND, _SET_FLAGS = 0xC050_2100, 0xC018_2101, 0x4008_2104  # SECCOMP_IOCTL_NOTIF_*.
+RECEIVE, SEND, _SET_FLAGS = 0xC050_2100, 0xC018_2101, 0x4008_2104  # SECCOMP_IOCTL_NOTIF_*.
 _SYNCHRONOUS_WAKE_UP = 1
-_CONTINUE = 1
-_NOTIFICATION = struct.Struct("QI4xi12x6Q")  # Id, thread id, call number, arguments.
-_RESPONSE = struct.Struct("QqiI")  # Id, return value, negative errno, flags.
+CONTINUE = 1
+NOTIFICATION = struct.Struct("QI4xi12x6Q")  # Id, thread id, call number, arguments.
+RESPONSE = struct.Struct("QqiI")  # Id, return value, negative errno, flags.
 _SYSTEM_INFORMATION = struct.Struct("32x2Q56xI4x")  # struct sysinfo: totalram, freeram, mem_unit.
 _FILTERS = {has_limit: seccomp.build_filter(has_limit) for has_limit in (False, True) if seccomp.IS_SUPPORTED}
 
@@ -61,14 +61,14 @@ class Interceptor:
 
     def handle_call(self) -> None:
         with suppress(FileNotFoundError, ProcessLookupError, InterruptedError):  # A signal has ended the call.
-            notification = fcntl.ioctl(self.fd, _RECEIVE, bytes(_NOTIFICATION.size))
-            call_id, pid, number, *arguments = _NOTIFICATION.unpack(notification)
+            notification = fcntl.ioctl(self.fd, RECEIVE, bytes(NOTIFICATION.size))
+            call_id, pid, number, *arguments = NOTIFICATION.unpack(notification)
             try:
                 result = self._report_resources(number, pid, arguments)
-                response = _RESPONSE.pack(call_id, result, min(result, 0), 0)
+                response = RESPONSE.pack(call_id, result, min(result, 0), 0)
             except OSError:
-                response = _RESPONSE.pack(call_id, 0, 0, _CONTINUE)
-            fcntl.ioctl(self.fd, _SEND, response)
+                response = RESPONSE.pack(call_id, 0, 0, CONTINUE)
+            fcntl.ioctl(self.fd, SEND, response)
 
     def _report_resources(self, number: int, pid: int, arguments: list[int]) -> int:
         if number == seccomp.CALL_NUMBERS["sysinfo"]:

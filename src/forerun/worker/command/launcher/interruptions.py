@@ -178,13 +178,17 @@ def _is_socket_wait(thread_id: int, call: Call) -> bool:
 
 def _read_timeouts(thread_id: int, call: Call) -> dict[int, float]:
     """Map SO_RCVTIMEO and SO_SNDTIMEO to seconds, where 0 means no timeout."""
-    pid = int(_read_field(linux.read_process_file(thread_id, "status"), "Tgid"))
+    pid = read_process_id(thread_id)
     with socket.socket(fileno=linux.copy_descriptor(pid, transfers.get_waited_fd(call))) as duplicate:
         options = socket.SO_RCVTIMEO, socket.SO_SNDTIMEO
         values = {
             each: _TIMEVAL.unpack(duplicate.getsockopt(socket.SOL_SOCKET, each, _TIMEVAL.size)) for each in options
         }
     return {option: seconds + microseconds / 1e6 for option, (seconds, microseconds) in values.items()}
+
+
+def read_process_id(thread_id: int) -> int:
+    return int(_read_field(linux.read_process_file(thread_id, "status"), "Tgid"))
 
 
 def _read_field(status: str, name: str) -> str:

@@ -7,6 +7,7 @@ import os
 import socket
 import struct
 from array import array
+from collections.abc import Callable
 from contextlib import suppress
 
 CLONE_FS = 0x200
@@ -46,13 +47,14 @@ _WAIT_KILLABLE = 0x20  # Since Linux 5.19: no signal interrupts a call that the 
 
 _SPEC_ALLOW = 0x4
 _PTRACE_GETREGS, _PTRACE_SETREGS = 12, 13
-R10, R8, RAX, RDX, RSI, RDI, ORIG_RAX, RIP, _CS = 7, 9, 10, 12, 13, 14, 15, 16, 17  # Registers of x86-64, by index.
+R10, R8, RAX, RDX, RSI, RDI, ORIG_RAX, RIP, CS = 7, 9, 10, 12, 13, 14, 15, 16, 17  # Registers of x86-64, by index.
 SYSCALL_INSTRUCTION_BYTES = 2
-_REGISTER_COUNT = 27
-_NATIVE_CODE_SEGMENT = 0x33
+REGISTER_COUNT = 27
+NATIVE_CODE_SEGMENT = 0x33
 _MAX_PATH_BYTES = 4096
 _SYS_PIDFD_OPEN, _SYS_OPENAT2, _SYS_PIDFD_GETFD = 434, 437, 438
 _OPEN_WITHOUT_LINKS = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 4)  # A struct open_how with RESOLVE_NO_SYMLINKS.
+_OPEN_IN_ROOT = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 0x10)
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -157,9 +159,14 @@ def install_filter(seccomp_number: int, program: bytes) -> int:
     """Install a seccomp filter, and return the descriptor of its notifications."""
     buffer = array("B", program)
     header = _pack_filter_header(buffer)
+    return install_listener(lambda mode, flags: _call_libc("syscall", seccomp_number, mode, flags, header))
+
+
+def install_listener(call_seccomp: Callable[[int, int], int]) -> int:
+    """call_seccomp takes the first two arguments of that system call."""
     with suppress(OSError):
-        return _call_libc("syscall", seccomp_number, _SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS | _WAIT_KILLABLE, header)
-    return _call_libc("syscall", seccomp_number, _SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS, header)
+        return call_seccomp(_SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS | _WAIT_KILLABLE)
+    return call_seccomp(_SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS)
 
 
 def write_memory(pid: int, address: int, data: bytes) -> None:
@@ -188,12 +195,17 @@ def has_link(path: str) -> bool:
     return False
 
 
+def open_in_root(root_fd: int, path: str) -> int:
+    """Return an O_PATH descriptor of what a process with the root directory root_fd finds at path."""
+    return _call_libc("syscall", _SYS_OPENAT2, root_fd, path, _OPEN_IN_ROOT, len(_OPEN_IN_ROOT))
+
+
 def call_ptrace(request: int, pid: int, address: int, data: int) -> None:
     _call_libc("ptrace", request, pid, address, data)
 
 
 def read_registers(pid: int) -> list[int]:
-    buffer = array("q", [0]) * _REGISTER_COUNT
+    buffer = array("q", [0]) * REGISTER_COUNT
     call_ptrace(_PTRACE_GETREGS, pid, 0, buffer.buffer_info()[0])
     return buffer.tolist()
 
@@ -204,7 +216,7 @@ def write_registers(pid: int, registers: list[int]) -> None:
 
 
 def is_native_call(registers: list[int]) -> bool:
-    return registers[_CS] == _NATIVE_CODE_SEGMENT
+    return registers[CS] == NATIVE_CODE_SEGMENT
 
 
 def read_memory(pid: int, address: int, size: int) -> bytes:

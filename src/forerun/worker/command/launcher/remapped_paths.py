@@ -1,10 +1,15 @@
 """Finds the host's files behind the paths of a process that has another root directory or other mounts."""
 
 import os
+import re
 from collections.abc import Iterator
+from contextlib import ExitStack
 from functools import cached_property
 
-from forerun.worker.command.launcher.path_recorder import MAX_LINK_COUNT
+from forerun.worker.command.launcher import linux
+from forerun.worker.command.launcher.path_recorder import MAX_LINK_COUNT, normalize_path
+
+_MOUNTINFO_ESCAPE = re.compile(r"\\([0-7]{3})")
 
 
 class RemappedPaths:
@@ -39,6 +44,45 @@ class RemappedPaths:
     def _directories(self) -> dict[tuple[int, ...], str]:
         roots = (root for root in self._roots if not os.path.islink(root))
         return {inode: path for root in roots for path, _, _ in os.walk(root) if (inode := _read_inode(path))}
+
+
+def list_unconfined_paths(pid: int, start_directory: str, path: str) -> set[str]:
+    """Return the paths at which the host has what pid finds at path. A file may lie anywhere, but not in an image."""
+    root = os.readlink(f"/proc/{pid}/root").rstrip("/")
+    if not path.startswith("/"):
+        path = f"{os.readlink(start_directory).removeprefix(root)}/{path}"
+    with ExitStack() as cleanup:
+        cleanup.callback(os.close, root_fd := os.open(f"/proc/{pid}/root", os.O_PATH))
+        try:
+            cleanup.callback(os.close, fd := linux.open_in_root(root_fd, path))
+        except FileNotFoundError:
+            parent, name = os.path.split(normalize_path(path))
+            paths = {f"{each}/{name}" for each in list_unconfined_paths(pid, start_directory, parent)}
+            return {each for each in paths if not os.path.exists(each)}
+        inode, real_path = _read_inode(link := f"/proc/thread-self/fd/{fd}"), os.readlink(link)
+    if paths := {each for each in (root + path, real_path) if _read_inode(each) == inode}:
+        return paths
+    real_path = real_path.removeprefix(root)
+    sources = {device: _move_path(real_path, point, source) for device, source, point in _read_mounts(pid, real_path)}
+    candidates = (
+        _move_path(sources[device], source, point)
+        for device, source, point in _read_mounts(os.getpid())
+        if device in sources
+    )
+    return {each for each in candidates if _read_inode(each) == inode}
+
+
+def _read_mounts(pid: int, path: str | None = None) -> Iterator[tuple[str, str, str]]:
+    """Yield the device, the source in its filesystem and the mount point of each mount, or of those that hold path."""
+    for line in linux.read_process_file(pid, "mountinfo").split("\n")[:-1]:
+        fields = (_MOUNTINFO_ESCAPE.sub(lambda match: chr(int(match[1], 8)), each) for each in line.split(" ")[2:5])
+        device, source, point = (each.rstrip("/") for each in fields)
+        if path is None or f"{path}/".startswith(f"{point}/"):
+            yield device, source, point
+
+
+def _move_path(path: str, old_prefix: str, new_prefix: str) -> str:
+    return new_prefix + path.removeprefix(old_prefix)
 
 
 def _read_inode(path: str) -> tuple[int, ...]:

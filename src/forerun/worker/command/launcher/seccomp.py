@@ -3,23 +3,24 @@
 import errno
 import os
 import struct
+from collections.abc import Iterable
 
 from forerun.worker.command.launcher.linux import PR_SET_DUMPABLE, R10, RDI, RDX, RSI
 
-_AUDIT_ARCHITECTURES = {"x86_64": 0xC000_003E, "aarch64": 0xC000_00B7}
+AUDIT_ARCHITECTURES = {"x86_64": 0xC000_003E, "aarch64": 0xC000_00B7}
 _MACHINE = os.uname().machine
-IS_SUPPORTED = _MACHINE in _AUDIT_ARCHITECTURES
+IS_SUPPORTED = _MACHINE in AUDIT_ARCHITECTURES
 SECCOMP_NUMBER = 317 if _MACHINE == "x86_64" else 277
 
-_LOAD, _JUMP_IF_EQUAL, _RETURN = 0x20, 0x15, 0x06
-_ALLOW, _NOTIFY, _ERRNO = 0x7FFF_0000, 0x7FC0_0000, 0x0005_0000
+_LOAD, _JUMP_IF_EQUAL, RETURN = 0x20, 0x15, 0x06
+_ALLOW, NOTIFY, _ERRNO = 0x7FFF_0000, 0x7FC0_0000, 0x0005_0000
 _REFUSE = _ERRNO | errno.ENOSYS
 _NUMBER_OFFSET, _ARCHITECTURE_OFFSET = 0, 4  # In struct seccomp_data.
 
 # By name: the numbers on x86-64, ARM64, i386 and 32-bit ARM, and the filter's action.
 _SYSTEM_CALLS = {
-    "sysinfo": (99, 179, None, None, _NOTIFY),
-    "sched_getaffinity": (204, 123, 242, 242, _NOTIFY),
+    "sysinfo": (99, 179, None, None, NOTIFY),
+    "sched_getaffinity": (204, 123, 242, 242, NOTIFY),
     "sched_setaffinity": (203, 122, 241, 241, _ERRNO),  # Succeeds. Every command would bind threads to the same cores.
     # The commands of a launcher share a user namespace, and so would share its keyrings.
     "add_key": (248, 217, 286, 309, _REFUSE),
@@ -48,6 +49,7 @@ LISTING_CALLS = (78, 217)  # getdents, getdents64.
 REMAPPING_CALLS = (155, 161, 165, 429)  # After pivot_root, chroot, mount or move_mount, paths name other files.
 PTRACE, MOUNT, FSOPEN, OPENAT2 = 101, 165, 430, 437
 _PRCTL = 157
+CLONE, CLONE_UNTRACED = 56, 0x80_0000
 _RECORDED_CALLS = sorted({*PATH_CALLS, *LISTING_CALLS, *REMAPPING_CALLS, FSOPEN})
 # Those calls by their numbers on i386, where the paths and flags are the same arguments.
 I386_CALLS = {
@@ -83,7 +85,7 @@ PIDFD_SEND_SIGNAL = 424
 SIGNALLING_CALLS = (62, 129, PIDFD_SEND_SIGNAL)  # kill, rt_sigqueueinfo. Any thread of the target may take the signal.
 WRITING_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 OPEN_FLAGS_REGISTERS = {2: RSI, 257: RDX}
-_JUMP_IF_AT_LEAST, _JUMP_IF_SET, _TRACE, _X32_CALL_BIT = 0x35, 0x45, 0x7FF0_0000, 0x4000_0000
+_JUMP_IF_AT_LEAST, _JUMP_IF_SET, TRACE, _X32_CALL_BIT = 0x35, 0x45, 0x7FF0_0000, 0x4000_0000
 _ARGUMENT_OFFSETS = {RDI: 16, RSI: 24, RDX: 32}
 
 # (operation, skip if true, skip if false, operand) of classic BPF.
@@ -97,16 +99,16 @@ def build_filter(has_memory_limit: bool, can_notify: bool = True) -> bytes:
         instructions = [
             (_LOAD, 0, 0, _NUMBER_OFFSET),
             (_JUMP_IF_AT_LEAST, 0, 1, _X32_CALL_BIT),
-            (_RETURN, 0, 0, _REFUSE),
+            (RETURN, 0, 0, _REFUSE),
         ]
         for name, (*numbers, action) in _SYSTEM_CALLS.items():
             is_needed = (can_notify or action == _REFUSE) and (has_memory_limit or name != "sysinfo")
             if is_needed and (number := numbers[column]) is not None:
-                instructions += [(_JUMP_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, action)]
-        return [*instructions, (_RETURN, 0, 0, _ALLOW)]
+                instructions += [(_JUMP_IF_EQUAL, 0, 1, number), (RETURN, 0, 0, action)]
+        return [*instructions, (RETURN, 0, 0, _ALLOW)]
 
     native_rules = list_rules(_COLUMN)
-    test = (_JUMP_IF_EQUAL, 0, len(native_rules), _AUDIT_ARCHITECTURES[_MACHINE])
+    test = (_JUMP_IF_EQUAL, 0, len(native_rules), AUDIT_ARCHITECTURES[_MACHINE])
     return _encode_instructions([(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), test, *native_rules, *list_rules(_COLUMN + 2)])
 
 
@@ -117,9 +119,9 @@ def _build_trace_filter(records_paths: bool) -> bytes:
         *SIGNALLING_CALLS,
         *(_RECORDED_CALLS if records_paths else ()),
     )
-    allow, trace = (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _TRACE)
+    allow, trace = (RETURN, 0, 0, _ALLOW), (RETURN, 0, 0, TRACE)
     instructions = [
-        *((_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, _AUDIT_ARCHITECTURES["x86_64"])),
+        *((_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, AUDIT_ARCHITECTURES["x86_64"])),
         trace if records_paths else allow,
         *((_LOAD, 0, 0, _NUMBER_OFFSET), (_JUMP_IF_AT_LEAST, 0, 1, _X32_CALL_BIT), trace),
     ]
@@ -131,14 +133,25 @@ def _build_trace_filter(records_paths: bool) -> bytes:
     return _encode_instructions([*instructions, allow])
 
 
+def build_unconfined_filter(calls: Iterable[int], action: int) -> bytes:
+    """action applies to calls, to a clone with CLONE_UNTRACED, and to every 32-bit call."""
+    act = (RETURN, 0, 0, action)
+    instructions = [(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, AUDIT_ARCHITECTURES["x86_64"]), act]
+    instructions.append((_LOAD, 0, 0, _NUMBER_OFFSET))
+    for number in calls:
+        instructions += [(_JUMP_IF_EQUAL, 0, 1, number), act]
+    instructions += [(_JUMP_IF_EQUAL, 0, 3, CLONE), (_LOAD, 0, 0, _ARGUMENT_OFFSETS[RDI])]
+    return _encode_instructions([*instructions, (_JUMP_IF_SET, 0, 1, CLONE_UNTRACED), act, (RETURN, 0, 0, _ALLOW)])
+
+
 def _build_dumpable_filter() -> bytes:
     """It makes PR_SET_DUMPABLE succeed without effect, because the tracer could no longer read the caller's paths."""
     return _encode_instructions(
         [
-            *((_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 0, 5, _AUDIT_ARCHITECTURES["x86_64"])),
+            *((_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 0, 5, AUDIT_ARCHITECTURES["x86_64"])),
             *((_LOAD, 0, 0, _NUMBER_OFFSET), (_JUMP_IF_EQUAL, 0, 3, _PRCTL)),
             *((_LOAD, 0, 0, _ARGUMENT_OFFSETS[RDI]), (_JUMP_IF_EQUAL, 0, 1, PR_SET_DUMPABLE)),
-            *((_RETURN, 0, 0, _ERRNO), (_RETURN, 0, 0, _ALLOW)),
+            *((RETURN, 0, 0, _ERRNO), (RETURN, 0, 0, _ALLOW)),
         ]
     )
 

@@ -65,6 +65,8 @@ class Supervisor:
             self._poller.register(fd, select.POLLIN)
         if interceptor is not None:
             self._poller.register(interceptor.fd, select.POLLIN)
+        if isinstance(self._tracer, UnconfinedTracer):
+            self._poller.register(self._tracer.detached_calls.poller, select.POLLIN)
         self._standard_fds = [os.open(os.devnull, os.O_RDONLY), stdout_writer, stderr_writer]
         os.chdir(launch.working_directory)
 
@@ -195,6 +197,8 @@ class Supervisor:
         for fd in ready_fds.keys() - {self._worker_fd}:
             if self._interceptor is not None and fd == self._interceptor.fd:
                 self._interceptor.handle_call()
+            elif isinstance(self._tracer, UnconfinedTracer) and fd == self._tracer.detached_calls.poller.fileno():
+                self._tracer.detached_calls.handle_calls()
             elif not ready_fds[fd] & select.POLLIN:
                 self._poller.unregister(fd)
             elif fd in self._tails:

@@ -1,7 +1,7 @@
-"""Traces an unconfined command. See journal/bugs/pins-unconfined-program-mixes-versions.md.
+"""Traces an unconfined command, and detaches from the threads that need to run untraced.
 
-A seccomp filter cannot be removed, and would keep the command from using ptrace and set-user-ID programs. So this
-tracer stops at every call, and detaches from the threads that need to run untraced.
+Where a seccomp filter is allowed, it selects the calls that stop. Elsewhere every call does.
+See journal/bugs/pins-unconfined-program-mixes-versions.md and unconfined-tracer-slows-every-call.md.
 """
 
 import errno
@@ -9,40 +9,68 @@ import os
 import re
 import signal
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
+from forerun.worker.command.launcher.call_conventions import postpone_call
 from forerun.worker.command.launcher.call_recorder import NAMING_CALLS, convert_i386_call
+from forerun.worker.command.launcher.detached_calls import DetachedCalls, can_filter_calls
 from forerun.worker.command.launcher.disk_space import SPACE_ERRORS, DiskMonitor
 from forerun.worker.command.launcher.interruptions import PTRACE_INTERRUPT, may_be_interrupted
 from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
+from forerun.worker.command.launcher.process_tree import ProcessTree
 from forerun.worker.command.launcher.program_recorder import grants_privileges
 from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.tracing import Tracer
-from forerun.worker.command.launcher.write_calls import may_free_space, read_allocation, read_written_path
+from forerun.worker.command.launcher.write_calls import (
+    ALLOCATING_CALLS,
+    may_free_space,
+    read_allocation,
+    read_written_path,
+)
 
 _TRACEME, _CONTINUE, _ATTACH, _DETACH, _SYSCALL, _SEIZE = 0, 7, 16, 17, 24, 0x4206
 _SYSCALL_STOP = signal.SIGTRAP | 0x80
-_CLONE, _CLONE_UNTRACED = 56, 0x80_0000
+_EVENT_SECCOMP, _EVENT_STOP = 7, 128
+_RECORDED_CALLS = {*seccomp.PATH_CALLS, *seccomp.REMAPPING_CALLS, *NAMING_CALLS}
+_FILTERED_CALLS = sorted(
+    {*_RECORDED_CALLS, *ALLOCATING_CALLS, *seccomp.FREEING_CALLS, *seccomp.SIGNALLING_CALLS, seccomp.PTRACE}
+)
 _FUSE_PATH = re.compile(r"^/dev/fuse$|/fusermount\d*$")
 
 
 class UnconfinedTracer(Tracer):
     def __init__(self, launch: Launch, disk: DiskMonitor) -> None:
         super().__init__(launch, disk)
+        self.detached_calls = DetachedCalls(_FILTERED_CALLS, self._record_detached_call)
+        self._has_filter = can_filter_calls()
+        self._events: dict[int, int] = {}  # By thread, that of its last stop.
+        self._undetachable_threads: set[int] = set()
         self._is_abandoned = False  # A lookup of the tracer would deadlock in a FUSE filesystem that a tracee serves.
         self._call_start_times: dict[int, float] = {}  # By thread.
         # By thread to detach at its next stop: the thread that stays stopped until then.
         self._detaching_threads: dict[int, int] = {}
 
+    def start_process(self, execute: Callable[[], object]) -> int | None:
+        def execute_with_filter() -> None:
+            program = seccomp.build_unconfined_filter(_FILTERED_CALLS, seccomp.TRACE)
+            linux.install_trace_filter(seccomp.SECCOMP_NUMBER, program)
+            execute()
+
+        return super().start_process(execute_with_filter if self._has_filter else execute)
+
     def forget_tracee(self, pid: int) -> None:
         super().forget_tracee(pid)
         self._call_start_times.pop(pid, None)
-        if (waiter := self._detaching_threads.pop(pid, pid)) != pid:
-            self._resume_thread(waiter, _CONTINUE, 0)
+        self._events.pop(pid, None)
+        self._undetachable_threads.discard(pid)
+        self._release_waiter(pid)
 
     def resume_tracee(self, pid: int, wait_status: int) -> None:
-        if os.WSTOPSIG(wait_status) != _SYSCALL_STOP or self._senders or pid in self._interrupted_calls:
+        self._events[pid] = wait_status >> 16
+        is_call = os.WSTOPSIG(wait_status) == _SYSCALL_STOP or self._events[pid] == _EVENT_SECCOMP
+        if not is_call or self._senders or pid in self._interrupted_calls:
             return super().resume_tracee(pid, wait_status)
         now = time.monotonic()
         with suppress(OSError):
@@ -56,48 +84,98 @@ class UnconfinedTracer(Tracer):
         return self._resume_thread(pid, _SYSCALL if pid in self._senders else _CONTINUE, 0)
 
     def _install_filters(self) -> None:
-        pass
+        """The filter would fail the child's writes until the tracer has attached."""
 
     def _resume_thread(self, pid: int, request: int, delivered_signal: int) -> None:
         if any(waiter == pid != thread for thread, waiter in self._detaching_threads.items()):
             return
-        if request != _SYSCALL and (self._is_abandoned or pid in self._detaching_threads):
+        if request != _SYSCALL and self._must_detach(pid) and self._prepare_detachment(pid):
             self._disk.watch_shared_memory()
             super()._resume_thread(pid, _DETACH, delivered_signal)
             self.forget_tracee(pid)
         else:
-            super()._resume_thread(pid, _SYSCALL if request == _CONTINUE else request, delivered_signal)
+            needs_stop = request == _CONTINUE and (not self._has_filter or self._events.get(pid) == _EVENT_SECCOMP)
+            super()._resume_thread(pid, _SYSCALL if needs_stop else request, delivered_signal)
+
+    def _must_detach(self, pid: int) -> bool:
+        return (self._is_abandoned or pid in self._detaching_threads) and pid not in self._undetachable_threads
+
+    def _prepare_detachment(self, pid: int) -> bool:
+        """Return whether pid can run untraced now. Otherwise it will trap, if that helps."""
+        if not self._has_filter:
+            return True
+        try:
+            if self._events.get(pid) == _EVENT_STOP:
+                self.detached_calls.add_thread(pid)
+                return True
+            if self._events.get(pid) == _EVENT_SECCOMP:
+                linux.write_registers(pid, postpone_call(linux.read_registers(pid)))
+            linux.call_ptrace(PTRACE_INTERRUPT, pid, 0, 0)
+        except OSError:
+            self._undetachable_threads.add(pid)
+            self._release_waiter(pid)
+        return False
+
+    def _release_waiter(self, pid: int) -> None:
+        if (waiter := self._detaching_threads.pop(pid, pid)) != pid:
+            self._resume_thread(waiter, _CONTINUE, 0)
 
     def _enter_call(self, pid: int, registers: list[int]) -> None:
-        if self._is_abandoned or pid in self._detaching_threads:
+        if self._is_abandoned or self._must_detach(pid):
             return
+        call = registers if linux.is_native_call(registers) else convert_i386_call(registers)
+        if (number := call[ORIG_RAX]) == seccomp.PTRACE and call[RDI] == _TRACEME:
+            self._detach_threads([pid], pid)
+        elif number == seccomp.PTRACE and call[RDI] in (_ATTACH, _SEIZE):
+            self._detach_threads(_find_thread(pid, call[RSI] & 0xFFFF_FFFF), pid)
+        elif number == seccomp.CLONE and call[RDI] & seccomp.CLONE_UNTRACED:  # The child will attach to these threads.
+            self._detach_threads(list(map(int, os.listdir(f"/proc/{pid}/task"))), pid)
+        elif number in seccomp.SIGNALLING_CALLS:
+            self._prepare_signal(pid, registers)
+        else:
+            program = self._record_call(pid, registers)
+            # With a filter, the tracer is privileged, or no program grants privileges anyway.
+            if program and not self._has_filter and grants_privileges(f"/proc/{pid}/root{program}"):
+                self._detach_threads([pid], pid)
+
+    def _record_detached_call(self, pid: int, registers: list[int]) -> None:
+        if self._is_abandoned:
+            self._recorder.defer_call(pid, registers)
+        else:
+            self._record_call(pid, registers)
+
+    def _record_call(self, pid: int, registers: list[int]) -> str:
+        """Return the path that the call executes, or an empty string."""
         call = registers if linux.is_native_call(registers) else convert_i386_call(registers)
         if written_path := read_written_path(pid, registers):
             self._disk.record_write(written_path)
         if may_free_space(pid, call):
             self._disk.check_space()
-        if (number := call[ORIG_RAX]) in seccomp.REMAPPING_CALLS or (number, call[RDI]) == (seccomp.PTRACE, _TRACEME):
-            self._detach_threads([pid], pid)
-        elif number == seccomp.PTRACE and call[RDI] in (_ATTACH, _SEIZE):
-            self._detach_threads([call[RSI] & 0xFFFF_FFFF], pid)
-        elif number == _CLONE and call[RDI] & _CLONE_UNTRACED:  # The child will attach to these threads.
-            self._detach_threads(list(map(int, os.listdir(f"/proc/{pid}/task"))), pid)
-        elif number in seccomp.SIGNALLING_CALLS:
-            self._prepare_signal(pid, registers)
-        elif number in NAMING_CALLS:
-            self._recorder.record_call(pid, registers)
-        elif number in seccomp.PATH_CALLS:
+        path, is_execution = "", (number := call[ORIG_RAX]) in seccomp.EXECUTING_CALLS
+        if is_execution or number in seccomp.OPEN_FLAGS_REGISTERS:
             fd, address = (call[RDI], call[RSI]) if seccomp.PATH_CALLS[number][0] else (None, call[RDI])
-            path, is_execution = linux.read_absolute_path(pid, fd, address), number in seccomp.EXECUTING_CALLS
-            self._recorder.record_call(pid, registers)
-            if is_execution and grants_privileges(path):
-                self._detach_threads([pid], pid)
-            if is_execution or number in seccomp.OPEN_FLAGS_REGISTERS:
-                self._is_abandoned = bool(_FUSE_PATH.search(path))
+            self._is_abandoned = bool(_FUSE_PATH.search(path := linux.read_absolute_path(pid, fd, address)))
+        if number in _RECORDED_CALLS:
+            with suppress(OSError):
+                self._recorder.record_call(pid, registers)
+        return path if is_execution else ""
 
     def _detach_threads(self, thread_ids: list[int], waiter: int) -> None:
-        for thread_id in thread_ids:
+        for thread_id in set(thread_ids) - self._undetachable_threads:
             with suppress(ProcessLookupError):  # It is no tracee.
                 if thread_id != waiter:
                     linux.call_ptrace(PTRACE_INTERRUPT, thread_id, 0, 0)
                 self._detaching_threads.setdefault(thread_id, waiter)
+
+
+def _find_thread(pid: int, thread_id: int) -> list[int]:
+    """Return the descendant, if there is one, that has thread_id in the PID namespace of pid."""
+    if (namespace := os.readlink(f"/proc/{pid}/ns/pid")) == os.readlink("/proc/thread-self/ns/pid"):
+        return [thread_id]
+    for process_id in ProcessTree().list_descendants():
+        with suppress(OSError):
+            for each in map(int, os.listdir(f"/proc/{process_id}/task")):
+                has_id = re.search(rf"^NSpid:.*\t{thread_id}$", linux.read_process_file(each, "status"), re.MULTILINE)
+                if has_id and os.readlink(f"/proc/{each}/ns/pid") == namespace:
+                    return [each]
+    return []

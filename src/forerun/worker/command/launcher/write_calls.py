@@ -19,6 +19,7 @@ _ENTRY_CALLS: dict[int, tuple[int | None, int]] = {
     **dict.fromkeys((_OPENAT, 258, 259, seccomp.OPENAT2), (RDI, RSI)),  # mkdirat, mknodat.
     **NAMING_CALLS,
 }
+ALLOCATING_CALLS = (*_FILE_CALLS, *_ENTRY_CALLS)
 
 
 def read_written_path(pid: int, registers: list[int]) -> str:
