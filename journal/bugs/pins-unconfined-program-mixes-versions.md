@@ -3,9 +3,9 @@
 A model-run check of [tracing](tools-job-mixes-two-versions.md) found this regression. The deleted parser had pinned programs that a script names by their
 paths. The tracer that replaced it left unconfined commands out, because a tracee can use neither `sudo` nor ptrace.
 
-They are now traced too, but without a seccomp filter, which could never be removed. `launcher/unconfined_tracing.py` stops at every call, and so knows when a
-process is about to do what a tracee cannot: execute a program that grants privileges, or use ptrace. It then detaches from that process alone, and also from one that
-mounts. Before a FUSE mount it detaches from all, because its own lookups would wait for a stopped tracee.
+They are now traced too. Where it [may not install a seccomp filter](unconfined-tracer-slows-every-call.md), `launcher/unconfined_tracing.py` stops at every call, and so knows when a
+process is about to do what a tracee cannot: execute a program that grants privileges, or use ptrace. It then detaches from that process alone.
+Before a FUSE mount it detaches from all, because its own lookups would wait for a stopped tracee.
 
 To save time, a thread that had made 1,000 calls without a path at first ran freely until it forked or executed a program. A model-run check showed what the tracer then
 missed: a write to a full `/dev/shm`, so a truncated output committed; the write of a command's own script, which was pinned; and the clone of a statically linked
@@ -26,9 +26,19 @@ passed for a temporary file, which now must be gone at the end; and only a path'
 | `LD_DEBUG=files` | It changes the environment, and misses static programs and scripts. |
 | Pin every file that is read | A command that polls a file would be void whenever that changes. |
 
-Unconfined commands pay for two stops per call. On a loaded machine, deleting the threshold slowed `seq 20000 | while read x; do :; done` from 2.6 s to 20 and 38 s
+Without a filter, commands pay for two stops per call. On a loaded machine, deleting the threshold slowed `seq 20000 | while read x; do :; done` from 2.6 s to 20 and 38 s
 in two runs, and `cat | gzip -1` of 200 MB from 6 s to 9.6 s in one.
 
-Programs that a detached process starts are not pinned, nor anything on a host that cannot trace. That stays open.
+The tracer at first also detached from a process that mounts or changes its root, whose programs then went unpinned. It now resolves their paths in that root, and
+finds the host's file through the two mount tables. With a filter, the other detached processes report their calls by notification. After a FUSE mount their paths are
+looked up only at the end, so a change during that command is missed.
+
+Without a filter nothing observes a detached process, nor any on a host that cannot trace. That stays open.
+
+| Option, rejected on paper | Problem |
+| --- | --- |
+| Trace `sudo`, or use fanotify | Both need privileges, and with those the worker has a filter. |
+| Fingerprint every program on the host | That includes home directories and network filesystems, in which no two moments agree. |
+| Compare the host with the programs that other steps pinned | It misses the usual case, in which every use of the program is under `sudo`. |
 
 Tests: `tests/unit/executor/test_unconfined_programs.py`.

@@ -20,7 +20,15 @@ was not enough, because Linux gives the signal to a thread that is not trapped. 
 | Discard the signal at its sender | The kernel sends SIGCHLD itself, and `sigtimedwait` hides that the target has blocked the signal. |
 | Seccomp notifications instead of ptrace | A handled signal then makes `open` and `stat` fail with EINTR. |
 
-Each `kill` costs one more stop, which was not measured. Not covered, by reading: 32-bit programs; `splice`, `sendmmsg` and `recvmmsg`; and a
-program with several threads that ignores a signal of its own timer, or the SIGCHLD of a child that stops.
+Three kinds of transfer were left out at first.
+
+| Transfer | Obstacle | Answer |
+| --- | --- | --- |
+| `splice` | It is also short if its pipe is empty, and a continuation would block. | `SPLICE_F_NONBLOCK` applies to the pipe and not to the socket, exactly like a call that has moved its first byte. |
+| `sendmmsg`, `recvmmsg` | The result counts messages, and the last may be partial. | The tracer completes that message, corrects its `msg_len`, and then continues the vector. |
+| Of a 32-bit program | It has other numbers, registers and structures, and `socketcall`. | `launcher/call_conventions.py` converts them. The first version hung in the sandbox, whose filter also stops the continuation. |
+
+Each `kill` costs one more stop, which was not measured. Not covered, by reading: a program with several threads that ignores a signal
+of its own timer or of a 32-bit sender, or the SIGCHLD of a child that stops.
 
 Tests: `tests/unit/executor/test_ignored_signals.py`.

@@ -78,9 +78,14 @@ def test_program_of_a_detached_process_is_reported_without_a_filter(request, res
     check_program_conflicts(request.getfixturevalue("worker"), tmp_path, f"{TRACER} {tmp_path}/tool")
 
 
-def test_reads_do_not_stop(filtering_worker):
-    command = "perl -e 'open F, q(/dev/zero); sysread F, $_, 1 for 1..20000; exec qw(grep ^vol /proc/self/status)'"
-    assert int(filtering_worker.read_stdout(command, confined=False).split()[1]) < 20000
+@pytest.mark.parametrize(
+    "allows_filter",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="every call stops"))],
+)
+def test_reads_do_not_stop(request, restrict_launcher, allows_filter):
+    restrict_launcher(allows_filter)
+    command = "perl -e 'open F, q(/dev/zero); sysread F, $_, 1 for 1..5000; exec qw(grep ^vol /proc/self/status)'"
+    assert int(request.getfixturevalue("worker").read_stdout(command, confined=False).split()[1]) < 5000
 
 
 def test_detached_process_cannot_install_a_filter_that_would_miss_calls(filtering_worker):
