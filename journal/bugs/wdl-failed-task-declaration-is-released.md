@@ -10,6 +10,10 @@ whether they can still fail.
 That alone would add a job to each workflow that computes `disks`, so arithmetic on sizes and integers now counts as safe. A Float
 that a command prints does not, because `ceil` fails for NaN.
 
+A search for variants found three more gaps in that check: a map literal whose unknown keys may be equal, a scatter's own expression, and a read
+inside an expression whose value is already known, such as `length([read_int(f)])`.
+
 **Cost.** One job that only reuses results. Not measured.
 
-**Tests.** `test_sample_whose_unused_task_declaration_fails_is_never_released` and `test_disk_size_costs_no_job` in `tests/wdl/test_groups.py`.
+**Tests.** `test_sample_whose_unused_task_declaration_fails_is_never_released`,
+`test_sample_with_a_failing_part_of_an_expression_is_never_released` and `test_disk_size_costs_no_job` in `tests/wdl/test_groups.py`.

@@ -405,3 +405,25 @@ def test_good_sample_is_released_with_its_part_of_an_output_that_has_no_value(li
 
     assert {each.partition("+")[0] for each in releases[-1]["good"]} == expected_ids
     assert all(each in ({}, releases[-1]) for each in releases)
+
+
+@pytest.mark.parametrize(
+    ("output", "declaration", "body"),
+    [
+        ('Map[String, Int] m = {text: 1, "NA": 2}', "", ""),
+        ("", 'Map[String, Int] m = {text: 1, "NA": 2}', "call t { f = check.f, text = check.text }"),
+        ("", "", 'Map[String, Int] m = {check.text: 1, "NA": 2}'),
+        ("", "", "call t { f = check.f, retries = read_int(check.f) }"),
+        ("", "", "scatter (n in [read_int(check.f)]) { call t { f = check.f } }"),
+        ("", "", "Int n = length([read_int(check.f)])"),
+        ("", "Int n = (1, read_int(f)).left", "call t { f = check.f }"),
+    ],
+)
+def test_sample_with_a_failing_part_of_an_expression_is_never_released(list_releases, output, declaration, body):
+    releases = list_releases(f"""task check {{ input {{ String s }} command <<< echo ~{{s}} > f >>>
+        output {{ File f = "f" String text = read_string("f") {output} }} }}
+      task t {{ input {{ File f String text = "" Int retries = 0 }} {declaration}
+        command <<< >>> runtime {{ maxRetries: retries }} }}
+      workflow w {{ scatter (s in ["1", "NA"]) {{ call check {{ s }} {body} }} output {{}} }}""")
+
+    assert set(releases[-1]) == {"1"} and not any("NA" in each for each in releases)

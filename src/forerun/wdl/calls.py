@@ -145,16 +145,17 @@ class TaskCall:
 
     def has_unchecked_declarations(self) -> bool:
         """Return whether a declaration that did not delay the call can still fail."""
-        unknown = [
-            each
-            for each in (self._task.inputs or []) + self._task.postinputs
-            if each.name not in self._inputs and isinstance(self._scope.get_value(each.name), Unknown)
-        ]
-        if not unknown:
+        declarations = (self._task.inputs or []) + self._task.postinputs
+        if not (
+            evaluated := [(each, each.expr) for each in declarations if each.expr and each.name not in self._inputs]
+        ):
             return False
         # A branch that is not chosen must not add an input to the call's own scope.
         scope = TaskScope(self._evaluator, self._task, self._scope.task_id, self._inputs, self._has_image)
-        return any(each.expr and can_fail(self._evaluator, scope, each.expr, each.type) for each in unknown)
+        return any(
+            can_fail(self._evaluator, scope, expression, self._scope.get_value(each.name), each.type)
+            for each, expression in evaluated
+        )
 
     def _remove_empty_directories(self, external_files: dict[str, str]) -> list[str]:
         """A job file refuses a directory without files. Return the lines of the script that create those instead."""

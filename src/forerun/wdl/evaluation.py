@@ -183,12 +183,12 @@ def iterate_nodes(node: Error.SourceNode) -> Iterator[Error.SourceNode]:
 
 
 @cache_by_identity
-def _list_unconditional_reads(expression: Expr.Base) -> list[Expr.Apply]:
+def list_unconditional_reads(expression: Expr.Base) -> list[Expr.Apply]:
     children = _list_children(expression)
     name = expression.function_name if isinstance(expression, Expr.Apply) else ""
     if isinstance(expression, Expr.IfThenElse) or name in ("_land", "_lor"):
         children = children[:1]
-    reads = [read for child in children for read in _list_unconditional_reads(child)]
+    reads = [read for child in children for read in list_unconditional_reads(child)]
     return [expression, *reads] if isinstance(expression, Expr.Apply) and name.startswith("read_") else reads
 
 
@@ -250,7 +250,7 @@ class Evaluator:
         finally:
             self._scopes.pop()
         # The evaluation stopped at the first file. One job should publish all of them.
-        for application in _list_unconditional_reads(expression):
+        for application in list_unconditional_reads(expression):
             with suppress(Error.RuntimeError):
                 for path in iterate_paths(coerce_to_paths(self._require(application.arguments[0], scope))):
                     self.files.fetch_file(scope.resolve_path(path.value))

@@ -395,7 +395,7 @@ class _WorkflowScope(Scope):
     def _find_value_dependencies(self, expression: Expr.Base, value: PartialValue, target: Type.Base) -> Dependencies:
         """If expression, whose value of the type target is value, can still fail, its group is unverified too."""
         dependencies = self._find_dependencies(expression)
-        if not (isinstance(value, Unknown) and can_fail(self._expansion.evaluator, self, expression, target)):
+        if not can_fail(self._expansion.evaluator, self, expression, value, target):
             return dependencies
         if self._position.group:
             self._expansion.unverified_groups.add(self._position.group)
@@ -496,7 +496,7 @@ class _WorkflowScope(Scope):
     def _create_iterations(self, section: Tree.WorkflowSection) -> "list[_WorkflowScope]":
         assert isinstance(section, Tree.Scatter | Tree.Conditional)
         value, position = self._expansion.evaluator.evaluate(section.expr, self), self._position
-        dependencies = self._find_dependencies(section.expr)
+        dependencies = self._find_value_dependencies(section.expr, value, section.expr.type)
 
         def create_scope(position: Position, index: int, item: PartialValue) -> _WorkflowScope:
             variables, given, prerequisites = {}, {}, dependencies.total

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from WDL import Error, Expr, Tree, Type, Value
 
-from forerun.wdl.evaluation import Evaluator, Scope, list_items
+from forerun.wdl.evaluation import Evaluator, Scope, list_items, list_unconditional_reads
 from forerun.wdl.kept_files import list_literal_parts
 from forerun.wdl.paths import WORK_DIRECTORY, CallOutput, select_match
 from forerun.wdl.task_scope import TaskScope
@@ -54,6 +54,8 @@ def list_preconditions(
     try:
         if not isinstance(value := evaluator.evaluate(expression, scope), Unknown):
             return list_path_preconditions(evaluator, scope, value.coerce(value_type), value_type)
+        if _can_repeat_key(evaluator, scope, expression):
+            raise UncheckableError
         if parts := list_literal_parts(expression, value_type):
             return [each for part in parts for each in list_preconditions(evaluator, scope, *part)]
         match expression, value_type:
@@ -83,9 +85,26 @@ def list_path_preconditions(
     return preconditions
 
 
-def can_fail(evaluator: Evaluator, scope: Scope, expression: Expr.Base, value_type: Type.Base) -> bool:
-    """Return whether an expression outside a task's outputs can fail once each name in it has a value."""
+def can_fail(
+    evaluator: Evaluator, scope: Scope, expression: Expr.Base, value: PartialValue, value_type: Type.Base
+) -> bool:
+    """Return whether an expression outside a task's outputs can fail once each name in it has a value.
 
+    value is its current one, which may be known before an operand is, as in `length([read_int(file)])`.
+    """
+    if isinstance(value, Unknown):
+        return _can_part_fail(evaluator, scope, expression, value_type)
+    return any(_can_part_fail(evaluator, scope, read, read.type) for read in list_unconditional_reads(expression))
+
+
+def _can_repeat_key(evaluator: Evaluator, scope: Scope, expression: Expr.Base) -> bool:
+    if not isinstance(expression, Expr.Map) or len(expression.items) < 2:
+        return False
+    keys = [evaluator.evaluate_operand(key, scope) for key, _ in expression.items]
+    return len({str(key) for key in keys if not isinstance(key, Unknown)}) < len(keys)
+
+
+def _can_part_fail(evaluator: Evaluator, scope: Scope, expression: Expr.Base, value_type: Type.Base) -> bool:
     def evaluate(part: Expr.Base) -> PartialValue:
         with evaluator.files.discard_reads():
             return evaluator.evaluate(part, scope)
@@ -93,13 +112,15 @@ def can_fail(evaluator: Evaluator, scope: Scope, expression: Expr.Base, value_ty
     try:
         if not isinstance(evaluate(expression), Unknown):
             return False
+        if _can_repeat_key(evaluator, scope, expression):
+            return True
         parts = list_literal_parts(expression, value_type)
         if not (parts or (_is_safe_coercion(expression.type, value_type) and _is_total(expression, evaluate))):
             return True
     except Error.RuntimeError:  # In a branch that a result may choose.
         return True
     parts = parts or [(each, each.type) for each in expression.children if isinstance(each, Expr.Base)]
-    return any(can_fail(evaluator, scope, *part) for part in parts if not isinstance(part[0], Expr.Ident))
+    return any(_can_part_fail(evaluator, scope, *part) for part in parts if not isinstance(part[0], Expr.Ident))
 
 
 def _is_total(expression: Expr.Base, evaluate: Callable[[Expr.Base], PartialValue]) -> bool:
@@ -107,6 +128,8 @@ def _is_total(expression: Expr.Base, evaluate: Callable[[Expr.Base], PartialValu
     match expression:
         case Expr.Apply(function_name="_at", arguments=[array, index]):
             return list_items(evaluate(array)) is not None and not isinstance(evaluate(index), Unknown)
+        case Expr.Apply(function_name="zip"):
+            return list_items(evaluate(expression)) is not None
         case Expr.Apply(function_name="select_first", arguments=[Expr.Array(items=items), *_]):
             return not all(item.type.optional for item in items)
         case Expr.Apply(function_name="size", arguments=[file, *units]):
