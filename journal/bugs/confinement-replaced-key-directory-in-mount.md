@@ -37,5 +37,5 @@ With such a mount each `open` stops twice, also in an image. That was not measur
 The worker now holds a descriptor of each private path, and also masks wherever that leads. It forgets this when it restarts, and cannot know of a copy.
 
 **Tests.** In `tests/unit/executor/test_confinement.py`: the four `test_key_whose_directory_is_replaced_*`, of which the one without tracing is expected to fail,
-`test_command_that_opens_a_replaced_key_reports_nothing` and `test_key_that_is_renamed_in_a_mount_stays_masked_for_later_commands`. The first versions looked for the key in the output and in the report.
+`test_command_that_opens_a_replaced_key_is_killed` and `test_key_that_is_renamed_in_a_mount_stays_masked_for_later_commands`. The first versions looked for the key in the output and in the report.
 Both were discarded because the mount had changed, so they read a file of the running command.

@@ -9,3 +9,4 @@ Adding bash to the list of words was not tried: it would have fixed this case al
 The entry on [tracing](tools-job-mixes-two-versions.md) has the design, the failed attempts and the cost.
 
 Test: `test_shell_and_its_libraries_are_reported_but_no_host_specific_file` in `tests/unit/executor/test_tracing.py`.
+It needs the tracer's interfaces. `test_shell` in `tests/faults/test_unnamed_tools.py` does not, and fails at the parent of the fix, dc62d5b.

@@ -10,3 +10,4 @@ were used are pinned. The first version searched that file for paths with a patt
 The entry on [tracing](tools-job-mixes-two-versions.md) has the design, the failed attempts and the cost.
 
 Test: `test_configuration_file_is_reported` in `tests/unit/executor/test_tracing.py`.
+It needs the tracer's interfaces. `test_sourced_configuration_file` in `tests/faults/test_unnamed_tools.py` does not, and fails at the parent of the fix, dc62d5b.

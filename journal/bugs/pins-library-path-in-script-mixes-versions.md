@@ -10,3 +10,4 @@ version pinned a name's entry in `ld.so.cache` only if the library was found, wh
 The entry on [tracing](tools-job-mixes-two-versions.md) has the design, the failed attempts and the cost.
 
 Test: `test_interpreters_and_libraries_are_covered` in `tests/unit/executor/test_programs.py`.
+It needs the tracer's interfaces. `test_library_on_a_path_that_the_script_sets` in `tests/faults/test_unnamed_tools.py` does not, and fails at the parent of the fix, dc62d5b.

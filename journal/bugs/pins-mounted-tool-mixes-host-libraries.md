@@ -9,3 +9,4 @@ into `/usr`. The first version read an opened descriptor's path, which missed a 
 The entry on [tracing](tools-job-mixes-two-versions.md) has the design, the failed attempts and the cost.
 
 Test: `test_libraries_of_a_mounted_program_are_reported` in `tests/unit/executor/test_program_lookup.py`.
+It needs the tracer's interfaces. `test_host_library_of_a_mounted_program` in `tests/faults/test_unnamed_tools.py` does not, and fails at the parent of the fix, dc62d5b.

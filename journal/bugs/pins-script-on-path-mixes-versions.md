@@ -9,3 +9,4 @@ The trace has each `execve` of every descendant, in any language, and no script 
 The entry on [tracing](tools-job-mixes-two-versions.md) has the design, the failed attempts and the cost.
 
 Test: `test_file_of_the_system_that_a_script_uses_is_a_tool` in `tests/unit/executor/test_program_lookup.py`.
+It needs the tracer's interfaces. `test_program_that_a_perl_script_starts` in `tests/faults/test_unnamed_tools.py` does not, and fails at the parent of the fix, dc62d5b.

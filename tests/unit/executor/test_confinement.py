@@ -266,14 +266,14 @@ def test_key_whose_directory_is_replaced_stays_masked_without_tracing(harness, t
 @pytest.mark.parametrize(
     "code", [DISABLE_TRACING, "linux.write_registers = lambda *_: None"], ids=["untraced", "replaced-during-the-call"]
 )
-def test_command_that_opens_a_replaced_key_reports_nothing(harness, tmp_path, monkeypatch, code):
+def test_command_that_opens_a_replaced_key_is_killed(harness, tmp_path, monkeypatch, code):
     create_large_mount(tmp_path)
     patch_launcher(monkeypatch, code)
     for path in (directory := tmp_path / "mount/keys"), tmp_path / "renewed":
         path.mkdir()
         get_config_path(path, Role.STORE).write_text("PRIVATE KEY")
     harness.config = replace(harness.config, path=directory / "worker.json")
-    command = f"cat {quote(str(directory))}/* | tee out"
+    command = f"cat {quote(str(directory))}/* | tee out; sleep 600"
     with harness.pause_command(harness.start_worker(), "true", command, mounts=[str(directory.parent)]) as task:
         directory.rename(tmp_path / "previous")
         (tmp_path / "renewed").rename(directory)

@@ -238,9 +238,8 @@ def check_no_result(harness, command, **options):
 def test_refused_large_write_among_many_deletions_yields_no_result(harness, monkeypatch):
     """The disk is as a refusal of 3 MiB leaves it."""
     patch_launcher(monkeypatch, HIDE_DISK_SIZE)
-    check_no_result(
-        harness, f"touch {{1..500}}; {ALLOCATE.format(58)}; rm {{1..500}}; fallocate -l 62M filler; rm filler"
-    )
+    code = "open F, q(>>filler); unlink 1..1000; syswrite F, q(x) x (3 << 20); close F; unlink q(filler)"
+    check_no_result(harness, f"touch {{1..1000}}; {ALLOCATE.format(59)}; perl -e '{code}'")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe precedes the closing of a deleted file")
