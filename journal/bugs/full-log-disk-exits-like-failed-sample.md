@@ -4,8 +4,13 @@ A model-run check of the clients found this. `forerun results --group` exported 
 
 **Cause.** Printing the error raised again inside its handler. With buffering, the interpreter's last flush failed too, which gives 120.
 
-**Fix.** A failure to print the error is ignored, and a stderr that cannot be flushed is redirected to `/dev/null` before the exit.
+**First attempt.** Only the error message and the last flush of stderr were guarded. Any progress line would still have ended a command with 2,
+whatever its job did. A test with every redirection also showed 120 for a full, buffered stdout, and SIGABRT for a closed stderr.
 
-**Cost.** None is expected; not measured.
+**Fix.** `cli/streams.py` serves every command. stderr drops what it cannot write. stdout holds results, so it is flushed before the status is
+decided, and an error gives 2. Closed standard descriptors are opened on `/dev/null`.
 
-**Test.** `test_full_stderr_does_not_change_the_exit_status_of_an_error` in `tests/unit/cli/test_entry_point.py`.
+**Cost.** Messages are lost silently while stderr is full. The time was not measured.
+
+**Tests.** `test_full_stderr_does_not_change_the_exit_status_of_an_error` in `tests/unit/cli/test_entry_point.py`, and
+`tests/cluster/test_unwritable_streams.py`.

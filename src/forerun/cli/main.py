@@ -4,11 +4,11 @@ import io
 import os
 import signal
 import sys
-from contextlib import suppress
 from pkgutil import resolve_name
 
 import typer
 
+from forerun.cli.streams import flush_stdout, ignore_stderr_errors, reserve_standard_descriptors
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.text import escape_lines
 
@@ -75,23 +75,21 @@ def create_app(invoked_name: str) -> typer.Typer:
 def main() -> None:
     # No command does linear algebra, and OpenBLAS would start a thread per core when numpy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    reserve_standard_descriptors()
+    ignore_stderr_errors()
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # The locale may be unable to encode an id.
     signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell starts background jobs with it ignored.
     invoked_name = next((argument for argument in sys.argv[1:] if argument != "--"), "")
     try:
-        create_app(invoked_name)(prog_name="forerun")
+        try:
+            create_app(invoked_name)(prog_name="forerun")
+        finally:
+            flush_stdout()
     except KeyboardInterrupt:  # typer handles it only after the command's module is imported.
         sys.exit(130)
     except SystemExit as error:  # typer exits with 1 after `| head`, which would mean that the job failed.
         sys.exit(InvalidInputError.exit_status if isinstance(error.__context__, BrokenPipeError) else error.code)
     except (ForerunError, OSError) as error:  # Network errors arrive as ForerunError, so an OSError is about a path.
-        with suppress(OSError):
-            print(f"error: {escape_lines(str(error))}", file=sys.stderr)
+        print(f"error: {escape_lines(str(error))}", file=sys.stderr)
         sys.exit(error.exit_status if isinstance(error, ForerunError) else InvalidInputError.exit_status)
-    finally:
-        try:
-            if sys.stderr:
-                sys.stderr.flush()
-        except OSError:  # The interpreter would flush it again, and replace the exit status with 120.
-            os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stderr.fileno())
