@@ -26,7 +26,7 @@ def find_named_outputs(
         if isinstance(expression, Expr.Apply) and expression.function_name == "glob":
             value = evaluator.evaluate(expression.arguments[0], scope)
             if not isinstance(value, Unknown):
-                return dict.fromkeys(filter(None, [scope.find_own_pattern(value.value)]), True)
+                return dict.fromkeys(filter(None, [scope.find_glob_pattern(value.value)]), True)
         elif not isinstance(value := evaluator.evaluate(expression, scope), Unknown):
             return dict.fromkeys(list_own_outputs(scope, value.coerce(value_type.copy(optional=True))), True)
     except Error.RuntimeError:  # Either a branch that will not be taken, or the output section reports it.

@@ -10,7 +10,7 @@ from forerun.wdl.values import PartialValue, PathValue, Unknown, has_type, itera
 
 MAX_SEGMENT_LENGTH = 100
 
-_UNSAFE_CHARACTER = re.compile(r"^[.-]|[^A-Za-z0-9_.+-]")
+_UNSAFE_CHARACTER = re.compile(r"^[.-]|[^A-Za-z0-9_.-]")
 _NAME_MEMBERS = ("sample", "sampleid", "samplename", "id", "name")
 
 
@@ -61,7 +61,7 @@ def can_name_group(item_type: Type.Base) -> bool:
 
 
 def format_segment(label: str) -> str:
-    """Return the label's form in task ids. Commands hold the paths of their inputs, often without quotes."""
+    """Return the label's form in task ids. Commands hold the paths of their inputs, unquoted or in a regex."""
     return _UNSAFE_CHARACTER.sub("_", label)
 
 

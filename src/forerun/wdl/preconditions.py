@@ -183,7 +183,7 @@ def _find_file(evaluator: Evaluator, scope: TaskScope, expression: Expr.Base) ->
     outputs: list[CallOutput | None]
     match expression:
         case Expr.Apply(function_name="_at", arguments=[Expr.Apply(function_name="glob", arguments=[text]), index]):
-            pattern = scope.find_own_pattern(require_value(evaluator.evaluate(text, scope)).value)
+            pattern = scope.find_glob_pattern(require_value(evaluator.evaluate(text, scope)).value)
             outputs = [*select_match(list(filter(None, [pattern])), index.literal and index.literal.value)]
         case _:
             value = require_value(evaluator.evaluate(expression, scope))

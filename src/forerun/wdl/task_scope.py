@@ -44,6 +44,11 @@ def has_source_relative_paths(wdl_version: str) -> bool:
     return wdl_version not in ("draft-2", "1.0", "1.1")
 
 
+def _matches_only_directories(pattern: str) -> bool:
+    """Normalizing the path would remove such a last segment."""
+    return posixpath.basename(pattern) in ("", ".", "..") and bool(pattern)
+
+
 class TaskScope(Scope):
     """Paths are those that the command sees. get_value raises miniwdl's RuntimeError if a declaration fails."""
 
@@ -183,9 +188,15 @@ class TaskScope(Scope):
         output = self.find_own_output(pattern)
         return output and output._replace(is_pattern=True)
 
+    def find_glob_pattern(self, pattern: str) -> CallOutput | None:
+        """Like find_own_pattern, but None if pattern matches no file."""
+        return None if _matches_only_directories(pattern) else self.find_own_pattern(pattern)
+
     def call_output_function(self, name: str, argument: str = "") -> Value.Base:
         if name != "glob":
             return Value.File(f"{SANDBOX_DIRECTORY}/{STDOUT_PATH if name == 'stdout' else STDERR_PATH}")
+        if _matches_only_directories(argument):
+            return Value.Array(Type.File(), [])
         if not (output := self.find_own_pattern(argument)):
             raise Error.InputError(f"the pattern {argument!r} leaves the working directory")
         if self._substitutes_patterns:
