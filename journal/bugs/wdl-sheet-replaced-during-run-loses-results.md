@@ -18,3 +18,18 @@ has withdrawn.
 
 **Tests.** `test_file_that_changes_during_the_only_job_changes_no_output` and
 `test_outputs_are_kept_if_a_staged_file_changes_before_a_further_job` in `tests/wdl/test_continuation.py`.
+
+## Two variants that this fix missed
+
+A model-run review of the fix found both.
+
+**Mixed versions.** Letting a further job stage a changed file kept the old results, but the run succeeded with expressions that had read
+Monday's sheet and a call that was given Tuesday's. `InputVersions` now compares the digests that the compiler has computed anyway with those of earlier
+jobs and of the expressions' copies, and the names in each staged directory too. A difference fails the run after its export. Modification times would
+have refused a sheet that is rewritten with equal content. Continuing with the first version would need a copy of every input, reads included.
+So a run of several jobs now fails if a staged directory grows. `size` of a file that no expression reads is not compared with what is staged later.
+
+**A cancelled further job.** It was exported alone, although it may have reused nothing yet, and its predecessor was recorded as exported.
+The predecessor now goes to `previous/`.
+
+**Tests.** `tests/wdl/test_input_versions.py`.

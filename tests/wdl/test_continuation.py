@@ -193,6 +193,7 @@ def test_file_that_changes_during_the_only_job_changes_no_output(run_night, tmp_
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.usefixtures("unchecked_input_versions")
 def test_outputs_are_kept_if_a_staged_file_changes_before_a_further_job(run_night, tmp_path, is_deleted):
     (reads := tmp_path / "alice").write_text("monday")
     text = COPIES.replace("FURTHER_CALL", "call copy as last { f, n = ceil(size(copy.g)) }")

@@ -161,6 +161,7 @@ def test_long_chain_of_calls_expands_without_deep_recursion(tmp_path):
     assert (len(expansion.lines), expansion.lines[-1]["inputs"]) == (302, ["index-0/copy300"])
 
 
+@pytest.mark.usefixtures("unchecked_input_versions")
 def test_value_that_changes_in_a_further_job_is_expanded_again(client, tmp_path):
     (source := tmp_path / "source").write_text("old")
     text = """

@@ -29,6 +29,7 @@ from forerun.wdl.expansion import Expansion
 from forerun.wdl.exports import archive_job, replace_export
 from forerun.wdl.files import JobResults, RunFiles
 from forerun.wdl.image_search import ImageSearch
+from forerun.wdl.input_versions import InputVersions
 from forerun.wdl.labels import LabelTable, format_segment
 from forerun.wdl.manifests import iterate_referenced_outputs
 from forerun.wdl.paths import CallOutput
@@ -55,6 +56,7 @@ class JobSeries:
         self._invocation, self._options, self._directory = invocation, options, directory
         self._is_local = options.max_size is not None
         self._publications, self._labels = Publications(), LabelTable()
+        self._input_versions = InputVersions(invocation.host_paths.snapshot_paths)
         self._source_digests: set[tuple[str, str]] = set()
         self._added_outputs: defaultdict[str, set[CallOutput]] = defaultdict(set)  # By task id. It only grows.
         self.job_ids: list[str] = []
@@ -73,8 +75,12 @@ class JobSeries:
     ) -> Report | None:
         """Return the report of the last job, or None if the workflow has no call."""
         report, submitted, results = None, list[TaskLine](), JobResults()
-        while (lines := self._list_lines(submitted)) != submitted:
+        while True:
+            lines = self._list_lines(submitted)
             try:
+                self._input_versions.check_snapshots()
+                if lines == submitted:
+                    break
                 job_id = self._submit_job(client, list(map(self._replace_failed_line, lines)), reuse, priority)
             except InvalidInputError as error:
                 self._directory.record_failure()
@@ -86,6 +92,8 @@ class JobSeries:
                 ) from None
             report, submitted = client.wait(job_id, on_progress=on_progress), lines
             if report.state == "cancelled":
+                for previous_id in self.job_ids[-2:-1]:  # Its results may not have been reused yet.
+                    archive_job(client, previous_id, self._directory.path)
                 break
             self._record_failures(report, lines)
             file_sets = client.list_outputs(job_id)
@@ -189,6 +197,10 @@ class JobSeries:
         with open_atomically(job_file := self._directory.path / "job.jsonl") as file:
             file.writelines([json.encode(header), b"\n", *_encode_lines(lines)])
         job = prepare_job(job_file, client.scheduler_count)
+        assert job.compiled.get_source_digests
+        for path in _list_source_paths(lines):
+            if digests := job.compiled.get_source_digests(path):  # An invalid line stages nothing.
+                self._input_versions.add_source(path, digests)
         suffix = _compute_job_digest(job, lines)
         if any(each.endswith(suffix) for each in self.job_ids):
             self._directory.record_failure()
@@ -236,7 +248,7 @@ class JobSeries:
 
 
 def _has_superseded_outputs(earlier: JobResults, later: JobResults) -> bool:
-    """Return whether later lacks a published file of earlier after executing a task again, as for a replaced input."""
+    """Return whether later lacks a published file of earlier after executing a task again, as for a replaced tool."""
 
     def list_published_files(results: JobResults) -> set[tuple[str, str, bytes]]:
         return {
@@ -254,10 +266,14 @@ def _has_superseded_outputs(earlier: JobResults, later: JobResults) -> bool:
     )
 
 
+def _list_source_paths(lines: list[TaskLine]) -> list[str]:
+    sources = (source for line in lines for source in line.get("files", {}).values())
+    return sorted({each if isinstance(each, str) else each["path"] for each in sources})
+
+
 def _compute_job_digest(job: PreparedJob, lines: list[TaskLine]) -> str:
     """A job's content_digest omits mtimes, by which a command may reject an index."""
-    sources = (source for line in lines for source in line.get("files", {}).values())
-    versions = list(iterate_file_versions(each if isinstance(each, str) else each["path"] for each in sources))
+    versions = list(iterate_file_versions(_list_source_paths(lines)))
     return sha256(job.compiled.manifest.content_digest + ascii(versions).encode()).hexdigest()[:8]
 
 

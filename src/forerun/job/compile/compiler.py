@@ -19,7 +19,7 @@ from forerun.job.arrays import Array
 from forerun.job.compile.analysis import DEFAULT_HUB_REACH, Traversal, find_cycle, select_hubs, traverse_graph
 from forerun.job.compile.early_start import SourceListener, find_first_sources, list_sources
 from forerun.job.compile.encoder import JobAnalysis, PartitionEncoder
-from forerun.job.compile.external_files import FileListener, FileResolver
+from forerun.job.compile.external_files import DigestLookup, FileListener, FileResolver
 from forerun.job.compile.groups import number_groups
 from forerun.job.compile.images import ImagePinner
 from forerun.job.compile.parser import PUBLISH_UNSET, ToolDeclaration
@@ -66,6 +66,7 @@ class CompiledJob:
     # Computes the content digest of job-manifest 1, which covers a directory's files once for each task.
     compute_expanded_digest: Callable[[], bytes] | None = field(default=None, compare=False)
     pin_sets: dict[str, PinSet] = field(default_factory=dict)  # Of the results that it reuses.
+    get_source_digests: DigestLookup | None = field(default=None, compare=False)
 
     def has_content(self, content_digest: bytes) -> bool:
         """Return whether a stored job with content_digest, of any release, is this job."""
@@ -198,7 +199,15 @@ def _compile_table(
     blobs = {**graphs, **names, **directory_blobs, group_names_digest: group_names, manifest_digest: manifest_blob}
     compute_expanded_digest = partial(compute_digest, resolver.iterate_expanded_specs) if directory_blobs else None
     requirements = bool(table.is_command.any()), int(table.cpus.max()), int(table.memory_mb.max())
-    return CompiledJob(manifest, manifest_digest, blobs, files, *requirements, compute_expanded_digest)
+    return CompiledJob(
+        manifest,
+        manifest_digest,
+        blobs,
+        files,
+        *requirements,
+        compute_expanded_digest,
+        get_source_digests=resolver.create_digest_lookup(),
+    )
 
 
 def _encode_settings(header: ParsedHeader, tools: Iterable[ToolDeclaration], image: ExternalFile | None) -> bytes:

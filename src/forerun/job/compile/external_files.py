@@ -3,7 +3,7 @@
 import os
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, Future
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from pathlib import Path
 
 from msgspec import structs
@@ -22,6 +22,8 @@ from forerun.job.format.spec import CommandSpec, DeclaredFile, ExternalDirectory
 
 # Starts the upload of a large file, given its digest, path and size. Called from several threads.
 FileListener = Callable[[bytes, Path, int], Future[None]]
+# Given a source's path as submitted, returns the SHA-256 of each file at or below that path.
+DigestLookup = Callable[[str], dict[str, bytes]]
 
 MAX_INLINE_ENTRY_COUNT = 16  # A larger directory has a manifest.
 
@@ -79,6 +81,10 @@ class FileResolver:
             return splicer.encode_fields(index, spec)
 
         return splicer.iterate_parts(encode_fields)
+
+    def create_digest_lookup(self) -> DigestLookup:
+        """The result keeps no reference to the task table."""
+        return partial(_get_source_digests, self._listings, self._contents)
 
     def _create_splicer(self) -> SpecSplicer:
         return SpecSplicer(self._unresolved_specs, [rows for _, rows in self._declarations])
@@ -177,3 +183,10 @@ class FileResolver:
 
     def _create_read_error(self, row: int, path: str, error: Exception) -> LineError:
         return self._table.create_error(row, f"files: cannot read {quote_value(path)}: {error}")
+
+
+def _get_source_digests(
+    listings: dict[str, list[SourceEntry]], contents: dict[str, FileContent], source_path: str
+) -> dict[str, bytes]:
+    files = (entry for entry in listings.get(source_path, ()) if not entry.suffix.endswith("/"))
+    return {source_path + file.suffix: contents[file.path].digest for file in files}
