@@ -302,3 +302,11 @@ def test_command_that_fits_only_without_copies_of_its_inputs_succeeds_when_repea
 def test_input_whose_copy_takes_most_of_the_free_space_can_be_changed(harness):
     files = [harness.store_file("a", bytes(25 << 20))]
     assert start_worker(harness).read_stdout("echo >> a; wc -c < a", files=files) == f"{(25 << 20) + 1}\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a tracer checks the space before a deletion")
+@use_small_disk
+def test_untraced_command_that_hides_a_briefly_full_disk_yields_no_result(harness, monkeypatch):
+    """Sampling is turned off, as if the supervisor got no CPU time."""
+    patch_launcher(monkeypatch, f"{DISABLE_TRACING}; disk_space.DiskMonitor.sample_space = int")
+    check_no_result(harness, f"{FILL_BLOCKS}; rm filler; touch out")
