@@ -43,7 +43,7 @@ The cost is one takeover after each cold start. With all stores down for 35 s du
 results, and the job ended 4.8 s after the stores were started (one run).
 
 A generation is named by its first revision, which is at least the proposer's clock. If a whole generation is lost and the next proposer's clock is behind that
-generation's start, the workers that knew it refuse its jobs until they restart. Job keys rely on the clock in the same case.
+generation's start, the workers that knew it refused its jobs until [a later fix](bugs/lost-generation-with-slow-clock-fences-workers.md). Job keys rely on the clock in the same case.
 
 ## What the faults found
 

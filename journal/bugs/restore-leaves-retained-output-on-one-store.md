@@ -12,6 +12,9 @@ the loss of one disk would have lost bytes that cannot be computed again.
 **Fix.** The request names them, so a store acknowledges the job only with its retained outputs, under the same incarnation as its other blobs. A repair from a backup uploads whatever
 any store of the majority lacks. Each store takes only what it lacks itself: a second bucket would otherwise duplicate its small blobs.
 
+The collector also ignored a hold that began between its search and its deletion of a staging bucket, as a model-run test of the operator's tools suspected. It now checks the parent's hold
+(`test_hold_that_begins_during_a_collection_keeps_the_staging_bucket`). With the acknowledgements, that race cost only a second upload.
+
 **Wrong guess.** Replacing both holders during the restore was expected to lose the output for good, but that test passed without the fix: `restore` checks the job again after recording it.
 The job did exist without the output until then, so both tests count the copies at that moment.
 

@@ -493,3 +493,21 @@ async def test_restore_uploads_a_retained_output_again_after_the_replacement_of_
 
         cluster.client.blobs.stage_submission = stage_and_replace_disks
         assert await restore_and_count_holders(cluster, tmp_path / "backup", digest) >= 2
+
+
+@run_async
+async def test_restore_names_a_read_error_of_the_backup_during_its_uploads(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        await back_up_and_delete_job(cluster, tmp_path / "backup", b"retained")
+        stage_submission = cluster.client.blobs.stage_submission
+
+        async def fail_reads_and_stage(job_id, bucket_key, blobs, *arguments):
+            for path in blobs.values():
+                path.unlink()
+                path.symlink_to(path)
+            return await stage_submission(job_id, bucket_key, blobs, *arguments)
+
+        cluster.client.blobs.stage_submission = fail_reads_and_stage
+        with pytest.raises(InvalidInputError, match=r"cannot read a file for its upload.*backup/blobs"):
+            await restore_sink(cluster.client, tmp_path / "backup")
+        assert await cluster.client.list_jobs() == []

@@ -6,6 +6,7 @@ import pytest
 
 from forerun.errors import InvalidInputError
 from tests.faults.jobs import BARRIER, SubmittedJob, create_command, release_executions
+from tests.harness.faulty_store import build_faulty_module
 from tests.harness.support import wait_until
 
 TASK_COUNT = 4
@@ -63,6 +64,22 @@ def test_workers_accept_an_epoch_that_a_lost_history_had_passed(open_cluster):
         commit_task(job, "task-0")
         with cluster.keep_killed("scheduler-0"):
             replace_store_disks(cluster, images)
+        cluster.wait_until_ready()
+        job.run_to_end()
+        assert job.read_outputs() == EXPECTED_OUTPUTS
+
+
+def test_workers_accept_a_generation_with_a_slow_clock_after_a_lost_one(open_cluster):
+    with open_cluster(scheduler_count=1, worker_count=2) as cluster:
+        job, _ = submit_blocked_job(cluster)
+        images = copy_store_disks(cluster)
+        with cluster.keep_killed(*cluster.stores):
+            pass
+        cluster.wait_until_ready()
+        commit_task(job, "task-0")
+        for name in cluster.stores:
+            cluster.launch_options[name].module = build_faulty_module("set_clock_back")
+        replace_store_disks(cluster, images)
         cluster.wait_until_ready()
         job.run_to_end()
         assert job.read_outputs() == EXPECTED_OUTPUTS

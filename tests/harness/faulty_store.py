@@ -5,6 +5,8 @@ import inspect
 import os
 import signal
 import sys
+import time
+from types import SimpleNamespace
 
 from msgspec.structs import force_setattr, replace
 
@@ -36,7 +38,7 @@ FAULTY_LOG_INDEX = 10
 
 
 def build_faulty_module(fault):
-    """Return the LaunchOptions.module for fault: "delay_snapshots", or a key of RECOVERY_STEPS or MEMORY_FAULTS."""
+    """Return the LaunchOptions.module for fault, a key of RECOVERY_STEPS, TIMING_FAULTS or MEMORY_FAULTS."""
     return __name__, fault
 
 
@@ -103,14 +105,20 @@ def delay_snapshots():
     replication.fetch_snapshot = fetch_slowly
 
 
+def set_clock_back():
+    """Start generations an hour in the past."""
+    planner.time = SimpleNamespace(monotonic=time.monotonic, time_ns=lambda: time.time_ns() - 3600 * 10**9)
+
+
+TIMING_FAULTS = {function.__name__: function for function in (delay_snapshots, set_clock_back)}
 MEMORY_FAULTS = {function.__name__: function for function in (misapply_command, flip_memory_bit, flip_revision_bit)}
 
 if __name__ == "__main__":
     fault = sys.argv.pop(1)
     if fault in MEMORY_FAULTS:
         MEMORY_FAULTS[fault]()
-    elif fault == "delay_snapshots":
-        delay_snapshots()
+    elif fault in TIMING_FAULTS:
+        TIMING_FAULTS[fault]()
     else:
         crash_after(RECOVERY_STEPS[fault], fault)
     main()

@@ -262,6 +262,12 @@ class EndedJobs(Message):
     revision: int = 0  # The Assignments.revision at which none of them ran.
 
 
+class EndedGenerations(Message):
+    """The worker drops and fences the partitions of these generations, whatever their numbers."""
+
+    generations: list[int]
+
+
 class DrainProgress(Message):
     """Repeated while the worker drains."""
 
@@ -451,6 +457,12 @@ class TransferSpeeds(NamedTuple):
     loss_rate: float = 0.0  # Of the packets that it sends; the lower quartile over its peers.
 
 
+class GenerationConflict(Message):
+    """The worker has ignored a DefinePartition, because it has the partition from this greater generation."""
+
+    generation: int
+
+
 class Pong(Message):
     sent_at: float
     worker_time: float
@@ -473,6 +485,7 @@ ToWorker = (
     | Ping
     | StartEarly
     | RenewEarly
+    | EndedGenerations
 )
 FromWorker = (
     Hello
@@ -489,4 +502,5 @@ FromWorker = (
     | Confinement
     | Pong
     | EarlyOffers
+    | GenerationConflict
 )

@@ -45,6 +45,10 @@ class WorkerOutbox:
         elif worker in self._definitions:
             self._messages[worker] = [*self._deferred.pop(worker, ()), message]
 
+    def prepend_message(self, worker: str, message: ToWorker) -> None:
+        """Put message first in the next frame to a connected worker."""
+        self._messages.setdefault(worker, []).insert(0, message)
+
     def defer_message(self, worker: str, message: ToWorker) -> None:
         """Send message, in order, with the next frame that something else causes. A ping does within 5 s."""
         if worker in self._messages:

@@ -39,6 +39,7 @@ from forerun.scheduler.connections import NamedConnections
 from forerun.scheduler.core import TICK_INTERVAL_S, Scheduler
 from forerun.scheduler.ended_jobs import EndedJobHandover
 from forerun.scheduler.fingerprints import FingerprintQueries
+from forerun.scheduler.generations import GenerationConflicts
 from forerun.scheduler.introspection import build_status, encode_committed_tasks, explain_tasks
 from forerun.scheduler.loading import read_partition
 from forerun.scheduler.metrics import collect_samples
@@ -79,7 +80,7 @@ class SchedulerServer:
         self._workers = NamedConnections(
             msgpack.Decoder(list[FromWorker]),
             Hello,
-            on_open=lambda hello: self._deliver_event(core.add_worker, hello),
+            on_open=lambda hello: self._deliver_event(self._add_worker, hello),
             on_frame=self._receive_from_worker,
             on_close=lambda name: self._deliver_event(core.remove_worker, name),
             readers=self._worker_readers,
@@ -95,6 +96,9 @@ class SchedulerServer:
         self._fingerprints = FingerprintQueries(core.tables.registry, self.send_to_worker)
         store_names = [each.name for each in config.stores]
         self._ended_jobs = EndedJobHandover(sink, store_names, core, self.send_to_worker, tasks)
+        self._generations = GenerationConflicts(
+            sink, self._workers.by_name, lambda: core.partitions.assignments.generation
+        )
         self._preloader = Preloader(sink, self._build_partition)
         self._operations: dict[PartitionKey, set[asyncio.Task[None]]] = {}
         self._has_jobs = asyncio.Event()
@@ -125,6 +129,7 @@ class SchedulerServer:
                     )
             for routine in self._watch_assignments, self._exchange_heartbeats, self._report_status, self._run_ticks:
                 self._tasks.create_task(routine())
+            self._tasks.create_task(self._generations.resolve_conflicts())
             async with serve_metrics(node.metrics_address, config.credentials, self._collect_samples):
                 try:
                     await self._stopped
@@ -143,8 +148,14 @@ class SchedulerServer:
         self._peers.accept_connection(connection)
         connection.send([PeerHello(self._node.name)])
 
+    def _add_worker(self, hello: Hello) -> None:
+        self._core.add_worker(hello)
+        if greeting := self._generations.build_greeting():
+            self._core.tables.outbox.prepend_message(hello.name, greeting)
+
     def _receive_from_worker(self, name: str, messages: Sequence[FromWorker]) -> None:
         self._fingerprints.record_answers(name, messages)
+        self._generations.record_conflicts(name, messages)
         self._ended_jobs.record_requests(name, messages)
         self._deliver_event(self._core.receive_from_worker, name, messages)
         self._worker_readers.pause_reading(self._core.report_interval_s)

@@ -302,8 +302,10 @@ class SinkBlobs:
             await upload_limit.acquire()
             try:
                 await upload_missing_blobs(link)
-            except (DigestMismatchError, OSError) as error:
+            except (DigestMismatchError, FileNotFoundError) as error:
                 raise InvalidInputError(f"an external file changed during the submission: {error}") from error
+            except OSError as error:
+                raise InvalidInputError(f"cannot read a file for its upload: {error}") from error
             except Exception:
                 upload_limit.release()
                 raise

@@ -84,7 +84,8 @@ class Collector:
         fenced_at = time.monotonic()
         await self._renew_incarnation()
         for bucket in await self._find_garbage():
-            if bucket not in self._hold_counts and await self._replica.delete_bucket(bucket, unused_since=fenced_at):
+            is_held = get_owning_bucket(bucket) in self._hold_counts
+            if not is_held and await self._replica.delete_bucket(bucket, unused_since=fenced_at):
                 self._hold_times.pop(bucket, None)
                 logger.info("deleted the blobs of bucket %s", bucket)
 

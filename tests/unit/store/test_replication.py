@@ -10,7 +10,13 @@ from forerun.blobs.protocol import MAX_BATCH_BLOBS
 from forerun.concurrency import cancel_tasks
 from forerun.config import Member
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
-from forerun.sink.blob_protocol import BlobSet, StoreFullError, get_result_bucket, get_submission_bucket
+from forerun.sink.blob_protocol import (
+    BlobSet,
+    StoreFullError,
+    get_result_bucket,
+    get_staging_bucket,
+    get_submission_bucket,
+)
 from forerun.sink.blobs import SinkBlobs
 from forerun.sink.pool import MAX_LAGGING_OPERATIONS, StoreLink, StorePool
 from forerun.sink.records import JobRecord
@@ -223,6 +229,25 @@ async def test_upload_is_collected_only_once_its_client_stops_holding_it(tmp_pat
     await cancel_tasks([hold])
     assert store.collector.is_collection_due()
     assert await store.collect_buckets() == set()
+
+
+@run_async
+async def test_hold_that_begins_during_a_collection_keeps_the_staging_bucket(tmp_path):
+    store, bucket, holds = Store(tmp_path), get_staging_bucket(SUBMISSION_BUCKET), []
+    await store.storage.check_disk()
+    await store.replica.store_blobs(bucket, create_blob_set(b"retained"))
+    store.tombstones.append(create_job(1))
+    find_garbage = store.collector._find_garbage
+
+    async def find_garbage_and_hold():
+        garbage = await find_garbage()
+        if store.replica.incarnation > 1:  # After the fence.
+            holds.append(asyncio.create_task(store.collector.hold_bucket(SUBMISSION_BUCKET)))
+        return await asyncio.sleep(0, garbage)
+
+    store.collector._find_garbage = find_garbage_and_hold
+    assert await store.collect_buckets() == {bucket}
+    await cancel_tasks(holds)
 
 
 @run_async

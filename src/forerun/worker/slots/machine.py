@@ -25,9 +25,11 @@ from forerun.messages.worker import (
     Demands,
     Discard,
     Dispatch,
+    EndedGenerations,
     EndedJobs,
     ForgetPartition,
     FromWorker,
+    GenerationConflict,
     Inventory,
     Occupancy,
     PartitionKey,
@@ -145,6 +147,10 @@ class WorkerSlots:
                     self._early.renew_leases(job_id)
                 case Discard(executions):
                     self._results.discard_results(executions)
+                case EndedGenerations(generations):
+                    self._remove_partitions(self._partitions.end_generations(generations))
+                case DefinePartition() if generation := self._partitions.find_greater_generation(message):
+                    self.send_message(scheduler, GenerationConflict(generation))
                 case DefinePartition() | Revoke() if self._partitions.is_fenced(message):
                     pass
                 case DefinePartition():

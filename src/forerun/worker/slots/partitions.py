@@ -41,6 +41,7 @@ class PartitionTable:
         self._rng = rng
         self._revocations: dict[tuple[int, bytes], _Revocation] = {}  # By (job key, hub), oldest first.
         self._returned: list[tuple[WorkerPartition, int]] = []
+        self._ended_generations: set[int] = set()
 
     def find_owned(self, key: PartitionKey, scheduler: str) -> WorkerPartition | None:
         """Return the partition unless a later epoch has fenced scheduler."""
@@ -49,7 +50,18 @@ class PartitionTable:
 
     def is_fenced(self, message: DefinePartition | Revoke) -> bool:
         partition = self.by_key.get(message.partition_key)
-        return partition is not None and _is_earlier(message, partition.definition)
+        is_earlier = partition is not None and _is_earlier(message, partition.definition)
+        return is_earlier or message.generation in self._ended_generations
+
+    def find_greater_generation(self, definition: DefinePartition) -> int | None:
+        partition = self.by_key.get(definition.partition_key)
+        generation = partition.definition.generation if partition else 0
+        return generation if generation > definition.generation else None
+
+    def end_generations(self, generations: list[int]) -> list[PartitionKey]:
+        """Fence generations, and return the partitions that they have defined."""
+        self._ended_generations.update(generations)
+        return [key for key, each in self.by_key.items() if each.definition.generation in generations]
 
     def is_discontinued(self, definition: DefinePartition) -> bool:
         """Return whether definition belongs to another run than the partition, or to a history without its epoch."""
