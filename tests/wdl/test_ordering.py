@@ -11,7 +11,7 @@ import WDL
 from WDL import Tree
 
 from forerun import ForerunError
-from forerun.wdl import ordering
+from forerun.wdl import dependencies, ordering
 from forerun.wdl.calls import CallOptions
 from forerun.wdl.document import Invocation
 from forerun.wdl.expansion import Expansion
@@ -266,3 +266,13 @@ def test_reference_of_each_sample_to_all_samples_takes_linear_time(write_workflo
 
     assert len(simulate_jobs(write_workflow(body))[-1]) == 100
     assert visit.call_count < 1000
+
+
+def test_pending_collection_is_indexed_once_for_all_lookups(write_workflow, monkeypatch):
+    monkeypatch.setattr(dependencies, "_iterate_sources", iterate_sources := Mock(wraps=dependencies._iterate_sources))
+    body = """scatter (i in range(20)) { call library.t as align { tag = "inner" } }
+      Map[Int, Int] numbers = as_map(zip(range(20), align.n))
+      scatter (i in range(20)) { call library.t { tag = "~{i}-~{numbers[i]}" } }"""
+
+    assert len(simulate_jobs(write_workflow(body))[-1]) == 20
+    assert iterate_sources.call_count == 1

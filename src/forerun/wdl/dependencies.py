@@ -136,11 +136,20 @@ def _rearrange_parts(
     first, last = operands[0], operands[-1]
 
     @cache
-    def index_sources() -> dict[object, list[Dependencies]]:
+    def index_sources() -> dict[object, list[Dependencies]] | None:
+        """Returns None instead of raising PendingError, which the cache would not store."""
         sources: dict[object, list[Dependencies]] = {}
-        for key, source in _iterate_sources(function_name, first, evaluate_argument(0)):
-            sources.setdefault(key, []).append(source)
+        try:
+            for key, source in _iterate_sources(function_name, first, evaluate_argument(0)):
+                sources.setdefault(key, []).append(source)
+        except PendingError:
+            return None
         return sources
+
+    def list_sources(key: object) -> list[Dependencies]:
+        if (sources := index_sources()) is None:
+            raise PendingError
+        return sources.get(key, [])
 
     def get_cross_item(index: int) -> Dependencies:
         row, column = divmod(index, len(require_value(evaluate_argument(1)).value) or 1)
@@ -159,9 +168,9 @@ def _rearrange_parts(
         case "cross":
             return get_cross_item
         case "select_all" | "flatten" | "as_map" | "as_pairs" | "keys" | "values":
-            return lambda key: merge_dependencies(index_sources().get(key, []))
+            return lambda key: merge_dependencies(list_sources(key))
         case "collect_by_key" | "transpose" | "unzip":
-            return cache(lambda key: gather_dependencies(index_sources().get(key, []), first.total.sample_count > 0))
+            return cache(lambda key: gather_dependencies(list_sources(key), first.total.sample_count > 0))
     return None
 
 
