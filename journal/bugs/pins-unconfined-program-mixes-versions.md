@@ -33,12 +33,14 @@ The tracer at first also detached from a process that mounts or changes its root
 finds the host's file through the two mount tables. With a filter, the other detached processes report their calls by notification. After a FUSE mount their paths are
 looked up only at the end, so a change during that command is missed.
 
-Without a filter nothing observes a detached process, nor any on a host that cannot trace. That stays open.
+Without a filter nothing observes a detached process, nor any on a host that cannot trace. Such an execution reports every program that schedulers have asked its
+worker about for that job, so it is compared with the pins of earlier steps. A program that an unobserved process uses first stays unpinned, and a worker that starts
+after a failover is not asked about the earlier pins. That stays open.
 
 | Option, rejected on paper | Problem |
 | --- | --- |
 | Trace `sudo`, or use fanotify | Both need privileges, and with those the worker has a filter. |
 | Fingerprint every program on the host | That includes home directories and network filesystems, in which no two moments agree. |
-| Compare the host with the programs that other steps pinned | It misses the usual case, in which every use of the program is under `sudo`. |
+| Refuse to pin a program that is newer than an unobserved execution | It fails a job that builds a program, and misses one that runs only under `sudo`. |
 
 Tests: `tests/unit/executor/test_unconfined_programs.py`.

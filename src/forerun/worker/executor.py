@@ -198,9 +198,9 @@ class Executor:
         """Return the size of the blobs that were fetched for the partition since the last call."""
         return self._fetcher.take_transferred_bytes(key)
 
-    async def read_tool_versions(self, tools: list[str], repeat_count: int = 0) -> dict[str, bytes]:
-        """A tool that is missing, unreadable or hanging is ABSENT. repeat_count is as in GetToolVersions."""
-        return await self._tools.read_versions(tools, repeat_count)
+    async def read_tool_versions(self, tools: list[str], repeat_count: int = 0, job_key: int = 0) -> dict[str, bytes]:
+        """A tool that is missing, unreadable or hanging is ABSENT. The arguments are as in GetToolVersions."""
+        return await self._tools.read_versions(tools, repeat_count, job_key)
 
     async def close(self) -> None:
         """Stop serving and save the holds. The caller has ended its executions."""

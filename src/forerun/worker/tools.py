@@ -49,6 +49,7 @@ MAX_OPENED_FILE_COUNT = 100_000  # Of the large files of one mount, in one execu
 MAX_SNAPSHOT_AGE_S = 1.0  # Before an execution. The check after it finds a change in that time.
 _MOUNT_IDLE_TIMEOUT_S = 3600.0
 _MAX_CONFIRMED_ANSWER_COUNT = 64
+_MAX_QUERIED_PROGRAM_COUNT = 100_000
 _MAX_CLOCK_SKEW_S = 60.0  # Between the submitting client and a mount's filesystem.
 _REHASH_REPEAT_COUNTS = frozenset(2 * 8**power for power in range(8))  # A lasting difference may be a misread, or real.
 
@@ -67,10 +68,13 @@ class ToolObserver:
         self._scanners: dict[str, MountScanner] = {}
         self._used_mounts = Counter[str]()  # The number of executions.
         self._confirmed_answers = LruCache[int, bool](_MAX_CONFIRMED_ANSWER_COUNT)  # By hash.
+        self._queried_programs = LruCache[int, set[str]](_MAX_QUERIED_PROGRAM_COUNT, len)  # By job.
         self.host_programs = HostPrograms(self._private_paths, self._calls, lambda: self._watcher)
 
-    async def read_versions(self, tools: list[str], repeat_count: int) -> dict[str, bytes]:
+    async def read_versions(self, tools: list[str], repeat_count: int, job_key: int = 0) -> dict[str, bytes]:
         """Answer GetToolVersions."""
+        if programs := {tool for tool in tools if tool.startswith(names.PROGRAM_FILE)}:
+            self._queried_programs[job_key] = programs.union(self._queried_programs.get(job_key) or ())
         is_rehash, versions = repeat_count in _REHASH_REPEAT_COUNTS, dict.fromkeys(tools, ABSENT)
         for tool in sorted(tools, key=names.INSTALLATION.__ne__):
             if names.is_mount(tool) and (is_rehash or not repeat_count):
@@ -162,6 +166,10 @@ class ToolObserver:
                 roots = (*list_host_roots(), *trees, *mounts, *map(str, self._private_paths))
                 versions |= await self._calls.run_call(partial(read_program_files, program_trace, roots, started_ns))
                 trees = tuple(program_trace.used_roots)
+            if not (request.trace and program_trace.is_complete):  # It may have used any program of the other steps.
+                for tool in sorted(self._queried_programs.get(request.job_key) or ()):
+                    if version := await self._read_version(tool, False):
+                        versions.setdefault(tool, version)
         if not (trace and trace.is_complete):
             versions |= await self._calls.run_call(read_trees, trees, started_ns)
             if not record.tools or record.tools != await self.host_programs.read_fingerprint():

@@ -72,6 +72,13 @@ def test_program_of_a_detached_process_is_reported(filtering_worker, tmp_path, p
     check_program_conflicts(filtering_worker, tmp_path, f"{prefix} {tmp_path}/tool")
 
 
+def test_unobserved_process_is_compared_with_the_programs_of_other_steps(request, restrict_launcher, tmp_path):
+    restrict_launcher(allows_filter=False)
+    worker, job_key = request.getfixturevalue("worker"), create_command("true").job_key
+    worker.runner.run(worker.executor.read_tool_versions([f"{PROGRAM_FILE}{tmp_path}/tool"], 0, job_key))
+    check_program_conflicts(worker, tmp_path, f"{TRACER} {tmp_path}/tool")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing observes that process")
 def test_program_of_a_detached_process_is_reported_without_a_filter(request, restrict_launcher, tmp_path):
     restrict_launcher(allows_filter=False)

@@ -59,5 +59,5 @@ class FileRequests:
         self._send_reply(scheduler, Replicated(key, replicas))
 
     async def _report_versions(self, scheduler: str, message: GetToolVersions) -> None:
-        versions = await self._executor.read_tool_versions(message.tools, message.repeat_count)
+        versions = await self._executor.read_tool_versions(message.tools, message.repeat_count, message.job_key)
         self._send_reply(scheduler, ToolVersions(message.job_key, versions))

@@ -23,6 +23,7 @@ class ProgramTrace(NamedTuple):
     identities: dict[str, tuple[int, ...]]  # By path: read_identity at its first use.
     missing_paths: set[str]  # Those with the base name of a program, as on a search path.
     used_roots: set[str]  # Those of Launch.traced_roots in which it has named any path.
+    is_complete: bool = True  # False if a process has run unobserved.
 
 
 class ProgramRecorder:

@@ -19,8 +19,9 @@ from forerun.worker.command.launcher.detached_calls import DetachedCalls, can_fi
 from forerun.worker.command.launcher.disk_space import SPACE_ERRORS, DiskMonitor
 from forerun.worker.command.launcher.interruptions import PTRACE_INTERRUPT, may_be_interrupted
 from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
+from forerun.worker.command.launcher.path_recorder import Trace
 from forerun.worker.command.launcher.process_tree import ProcessTree
-from forerun.worker.command.launcher.program_recorder import grants_privileges
+from forerun.worker.command.launcher.program_recorder import ProgramTrace, grants_privileges
 from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.tracing import Tracer
 from forerun.worker.command.launcher.write_calls import (
@@ -47,6 +48,7 @@ class UnconfinedTracer(Tracer):
         self._has_filter = can_filter_calls()
         self._events: dict[int, int] = {}  # By thread, that of its last stop.
         self._undetachable_threads: set[int] = set()
+        self._has_detached = False
         self._is_abandoned = False  # A lookup of the tracer would deadlock in a FUSE filesystem that a tracee serves.
         self._call_start_times: dict[int, float] = {}  # By thread.
         # By thread to detach at its next stop: the thread that stays stopped until then.
@@ -59,6 +61,10 @@ class UnconfinedTracer(Tracer):
             execute()
 
         return super().start_process(execute_with_filter if self._has_filter else execute)
+
+    def finish_trace(self) -> tuple[Trace | ProgramTrace | None, str]:
+        trace, error = super().finish_trace()
+        return trace and trace._replace(is_complete=self._has_filter or not self._has_detached), error
 
     def forget_tracee(self, pid: int) -> None:
         super().forget_tracee(pid)
@@ -91,6 +97,7 @@ class UnconfinedTracer(Tracer):
             return
         if request != _SYSCALL and self._must_detach(pid) and self._prepare_detachment(pid):
             self._disk.watch_shared_memory()
+            self._has_detached = True
             super()._resume_thread(pid, _DETACH, delivered_signal)
             self.forget_tracee(pid)
         else:
