@@ -21,7 +21,8 @@ has withdrawn.
 
 ## Two variants that this fix missed
 
-A model-run review of the fix found both.
+A model-run review of the fix found both. A separate model-run check showed what the first one does: a sample got another patient's row, and one was
+released from a file that failed its check.
 
 **Mixed versions.** Letting a further job stage a changed file kept the old results, but the run succeeded with expressions that had read
 Monday's sheet and a call that was given Tuesday's. `InputVersions` now compares the digests that the compiler has computed anyway with those of earlier

@@ -2,6 +2,8 @@
 
 import pytest
 
+from forerun.wdl import run_wdl
+
 
 @pytest.mark.parametrize("pattern", ['"*/"', '"*/."', '"file/"', '"directory/*//"', "read_string(stdout())"])
 def test_glob_that_can_match_only_directories_is_empty(run_source, pattern):
@@ -20,3 +22,28 @@ def test_path_of_a_call_output_matches_itself_as_a_regular_expression(run_source
           scatter (i in {items}) {{ call make after first call count {{ f = make.f }} }} }}"""
 
     assert run_source(text).outputs["w.count.n"] == [1]
+
+
+@pytest.mark.parametrize("default", ['"s1.vcf"', 'sample + ".vcf"'])
+def test_relative_default_does_not_name_a_file_of_the_current_directory(client, tmp_path, monkeypatch, default):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "s1.vcf").write_text("stale\n")
+    (path := tmp_path / "main.wdl").write_text(f"""version 1.0
+        task t {{ input {{ String sample = "s1" File out = {default} }}
+          command <<< echo new >> ~{{out}}; cat ~{{out}} >>>
+          output {{ String text = read_string(stdout()) }} }}""")
+
+    assert run_wdl(path, {}, tmp_path / "runs", client=client).outputs == {"t.text": "new"}
+
+
+def test_path_in_a_string_output_is_readable_in_a_call_that_has_the_file(run_source, tmp_path):
+    (regions := tmp_path / "regions.txt").write_text("2\n1\n")
+    text = """task plan { input { File f } command <<< >>> output { String words = "-n ~{sub(f, '.txt$', '')}" } }
+        task apply { input { File other Array[String] words File f }
+          command <<< sort ~{words[0]}.txt; echo ~{words[1]} >>> output { Array[String] lines = read_lines(stdout()) } }
+        workflow w { input { File f String label } call plan { f }
+          call apply { other = write_lines([]), f, words = ["-u " + plan.words, label] } }"""
+
+    result = run_source(text, {"f": str(regions), "label": f"{tmp_path}/label"})
+
+    assert result.outputs["w.apply.lines"] == ["1", "2", f"{tmp_path}/label"]

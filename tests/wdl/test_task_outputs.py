@@ -252,7 +252,7 @@ def test_input_directory_without_files_is_staged(run_source, tmp_path):
     assert run_source(text, {"all": paths}).outputs == {"w.t.names": ["", "a b"], "w.t.same": paths}
 
 
-@pytest.mark.parametrize(("version", "is_absolute"), [("1.0", False), ("1.0", True), ("1.2", True)])
+@pytest.mark.parametrize(("version", "is_absolute"), [("1.2", False), ("1.0", True), ("1.2", True)])
 def test_default_of_a_file_input_is_staged(client, tmp_path, monkeypatch, version, is_absolute):
     monkeypatch.chdir(tmp_path)
     (regions := tmp_path / "regions.bed").write_text("chr1 ")

@@ -36,6 +36,7 @@ class RunFiles:
         self._directory = directory
         self.host_paths = host_paths
         host_paths.add_path(str(directory))
+        self.resolved_paths: set[str] = set()  # Host paths that replaced sandbox paths in tasks' String outputs.
         self._results = results
         self.failed_ids = results.failed_ids
         self._listings: dict[str, dict[str, list[OutputFile]]] = {}

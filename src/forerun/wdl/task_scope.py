@@ -20,7 +20,6 @@ from forerun.wdl.paths import (
     CallOutput,
     list_ancestors,
     parse_output_path,
-    resolve_host_path,
 )
 from forerun.wdl.values import (
     PartialValue,
@@ -37,6 +36,7 @@ from forerun.wdl.values import (
 _FILE_PREFIX = f"{SANDBOX_DIRECTORY}/files/"
 # Without an image, a command sees these paths of its worker or its sandbox.
 _SANDBOX_PATH = re.compile(r"/(bin|dev|etc|forerun|lib(32|64)?|proc|sbin|sys|usr)/")
+_NAME_START = r"[\w.-]*"  # A path within a text has no known end.
 _PATTERN_SYNTAX = re.compile(r"([{(])|(\[!?]?[^]]*])|\*+")
 
 
@@ -160,7 +160,31 @@ class TaskScope(Scope):
         value = Value.rewrite_paths(value, lambda path: path.value)  # A deep copy.
         for string in iterate_strings(value):
             if not is_printed or string.value in self._command_paths:
+                staged_paths = re.findall(rf"{_FILE_PREFIX}\d+/{_NAME_START}", string.value)
+                self._evaluator.files.resolved_paths.update(map(self.resolve_external_paths, staged_paths))
                 string.value = self.resolve_external_paths(string.value)
+        return value
+
+    def _localize_strings(self, value: Value.Base) -> Value.Base:
+        """Reverse another call's resolve_strings for the directories from which this call is given a file."""
+        resolved_paths = self._evaluator.files.resolved_paths
+        if not (resolved_paths and any("/" in each.value for each in iterate_strings(value))):
+            return value
+        known_inputs = (each for each in self._inputs.values() if isinstance(each, Value.Base))
+        paths = (path.value for each in known_inputs for path in iterate_paths(each))
+        given_paths = {os.path.dirname(path): path for path in paths if not parse_output_path(path)}
+        if not given_paths:
+            return value
+        pattern = re.compile(f"({'|'.join(map(re.escape, sorted(given_paths, reverse=True)))})(/{_NAME_START})")
+
+        def localize_match(match: re.Match[str]) -> str:
+            if match[0] not in resolved_paths:
+                return match[0]
+            return os.path.dirname(self.localize_path(given_paths[match[1]])) + match[2]
+
+        value = Value.rewrite_paths(value, lambda path: path.value)  # A deep copy.
+        for string in iterate_strings(value):
+            string.value = pattern.sub(localize_match, string.value)
         return value
 
     def resolve_external_paths(self, text: str) -> str:
@@ -210,6 +234,8 @@ class TaskScope(Scope):
     def _evaluate_input(self, declaration: Tree.Decl) -> PartialValue:
         is_given = declaration.name in self._inputs
         value = self._inputs[declaration.name] if is_given else self._evaluate_expression(declaration)
+        if is_given and isinstance(value, Value.Base):
+            value = self._localize_strings(value)
         if isinstance(value, Unknown) or not has_paths(declaration.type):
             return value
         if is_given:
@@ -227,13 +253,10 @@ class TaskScope(Scope):
     def _localize_default(self, value: PathValue) -> str:
         """Stage the client's file that an input's default names, unless the path can be one of the sandbox."""
         path = str(value.value)
-        if path.startswith("/"):
-            is_host_path = not (self._has_image or _SANDBOX_PATH.match(path))
-        else:
-            is_host_path = not has_source_relative_paths(self.wdl_version)
-        host_path = resolve_host_path(os.getcwd(), path)
-        is_staged = is_host_path and self._evaluator.files.host_paths.is_file(host_path)
-        return self.localize_path(host_path) if is_staged else path
+        if not path.startswith("/") or self._has_image or _SANDBOX_PATH.match(path):
+            return path
+        host_path = os.path.normpath(path)
+        return self.localize_path(host_path) if self._evaluator.files.host_paths.is_file(host_path) else path
 
     def _evaluate_output(self, declaration: Tree.Decl) -> PartialValue:
         value = self._evaluate_expression(declaration)
