@@ -15,7 +15,7 @@ scrubbing and backup cover them. `CommitBatch.stored` tells the next owner.
 | Pinned checkpoints on a majority | Rejected unbuilt. A failed or cancelled job has no owner to renew them, so replacing the stores in turn would lose them. They are not backed up, and they are named by task, which does not identify an uncommitted output. |
 | The job's result bucket, as 903259a did for reuse | Built first. It never frees them, which is why 23b6702 had given it up. That version also left outputs that were copied after their commit out of the entry's list, so no store would have repaired them. |
 | A bucket of their own, deleted when the job succeeds | Chosen. |
-| Freeing each output after its last consumer | Not built. Small blobs share packs, equal blobs have several owners in several partitions, and repair and backup would have to read a job's whole log before its first blob. |
+| Freeing each output after its last consumer | [Built later](reuse-blocks-own-results.md). Small blobs share packs, equal blobs have several owners in several partitions, and repair and backup would have to read a job's whole log before its first blob. |
 
 **The same mistake elsewhere.**
 - The log holds an inline output, but its owner forgot the value once the consumers had committed. Recomputing a consumer then recomputed the date too. Those of an unreproducible step now stay.
@@ -24,7 +24,7 @@ scrubbing and backup cover them. `CommitBatch.stored` tells the next owner.
   recognised. The listings now stay until every store has answered.
 - `UnreproducibleSteps` was sent once, so a partition in a takeover missed it. It is repeated every 2 s.
 
-**Cost.** Time was not measured. Each retained output takes space on every store until its job succeeds or is deleted; a job that failed for one sample keeps all of them.
+**Cost.** Time was not measured. Each retained output takes space on every store while it is needed.
 `published-list` has a new version.
 
 **Tests.** `tests/faults/test_retained_outputs.py`, and `tests/simulation/test_unreproducible.py` for each item above.

@@ -6,7 +6,7 @@
 
 **Cause.** A draining worker skipped every output that the stores could supply, which includes a checkpoint on a single store. That became the normal case when every command's output got one.
 
-**Fix.** Only an output on a majority of stores is skipped. A model-run test of the first version showed full workers releasing each copy and getting it again, with 1.1 to 1.3 GB of traffic for 320 MB, so a worker now hands a checkpointed output over once. If no worker with space stays, a checkpoint is still the only copy.
+**Fix.** Only an output on a majority of stores is skipped. A model-run test of the first version showed full workers releasing each copy and getting it again, with 1.1 to 1.3 GB of traffic for 320 MB, so a worker now hands a checkpointed output over once. The stores now [retain](released-output-has-one-evictable-copy.md) such outputs too.
 
 **Cost.** A drain transfers its checkpointed outputs too. That was not measured.
 

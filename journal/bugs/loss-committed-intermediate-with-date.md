@@ -10,9 +10,9 @@ a second job that had reused the result.
 ## Reuse: fixed
 
 A reused intermediate that a task will read is [retained](checkpoints-store-restart-fails-job.md) on a majority of stores before it commits. 23b6702 had replaced that copy with a hold on a worker,
-to save the stores' space, and had deleted the simulator's two checks for dead ends. Those are back, and the space is freed when the job succeeds.
+to save the stores' space, and had deleted the simulator's two checks for dead ends. Those are back, and the space is [freed after use](reuse-fills-stores.md).
 
-## Within one job: narrowed
+## Within one job: first narrowed by copies
 
 Only a durable copy of every command's output, before its commit, covers this completely. That was built by marking every step unreproducible, and measured with
 `run.py lab --samples 40 --workers 6 --slots 1 --seed 3`. There was one run each, on a machine that other work loaded to between 20 and 150 on 32 cores, so the makespans (90 to 117 s) say nothing.
@@ -33,13 +33,33 @@ says nothing about lost data. Copying an output once it has waited for as long a
 **Chosen.** Every needed output of a command gets a checkpoint after its commit, the most work per byte first, within a quarter of the stores' throughput for each job. At midnight UTC, the
 commands' time zone, the limit is lifted for the tasks that have started. Synthetic tasks cannot write a date, and are left out.
 
-**What remains.** Both holders can be lost before the copy: within a fraction of a second after the commit, or for longer if the job produces more than the limit or the stores are full. A checkpoint is
-also only one evictable copy. If the recomputation then differs, the consumers fail, and a new submission with `--reuse` runs the task afresh. No wrong result is released.
+**What remained.** Both holders can be lost before the copy: within a fraction of a second after the commit, or for longer if the job produces more than the limit or the stores are full.
 
 **Cost.** The last row of the table, and the space of a third copy where stores and workers share a disk. It was not measured on many machines.
 
 **Found on the way.** With the new timing, simulator seed 275 ran a reused task afresh although its file was still cached: both workers had restarted before they answered the request to hold it,
 and their inventories list only held outputs. They are asked again now.
 
-**Tests.** In `tests/simulation/test_unreproducible.py`: `test_output_with_an_unnoticed_date_outlives_its_workers`, `test_outputs_beyond_the_rate_limit_are_copied_when_their_day_ends`, and for the remainder
-`test_output_with_an_unnoticed_date_survives_any_loss_of_workers`, which is expected to fail. For reuse, `test_retry_reads_the_reused_results_that_the_log_lists_as_stored` in `test_reuse.py`.
+## Then fixed by restoring the clock
+
+The clock is an input that the log did not record. Each entry now has the start time of its commands. After two recomputations with another digest, the next ones run under a clock that starts
+at that time. The committed digest still decides, so the shifted clock cannot produce a wrong result.
+
+The tracer removes the vDSO from each new program's auxiliary vector, and answers `clock_gettime` for the two real-time clocks, `gettimeofday` and `time`. Other executions install no such filter.
+
+| Rejected unbuilt | Why |
+| --- | --- |
+| A copy before the commit if the execution read the clock | Reads go through the vDSO, so seeing them would slow every command, and bash reads it at every start. |
+| Searching the output for today's date | Compression hides it. |
+| Committing an intermediate only with its last consumer | Its other consumers' results would wait for the cohort step. |
+| A time namespace | It shifts only the monotonic clocks. |
+| A time zone with a large offset, or a preloaded library | The first misses `date -u` and `date +%s`, the second static programs. |
+
+**Cost.** 9 bytes in the log for each task, in entries with a command, and a ptrace stop for each read of the time in such a recomputation. There, a wait until an absolute time of day ends early. Not measured.
+
+**What remains.** The clock is not restored for unconfined or untraced commands and 32-bit programs, nor in the times of files. A stamp may also come from outside, or be read so near midnight that a
+recomputation at another speed crosses it. Those rely on the copies above. A complete fix would need every output on the stores before its commit, because a commit is final.
+
+**Tests.** `tests/faults/test_dated_outputs.py` and `tests/unit/executor/test_clock.py`. In `tests/simulation/test_unreproducible.py`: `test_output_with_an_unnoticed_date_outlives_its_workers`,
+`test_outputs_beyond_the_rate_limit_are_copied_when_their_day_ends`, and for the remainder `test_output_with_an_unnoticed_date_survives_any_loss_of_workers`, which is expected to fail.
+For reuse, `test_retry_reads_the_reused_results_that_the_log_lists_as_stored` in `test_reuse.py`. The first version kept the start time in the command's record, which a new owner does not load. The fault test caught that.

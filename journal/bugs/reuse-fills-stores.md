@@ -12,10 +12,7 @@ had left them out, because a reused result may not commit without its bytes. Tha
 **Failed attempt.** The first version waited for the stores' free space before it marked the result as requested. A review of deferrals released it meanwhile, without its bytes,
 which the simulator's check for dead ends caught. Now only the request to the worker waits.
 
-**Rejected unbuilt.** Freeing each output after its last consumer does not help a cohort step that reads them all.
-
-**Still open.** A model-run test of the fix showed that a job whose own results need more than the other half still waits until space is added, although 9f95422 finished it. Freeing retained outputs
-before the job succeeds needs a new kind of log entry, and was not attempted. `test_reused_intermediate_leaves_its_space_to_results_after_its_last_consumer` is expected to fail.
+That fix left [a job's own results](reuse-blocks-own-results.md) and [concurrent jobs](concurrent-reuse-deadlocks-on-retention.md) blocked.
 
 **Cost.** Tasks beyond the limit run again, even if a store has their bytes for another job. Each partition has an equal share of it. Not measured.
 

@@ -20,7 +20,7 @@ their writes evicted any checkpoint (80 MB to 0, found by a model-run test of th
 
 Reserving space for each submission was rejected on paper: it would cover neither repairs nor inline files, and would need an expiry.
 
-**Still open.** A result that does not fit otherwise evicts any checkpoint. A store's disk may also be lost.
+**The remainder.** A result that does not fit otherwise evicts any checkpoint, and a store's disk may be lost. So outputs that leave workers are [retained](released-output-has-one-evictable-copy.md).
 Making results wait was rejected on paper, because a job whose checkpoints fill the stores could then never publish, and so never free them.
 
 **Cost.** The mark covers a whole job. A submission that is larger than the reserve can be refused until such a job has dropped checkpoints, even those that workers also hold.

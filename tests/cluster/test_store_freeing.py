@@ -84,3 +84,14 @@ async def test_backup_and_restore_omit_a_blob_that_was_freed_meanwhile(tmp_path)
         assert list(map(BackupDirectory(tmp_path / "new").is_blob_intact, (kept, freed))) == [True, False]
         assert (await restore_sink(cluster.client, tmp_path / "old")).unchanged_count == 1
         assert not count_copies(cluster, [freed])
+
+
+@run_async
+async def test_all_jobs_share_the_space_for_retained_blobs(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        size = min(store.disk.available_bytes for store in await cluster.client.get_store_statuses()) // 3
+        reserve_space = cluster.scheduler.reserve_retained_space
+
+        assert await reserve_space({b"a" * 32: size})
+        assert not await reserve_space({b"b" * 32: size})
+        assert await reserve_space({b"a" * 32: size})

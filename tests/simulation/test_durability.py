@@ -12,6 +12,8 @@ from tests.simulation.test_unreproducible import (
     commit_dated_outputs,
     count_retained,
     finish_on_new_workers,
+    make_dated,
+    make_revealing,
     make_wide_consumer,
 )
 from tests.simulation.turnover import drain_workers
@@ -53,6 +55,30 @@ def test_full_workers_keep_what_the_stores_cannot_retain_while_a_task_runs():
     cluster.run_for(30)
 
     assert [len(worker.executor.blobs) for worker in cluster.list_workers()] == [4, 4]
+
+
+def test_unreproducible_output_is_retained_once_the_stores_have_space():
+    set_available_bytes(cluster := start_cluster(tick_interval_s=0.1), 0)
+    job = cluster.submit_job([make_revealing(1), make_dated("s1/qc", duration_s=10), make_wide_consumer("s1/qc")])
+    wait_for_commit(cluster, job["s1/qc"])
+
+    set_available_bytes(cluster, 1 << 40)
+    cluster.run_for(5)
+
+    assert count_retained(job) == 1
+
+
+@pytest.mark.parametrize(("blob_counts", "expected_count"), [((100, 0, 0), 0), ((0, 100, 100), 1)])
+def test_retention_is_sized_by_a_majority_of_stores(blob_counts, expected_count):
+    cluster = start_cluster(tick_interval_s=0.1)
+    for store, blob_count in zip(cluster.checkpoint_stores, blob_counts, strict=True):
+        store.available_bytes = blob_count * BLOB_BYTES
+    job = commit_dated_outputs(cluster, BLOB_BYTES)
+    cluster.run_for(2)
+
+    drain_all(cluster)
+
+    assert count_retained(job) == expected_count
 
 
 def submit_preallocating_task(cluster, blob_count):

@@ -94,6 +94,25 @@ def test_reused_intermediate_leaves_its_space_to_results_after_its_last_consumer
     assert (job.record.key, digest) not in cluster.sink.blobs
 
 
+def test_intermediate_that_the_stores_refuse_to_retain_runs_afresh():
+    cluster, first = run_first_night(make_lines())
+    for scheduler in cluster.list_schedulers():
+
+        def refuse_retained(claim, batch_id, blobs, retained, scheduler=scheduler, publish=scheduler.publish_blobs):
+            if not retained:
+                return publish(claim, batch_id, blobs, retained)
+            for store in cluster.checkpoint_stores:
+                store.available_bytes = 0
+            arguments = scheduler.core.end_publication, claim, batch_id, [], retained
+            return cluster.loop.call_later(0.01, scheduler._deliver_event, *arguments)
+
+        scheduler.publish_blobs = refuse_retained
+
+    job, _ = run_next_night(cluster, [first], make_lines(report={"version": 2}))
+
+    assert "call" in list_held(job) & list_executed(job)
+
+
 def list_freed(job):
     return [job.tasks[index].id for log in job.logs for batch in log for index in batch.freed]
 

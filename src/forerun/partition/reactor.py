@@ -388,11 +388,22 @@ class PartitionReactor:
         self.parts.retention.start_batch()
         self.parts.recovery.sink_checks.start_batch()
 
-    def end_publication(self, batch_id: int, unavailable_digests: list[bytes]) -> None:
+    def end_publication(
+        self, batch_id: int, unavailable_digests: list[bytes], refused_digests: frozenset[bytes]
+    ) -> None:
+        """The stores have no space to retain refused_digests."""
+        if refused_digests:
+            self.parts.retention.record_refusal()
         if batch_id == RETENTION_BATCH_ID:
-            return self.parts.retention.end_batch(unavailable_digests)
+            return self.parts.retention.end_batch(unavailable_digests, refused_digests)
         if batch_id == CHECK_BATCH_ID:
-            return self.parts.recovery.sink_checks.end_batch(unavailable_digests)
+            return self.parts.recovery.sink_checks.end_batch([*unavailable_digests, *refused_digests])
+        for attempt in self.parts.publisher.take_refused(batch_id, refused_digests):
+            self.parts.retention.cancel_admission(attempt.vertex)
+            if attempt.phase != CLOSED and self._reuse and attempt.reused_from:
+                self._reuse.discard_candidates(attempt)
+            elif attempt.phase != CLOSED:
+                self.parts.frontier.release_attempts([attempt.vertex])
         stored = self.parts.publisher.end_batch(batch_id, unavailable_digests)
         if self._reuse:
             self._reuse.end_copies(stored)

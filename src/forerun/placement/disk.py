@@ -61,9 +61,9 @@ class DiskPressure:
                 holds = [(each, self._find_unused_outputs(each, load)) for each in self._partitions.values()]
                 outcomes = [_free_space(*each, load) for each in holds]
                 is_freeing_space = any(outcomes)
-                if load.has_disk_shortage and not any(outcomes) and any(_list_committed(*each) for each in holds):
+                if load.has_disk_shortage and any(_list_committed(*each) for each in holds):
                     blocked_count = 0 if has_commits else load.blocked_check_count
-                    blocked_count += self._is_quiescent(loads, self._partitions)
+                    blocked_count += not is_freeing_space and self._is_quiescent(loads, self._partitions)
                 if load.is_disk_full and not any(outcomes):
                     outcomes = [_evict_outputs(*each, load, load in stalled, now) for each in holds]
                 if load.is_disk_full and not any(outcomes):

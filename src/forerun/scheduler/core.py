@@ -362,9 +362,15 @@ class Scheduler:
         if reactor := self.partitions.find_reactor(claim):
             reactor.confirm_entry()
 
-    def end_publication(self, claim: Claim, batch_id: int, unavailable_digests: list[bytes]) -> None:
+    def end_publication(
+        self,
+        claim: Claim,
+        batch_id: int,
+        unavailable_digests: list[bytes],
+        refused_digests: frozenset[bytes] = frozenset(),
+    ) -> None:
         if reactor := self.partitions.find_reactor(claim):
-            reactor.end_publication(batch_id, unavailable_digests)
+            reactor.end_publication(batch_id, unavailable_digests, refused_digests)
 
     def end_checkpoint_request(self, claim: Claim, store_index: int, reply: HeldCheckpoints | None) -> None:
         if reactor := self.partitions.find_reactor(claim):

@@ -332,8 +332,11 @@ class SchedulerServer:
     async def _publish_blobs(
         self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes]
     ) -> None:
-        unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, blobs, retained_digests)
-        self._deliver_event(self._core.end_publication, claim, batch_id, unavailable_digests)
+        has_space = await self._sink.reserve_retained_space({each: blobs[each][0] for each in retained_digests})
+        refused_digests = frozenset[bytes]() if has_space else retained_digests
+        admitted = {digest: each for digest, each in blobs.items() if digest not in refused_digests}
+        unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, admitted, retained_digests)
+        self._deliver_event(self._core.end_publication, claim, batch_id, unavailable_digests, refused_digests)
 
     async def _read_logged_outputs(self, claim: Claim, tasks_by_entry: dict[int, set[int]]) -> None:
         outputs: dict[int, Output] = {}

@@ -18,6 +18,7 @@ from forerun.sink.records import JobRecord
 from forerun.sink.upload_stream import TOKEN_BYTES
 
 UPLOAD_LIST_FORMAT = StoredFormat("upload-list", 1, list[bytes])
+MAX_RETAINED_FRACTION = 0.5  # Of the space that a store would have without retained outputs. Results need the rest.
 _RETAINED_SUFFIX = "-retained"
 
 Token = Annotated[bytes, Meta(min_length=TOKEN_BYTES, max_length=TOKEN_BYTES)]
@@ -96,6 +97,12 @@ class PublishBlobs(Struct, tag=True):
 
     bucket: Bucket
     sources: Annotated[dict[Digest, list[str]], Meta(max_length=MAX_BATCH_BLOBS)]
+
+
+class ReserveRetainedSpace(Struct, tag=True):
+    """Answered by whether the retained outputs of all jobs stay within MAX_RETAINED_FRACTION with these blobs."""
+
+    sizes: dict[Digest, int]
 
 
 class StoreBlobs(Struct, tag=True):

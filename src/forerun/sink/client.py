@@ -17,7 +17,7 @@ from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.messages.status import SchedulerStatus
 from forerun.sink import protocol
-from forerun.sink.blob_protocol import BlobSet, MissingUploadError
+from forerun.sink.blob_protocol import BlobSet, MissingUploadError, ReserveRetainedSpace, StoreFullError
 from forerun.sink.blobs import SinkBlobs, can_send_inline
 from forerun.sink.command_logs import has_inline_logs, split_logs
 from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT, PublishedList
@@ -316,6 +316,26 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             await self._pool.call_any(request, None)
 
         await retry_write(math.inf, append_once)
+
+    async def reserve_retained_space(self, sizes: dict[bytes, int]) -> bool:
+        """Return whether a majority of stores has the space to retain blobs of these sizes. Outlasts outages."""
+        refusing_stores = []
+
+        async def reserve_on_store(link: StoreLink) -> None:
+            if not await link.call(ReserveRetainedSpace(sizes), bool):
+                refusing_stores.append(link.name)
+                raise StoreFullError("retained outputs have reached their limit")
+
+        async def reserve_once() -> bool:
+            try:
+                await self._pool.run_on_all(reserve_on_store)
+            except ClusterUnavailableError:
+                if not refusing_stores:
+                    raise
+                return False
+            return True
+
+        return not sizes or await retry_write(math.inf, reserve_once)
 
     async def _read_assignment_page(
         self, known_revision: int, after_key: int, generation: int

@@ -66,6 +66,7 @@ class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
     tool_set: bytes = b""  # An encoded ToolSet.
     logs_digest: bytes = b""  # In a stored batch: the blob with both streams. See command_logs.py.
     logs_index: int = 0
+    started_at: float = 0  # Unix time on the worker. A stored batch has it in start_times instead.
 
 
 Commands = dict[int, CommandRecord]
@@ -74,11 +75,10 @@ ToolSets = dict[bytes, list[int]]  # The keys of the Commands that have each too
 
 def split_tool_sets(commands: Commands) -> tuple[Commands, ToolSets]:
     """Prepare commands for storage. The tasks of a step mostly have equal tool sets."""
-    stored_commands = commands.copy()
+    stored_commands = {key: replace(record, tool_set=b"", started_at=0) for key, record in commands.items()}
     tool_sets: ToolSets = {}
     for key, record in commands.items():
         if record.tool_set:
-            stored_commands[key] = replace(record, tool_set=b"")
             tool_sets.setdefault(record.tool_set, []).append(key)
     return stored_commands, tool_sets
 
@@ -143,6 +143,7 @@ class CommitBatch(Struct):
     job_step_costs: bytes = b""  # Those of the whole job, in the entry that settles the partition.
     launches: Launches | None = None
     tool_sets: ToolSets = {}  # Of commands.
+    start_times: list[float] = []  # A column of CommandRecord.started_at. Empty without commands, and in version 4.
 
     def list_executed_attempts(self) -> list[int]:
         """Return the number of each task's attempt in the job that executed it."""

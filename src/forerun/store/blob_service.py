@@ -25,6 +25,7 @@ from forerun.sink.blob_protocol import (
     HoldUploads,
     PrepareUpload,
     PublishBlobs,
+    ReserveRetainedSpace,
     StoreBlobs,
     StoreFullError,
     VerifyBlobs,
@@ -41,6 +42,7 @@ from forerun.store.disk.write_queue import DiskError
 from forerun.store.maintenance import Maintenance
 from forerun.store.receivers.table import ReceiverTable
 from forerun.store.replica import Replica
+from forerun.store.retention_space import RetentionSpace
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -153,6 +155,8 @@ class BlobService:
         register(
             PublishBlobs, lambda request: run(replica.pull_blobs, request.bucket, request.sources), {Role.SCHEDULER}
         )
+        reserve_space = RetentionSpace(storage).reserve_space
+        register(ReserveRetainedSpace, lambda request: run(reserve_space, request), {Role.SCHEDULER})
         register(SyncCheckpoints, self._checkpoints.sync_checkpoints, {Role.SCHEDULER})
         register(StoreBlobs, lambda request: self._store_blobs(request.bucket, request.blobs), {Role.STORE})
         register(VerifyBlobs, lambda request: run(self._verify_blobs, request), {Role.CLIENT})

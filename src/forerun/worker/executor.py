@@ -23,7 +23,7 @@ from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
 from forerun.worker.cache.blobs import BlobCache
-from forerun.worker.cache.disk import DiskSpaceError
+from forerun.worker.cache.disk import DiskSpaceError, OversizedExecutionError
 from forerun.worker.cache.hold_log import HoldKey, HoldLog
 from forerun.worker.cache.holds import HoldTable
 from forerun.worker.command.directory import create_scratch_root
@@ -245,8 +245,9 @@ class Executor:
             yield
         except _WORKER_ERRORS as error:
             raise ExecutionError(ErrorKind.WORKER_FAULT, f"I/O error on the worker: {error}") from error
-        except DiskSpaceError:
-            self._cache.record_shortage()
+        except DiskSpaceError as error:
+            if not isinstance(error, OversizedExecutionError):
+                self._cache.record_shortage()
             await self._cache.evict_all()  # The task's next execution here has all of the space.
             raise
 

@@ -3,7 +3,6 @@
 from collections import deque
 from dataclasses import dataclass, field
 from math import ceil, inf
-from statistics import median_low
 
 import numpy as np
 from numpy.typing import NDArray
@@ -87,9 +86,13 @@ class CheckpointTable:
         return any(store.absent_since is not None for store in self._stores)
 
     def query_available_bytes(self) -> int | None:
-        """Return the space of the median store. Until one has answered, ask them and return None."""
-        if answers := [store.available_bytes for store in self._stores if store.available_bytes is not None]:
-            return median_low(answers)
+        """Return the space that a majority of stores has. While an answer is to be expected, ask and return None."""
+        answers = sorted([store.available_bytes for store in self._stores if store.available_bytes is not None])
+        now, majority = self._instructions.get_time(), self.store_count // 2 + 1
+        if answers and all(
+            each.available_bytes is not None or each.get_silent_since(now) < now for each in self._stores
+        ):
+            return answers[-majority:][0]
         for store in self._stores:
             store.due_at = -inf if store.due_at == inf else store.due_at
         return None

@@ -276,6 +276,7 @@ class CommitPipeline:
             adopted=self._adopted_ids or [],
             commands=commands,
             tool_sets=tool_sets,
+            start_times=[each.command.started_at if each.command else 0 for each in attempts] if commands else [],
             reused_from=reused_from,
             unreproducible_steps=self._steps.describe_unreproducible(),
             original_attempts={

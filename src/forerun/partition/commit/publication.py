@@ -97,6 +97,13 @@ class Publisher:
                 self._stalled.append(attempt)
         return batch
 
+    def take_refused(self, batch_id: int, refused_digests: frozenset[bytes]) -> list[Attempt]:
+        batch = self._in_flight[batch_id]
+        refused = [attempt for attempt, blobs in batch.items() if not refused_digests.isdisjoint(blobs)]
+        for attempt in refused:
+            del batch[attempt]
+        return refused
+
     def end_batch(self, batch_id: int, unavailable_digests: list[bytes]) -> list[Attempt]:
         """Returns the attempts whose blobs are stored. The others are queued again, or wait for a holder."""
         batch, unavailable = self._in_flight.pop(batch_id), set(unavailable_digests)

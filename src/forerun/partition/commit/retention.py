@@ -21,11 +21,12 @@ from forerun.partition.state.attempts import CLOSED, Attempt
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
 from forerun.partition.state.steps import StepTable
+from forerun.sink.blob_protocol import MAX_RETAINED_FRACTION
 from forerun.sink.records import CommitBatch
 
 RETENTION_BATCH_ID = -1  # The Publisher's ids start at 0.
 PASS_INTERVAL_S = 1.0
-MAX_SPACE_FRACTION = 0.5  # Of the available space. The job's results need the rest.
+REFUSAL_DURATION_S = 5.0  # Nothing is admitted for this long after the stores have refused an output.
 
 
 class OutputRetention:
@@ -48,13 +49,14 @@ class OutputRetention:
         self.delays_commits = False
         self.released_exports: list[int] = []  # The irreplaceable tasks that other partitions have consumed.
         self.has_commands = bool((np.frombuffer(tasks.flags, np.uint8, tasks.task_count) & COMMAND_FLAG).any())
-        self._space_fraction = MAX_SPACE_FRACTION / partition_count
+        self._space_fraction = MAX_RETAINED_FRACTION / partition_count
         self._exports = exports
         self._checkpoints = checkpoints
         self._retained = retained
         self._admitted = {vertex: blob.size for vertex, blob in retained.blobs.items()}
         self._admitted_bytes = self._inherited_bytes = retained.size_bytes
         self._max_available_bytes = 0
+        self._refused_until = 0.0
         self.deferred: list[Attempt] = []
         self._released_imports: set[int] = set()  # Task indices.
         self._tasks = tasks
@@ -94,10 +96,15 @@ class OutputRetention:
 
     def _compute_admissible_bytes(self) -> float:
         """The share is of the space without the retained outputs. The stores' last answer may not reflect them yet."""
+        if self._instructions.get_time() < self._refused_until:
+            return 0
         available_bytes = self._checkpoints.query_available_bytes() or 0
         self._max_available_bytes = max(self._max_available_bytes, available_bytes + self._inherited_bytes)
         total_bytes = min(available_bytes + self._retained.size_bytes, self._max_available_bytes)
         return self._space_fraction * total_bytes - self._admitted_bytes
+
+    def record_refusal(self) -> None:
+        self._refused_until = self._instructions.get_time() + REFUSAL_DURATION_S
 
     def record_entry(self, batch: CommitBatch) -> None:
         self._admitted_bytes -= sum(self._admitted.pop(self._tasks.get_vertex(task), 0) for task in batch.freed)
@@ -161,10 +168,21 @@ class OutputRetention:
             self._add_consumers(self._tasks.get_vertex(task))
 
     def add_verified(self, vertices: list[int]) -> None:
-        """Keep the inline outputs of unreproducible steps, which a recomputation of their consumers may read."""
+        """Keep the inline outputs of unreproducible steps, which a recomputation of their consumers may read.
+
+        Another output that the stores had no space for is retained as soon as they have.
+        """
         for vertex in vertices if self._steps.unreproducible_indices else ():
-            if self._steps.get_step(vertex).needs_retention and not self._outputs.find_blob(vertex):
+            if not self._steps.get_step(vertex).needs_retention:
+                continue
+            if not self._outputs.find_blob(vertex):
                 self._retain_inline_output(vertex)
+            elif not (
+                self._outputs.is_published(vertex)
+                or self._is_unread(vertex)
+                or self._tasks.flags[vertex] & PUBLISH_FLAG
+            ):
+                self._pending.add(vertex)
 
     def start_batch(self) -> None:
         if new_indices := self._steps.unreproducible_indices[self._visited_step_count :]:
@@ -187,21 +205,23 @@ class OutputRetention:
         if blobs := {digest: location for each in self._in_flight.values() for digest, location in each.items()}:
             self._instructions.publish_blobs(RETENTION_BATCH_ID, blobs, frozenset(blobs))
 
-    def end_batch(self, unavailable_digests: list[bytes]) -> None:
+    def end_batch(self, unavailable_digests: list[bytes], refused_digests: frozenset[bytes]) -> None:
         batch, self._in_flight, unavailable = self._in_flight, {}, set(unavailable_digests)
         for vertex, blobs in batch.items():
-            if unavailable.isdisjoint(blobs) and (blob := self._outputs.find_blob(vertex)):
+            if not refused_digests.isdisjoint(blobs):
+                self.cancel_admission(vertex)
+            elif unavailable.isdisjoint(blobs) and (blob := self._outputs.find_blob(vertex)):
                 self._outputs.mark_retained(vertex)
                 self._statistics.add_counts(
                     checkpointed_bytes=0 if self._checkpoints.store_numbers[vertex] else blob.size
                 )
             else:
                 self._failed_move_counts[vertex] += 1
-                self._cancel_admission(vertex)
+                self.cancel_admission(vertex)
         self._moving.difference_update(batch)
         self.start_batch()
 
-    def _cancel_admission(self, vertex: int) -> None:
+    def cancel_admission(self, vertex: int) -> None:
         if not self._outputs.is_published(vertex):
             self._admitted_bytes -= self._admitted.pop(vertex, 0)
 
@@ -215,7 +235,7 @@ class OutputRetention:
                 blob_count += len(batch[vertex])
                 byte_count += blob.size
             else:
-                self._cancel_admission(vertex)
+                self.cancel_admission(vertex)
         return batch
 
     def _take_batch(self) -> dict[int, PublishedBlobs]:

@@ -143,6 +143,11 @@ class FailureHandler:
             history.record_stall(f"{site.worker} does not reproduce its committed output, and no other domain can try")
         self._reissue_execution(attempt, RECOMPUTE)
 
+    def select_start_time(self, vertex: int) -> float:
+        """Return DispatchEntry.start_time of a recomputation. If two have differed, the output may hold a date."""
+        history = self._attempts.histories.get(vertex)
+        return float(self._recovery.logged.start_times[vertex]) if history and history.mismatch_count >= 2 else 0
+
     def check_reproducibility(self, verified: Attempt) -> None:
         """Count toward a command's step whether an execution of each of its failed audits had the verified output."""
         assert verified.worker

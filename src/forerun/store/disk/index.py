@@ -12,7 +12,7 @@ from msgspec import Meta, ValidationError, convert
 
 from forerun.atomic import open_atomically, sync_existing_paths
 from forerun.concurrency import split_batches
-from forerun.sink.blob_protocol import get_owning_bucket
+from forerun.sink.blob_protocol import get_owning_bucket, get_retained_bucket
 from forerun.store.disk.damage import BlobDamageLog
 from forerun.store.disk.layout import NO_PACK, ROOT_BUCKET, Location
 from forerun.store.disk.packs import Extent
@@ -130,6 +130,14 @@ class BlobIndex:
     def list_packed_locations(self, bucket: str, pack: int) -> list[Location]:
         query = f"SELECT digest, ?, pack, start, size FROM blobs WHERE {_IN_BUCKET} AND pack = ?"
         return self._select_rows(list[Location], query, bucket, bucket, pack)
+
+    def count_retained_bytes(self) -> int:
+        """A blob that several retained buckets link counts once."""
+        query = (
+            "SELECT coalesce(sum(size), 0) FROM "
+            "(SELECT DISTINCT digest, size FROM blobs WHERE group_id IN (SELECT id FROM groups WHERE name LIKE ?))"
+        )
+        return self._select_rows(list[tuple[int]], query, get_retained_bucket("%"))[0][0]
 
     def count_blobs(self, bucket: str) -> int:
         return self._select_rows(list[tuple[int]], f"SELECT count(*) FROM blobs WHERE {_IN_BUCKET}", bucket)[0][0]

@@ -182,6 +182,9 @@ class BlobStorage:
     async def list_buckets(self) -> list[str]:
         return await self._run_reads(self._layout.list_buckets)
 
+    async def count_retained_bytes(self) -> int:
+        return await self._run_reads(self._index.count_retained_bytes)
+
     async def select_existing_buckets(self, buckets: list[str]) -> list[str]:
         return await self._run_reads(lambda: [each for each in buckets if self._layout.get_directory(each).is_dir()])
 

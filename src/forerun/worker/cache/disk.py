@@ -29,6 +29,10 @@ class DiskSpaceError(ExecutionError):
     """An execution's files did not fit on the disk."""
 
 
+class OversizedExecutionError(DiskSpaceError):
+    """They would not fit on the empty disk either."""
+
+
 def is_writeback_behind() -> bool:
     """Return whether the kernel holds more than MAX_DIRTY_BYTES that it has yet to write to the disks."""
     sizes_kb = re.findall(r"^(?:Dirty|Writeback): +(\d+)", Path("/proc/meminfo").read_text(), re.MULTILINE)
@@ -79,9 +83,13 @@ class Disk:
         """Return the error for size bytes that did not fit, of which written_bytes are still on the disk."""
         message = f"No space left on the worker for {subject} ({size:,} bytes)"
         # With far more free, another task had filled the disk, or the worker has a quota.
-        return self.build_full_error(message, written_bytes, can_blame_task=size >= self.get_free_bytes() // 2)
+        return self.build_full_error(
+            message, written_bytes, can_blame_task=size >= self.get_free_bytes() // 2, needed_bytes=size
+        )
 
-    def build_full_error(self, message: str, written_bytes: int = 0, can_blame_task: bool = True) -> ExecutionError:
+    def build_full_error(
+        self, message: str, written_bytes: int = 0, can_blame_task: bool = True, needed_bytes: int = 0
+    ) -> ExecutionError:
         """Classify a full disk, and add its sizes to the first line of message."""
         usage = shutil.disk_usage(self._directory)
         free_bytes = usage.free + written_bytes
@@ -91,7 +99,7 @@ class Disk:
         has_inodes = status.f_favail >= required_inodes
         inodes = "" if has_inodes else f", and {status.f_favail:,} of {status.f_files:,} inodes"
         reason, separator, details = message.partition("\n")
-        return DiskSpaceError(
+        return (OversizedExecutionError if needed_bytes > usage.total else DiskSpaceError)(
             ErrorKind.OUT_OF_SPACE if has_space and has_inodes and can_blame_task else ErrorKind.WORKER_FAULT,
             f"{reason}; without this task, {free_bytes:,} of {usage.total:,} bytes are free"
             f"{inodes}{separator}{details}",

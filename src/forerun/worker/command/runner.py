@@ -5,6 +5,7 @@ import itertools
 import logging
 import math
 import os
+import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
@@ -114,7 +115,11 @@ class CommandRunner:
                 await self._trees.remove_unused_trees(is_forced=True)
                 if not isinstance(error, DiskSpaceError):
                     can_blame_task = self._disk_shares.record_full_disk(claim)
-                    raise self._cache.disk.build_full_error(str(error), can_blame_task=can_blame_task) from error
+                    raise self._cache.disk.build_full_error(
+                        str(error),
+                        can_blame_task=can_blame_task,
+                        needed_bytes=claim.used_space[0] if claim.used_space else 0,
+                    ) from error
             raise
         finally:
             self._disk_shares.release_claim(claim)
@@ -145,7 +150,7 @@ class CommandRunner:
             previous, self._host_scan = self._host_scan, tools
             if not (previous and previous.done() and tools.done() and previous.result() == tools.result()):
                 self._confined_launcher.request_refresh()
-        result = None
+        result, started_at = None, 0.0
         try:
             staging = await self._stager.stage_files(request, layouts, method, copy_fraction, holds)
             supervisor = await self._take_supervisor(request, directory, holds)
@@ -157,6 +162,7 @@ class CommandRunner:
                 with request.slot.report_blocked():
                     await self._disk_shares.acquire_claim(claim)
                 with self.startup_window.track_command():
+                    started_at = time.time()
                     result = await supervisor.run_command()
                 if result.outcome == "shared-write":
                     raise _SharedWriteError
@@ -188,11 +194,11 @@ class CommandRunner:
         except ExecutionError as error:
             if result and _has_succeeded(result):
                 result = await run_blocking(append_redirected_log, result, spec.command, launch)
-            record = await self._create_record(result, tools) if result else None
+            record = await self._create_record(result, tools, started_at) if result else None
             error.set_report(format_failure(str(error), spec.command, result), record)
             raise
         blob_paths = {file.digest: directory / file.digest.hex() for file in files if file.data is None}
-        return ProducedOutput(FileSet(files, spec.id), blob_paths, await self._create_record(result, tools))
+        return ProducedOutput(FileSet(files, spec.id), blob_paths, await self._create_record(result, tools, started_at))
 
     async def _take_supervisor(
         self, request: ExecutionRequest, directory: Path, holds: AsyncExitStack
@@ -256,6 +262,7 @@ class CommandRunner:
             cpus=request.cpus,
             memory_mb=request.memory_mb,
             idle_timeout_s=IDLE_TIMEOUT_S,
+            start_time=request.start_time,
             mounts=mounts,
             directory=str(directory),
             entries=entries,
@@ -273,7 +280,9 @@ class CommandRunner:
 
         return (await self._trees.hold_tree(key, [], build_tree, holds)).name
 
-    async def _create_record(self, result: ProcessResult, tools: bytes | asyncio.Future[bytes]) -> CommandRecord:
+    async def _create_record(
+        self, result: ProcessResult, tools: bytes | asyncio.Future[bytes], started_at: float
+    ) -> CommandRecord:
         return CommandRecord(
             result.duration_s,
             result.cpu_s,
@@ -282,6 +291,7 @@ class CommandRunner:
             result.stderr_tail,
             tools if isinstance(tools, bytes) else await self._host_programs.confirm_fingerprint(tools),
             SANDBOX_VERSION,
+            started_at=started_at,
         )
 
     async def _try_methods(self) -> StagingMethod:

@@ -127,6 +127,7 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             inline_bytes=self.entry.inline_bytes,
             input_levels=self.entry.input_levels or [],
             submitted_at=self.partition.definition.submitted_at,
+            start_time=self.entry.start_time,
         )
         return self.request
 

@@ -161,7 +161,7 @@ class WorkerSlots:
                     self._cancel_executions(scheduler, message)
                 case Ping(sent_at):
                     self._answer_ping(scheduler, sent_at)
-                case Release(key) if key not in self._partitions.by_key:  # Its run has ended.
+                case Release(key) | Replicate(key) if key not in self._partitions.by_key:  # Its run has ended.
                     self._effects.handle_cache_message(scheduler, message)
                 case ForgetPartition() | Release() | Replicate() if not find_owned(message.partition_key, scheduler):
                     pass

@@ -84,6 +84,7 @@ class Launch(NamedTuple):
     traced_roots: tuple[str, ...] = ()  # The directories whose use is recorded. If empty, there is no Trace.
     shared_paths: tuple[str, ...] = ()  # In the sandbox: the staged files that lie in layers.
     copied_root: str = ""  # On the host: an image that is no layer. It is copied wherever entries have nothing.
+    start_time: float = 0  # As in DispatchEntry. It applies only if the command is confined and traced.
 
 
 class ProcessResult(NamedTuple):

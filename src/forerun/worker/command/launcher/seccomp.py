@@ -79,6 +79,8 @@ I386_CALLS = {
 }
 RENAMING_CALLS = (82, 264, 316)  # rename, renameat, renameat2.
 # These may free disk space: truncate, ftruncate, rmdir, creat, unlink, unlinkat, fallocate, and an open with O_TRUNC.
+GETTIMEOFDAY, TIME, CLOCK_GETTIME = 96, 201, 228
+_REAL_TIME_CLOCKS = (0, 5)  # CLOCK_REALTIME, CLOCK_REALTIME_COARSE.
 FALLOCATE = 285
 FREEING_CALLS = (76, 77, 84, 85, 87, 263, FALLOCATE, *RENAMING_CALLS)
 PIDFD_SEND_SIGNAL = 424
@@ -152,6 +154,21 @@ def _build_dumpable_filter() -> bytes:
             *((_LOAD, 0, 0, _NUMBER_OFFSET), (_JUMP_IF_EQUAL, 0, 3, _PRCTL)),
             *((_LOAD, 0, 0, _ARGUMENT_OFFSETS[RDI]), (_JUMP_IF_EQUAL, 0, 1, PR_SET_DUMPABLE)),
             *((RETURN, 0, 0, _ERRNO), (RETURN, 0, 0, _ALLOW)),
+        ]
+    )
+
+
+def build_clock_filter() -> bytes:
+    """It stops the calls that read the time of day."""
+    allow, trace = (RETURN, 0, 0, _ALLOW), (RETURN, 0, 0, TRACE)
+    return _encode_instructions(
+        [
+            *((_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, AUDIT_ARCHITECTURES["x86_64"]), allow),
+            (_LOAD, 0, 0, _NUMBER_OFFSET),
+            *((_JUMP_IF_EQUAL, 0, 1, GETTIMEOFDAY), trace, (_JUMP_IF_EQUAL, 0, 1, TIME), trace),
+            *((_JUMP_IF_EQUAL, 1, 0, CLOCK_GETTIME), allow, (_LOAD, 0, 0, _ARGUMENT_OFFSETS[RDI])),
+            *(each for clock in _REAL_TIME_CLOCKS for each in ((_JUMP_IF_EQUAL, 0, 1, clock), trace)),
+            allow,
         ]
     )
 

@@ -8,6 +8,7 @@ from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.call_recorder import CallRecorder
+from forerun.worker.command.launcher.clock import ShiftedClock
 from forerun.worker.command.launcher.disk_space import SPACE_ERRORS, DiskMonitor
 from forerun.worker.command.launcher.interruptions import InterruptedCalls, prepare_signal
 from forerun.worker.command.launcher.mask_guard import MaskGuard
@@ -31,6 +32,8 @@ class Tracer:
         """disk is checked before each call that may free space. If it is full, the thread stays stopped."""
         self._records_paths = bool(launch.traced_roots)
         self._disk = disk
+        self._start_time = launch.start_time if launch.mounts else 0
+        self._clock: ShiftedClock | None = None
         self._masks = MaskGuard(launch.mounts)
         self._allocating_threads: set[int] = set()  # Those that are in fallocate.
         self._recorder = CallRecorder(launch)
@@ -44,6 +47,7 @@ class Tracer:
         """Call execute in a traced child. Returns its id, or None if the host does not allow tracing."""
         if not seccomp.CAN_TRACE:
             return None
+        self._clock = ShiftedClock(self._start_time) if self._start_time else None
         (status_reader, status_writer), (start_reader, start_writer) = os.pipe(), os.pipe()
         if (pid := os.fork()) == 0:
             try:
@@ -116,6 +120,8 @@ class Tracer:
                 request = _SYSCALL if self._interrupted_calls.continue_transfer(pid) else _CONTINUE
             elif event == _EVENT_SECCOMP and pid in self._interrupted_calls:
                 request = _SYSCALL
+            elif event == _EVENT_SECCOMP and self._clock and self._clock.answer_call(pid):
+                pass
             elif event == _EVENT_SECCOMP:
                 registers = linux.read_registers(pid)
                 if (not linux.is_native_call(registers) or may_free_space(pid, registers)) and self._disk.check_space():
@@ -133,6 +139,8 @@ class Tracer:
                         self._recorder.record_call(pid, registers)
             elif event == _EVENT_EXEC:
                 self._forget_calls(pid)
+                if self._clock:
+                    self._clock.hide_vdso(pid)
                 if self._records_paths:
                     self._recorder.record_mappings(pid)
             elif event == _EVENT_STOP and signal_number == signal.SIGTRAP:
@@ -159,6 +167,8 @@ class Tracer:
         needs_paths = self._records_paths or bool(self._masks.masked_paths)
         for program in seccomp.TRACE_FILTERS[needs_paths], seccomp.DUMPABLE_FILTER:
             linux.install_trace_filter(seccomp.SECCOMP_NUMBER, program)
+        if self._clock:
+            linux.install_trace_filter(seccomp.SECCOMP_NUMBER, seccomp.build_clock_filter())
 
     def _resume_thread(self, pid: int, request: int, delivered_signal: int) -> None:
         with suppress(ProcessLookupError):

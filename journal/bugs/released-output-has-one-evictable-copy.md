@@ -1,0 +1,19 @@
+# An output that had left its workers had one evictable copy
+
+**Found by** model-run tests of the core and the schedulers.
+
+**How it showed.** Full or drained workers gave up outputs with an unnoticed date. One store's disk was replaced, or results took the space, and the consumers failed for good.
+
+**Cause.** Schedulers counted a checkpoint as a copy. [Protecting checkpoints](submit-evicts-only-copy.md) from submissions covered neither case.
+
+**Fix.** A full or draining worker gives up a command's output only if two other workers hold it, or the log retains it on a majority of stores. That became affordable once retained outputs were
+[freed after use](reuse-blocks-own-results.md). Synthetic outputs are reproducible, and keep the cheaper rule.
+
+**Beyond the stores' limit** the rule has an exception. A full worker keeps its copies while anything else can run, and evicts them only when the job has stalled; a draining one leaves a holder or a checkpoint.
+Failing the job instead was rejected: the manual promises that such a job finishes by recomputation, and the tests beside full stores require it. A failed or cancelled job cannot log, so its
+outputs get checkpoints on a majority of stores, or else another holder, and both yield to running jobs. In all these cases a date is [restored by its clock](loss-committed-intermediate-with-date.md).
+
+**Cost.** A moved output goes to every store instead of one, and results cannot displace it: those that do not fit the other half wait for space. A drain also waits for that copy. Beyond the limit,
+full workers idle until the running tasks end. Time was not measured.
+
+**Tests.** `test_output_that_left_full_workers_survives_the_loss_of_its_checkpoint`, the first two of `tests/simulation/test_durability.py`, and `test_drain_leaves_two_copies_or_a_holder_of_a_cancelled_jobs_outputs`.

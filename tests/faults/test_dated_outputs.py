@@ -1,0 +1,31 @@
+"""A lost output that holds the time of its execution is recomputed under the clock of that time."""
+
+import time
+
+from tests.faults.cluster import SLOT_COUNT
+from tests.faults.jobs import SubmittedJob, create_command
+from tests.faults.test_lost_outputs import disable_checkpoints
+
+DAY_S = 15
+
+
+def test_output_with_a_date_is_recomputed_on_a_later_day(open_cluster):
+    with open_cluster(worker_count=2) as cluster:
+        disable_checkpoints(cluster)
+        started_at = int(time.time())
+        stamp = f"{{ echo $((($(date +%s) - {started_at}) / {DAY_S})); seq 20000; }} > output"
+        tasks = [
+            create_command("stamp", stamp),
+            create_command("consumer", "head -1 inputs/stamp/output > output", inputs=["stamp"], cpus=2 * SLOT_COUNT),
+        ]
+        job = SubmittedJob(cluster, tasks)
+        job.wait_for_commits(1)
+        day = int(time.time() - started_at) // DAY_S
+        with cluster.keep_killed(*cluster.schedulers):
+            cluster.kill_nodes(*cluster.workers)
+        time.sleep(max(started_at + (day + 1) * DAY_S - time.time(), 0))
+
+        cluster.add_workers(2, slot_count=2 * SLOT_COUNT)
+
+        assert job.run_to_end().recomputed_count == 1
+        assert int(job.read_outputs()["consumer"]) <= day
