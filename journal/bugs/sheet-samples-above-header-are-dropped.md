@@ -35,4 +35,4 @@ The tests are `test_sample_with_empty_cells_above_a_sorted_header_is_refused` an
 
 **A lone id** such as `NTC,,` is now refused too, if it is one word, as wide as the rows, and the whole column of ids is sorted with it and the header. Comparing only
 leading letters, to allow for different collations, took `Samples,,` above `S1` and `S2` for a descending sort. In an unsorted sheet, that row has exactly the
-form of a title, which the format skips, so it remains a known issue. The test is `test_lone_id_above_a_sorted_header_is_refused`.
+form of a title, which the format skips, so it remains a known issue. The cost is that a padded one-word title such as `Batch7,,` needs a `#` if the ids happen to sort after it. The test is `test_lone_id_above_a_sorted_header_is_refused`.

@@ -442,7 +442,9 @@ def test_padded_title_is_skipped_in_any_sort_order(read_sheet, template, title, 
     assert [sample.id for sample in read_sheet(template.format(title, sample_id))] == [sample_id]
 
 
-@pytest.mark.parametrize(("above", "below"), [("NTC", "T1"), ("blank-2", "tumor"), ("water", "NA12878")])
+@pytest.mark.parametrize(
+    ("above", "below"), [("NTC", "T1"), ("blank-2", "tumor"), ("water", "NA12878"), ("NTC", "T2,c.fq,d.fq\nT10")]
+)
 def test_lone_id_above_a_sorted_header_is_refused(read_sheet, above, below):
     with pytest.raises(InvalidInputError, match=r"line 1: .* precedes the header"):
         read_sheet(f"{above},,\nsample,fastq_1,fastq_2\n{below},a.fq,b.fq\n")

@@ -290,9 +290,10 @@ def _is_sorted_lone_id(previous: Row, header: Row, data_rows: list[Row], sample_
     if previous.cell_count < min(row.cell_count for row in data_rows) or not is_single_word(previous.cells[-1]):
         return False
     ids = ["".join(row.cells[sample_index : sample_index + 1]) for row in (previous, header, *data_rows)]
-    # Spreadsheets ignore case, and some also punctuation.
+    # Spreadsheets ignore case, and some also punctuation or compare digits as numbers.
     folded_ids = list(map(str.casefold, ids))
-    key_lists = ids, folded_ids, ["".join(filter(str.isalnum, each)) for each in folded_ids]
+    padded_ids = [re.sub(r"\d+", lambda match: f"{len(match[0]):09}{match[0]}", each) for each in folded_ids]
+    key_lists = ids, folded_ids, padded_ids, ["".join(filter(str.isalnum, each)) for each in folded_ids]
     return any(keys == sorted(keys, reverse=is_descending) for keys, is_descending in product(key_lists, (False, True)))
 
 
