@@ -13,7 +13,17 @@
 Failing the job instead was rejected: the manual promises that such a job finishes by recomputation, and the tests beside full stores require it. A failed or cancelled job cannot log, so its
 outputs get checkpoints on a majority of stores, or else another holder, and both yield to running jobs. In all these cases a date is [restored by its clock](loss-committed-intermediate-with-date.md).
 
-**Cost.** A moved output goes to every store instead of one, and results cannot displace it: those that do not fit the other half wait for space. A drain also waits for that copy. Beyond the limit,
+**The first version had three regressions,** which a model-run test of it found.
+
+| How it showed | Fix |
+| --- | --- |
+| A drain never ended beside full stores. | It stops waiting when no output has been retained for 20 s beyond the time of the transfer. |
+| A result of 60% of the stores waited for ever behind its own moved inputs. | After 10 s, the outputs that only waiting results read are freed, and the moved ones with two holders. |
+| Three copies of some outputs evicted, or left no space for, the only checkpoints of others. | A store reserves no space that such checkpoints use, and a drain retains only if every output would still fit once. |
+
+The handover of an ended job's outputs to a worker also hung at first, because workers ignored a `Replicate` for a partition without an owner.
+
+**Cost.** A moved output goes to every store instead of one. While the stores alone have it, or its job awaits `retry`, results cannot displace it: those that do not fit the other half wait for space. A drain also waits for that copy. Beyond the limit,
 full workers idle until the running tasks end. Time was not measured.
 
 **Tests.** `test_output_that_left_full_workers_survives_the_loss_of_its_checkpoint`, the first two of `tests/simulation/test_durability.py`, and `test_drain_leaves_two_copies_or_a_holder_of_a_cancelled_jobs_outputs`.

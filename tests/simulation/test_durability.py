@@ -6,7 +6,7 @@ from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
 from forerun.partition.checkpoints.table import MAX_STORE_WAIT_S
 from tests.simulation.jobs import BLOB_BYTES, Program, make_command
 from tests.simulation.scenarios import finish_job, lose_all_blobs, make_workers, start_cluster, wait_for_commit
-from tests.simulation.test_turnover import add_wide_workers, drain_all, list_checkpoints
+from tests.simulation.test_turnover import WIDE_CPUS, add_wide_workers, drain_all, list_checkpoints
 from tests.simulation.test_unreproducible import (
     checkpoint_unnoticed_date,
     commit_dated_outputs,
@@ -79,6 +79,43 @@ def test_retention_is_sized_by_a_majority_of_stores(blob_counts, expected_count)
     drain_all(cluster)
 
     assert count_retained(job) == expected_count
+
+
+def test_drain_beside_a_remaining_holder_ends_although_the_stores_take_nothing():
+    commit_dated_outputs(cluster := start_cluster(make_workers(2), tick_interval_s=0.1), BLOB_BYTES)
+    cluster.run_for(2)
+    cluster.nodes["scheduler-0"].publish_blobs = lambda *_: None
+
+    drain_workers(cluster, [worker := cluster.list_workers()[0]], timeout_s=1000)
+    cluster.run_for(90)
+
+    assert not worker.is_alive
+
+
+def test_drain_retains_nothing_if_the_outputs_need_the_space_for_one_copy_each():
+    set_available_bytes(cluster := start_cluster(tick_interval_s=0.1), 4 * BLOB_BYTES)
+    job = commit_dated_outputs(cluster, BLOB_BYTES, 10)
+
+    drain_all(cluster)
+
+    assert (count_retained(job), len(list_checkpoints(cluster, job))) == (0, 10)
+
+
+def test_moved_outputs_yield_to_a_result_that_has_read_them(monkeypatch):
+    monkeypatch.setattr("tests.simulation.sink.check_freed_outputs", lambda *_: None)  # The consumer is uncommitted.
+    set_available_bytes(cluster := start_cluster(tick_interval_s=0.1), 4 * BLOB_BYTES)
+    merge = make_command("merge", ["s1/qc"], Program(output_bytes=5 * BLOB_BYTES), cpus=WIDE_CPUS)
+    job = cluster.submit_job([make_dated("s1/qc"), merge])
+    wait_for_commit(cluster, job["s1/qc"])
+    drain_all(cluster)
+    cluster.nodes["scheduler-0"].publish_blobs = lambda *_: None
+    cluster.run_for(30)
+    assert cluster.sink.blobs
+
+    add_wide_workers(cluster)
+    cluster.run_for(30)
+
+    assert not cluster.sink.blobs
 
 
 def submit_preallocating_task(cluster, blob_count):

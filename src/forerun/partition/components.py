@@ -123,6 +123,7 @@ class Components:
             exports,
             table,
             statistics,
+            replicas,
             instructions,
         )
         self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)

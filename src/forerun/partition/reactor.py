@@ -3,7 +3,7 @@
 from collections.abc import Callable, Container, Hashable, Sequence
 from typing import Any
 
-from forerun.job.format.graph import COMMAND_FLAG
+from forerun.job.format.graph import COMMAND_FLAG, PUBLISH_FLAG
 from forerun.lineage.tags import TASK_MASK, get_attempt_epoch
 from forerun.lineage.tasks import COMMITTED, SUPERSEDED, VERIFIED, WAITING
 from forerun.messages.peer import Envelope, StepMessage
@@ -427,6 +427,12 @@ class PartitionReactor:
             parts.retained.review_outputs(now)
         parts.frontier.release_attempts(parts.publisher.retry_stalled())
         parts.frontier.release_attempts(parts.retention.take_deferred())
+        publishing = (
+            [each.vertex for each in parts.publisher.list_attempts() if each.phase != CLOSED]
+            if parts.retained.blobs
+            else []
+        )
+        parts.retention.yield_to_results([each for each in publishing if parts.tasks.flags[each] & PUBLISH_FLAG], now)
         parts.failures.request_due_retries(now)
         self._survey.run_tick(now)
         if self._reuse:

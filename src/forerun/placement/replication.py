@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from forerun.blobs.protocol import compute_copy_timeout_s
+from forerun.blobs.protocol import MIN_DISK_BYTES_PER_S, compute_copy_timeout_s
 from forerun.lineage.tasks import COMMITTED, VERIFIED
 from forerun.messages.worker import DrainProgress, PartitionKey, Replicate, Replicated
 from forerun.outputs import FileSet
@@ -17,6 +17,7 @@ from forerun.placement.replicas import MAX_LISTED_SOURCES
 from forerun.placement.selection import TRANSFER_BYTES_PER_S
 from forerun.placement.tables import Partition, PlacementTables
 
+RETENTION_TIMEOUT_S = 20.0  # Without progress, apart from the time of the transfer.
 MAX_REQUEST_OUTPUTS = 256
 MAX_REQUEST_BYTES = 256 << 20
 MAX_FAILED_REQUESTS = 8  # For one worker's outputs. Whatever is not copied can be recomputed.
@@ -45,6 +46,8 @@ class Replicator:
         self._failure_counts: Counter[str] = Counter()  # By departing worker.
         self._finished: set[str] = set()  # The departing workers for which the latest check found nothing to copy.
         self._sent_tasks: dict[str, set[tuple[PartitionKey, int]]] = {}  # By departing worker, once they have arrived.
+        # By draining worker and partition: the number of outputs that await retention, and since when.
+        self._retention_waits: dict[str, dict[PartitionKey, tuple[int, float]]] = {}
         self._rotation = count()
 
     def reset_worker(self, name: str) -> None:
@@ -53,6 +56,7 @@ class Replicator:
         self._failure_counts.pop(name, None)
         self._finished.discard(name)
         self._sent_tasks.pop(name, None)
+        self._retention_waits.pop(name, None)
 
     def end_request(self, target: str, reply: Replicated) -> None:
         """reply may also answer a partition's HoldRequests."""
@@ -94,7 +98,7 @@ class Replicator:
         for key, partition in self._partitions.items():
             targets = targets_by_job[key.job_key] if self._failure_counts[departing.name] < MAX_FAILED_REQUESTS else []
             if departing.is_responsive:
-                is_incomplete |= _retain_outputs(partition, departing.name)
+                is_incomplete |= self._await_retention(partition, departing.name, now)
             if not targets:
                 is_incomplete |= departing.is_responsive and _copy_to_stores(partition, departing.name)
                 continue
@@ -131,6 +135,16 @@ class Replicator:
                 self._tables.outbox.queue_message(target, request)
         return is_incomplete
 
+    def _await_retention(self, partition: Partition, worker: str, now: float) -> bool:
+        """Returns False once the stores have retained the worker's outputs, or have stopped taking them."""
+        output_count, waits = _retain_outputs(partition, worker), self._retention_waits.setdefault(worker, {})
+        if waits.get(key := partition.reactor.key, (None, now))[0] != output_count:
+            waits[key] = output_count, now
+        timeout_s = (
+            RETENTION_TIMEOUT_S + partition.reactor.parts.retention.count_unlogged_bytes() / MIN_DISK_BYTES_PER_S
+        )
+        return output_count > 0 and now < waits[key][1] + timeout_s
+
     def _find_underreplicated(
         self, partition: Partition, task: int, digest: bytes, departing: Worker
     ) -> tuple[FileSet, list[str]] | None:
@@ -156,15 +170,15 @@ class Replicator:
         return (replace(blob.decode_files(), sources=sources), holders) if needs_copy else None
 
 
-def _retain_outputs(partition: Partition, worker: str) -> bool:
-    """Returns whether the stores have yet to retain an output that would be left with fewer than two holders."""
+def _retain_outputs(partition: Partition, worker: str) -> int:
+    """Returns how many of the outputs that would be left with fewer than two holders the stores have yet to retain."""
     parts, replicas = partition.reactor.parts, partition.replicas
-    if not parts.retention.has_commands:
-        return False
+    if not (parts.retention.has_commands and parts.retention.leaves_space_for_checkpoints()):
+        return 0
     holds = [hold for hold in replicas.list_holds(worker) if replicas.count_remaining_holders(*hold, worker) < 2]
     movable = parts.retention.select_movable(parts.tasks.get_vertex(task) for task, _ in holds)
     parts.retention.move_outputs(movable)
-    return bool(movable) or any(parts.tasks.states[parts.tasks.get_vertex(task)] == VERIFIED for task, _ in holds)
+    return len(movable) + sum(parts.tasks.states[parts.tasks.get_vertex(task)] == VERIFIED for task, _ in holds)
 
 
 def _copy_to_stores(partition: Partition, worker: str) -> bool:

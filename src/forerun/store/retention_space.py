@@ -26,6 +26,7 @@ class RetentionSpace:
             retained_bytes = await storage.count_retained_bytes()
             await storage.space.measure_disk()
             max_bytes = MAX_RETAINED_FRACTION * (storage.space.get_usage().available_bytes + retained_bytes)
-            if has_space := retained_bytes + sum(size for size, _ in (reserved | added).values()) <= max_bytes:
+            max_bytes = min(max_bytes - retained_bytes, storage.space.get_unprotected_bytes())
+            if has_space := sum(size for size, _ in (reserved | added).values()) <= max_bytes:
                 self._reservations = reserved | added
             return has_space

@@ -65,6 +65,10 @@ class DiskSpace:
     def get_usage(self) -> DiskUsage:
         return DiskUsage(self._total_bytes, max(self._get_available_bytes(), 0))
 
+    def get_unprotected_bytes(self) -> int:
+        """Return the space that blobs can take without evicting what may be an only copy."""
+        return self._free_bytes - self._reserve_bytes + (self._cache.count_unprotected_bytes() if self._cache else 0)
+
     def describe_shortage(self) -> str:
         kept_bytes = min(self._kept_bytes, self._cache.size_bytes) if self._cache else 0
         detail = f", of which checkpoints of running jobs use {format_bytes(kept_bytes)}" if kept_bytes else ""

@@ -49,6 +49,9 @@ class RetainedOutputs:
     def has_obsolete_outputs(self) -> bool:
         return bool(self._obsolete)
 
+    def request_freeing(self, vertex: int) -> None:
+        self._obsolete.add(vertex)
+
     def review_outputs(self, now: float) -> None:
         """No entry may be in flight, because the reference counts already reflect its commits."""
         if now >= self._next_review_at and ((queried := self._imports.list_queried()) or self.blobs):

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable
+from math import inf
 
 import numpy as np
 
@@ -16,7 +17,7 @@ from forerun.partition.commit.publication import (
     MAX_PUBLICATIONS_IN_FLIGHT,
 )
 from forerun.partition.edges.exports import Exports
-from forerun.partition.interfaces import Instructions, PublishedBlobs
+from forerun.partition.interfaces import Instructions, PublishedBlobs, Replicas
 from forerun.partition.state.attempts import CLOSED, Attempt
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
@@ -26,6 +27,7 @@ from forerun.sink.records import CommitBatch
 
 RETENTION_BATCH_ID = -1  # The Publisher's ids start at 0.
 PASS_INTERVAL_S = 1.0
+RESULT_WAIT_S = 10.0  # The stores have deleted what was freed earlier by then.
 REFUSAL_DURATION_S = 5.0  # Nothing is admitted for this long after the stores have refused an output.
 
 
@@ -43,6 +45,7 @@ class OutputRetention:
         exports: Exports,
         checkpoints: CheckpointTable,
         statistics: Statistics,
+        replicas: Replicas,
         instructions: Instructions,
     ) -> None:
         # During the first pass for a step. So no entry names the step while its available outputs are unprotected.
@@ -57,6 +60,8 @@ class OutputRetention:
         self._admitted_bytes = self._inherited_bytes = retained.size_bytes
         self._max_available_bytes = 0
         self._refused_until = 0.0
+        self._yield_at = inf
+        self._replicas = replicas
         self.deferred: list[Attempt] = []
         self._released_imports: set[int] = set()  # Task indices.
         self._tasks = tasks
@@ -66,7 +71,8 @@ class OutputRetention:
         self._instructions = instructions
         # Earlier releases committed a reused result that only workers held.
         reused = (task - tasks.first_task for each in batches for group in each.reused_from.values() for task in group)
-        self._pending = {vertex for vertex in reused if outputs.unpublished_bytes[vertex]}
+        self._reused = {vertex for vertex in reused if outputs.find_blob(vertex)}
+        self._pending = {vertex for vertex in self._reused if outputs.unpublished_bytes[vertex]}
         self._moving: set[int] = set()  # Admitted outputs whose workers are about to give them up.
         self._failed_move_counts = Counter[int]()
         self._has_evictions = False  # A checkpoint may then be an only copy, which a move must not displace.
@@ -108,6 +114,8 @@ class OutputRetention:
 
     def record_entry(self, batch: CommitBatch) -> None:
         self._admitted_bytes -= sum(self._admitted.pop(self._tasks.get_vertex(task), 0) for task in batch.freed)
+        for group in batch.reused_from.values():
+            self._reused.update(map(self._tasks.get_vertex, set(batch.stored).intersection(group)))
 
     def get_batch_limit_bytes(self) -> int:
         """A batch of results commits, and so frees its retained inputs, only if all of it fits the stores."""
@@ -152,8 +160,41 @@ class OutputRetention:
     def _compute_movable_bytes(self) -> float:
         if not self._has_evictions:
             return self._compute_admissible_bytes()
-        unlogged_bytes = self._admitted_bytes - self._retained.size_bytes
-        return min(self._compute_admissible_bytes(), self._checkpoints.min_free_bytes - unlogged_bytes)
+        return min(self._compute_admissible_bytes(), self._checkpoints.min_free_bytes - self.count_unlogged_bytes())
+
+    def count_unlogged_bytes(self) -> int:
+        return max(self._admitted_bytes - self._retained.size_bytes, 0)
+
+    def leaves_space_for_checkpoints(self) -> bool:
+        """Return whether each needed output would fit on one store even beside a full share of retained ones."""
+        outputs, task_count, stores = self._outputs, self._tasks.task_count, self._checkpoints
+        needed_bytes = float(outputs.unpublished_bytes[:task_count][outputs.reference_counts[:task_count] > 0].sum())
+        if not needed_bytes or (available_bytes := stores.query_available_bytes()) is None:
+            return True
+        return needed_bytes <= self._space_fraction * stores.store_count * (available_bytes + self._retained.size_bytes)
+
+    def yield_to_results(self, results: list[int], now: float) -> None:
+        """Free space for the verified results with these vertices, once they have lacked it for a while.
+
+        Only their commits would free anything. An output may go if two workers hold it, or only those results read it.
+        """
+        outputs, tasks = self._outputs, self._tasks
+        available_bytes = self._checkpoints.query_available_bytes() if results else None
+        shortage_bytes = 0 if available_bytes is None else outputs.unpublished_bytes[results].max() - available_bytes
+        if shortage_bytes <= 0:
+            self._yield_at = now + RESULT_WAIT_S
+            return
+        self.record_refusal()
+        if now < self._yield_at:
+            return
+        self._yield_at = now + RESULT_WAIT_S
+        reader_counts = Counter(each for vertex in results for each in tasks.get_inputs(vertex))
+        for vertex, blob in sorted(self._retained.blobs.items(), key=lambda item: item[0] not in reader_counts):
+            is_consumed = reader_counts[vertex] == outputs.reference_counts[vertex]
+            is_held = len(self._replicas.list_holders(blob.task, blob.digest)) >= 2 and vertex not in self._reused
+            if shortage_bytes > 0 and (is_consumed or is_held) and self._steps.get_step(vertex).is_reproducible:
+                self._retained.request_freeing(vertex)
+                shortage_bytes -= blob.size
 
     def _is_blocked(self) -> bool:
         """Return whether others have filled the stores since the batch in flight was admitted."""
