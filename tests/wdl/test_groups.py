@@ -6,6 +6,7 @@ import pytest
 from WDL import Value
 
 from forerun import ForerunError
+from forerun.client.reuse.preview import RunReason
 from forerun.wdl import evaluation
 from tests.wdl.test_workflows import read_ledger
 
@@ -427,3 +428,21 @@ def test_sample_with_a_failing_part_of_an_expression_is_never_released(list_rele
       workflow w {{ scatter (s in ["1", "NA"]) {{ call check {{ s }} {body} }} output {{}} }}""")
 
     assert set(releases[-1]) == {"1"} and not any("NA" in each for each in releases)
+
+
+def test_job_that_runs_committed_calls_with_other_tools_releases_no_sample(list_releases, client, monkeypatch):
+    plan_reuse = client._plan_reuse
+    monkeypatch.setattr(client, "wait", wait := Mock(wraps=client.wait))
+
+    def plan_after_upgrade(*arguments):
+        compiled, preview = plan_reuse(*arguments)
+        if wait.call_count == 1:
+            preview.reasons.append(RunReason("host_programs", "", 1, ["echo"]))
+        return compiled, preview
+
+    monkeypatch.setattr(client, "_plan_reuse", plan_after_upgrade)
+
+    releases = list_releases("""workflow w { call echo { s = "1" }
+      scatter (s in ["a"]) { call echo as last { s = read_string(echo.f) } } }""")
+
+    assert list(map(set, releases)) == [set(), set(), {"a"}]

@@ -18,6 +18,7 @@ from msgspec import json
 
 from forerun.atomic import open_atomically
 from forerun.client.api import Client, PreparedJob, prepare_job
+from forerun.client.reuse.preview import Reason, ReusePreview
 from forerun.client.status.report import Report
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.job.compile.parser import Chunk, parse_chunk
@@ -41,6 +42,10 @@ from forerun.worker.command.failure import format_failure
 MAX_VERSIONS_OF_A_VALUE = 4
 RESUBMISSION_DELAY_S = 1.0
 _UNEXPANDED_STEP = "unexpanded+calls"
+
+
+class _ToolsChangedError(Exception):
+    """A further job would execute a committed call with other tools, so the call may fail or yield other values."""
 
 
 class FailedCall(NamedTuple):
@@ -74,14 +79,15 @@ class JobSeries:
         self, client: Client, reuse: Sequence[str], priority: int, on_progress: Callable[[Report], object] | None
     ) -> Report | None:
         """Return the report of the last job, or None if the workflow has no call."""
-        report, submitted, results = None, list[TaskLine](), JobResults()
+        report, submitted = None, list[TaskLine]()
+        earlier_id, earlier_results = "", JobResults()  # Of the latest job that rests on no outdated result.
         while True:
             lines = self._list_lines(submitted)
             try:
                 self._input_versions.check_snapshots()
                 if lines == submitted:
                     break
-                job_id = self._submit_job(client, list(map(self._replace_failed_line, lines)), reuse, priority)
+                job_id, submitted = self._submit_or_defer(client, lines, submitted, reuse, priority)
             except InvalidInputError as error:
                 self._directory.record_failure()
                 if report is None:
@@ -90,7 +96,7 @@ class JobSeries:
                 raise ForerunError(
                     f"the job after {report.job_id!r} was refused: {error}\nThe finished outputs are in {str(path)!r}."
                 ) from None
-            report, submitted = client.wait(job_id, on_progress=on_progress), lines
+            report = client.wait(job_id, on_progress=on_progress)
             if report.state == "cancelled":
                 for previous_id in self.job_ids[-2:-1]:  # Its results may not have been reused yet.
                     archive_job(client, previous_id, self._directory.path)
@@ -99,9 +105,12 @@ class JobSeries:
             file_sets = client.list_outputs(job_id)
             publisher_ids = list_publisher_ids(lines, file_sets)
             failed_ids = {line["id"] for line in lines} - file_sets.keys()
-            earlier_results, results = results, JobResults(file_sets, publisher_ids, client.read_file, failed_ids)
+            results = JobResults(file_sets, publisher_ids, client.read_file, failed_ids)
             if _has_superseded_outputs(earlier_results, results):
-                archive_job(client, self.job_ids[-2], self._directory.path)
+                archive_job(client, earlier_id, self._directory.path)
+                earlier_results = JobResults()
+            if submitted is lines:
+                earlier_id, earlier_results = job_id, results
             self._expand_workflow(results)
             self._check_convergence()
         if self.job_ids:
@@ -191,8 +200,24 @@ class JobSeries:
         outputs = chain(files.unavailable_outputs, *map(iterate_outputs, values), *referenced)
         self._publications.add_outputs(output for output in outputs if not files.is_published(output))
 
-    def _submit_job(self, client: Client, lines: list[TaskLine], reuse: Sequence[str], priority: int) -> str:
+    def _submit_or_defer(
+        self, client: Client, lines: list[TaskLine], submitted: list[TaskLine], reuse: Sequence[str], priority: int
+    ) -> tuple[str, list[TaskLine]]:
+        """Return the job's id and lines. It releases no group if the results behind lines stem from other tools."""
+        try:
+            return self._submit_job(client, lines, reuse, priority, requires_same_tools=True), lines
+        except _ToolsChangedError:
+            self.job_ids.pop()
+        groups = {line["group"] for line in self.expansion.lines if "group" in line}
+        if (deferred := self._rename_groups(lines, groups & {line.get("group") for line in lines})) != submitted:
+            lines = deferred  # Otherwise other tools have already led to the same lines.
+        return self._submit_job(client, lines, reuse, priority, requires_same_tools=False), lines
+
+    def _submit_job(
+        self, client: Client, lines: list[TaskLine], reuse: Sequence[str], priority: int, requires_same_tools: bool
+    ) -> str:
         """The id ends in a digest of the job, so an interrupted invocation's jobs are found again."""
+        lines = list(map(self._replace_failed_line, lines))
         header = {"job": {"name": self._invocation.target.name, "entrypoint": False}}
         with open_atomically(job_file := self._directory.path / "job.jsonl") as file:
             file.writelines([json.encode(header), b"\n", *_encode_lines(lines)])
@@ -211,7 +236,15 @@ class JobSeries:
         self.job_ids.append(job_id)
         if not _has_job(client, job_id):
             earlier_ids = self._supersede_earlier_jobs(client)
-            _submit_with_retries(client, job, job_id, priority, [*self.job_ids[-2:-1], *earlier_ids, *reuse])
+            previous_ids = self.job_ids[-2:-1]
+
+            def check_preview(preview: ReusePreview) -> None:
+                is_suspected = requires_same_tools and previous_ids and _has_changed_tools(preview)
+                # preview also covers the jobs of other invocations.
+                if is_suspected and _has_changed_tools(client.preview_reuse(job, previous_ids)):
+                    raise _ToolsChangedError
+
+            _submit_with_retries(client, job, job_id, priority, [*previous_ids, *earlier_ids, *reuse], check_preview)
         return job_id
 
     def _find_interrupted_job(self, client: Client, suffix: str) -> str | None:
@@ -277,11 +310,25 @@ def _compute_job_digest(job: PreparedJob, lines: list[TaskLine]) -> str:
     return sha256(job.compiled.manifest.content_digest + ascii(versions).encode()).hexdigest()[:8]
 
 
-def _submit_with_retries(client: Client, job: PreparedJob, job_id: str, priority: int, reuse: list[str]) -> None:
+def _has_changed_tools(preview: ReusePreview) -> bool:
+    tool_reasons = Reason.SANDBOX, Reason.MOUNTS, Reason.HOST_PROGRAMS, Reason.PINS
+    return any(Reason[each.reason.upper()] in tool_reasons for each in preview.reasons)
+
+
+def _submit_with_retries(
+    client: Client,
+    job: PreparedJob,
+    job_id: str,
+    priority: int,
+    reuse: list[str],
+    on_preview: Callable[[ReusePreview], None],
+) -> None:
     """Reuse asks the workers for their tools. Wait for them as a running job does, for as long as the stores answer."""
     while True:
         try:
-            client.submit(job, job_id=job_id, priority=priority, reuse=list(dict.fromkeys(reuse)))
+            client.submit(
+                job, job_id=job_id, priority=priority, reuse=list(dict.fromkeys(reuse)), on_preview=on_preview
+            )
             return
         except ClusterUnavailableError as error:
             if not reuse or isinstance(error, BlobUnavailableError):
