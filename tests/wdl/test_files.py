@@ -193,6 +193,12 @@ CASES = {
         {"ab"},
     ),
 }
+# Without the file, no edge orders the second call after the first.
+CASES["name_of_another_call's_file"] = (
+    CASES["known_parts_of_unknown_values"][0].replace(", previous = file", ""),
+    2,
+    {"ab"},
+)
 
 
 @pytest.mark.parametrize(("text", "job_count", "published_names"), CASES.values(), ids=CASES)

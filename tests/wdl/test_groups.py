@@ -446,3 +446,13 @@ def test_job_that_runs_committed_calls_with_other_tools_releases_no_sample(list_
       scatter (s in ["a"]) { call echo as last { s = read_string(echo.f) } } }""")
 
     assert list(map(set, releases)) == [set(), set(), {"a"}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="select_all needs the value of every item")
+def test_failed_sample_does_not_block_a_scatter_over_select_all_of_read_values(list_releases):
+    releases = list_releases("""struct Result { String name Int n }
+      workflow w {
+        scatter (s in ["1", "bad"]) { call echo { s } Result? result = Result { name: s, n: read_int(echo.f) } }
+        scatter (item in select_all(result)) { call echo as report { s = item.name } } }""")
+
+    assert any("report" in task_id for task_ids in releases[-1].values() for task_id in task_ids)

@@ -49,7 +49,7 @@ def test_file_that_is_rewritten_with_equal_content_is_one_version(run_with_chang
 def test_outputs_are_kept_if_a_further_job_is_cancelled_before_reusing_them(run_source, client, tmp_path, monkeypatch):
     submit_job = client.submit
 
-    def cancel_further_job(job, *, job_id, priority, reuse):
+    def cancel_further_job(job, *, job_id, priority, reuse, on_preview):
         if not reuse:
             return submit_job(job, job_id=job_id)
         (job_file := tmp_path / "idle.jsonl").write_text('{"id": "idle", "command": "sleep 600"}\n')
