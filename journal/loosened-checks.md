@@ -91,3 +91,9 @@ With that scan delayed by 8 s it failed 3 of 3 runs. It now has one ordinary wor
 [Such a result is now rolled back](bugs/reuse-fills-stores.md), which the check for needless rollbacks had to accept. Its first version excused every discarded result once all
 reused outputs exceeded the partition's share, which a second model's reading found too wide. It now counts only the discarded output and those that are still held.
 `test_intermediates_beyond_half_of_the_stores_space_run_afresh` asserts the exact number that is kept.
+
+## A WDL call that uses only a file's name
+
+The case `known_parts_of_unknown_values` expected one job for a call that used only `basename` of another call's file.
+[Ordering by references](bugs/wdl-ordering-input-is-ignored.md) needs two. The case was first changed to pass the file too, which a second model's reading found to hide
+that cost. Both workflows now run: the original expects exactly two jobs, and the one with the file exactly one.
