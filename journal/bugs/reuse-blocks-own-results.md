@@ -14,7 +14,7 @@
 | Those consumers may be in another partition | The producer asks for an `Obsolete`. The existing final `Consumed` would not do, because it trusts checkpoints. |
 | Equal files in several outputs and partitions | A partition counts its own, and a store deletes a blob that no partition retains. |
 | A later entry may retain a blob that a store is deleting | The store delays new pulls, renews its incarnation and reads the logs again before it deletes. |
-| Small blobs share packs | A pack that is half empty is rewritten. |
+| Small blobs share packs | A pack that is half empty is rewritten. The index's write-ahead log is truncated too: without that, retaining 36,000 tiny files [blocked a result](checkpoints-of-small-files-block-result-for-ever.md) again. |
 | A full store refuses the entry that would free space | The entries of a job with retained outputs may use half of the reserve. |
 | A batch of results commits only as a whole | Beside retained outputs, a batch takes at most a quarter of the available space. |
 | A backup may miss a blob that was freed meanwhile | It continues from a newer image of the job. |

@@ -222,6 +222,12 @@ class BlobIndex:
             connection.execute("DELETE FROM groups WHERE name = ?", (bucket,))
         self.flush_log()
 
+    @_repeat_in_memory
+    def truncate_log(self) -> None:
+        """Free the write-ahead log, which the rows of many small blobs can make larger than those blobs."""
+        with self._open_transaction() as connection:
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+
     def flush_log(self) -> None:
         """An index that listed a deleted file after a power loss would report it as damage."""
         sync_existing_paths([Path(f"{self._path}-wal")])

@@ -142,6 +142,7 @@ class BlobWriter:
         for pack in self._sparse_packs[bucket].copy():
             if self._compact_pack(bucket, pack):
                 self._sparse_packs[bucket].remove(pack)
+        self._index.truncate_log()
 
     def _compact_pack(self, bucket: str, pack: int) -> bool:
         """Move the blobs of a pack that is half empty to a new one. Returns False if that has to be tried again."""
