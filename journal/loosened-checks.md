@@ -97,3 +97,10 @@ reused outputs exceeded the partition's share, which a second model's reading fo
 The case `known_parts_of_unknown_values` expected one job for a call that used only `basename` of another call's file.
 [Ordering by references](bugs/wdl-ordering-input-is-ignored.md) needs two. The case was first changed to pass the file too, which a second model's reading found to hide
 that cost. Both workflows now run: the original expects exactly two jobs, and the one with the file exactly one.
+
+## WDL results that change in a further job
+
+`test_value_that_changes_in_a_further_job_is_expanded_again` and `test_outputs_are_kept_if_a_staged_file_changes_before_a_further_job` edit a staged file to give a
+call another result. [That now ends the run](bugs/wdl-sheet-replaced-during-run-loses-results.md), so both disable that check with the fixture `unchecked_input_versions`.
+Their assertions are unchanged, but they are looser: they no longer run the unpatched client, in which a changed tool reaches the same code.
+`tests/wdl/test_input_versions.py` covers an edited file without the fixture.

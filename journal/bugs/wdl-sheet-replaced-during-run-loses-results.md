@@ -28,7 +28,7 @@ released from a file that failed its check.
 Monday's sheet and a call that was given Tuesday's. `InputVersions` now compares the digests that the compiler has computed anyway with those of earlier
 jobs and of the expressions' copies, and the names in each staged directory too. A difference fails the run after its export. Modification times would
 have refused a sheet that is rewritten with equal content. Continuing with the first version would need a copy of every input, reads included.
-So a run of several jobs now fails if a staged directory grows. `size` of a file that no expression reads is not compared with what is staged later.
+So a run of several jobs now fails if a staged directory grows.
 
 **A cancelled further job.** It was exported alone, although it may have reused nothing yet, and its predecessor was recorded as exported.
 The predecessor now goes to `previous/`.

@@ -10,6 +10,7 @@ FURTHER_CALL = "call show as last { source, n = show.count }"
 WORKFLOWS = {
     "staged_twice": f"call show {{ source }} {FURTHER_CALL}",
     "read_then_staged": f"call show {{ source = other, n = length(read_lines(source)) }} {FURTHER_CALL}",
+    "measured_then_staged": f"call show {{ source = other, n = ceil(size(source)) }} {FURTHER_CALL}",
     "staged_then_read": "call show { source } String text = read_string([other, source][show.count])",
 }
 

@@ -47,3 +47,11 @@ def test_path_in_a_string_output_is_readable_in_a_call_that_has_the_file(run_sou
     result = run_source(text, {"f": str(regions), "label": f"{tmp_path}/label"})
 
     assert result.outputs["w.apply.lines"] == ["1", "2", f"{tmp_path}/label"]
+
+
+def test_absolute_default_is_staged_for_any_container(run_source, tmp_path):
+    (regions := tmp_path / "regions").write_text("chr1")
+    text = f"""task t {{ input {{ File f = "{regions}" }} command <<< cat ~{{f}} || : >>>
+        requirements {{ container: "*" }} output {{ String text = read_string(stdout()) }} }}"""
+
+    assert run_source(text).outputs == {"t.text": "chr1"}

@@ -24,7 +24,7 @@ from forerun.wdl.preconditions import (
     list_preconditions,
 )
 from forerun.wdl.references import can_return_reference
-from forerun.wdl.runtime import IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
+from forerun.wdl.runtime import ANY_VALUE, IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
 from forerun.wdl.script import iterate_input_lines, render_script
 from forerun.wdl.task_scope import TaskScope, has_source_relative_paths
 from forerun.wdl.values import (
@@ -68,9 +68,7 @@ class TaskCall:
     ) -> None:
         """unused_names are the outputs that the calling workflow never refers to. added_outputs are kept too."""
         self._evaluator, self._task, self._inputs = evaluator, task, inputs
-        self._has_image = options.fetch_image is not None and not IMAGE_KEYS.isdisjoint(
-            [*task.runtime, *(name.partition(".")[2] for name in inputs)]
-        )
+        self._has_image = options.fetch_image is not None and _can_have_image(task, inputs)
         self._scope = scope = TaskScope(evaluator, task, task_id, inputs, self._has_image)
         environment = self._evaluate_declarations()
         self._runtime = runtime = self._evaluate_runtime(inputs, options)
@@ -310,3 +308,10 @@ def format_outputs(kept: Mapping[CallOutput, bool]) -> list[Any]:
 @cache_by_identity
 def _list_output_operands(task: Tree.Task) -> set[str]:
     return {node.name for each in task.outputs for node in iterate_nodes(each) if isinstance(node, Expr.Ident)}
+
+
+def _can_have_image(task: Tree.Task, inputs: Mapping[str, PartialValue]) -> bool:
+    """The declarations are not evaluated yet, so a computed name counts as an image."""
+    values = {key: expression.literal for key, expression in task.runtime.items() if key in IMAGE_KEYS}
+    overrides = {key: value for name, value in inputs.items() if (key := name.partition(".")[2]) in IMAGE_KEYS}
+    return any(getattr(value, "value", None) != ANY_VALUE for value in (values | overrides).values())

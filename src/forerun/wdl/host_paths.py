@@ -49,6 +49,10 @@ class HostPaths:
             raise Error.InputError(f"{path!r} is not an existing {'directory' if is_directory else 'file'}")
         return False
 
+    def has_changed_size(self, path: str) -> bool:
+        """The first call for an unmeasured path fixes the result of measure_size."""
+        return self.measure_size(path) != pathsize(path)
+
     def add_strings(self, strings: Iterable[str]) -> None:
         directory = os.getcwd()
         self._named_paths.update(resolve_host_path(directory, string) for string in strings)

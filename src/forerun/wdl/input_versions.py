@@ -4,23 +4,25 @@ import os
 from collections.abc import Mapping
 
 from forerun.errors import InvalidInputError
+from forerun.wdl.host_paths import HostPaths
 
 
 class InputVersions:
-    def __init__(self, snapshot_paths: Mapping[str, str]) -> None:
-        """snapshot_paths has the copy of each file that an expression has read. A copy's name is its SHA-256."""
-        self._snapshot_paths = snapshot_paths
+    def __init__(self, host_paths: HostPaths) -> None:
+        self._host_paths = host_paths
+        self._snapshot_paths = host_paths.snapshot_paths  # A copy's name is its SHA-256.
         self._source_files: dict[str, set[str]] = {}  # The paths at or below each staged path.
         self._digests: dict[str, bytes] = {}  # Of each staged file.
 
     def add_source(self, source_path: str, digests: Mapping[str, bytes]) -> None:
-        """Record the files that a job stages. Raises InvalidInputError if another version was staged or read."""
+        """Record the files that a job stages. Raises InvalidInputError if another version was seen."""
         changed_paths = self._source_files.setdefault(source_path, set(digests)) ^ digests.keys()
         for path, digest in digests.items():
             if self._digests.setdefault(path, digest) != digest or self._differs_from_snapshot(path):
                 changed_paths.add(path)
+        changed_paths.update(filter(self._host_paths.has_changed_size, {source_path, *digests}))
         if changed_paths:
-            raise _create_change_error(min(changed_paths))
+            raise _create_change_error(max(changed_paths))  # A file sorts after its directory.
 
     def check_snapshots(self) -> None:
         """Raise InvalidInputError if an expression has read another version of a file than a job has staged."""

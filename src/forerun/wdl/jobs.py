@@ -61,7 +61,7 @@ class JobSeries:
         self._invocation, self._options, self._directory = invocation, options, directory
         self._is_local = options.max_size is not None
         self._publications, self._labels = Publications(), LabelTable()
-        self._input_versions = InputVersions(invocation.host_paths.snapshot_paths)
+        self._input_versions = InputVersions(invocation.host_paths)
         self._source_digests: set[tuple[str, str]] = set()
         self._added_outputs: defaultdict[str, set[CallOutput]] = defaultdict(set)  # By task id. It only grows.
         self.job_ids: list[str] = []

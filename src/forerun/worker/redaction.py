@@ -7,6 +7,7 @@ from forerun.job.format.spec import CommandSpec, JobSettings, get_task_settings
 MIN_VALUE_LENGTH = 6  # A shorter value, such as "1" or "error", cannot be told from the diagnosis's own text.
 FRAGMENT_LENGTH = 8
 
+_HEADINGS = ("command: ", "exit status: ", "end of stdout:", "end of stderr:")  # Clients parse these.
 _match_absolute_path = re.compile(r"/[a-z0-9_.-]+(/|$)").match
 
 
@@ -18,7 +19,7 @@ def redact_environment(message: str, spec: CommandSpec, job_settings: JobSetting
     settings = get_task_settings(job_settings, spec)
     if not settings.environment:
         return message
-    public_text = "\0".join([spec.id, spec.command, *settings.mounts])
+    public_text = "\0".join([spec.id, spec.command, *settings.mounts, *_HEADINGS])
     message_fragments = _split_fragments(message)
     names: dict[int, str] = {}  # By the index of each redacted character.
     for name, value in settings.environment.items():

@@ -13,6 +13,7 @@ from forerun.worker.redaction import redact_environment
         ("/Zx81+qq7/KEY0123456789", "'/Zx81+qq7/KEY01'", "'${NAME}'"),
         ("/opt/bin:/usr/bin", "/usr/bin/which: none in /opt/bin:/usr/bin", "/usr/bin/which: none in ${NAME}"),
         ("1", "exit status: 1", "exit status: 1"),
+        ("stderr", "end of stderr:", "end of stderr:"),
         ("NA12878", "no reads of NA12878", "no reads of NA12878"),
         ("samtools", "command: samtools view", "command: samtools view"),
     ],
