@@ -22,7 +22,7 @@ Such a tree is now rebuilt (`test_failed_audit_replaces_the_copies_in_a_tree`).
 
 **Cost.** On ext4, an execution with an input of 100 MB took 141 to 320 ms instead of 35 to 76 ms, and one with a directory of 5,000 files 870 to 2,070 ms instead of 39 to 62 ms.
 Without files it took 50 to 135 ms instead of 33 to 88 ms. These are three alternating runs of `benchmarks/launch.py` at load averages up to 100, so only large differences mean anything. No whole night was run.
-Concurrent commands no longer share the page cache of a reference. A task that fits only without copies loses one of its 8 attempts on each worker that it tries.
+Concurrent commands no longer share the page cache of a reference. The copies at first [failed jobs on small disks](staged-copies-fail-jobs-on-small-disks.md).
 
 **Tests.** `test_earlier_mapping_of_a_large_input_shows_a_write` and `test_script_starts_once_whatever_it_does_to_its_files` in `tests/unit/executor/test_staging.py`,
 and `test_mapping_of_a_small_file_in_a_large_directory_shows_a_write` in `test_shared_trees.py`.

@@ -77,6 +77,7 @@ class Executor:
         self._command_runner = CommandRunner(self._cache, self._tools.host_programs, private_paths, scratch_root)
         self._synthetic_runner = SyntheticTaskRunner(self._cache)
         self._background_tasks.start_task(self.holds.maintain_log())
+        self._background_tasks.start_task(self._command_runner.follow_private_files())
         self._background_tasks.start_task(self._cache.scrub_blobs())
         self._background_tasks.start_task(self._cache.follow_free_space())
         self._background_tasks.start_task(self._cache.packs.maintain_packs())

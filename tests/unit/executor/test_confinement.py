@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from forerun.config import get_config_path
 from forerun.messages.worker import ErrorKind
-from forerun.net.tls import Role
+from forerun.net.tls import RENEWAL_POLL_INTERVAL_S, Role
 from forerun.worker.command import process, sandbox
 from forerun.worker.command.launcher.seccomp import CALL_NUMBERS
 from tests.images import create_base_layer, create_image
@@ -290,6 +290,42 @@ def test_key_that_is_renamed_in_a_mount_stays_masked_for_later_commands(harness,
     worker = harness.start_worker()
     (mount / name).rename(mount / "previous")
     assert worker.read_stdout(f"grep -rhs . {quote(str(mount))} || :", mounts=[str(mount)]) == "public\n"
+
+
+def install_key(harness, mount):
+    (mount / "keys").mkdir(parents=True, exist_ok=True)
+    (path := mount / "keys/worker.json").write_text("PRIVATE KEY")
+    harness.config = replace(harness.config, path=path)
+    return path
+
+
+def read_mount(worker, mount):
+    return worker.read_stdout(f"grep -rhs . {quote(str(mount))} || :", mounts=[str(mount)])
+
+
+def test_former_path_of_a_key_is_not_masked(harness, tmp_path):
+    path, worker = install_key(harness, mount := tmp_path / "mount"), harness.start_worker()
+    path.rename(mount / "previous")
+    assert read_mount(worker, mount) == ""
+    (mount / "previous").unlink()
+    (mount / "previous").write_text("public")
+    assert read_mount(worker, mount) == "public\n"
+
+
+def test_key_that_is_installed_and_renamed_between_commands_stays_masked(harness, tmp_path):
+    path, worker = install_key(harness, mount := tmp_path / "mount"), harness.start_worker()
+    path.rename(mount / "first")
+    install_key(harness, mount)
+    harness.runner.run(asyncio.sleep(RENEWAL_POLL_INTERVAL_S))
+    path.rename(mount / "second")
+    assert read_mount(worker, mount) == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only descriptors identify a renamed key")
+def test_key_that_is_renamed_before_the_worker_starts_is_masked(harness, tmp_path):
+    install_key(harness, mount := tmp_path / "mount").rename(mount / "previous")
+    install_key(harness, mount)
+    assert read_mount(harness.start_worker(), mount) == ""
 
 
 def create_large_mount(tmp_path):

@@ -271,6 +271,16 @@ def test_unconfined_command_that_hides_another_full_filesystem_yields_no_result(
 
 
 @use_small_disk
+def test_short_write_of_an_unconfined_command_to_another_full_filesystem_yields_no_result(harness):
+    worker, options = harness.start_worker(), {"confined": False, "environment": {"OTHER": str(mount_disk(harness))}}
+    calls = [f"syscall {number}, 1, $vector = pack(q(pQ), $data, length $data), 1, 0, 0" for number in (20, 296)]
+    for call in "syswrite STDOUT, $data", "syscall 18, 1, $data, length $data, 0", *calls:
+        command = f"""perl -e '$data = q(x) x (SIZE << 20); {call}' > "$OTHER/filler"; rm "$OTHER/filler"; touch out"""
+        assert "No space left in " in str(worker.get_error(command.replace("SIZE", "70"), **options))
+        worker.run_command(command.replace("SIZE", "64"), **options)
+
+
+@use_small_disk
 def test_untraced_unconfined_command_that_hides_full_shared_memory_yields_no_result(harness, monkeypatch):
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", "/dev/shm"], check=True)
     patch_launcher(monkeypatch, DISABLE_TRACING)
@@ -292,10 +302,26 @@ def test_full_shared_memory_of_the_host_fails_only_unconfined_commands_that_writ
 
 
 @use_small_disk
-def test_command_that_fits_only_without_copies_of_its_inputs_succeeds_when_repeated(harness):
+def test_command_that_fits_only_without_copies_of_its_inputs_succeeds(harness):
     worker, files = start_worker(harness), [harness.store_file("a", bytes(15 << 20))]
-    assert worker.get_error(ALLOCATE.format(40), files=files).kind == ErrorKind.OUT_OF_SPACE
     worker.run_command(ALLOCATE.format(40), files=files)
+    assert worker.get_error(ALLOCATE.format(60), files=files, task=1).kind == ErrorKind.OUT_OF_SPACE
+
+
+@use_small_disk
+def test_write_to_a_shared_file_needs_no_space_for_the_other_inputs(harness, share_large_files):
+    files = [harness.store_file(name, name.encode() * (size << 20)) for name, size in {"a": 32, "b": 4, "c": 4}.items()]
+    command = "echo >> b; sleep 0.5; echo >> c; cat a b c | wc -c"
+    assert start_worker(harness).read_stdout(command, files=files) == f"{(40 << 20) + 2}\n"
+
+
+@use_small_disk
+def test_execution_waits_for_the_space_that_copies_of_other_executions_use(harness):
+    worker, files = start_worker(harness), [harness.store_file(f"f{index}", os.urandom(1 << 20)) for index in range(14)]
+    requests = [create_command("sleep 1.5; touch out", files=files, task=task) for task in range(5)]
+    tasks = [harness.start_task(worker.executor.run_request(request)) for request in requests]
+    harness.runner.run(asyncio.wait(tasks))
+    assert [task.exception() for task in tasks] == [None] * 5
 
 
 @use_small_disk

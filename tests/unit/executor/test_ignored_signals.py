@@ -243,3 +243,22 @@ start_time = time.monotonic()
 assert local.recv(2, socket.MSG_WAITALL) == b"x"
 print(time.monotonic() - start_time)"""
     assert 2.9 < float(run_python(code)) < 5.9
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the signal may wake one thread and be dequeued by another")
+def test_send_is_complete_beside_other_threads_and_an_ignored_timer(run_python):
+    code = """
+import signal
+def drain_socket():
+    while True:
+        remote.recv(1 << 16)
+for _ in range(3):
+    threading.Thread(target=drain_socket, daemon=True).start()
+signal.signal(signal.SIGALRM, signal.SIG_IGN)
+signal.setitimer(signal.ITIMER_REAL, 0.003, 0.003)
+sizes, deadline = set(), time.monotonic() + 3
+while time.monotonic() < deadline:
+    sizes.add(local.send(data))
+signal.alarm(0)
+print(sizes == {len(data)})"""
+    assert run_python(code) == "True\n"

@@ -155,6 +155,20 @@ def test_upgrade_that_is_used_and_rolled_back_replaces_the_result(harness, worke
     assert str(task.exception()) == f"the program file {link} changed while the task ran"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="paths are looked up only after the command")
+def test_deletion_of_a_program_after_a_fuse_mount_replaces_the_result(harness, filtering_worker, tmp_path):
+    install_program(path := tmp_path / "tool", "#!/bin/sh")
+    request = create_command(f"(: < /dev/fuse) || true; {path} > out; {WAIT_FOR_TEST}", confined=False)
+    assert run_during_change(harness, filtering_worker, request, path.unlink).exception()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a signal ends the wait for a seccomp notification")
+def test_handled_signal_does_not_fail_a_lookup_of_a_detached_process(filtering_worker):
+    code = "$SIG{ALRM} = sub {}; syscall 38, 0, $timer = pack(q(q4), 0, 500, 0, 500), 0; "
+    code += "$count += !stat q(/) for 1..3000; alarm 0; print $count"
+    assert filtering_worker.read_stdout(f"(: < /dev/fuse) || true; perl -e '{code}'", confined=False) == "0"
+
+
 def test_change_of_a_used_program_replaces_the_result(harness, worker, tmp_path):
     install_program(path := tmp_path / "tool", "#!/bin/sh")
     worker.run_command("touch out", confined=False)

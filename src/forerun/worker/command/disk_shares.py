@@ -48,12 +48,12 @@ class DiskShares:
         self._has_changed = asyncio.Event()
 
     async def acquire_claim(self, claim: DiskClaim) -> None:
-        if self._get_share(claim):
+        if self.get_share(claim):
             async with self._lock:
-                while sum(each.share for each in self._claims) + self._get_share(claim) > 1:
+                while sum(each.share for each in self._claims) + self.get_share(claim) > 1:
                     self._has_changed.clear()
                     await self._has_changed.wait()
-                claim.share, claim.host_lock = self._get_share(claim), ShareLock(self._path)
+                claim.share, claim.host_lock = self.get_share(claim), ShareLock(self._path)
                 await claim.host_lock.acquire_share(claim.share)
         claim.free_space = measure_free_space(self._path)
         self._claims.add(claim)
@@ -67,7 +67,7 @@ class DiskShares:
         self._has_changed.set()
 
     def record_success(self, claim: DiskClaim) -> None:
-        if share := self._get_share(claim) * _DECAY_FACTOR:
+        if share := self.get_share(claim) * _DECAY_FACTOR:
             self._job_shares[claim.job_key] = share if share >= _MIN_LIMITED_SHARE else 0.0
 
     def record_full_disk(self, claim: DiskClaim) -> bool:
@@ -83,13 +83,13 @@ class DiskShares:
             self._blamed_tasks[claim.job_key, claim.task_id] = True  # It may still fit the whole disk.
             return True
         if share >= _MIN_LIMITED_SHARE:
-            self._job_shares[claim.job_key] = min(max(2 * share, 2 * claim.share, self._get_share(claim)), 1)
+            self._job_shares[claim.job_key] = min(max(2 * share, 2 * claim.share, self.get_share(claim)), 1)
         return False
 
     def is_blamed(self, claim: DiskClaim) -> bool:
         return bool(self._blamed_tasks.get((claim.job_key, claim.task_id)))
 
-    def _get_share(self, claim: DiskClaim) -> float:
+    def get_share(self, claim: DiskClaim) -> float:
         if self.is_blamed(claim):
             return 1.0
         return self._job_shares.get(claim.job_key) or 0.0

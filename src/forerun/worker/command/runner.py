@@ -3,11 +3,10 @@
 import asyncio
 import itertools
 import logging
-import math
 import os
 import time
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import astuple
@@ -36,7 +35,7 @@ from forerun.worker.command.redirected_log import append_redirected_log
 from forerun.worker.command.sandbox import Sandbox, build_unavailable_error, list_traced_roots
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
 from forerun.worker.command.shell import replace_script
-from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, Stager, Staging, StagingMethod
+from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, CopyPolicy, Stager, Staging, StagingMethod
 from forerun.worker.command.startup import StartupWindow
 from forerun.worker.command.trial import TRIAL_ENTRIES, TRIAL_SCRIPT, list_candidate_methods
 from forerun.worker.host.scan import HostPrograms
@@ -46,6 +45,7 @@ logger = logging.getLogger(__name__)
 
 IDLE_TIMEOUT_S = 10.0  # For the processes that outlive a script.
 
+_KEY_POLL_INTERVAL_S = 0.5
 _SCRIPT_NAME = f"{TASK_DIRECTORY}/command.sh"
 _INPUT_LIST_NAME = f"{TASK_DIRECTORY}/inputs.txt"
 
@@ -99,30 +99,39 @@ class CommandRunner:
         self, request: ExecutionRequest, layouts: list[DirectoryLayout], method: StagingMethod
     ) -> AsyncIterator[ProducedOutput]:
         """The caller holds what Stager.stage_files needs. After a success, leaving the context does not suspend."""
-        claim = DiskClaim(request.job_key, request.spec.id)
-        try:
-            # A task that has filled the disk may fit without copies.
-            for copy_fraction in 0 if self._disk_shares.is_blamed(claim) else MAX_COPY_FRACTION, math.inf:
-                try:
-                    async with AsyncExitStack() as holds:
-                        yield await self._run_command(request, layouts, method, copy_fraction, claim, holds)
-                    break
-                except _SharedWriteError:
-                    self._disk_shares.release_claim(claim)
-            self._disk_shares.record_success(claim)
-        except ExecutionError as error:
-            if error.kind is ErrorKind.OUT_OF_SPACE:
+        policy = CopyPolicy(MAX_COPY_FRACTION)
+        while True:
+            if self._disk_shares.is_blamed(claim := DiskClaim(request.job_key, request.spec.id)):
+                policy.disable_optional_copies()  # A task that has filled the disk may fit without copies.
+            policy.set_disk_share(self._disk_shares.get_share(claim))
+            try:
+                async with AsyncExitStack() as holds:
+                    yield await self._run_command(request, layouts, method, policy, claim, holds)
+                self._disk_shares.record_success(claim)
+                return
+            except _SharedWriteError:
+                pass
+            except ExecutionError as error:
+                if error.kind is not ErrorKind.OUT_OF_SPACE:
+                    raise
                 await self._trees.remove_unused_trees(is_forced=True)
-                if not isinstance(error, DiskSpaceError):
-                    can_blame_task = self._disk_shares.record_full_disk(claim)
+                if isinstance(error, DiskSpaceError):
+                    raise
+                can_blame_task = self._disk_shares.record_full_disk(claim)
+                if not (policy.has_optional_copies and claim.used_space and self._disk_shares.is_blamed(claim)):
                     raise self._cache.disk.build_full_error(
                         str(error),
                         can_blame_task=can_blame_task,
                         needed_bytes=claim.used_space[0] if claim.used_space else 0,
                     ) from error
-            raise
-        finally:
-            self._disk_shares.release_claim(claim)
+            finally:
+                self._disk_shares.release_claim(claim)
+
+    async def follow_private_files(self) -> None:
+        """Track each key that a renewal installs, even if no command runs before the next one. Runs until cancelled."""
+        while True:
+            await asyncio.sleep(_KEY_POLL_INTERVAL_S)
+            await run_blocking(self._sandbox.track_private_files)
 
     async def close(self) -> None:
         """The caller has ended its executions."""
@@ -136,7 +145,7 @@ class CommandRunner:
         request: ExecutionRequest,
         layouts: list[DirectoryLayout],
         method: StagingMethod,
-        copy_fraction: float,
+        policy: CopyPolicy,
         claim: DiskClaim,
         holds: AsyncExitStack,
     ) -> ProducedOutput:
@@ -152,11 +161,13 @@ class CommandRunner:
                 self._confined_launcher.request_refresh()
         result, started_at = None, 0.0
         try:
-            staging = await self._stager.stage_files(request, layouts, method, copy_fraction, holds)
+            preparation = holds.enter_context(ExitStack())
+            staging = await self._stager.stage_files(request, layouts, method, policy, holds, preparation)
             supervisor = await self._take_supervisor(request, directory, holds)
             jvm_options = "" if supervisor.can_intercept else build_jvm_options(request)
             launch = await self._build_launch(request, method, directory, staging, jvm_options, holds)
             result = await supervisor.prepare_command(replace_script(launch, shell_fds[0]) if shell_fds else launch)
+            preparation.close()
             if result is None:
                 await request.slot.acquire()
                 with request.slot.report_blocked():
@@ -165,10 +176,12 @@ class CommandRunner:
                     started_at = time.time()
                     result = await supervisor.run_command()
                 if result.outcome == "shared-write":
+                    policy.record_writes(result.written_paths)
                     raise _SharedWriteError
                 if result.outcome == "unmasked":
                     raise classify_failure(result, launch)
-                request.slot.release()
+                if not (result.outcome == "disk-full" and policy.has_optional_copies):  # Otherwise it may be repeated.
+                    request.slot.release()
                 if result.outcome not in ("lost", "not-started") and not shell_fds:
                     request.set_trace(result.trace)
                 await self.startup_window.wait_until_passed()

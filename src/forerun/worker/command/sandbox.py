@@ -81,19 +81,23 @@ class Sandbox:
         while self._private_fds:
             os.close(self._private_fds.popitem()[1])
 
-    def _locate_private_files(self) -> list[Path]:
-        """Return the present paths of all that has been private. A key stays valid after a renewal has renamed it."""
+    def track_private_files(self) -> None:
+        """Open what is now at the private paths. A key stays valid after a renewal has renamed it."""
         for path in self._given_paths:
             with suppress(OSError):
                 status = os.stat(fd := os.open(path, os.O_PATH))
                 if self._private_fds.setdefault((status.st_dev, status.st_ino), fd) != fd:
                     os.close(fd)
+
+    def _locate_private_files(self) -> list[Path]:
+        """Return the present paths of all that has been private."""
+        self.track_private_files()
         paths = [os.readlink(f"/proc/self/fd/{fd}") for fd in list(self._private_fds.values())]
         return [Path(path) for path in paths if os.path.lexists(path)]
 
     def _resolve_private_paths(self) -> bool:
-        """Add the present targets of links, which a renewal may redirect. Returns whether there was a new one."""
-        paths = {*self._private_paths, *(Path(os.path.realpath(path)) for path in self._given_paths)}
+        """Follow the links and renames of renewals. Returns whether the paths have changed."""
+        paths = {Path(os.path.realpath(path)) for path in self._given_paths}
         paths.update(self._locate_private_files())
         previous, self._private_paths = (
             self._private_paths,

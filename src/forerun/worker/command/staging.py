@@ -3,10 +3,12 @@
 Whatever the method, the command sees private regular files with one link each, on one writable mount.
 """
 
+import asyncio
 import os
 import stat
 from collections.abc import Hashable, Iterable
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, ExitStack
+from dataclasses import dataclass, field
 from enum import StrEnum
 from itertools import chain
 from typing import NamedTuple
@@ -33,13 +35,14 @@ from forerun.worker.command.layout import (
     wait_until_past,
 )
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
-from forerun.worker.request import ExecutionError, ExecutionRequest
+from forerun.worker.request import ExecutionError, ExecutionRequest, Slot
 
 # Relative to the staged root.
 TASK_DIRECTORY = "forerun"
 WORKING_DIRECTORY = f"{TASK_DIRECTORY}/work"
 
 MAX_LAYER_COUNT = 64  # A lookup visits every layer. Further inputs share the last one.
+_SPACE_POLL_INTERVAL_S = 0.1
 
 
 class StagingMethod(StrEnum):
@@ -71,6 +74,27 @@ class Staging(NamedTuple):
     shared_paths: tuple[str, ...] = ()
 
 
+@dataclass
+class CopyPolicy:
+    """Which large files an execution copies under OVERLAY. It lasts over the repetitions of its script."""
+
+    fraction: float  # Of the free space. Beyond it, the largest files are shared.
+    written_paths: set[str] = field(default_factory=set)  # In the sandbox. These are always copied.
+    has_optional_copies: bool = False  # Whether the last staging would have copied less with fraction=0.
+    disk_share: float = 0  # As in DiskClaim. Copies leave this part of the disk free, or wait for those of others.
+
+    def set_disk_share(self, disk_share: float) -> None:
+        self.disk_share = disk_share
+
+    def disable_optional_copies(self) -> None:
+        self.fraction = 0
+
+    def record_writes(self, paths: Iterable[str]) -> None:
+        if self.written_paths and self.fraction:  # The script may write each input in turn.
+            self.fraction = 1
+        self.written_paths.update(paths)
+
+
 class Stager:
     """Turns the files of one worker's executions into the entries and layers of their Launch."""
 
@@ -79,18 +103,21 @@ class Stager:
         self._trees = trees
         self._blob_prefix = f"{cache.directory.root}/"
         self._copied_bytes = 0  # Of the large files of present executions, which may not be written yet.
+        self._admitted_bytes = 0  # Of all copies of present executions.
+        self._unwritten_bytes = 0  # The part of _admitted_bytes that the free space may not reflect yet.
 
     async def stage_files(
         self,
         request: ExecutionRequest,
         layouts: list[DirectoryLayout],
         method: StagingMethod,
-        copy_fraction: float,
+        policy: CopyPolicy,
         holds: AsyncExitStack,
+        preparation: ExitStack,
     ) -> Staging:
         """The caller holds the blobs of request and layouts, and keeps holds open during the execution.
 
-        Under OVERLAY, copies take at most copy_fraction of the free space, and the largest files are shared instead.
+        It closes preparation once the entries are written.
         """
         spec = request.spec
         assert isinstance(spec, CommandSpec)
@@ -111,14 +138,21 @@ class Stager:
         is_small = file_count + sum(len(each.files) for each in layouts) <= MAX_FILES_ON_LOOP
         files, layers, latest_input_ns = list_files() if is_small else await run_blocking(list_files)
         await wait_until_past(latest_input_ns)
-        layers = self._select_shared_layers(layers, copy_fraction, holds)
-        if shared_names := {file.name for layer in layers for file in layer.files}:
+        written_names = {path.removeprefix(f"/{WORKING_DIRECTORY}/") for path in policy.written_paths}
+        sharable_names = {file.name for layer in layers for file in layer.files} - written_names
+        layers = [layer for layer in layers if any(file.name in sharable_names for file in layer.files)]
+        layers = self._select_shared_layers(layers, policy.fraction, holds)
+        shared_names = {file.name for layer in layers for file in layer.files} - written_names
+        policy.has_optional_copies = shared_names != sharable_names
+        if shared_names:
             files = [file for file in files if file.name not in shared_names]
         if is_small and not any(file.digest in self._cache.packs for file in files):
             entries = self._list_entries(files)
         else:
             entries = await run_blocking(self._list_entries, files)
-        await self._make_room([file for file in files if method is not StagingMethod.REFLINK or not file.is_large])
+        size = sum(file.size for file in files if method is not StagingMethod.REFLINK or not file.is_large)
+        if size >= MIN_LAYER_BYTES:
+            await self._make_room(size, policy.disk_share, request.slot, holds, preparation)
         shared_paths = tuple(f"/{WORKING_DIRECTORY}/{name}" for name in shared_names)
         return Staging(entries, [await self._hold_layer(layer, holds) for layer in layers], shared_paths)
 
@@ -139,11 +173,33 @@ class Stager:
         get_size = self._cache.blobs.get_size
         return replace(file_set, files=[replace(file, size=get_size(file.digest)) for file in file_set.files])
 
-    async def _make_room(self, copied_files: list[StagedFile]) -> None:
-        if (size := sum(file.size for file in copied_files)) >= MIN_LAYER_BYTES:
-            async with self._cache.reserve_space(size):  # Once they are copied, the budget follows the free space.
-                await self._cache.disk.wait_for_space(size)
-                self._cache.disk.check_space(f"copies of the task's files ({MOUNT_REMEDY})", size)
+    async def _make_room(
+        self, size: int, disk_share: float, slot: Slot, holds: AsyncExitStack, preparation: ExitStack
+    ) -> None:
+        """Admit size bytes of copies, once those of other executions leave space for them."""
+        with ExitStack() as blocked:
+            while True:
+                async with self._cache.reserve_space(size):  # Once they are copied, the budget follows the free space.
+                    if not self._must_wait(size, disk_share):
+                        self._add_admitted_bytes(size, size)
+                        holds.callback(self._add_admitted_bytes, -size, 0)
+                        preparation.callback(self._add_admitted_bytes, 0, -size)
+                        await self._cache.disk.wait_for_space(size)
+                        return self._cache.disk.check_space(f"copies of the task's files ({MOUNT_REMEDY})", size)
+                blocked.close()
+                blocked.enter_context(slot.report_blocked())
+                await asyncio.sleep(_SPACE_POLL_INTERVAL_S)
+
+    def _must_wait(self, size: int, disk_share: float) -> bool:
+        free_bytes = self._cache.disk.get_free_bytes()
+        if not self._admitted_bytes or size > (capacity_bytes := free_bytes + self._admitted_bytes):
+            return False
+        reserved_bytes = max(self._cache.disk.get_required_space()[0], disk_share * capacity_bytes)
+        return size > free_bytes - self._unwritten_bytes - reserved_bytes
+
+    def _add_admitted_bytes(self, byte_count: int, unwritten_byte_count: int) -> None:
+        self._admitted_bytes += byte_count
+        self._unwritten_bytes += unwritten_byte_count
 
     async def _hold_layer(self, layer: _Layer, holds: AsyncExitStack) -> str:
         async def build_tree(tree: SharedTree) -> None:

@@ -142,12 +142,10 @@ def may_have_quota(fd: int) -> bool:
     return False
 
 
-def watch_files(paths: tuple[str, ...], event_mask: int) -> int:
-    """Return a nonblocking inotify descriptor."""
+def watch_files(paths: tuple[str, ...], event_mask: int) -> tuple[int, dict[int, str]]:
+    """Return a nonblocking inotify descriptor, and the paths by watch descriptor."""
     fd = _call_libc("inotify_init1", os.O_NONBLOCK | os.O_CLOEXEC)
-    for path in paths:
-        _call_libc("inotify_add_watch", fd, path, event_mask)
-    return fd
+    return fd, {_call_libc("inotify_add_watch", fd, path, event_mask): path for path in paths}
 
 
 def enable_loopback() -> None:

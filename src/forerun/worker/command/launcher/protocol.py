@@ -101,6 +101,7 @@ class ProcessResult(NamedTuple):
     freed_bytes: int = 0  # After "disk-full": by the end of the processes, whose files may have had no name.
     refused_bytes: int = 0  # After "disk-full": the length of a failed fallocate.
     is_over_quota: bool = False  # After "disk-full": a write failed although the disk reported free space.
+    written_paths: tuple[str, ...] = ()  # For "shared-write", a subset of Launch.shared_paths.
 
     @property
     def stdout_text(self) -> str:

@@ -8,7 +8,7 @@ from forerun.worker.command.launcher import linux
 
 _WRITE_EVENTS = 0x2 | 0x8  # IN_MODIFY, IN_CLOSE_WRITE.
 _IN_Q_OVERFLOW = 0x4000
-_EVENT = struct.Struct("4xI8x")  # The mask of a struct inotify_event without a name.
+_EVENT = struct.Struct("iI8x")  # The wd and mask of a struct inotify_event without a name.
 _MAX_EVENT_COUNT = 256
 
 
@@ -16,13 +16,20 @@ class SharedWriteDetector:
     """Create this in the sandbox. A watch follows its file through renames and links, and needs no tracer."""
 
     def __init__(self, shared_paths: tuple[str, ...]) -> None:
-        self._has_write = False
-        self._fd = linux.watch_files(shared_paths, _WRITE_EVENTS) if shared_paths else None
+        self.written_paths: set[str] = set()
+        self._fd: int | None
+        self._fd, self._paths = linux.watch_files(shared_paths, _WRITE_EVENTS) if shared_paths else (None, {})
 
     def has_write(self) -> bool:
-        """A write through a mapping shows only once the file is closed."""
+        """Update written_paths. A write through a mapping shows only once the file is closed."""
         with suppress(BlockingIOError):
-            while self._fd is not None and not self._has_write:
-                events = _EVENT.iter_unpack(os.read(self._fd, _EVENT.size * _MAX_EVENT_COUNT))
-                self._has_write = any(mask & (_WRITE_EVENTS | _IN_Q_OVERFLOW) for (mask,) in events)
-        return self._has_write
+            while self._fd is not None:
+                data = os.read(self._fd, size := _EVENT.size * _MAX_EVENT_COUNT)
+                for watch, mask in _EVENT.iter_unpack(data):
+                    if mask & _IN_Q_OVERFLOW:
+                        self.written_paths = self.written_paths or set(self._paths.values())
+                    elif mask & _WRITE_EVENTS:
+                        self.written_paths.add(self._paths[watch])
+                if len(data) < size:
+                    break
+        return bool(self.written_paths)

@@ -127,6 +127,7 @@ class Supervisor:
             freed_bytes=self._disk.measure_freed_bytes() if outcome == "disk-full" else 0,
             refused_bytes=self._disk.refused_bytes,
             is_over_quota=self._disk.is_over_quota,
+            written_paths=tuple(self._shared_writes.written_paths),
         )
 
     def end_if_stalled(self, is_cancelled: bool) -> ProcessResult | None:

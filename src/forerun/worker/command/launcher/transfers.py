@@ -10,7 +10,7 @@ from typing import NamedTuple
 from forerun.worker.command.launcher import linux
 
 _READ, _WRITE, _SENDTO, _RECVFROM, _SENDMSG, _RECVMSG = 0, 1, 44, 45, 46, 47
-_SPLICE, _RECVMMSG, _SENDMMSG = 275, 299, 307
+_PWRITE, _SPLICE, _RECVMMSG, _SENDMMSG = 18, 275, 299, 307
 _MSG_WAITFORONE = 0x1_0000
 _MAX_TRANSFER_BYTES = 0x7FFF_F000  # MAX_RW_COUNT of Linux.
 _MEMORY_DEVICE_MAJOR = 1  # Of /dev/zero and /dev/urandom.
@@ -59,6 +59,8 @@ class _Signature(NamedTuple):
 _SIGNATURES = {
     _WRITE: _Signature("buffer", 2, _WRITE),
     20: _Signature("vector", 2, _WRITE),  # writev.
+    _PWRITE: _Signature("buffer", 2, _PWRITE),
+    296: _Signature("vector", 2, _PWRITE),  # pwritev.
     328: _Signature("vector", 2, _WRITE, lambda _, offset: offset == -1),  # pwritev2.
     _SENDTO: _Signature("buffer", 2, _SENDTO),
     _SENDMSG: _Signature("message", 2, _SENDTO, flags_index=2),
@@ -151,6 +153,8 @@ def _continue_buffers(pid: int, call: Call, byte_count: int) -> Call | None:
         words = _read_words(pid, call, words[0] + _IOV_INDEX * call.word_bytes, 2)
     if layout in ("message", "vector"):
         words = _read_words(pid, call, words[0], 2 * words[1])
+    if number == _PWRITE:
+        arguments[3] += byte_count
     if number == _SPLICE:  # After its first byte it waits only for a socket, to which this flag does not apply.
         arguments[5] |= os.SPLICE_F_NONBLOCK
     if number in (_SENDTO, _RECVFROM):  # The first part has dealt with the peer's address.

@@ -77,17 +77,24 @@ class UnconfinedTracer(Tracer):
         self._events[pid] = wait_status >> 16
         is_call = os.WSTOPSIG(wait_status) == _SYSCALL_STOP or self._events[pid] == _EVENT_SECCOMP
         if not is_call or self._senders or pid in self._interrupted_calls:
+            if is_call:  # Only the continuation of a short write gets the error.
+                with suppress(OSError):
+                    self._record_refusal(pid, linux.read_registers(pid))
             return super().resume_tracee(pid, wait_status)
         now = time.monotonic()
         with suppress(OSError):
             if (registers := linux.read_registers(pid))[RAX] == -errno.ENOSYS:
                 self._call_start_times[pid] = now
                 self._enter_call(pid, registers)
-            elif -registers[RAX] in SPACE_ERRORS and (allocation := read_allocation(pid, registers)):
-                self._disk.record_host_refusal(*allocation)
+            elif -registers[RAX] in SPACE_ERRORS:
+                self._record_refusal(pid, registers)
             elif may_be_interrupted(pid, registers, now - self._call_start_times.get(pid, now)):
                 linux.call_ptrace(PTRACE_INTERRUPT, pid, 0, 0)  # This stop has replaced any trap that was pending.
         return self._resume_thread(pid, _SYSCALL if pid in self._senders else _CONTINUE, 0)
+
+    def _record_refusal(self, pid: int, registers: list[int]) -> None:
+        if -registers[RAX] in SPACE_ERRORS and (allocation := read_allocation(pid, registers)):
+            self._disk.record_host_refusal(*allocation)
 
     def _install_filters(self) -> None:
         """The filter would fail the child's writes until the tracer has attached."""
