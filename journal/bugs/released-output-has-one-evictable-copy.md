@@ -21,6 +21,9 @@ outputs get checkpoints on a majority of stores, or else another holder, and bot
 | A result of 60% of the stores waited for ever behind its own moved inputs. | After 10 s, the outputs that only waiting results read are freed, and the moved ones with two holders. |
 | Three copies of some outputs evicted, or left no space for, the only checkpoints of others. | A store reserves no space that such checkpoints use, and a drain retains only if every output would still fit once. |
 
+The same test showed that a job fails if the needed outputs of an unreproducible step exceed the workers' disks and the stores' limit, although 9f95422 finished it on single checkpoints.
+That is kept, because evicting such a checkpoint is a certain loss. But its tasks failed at 2 in 15 s, each after its own retries, so the first such failure on a full disk now fails the other waiting tasks too.
+
 The handover of an ended job's outputs to a worker also hung at first, because workers ignored a `Replicate` for a partition without an owner.
 
 **Cost.** A moved output goes to every store instead of one. While the stores alone have it, or its job awaits `retry`, results cannot displace it: those that do not fit the other half wait for space. A drain also waits for that copy. Beyond the limit,

@@ -404,7 +404,9 @@ class LineageChecker:
         """A task fails only through its own errors or mismatches on verified inputs, or those of a recomputation."""
         if task.program.is_command and self._probe.has_tool_differences and self._scheduler.lacks_tools(self.job):
             return
-        if task.space_error_count >= MIN_ERROR_COUNT and self._exceeds_half_of_the_stores():
+        workers = self._scheduler._cluster.list_workers()
+        has_full_disk = any(len(each.executor.blobs) >= each.options.disk_blob_count for each in workers)
+        if (task.space_error_count >= MIN_ERROR_COUNT or has_full_disk) and self._exceeds_half_of_the_stores():
             return
         ancestors = [self.job.tasks[index] for index in task.ancestors]
         min_mismatch_count = MIN_COMMAND_MISMATCH_COUNT if task.program.is_command else MIN_SYNTHETIC_MISMATCH_COUNT

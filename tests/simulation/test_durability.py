@@ -118,6 +118,23 @@ def test_moved_outputs_yield_to_a_result_that_has_read_them(monkeypatch):
     assert not cluster.sink.blobs
 
 
+def test_job_whose_irreplaceable_outputs_fit_nowhere_fails_soon_and_loses_none():
+    cluster = start_cluster(make_workers(2, max_blob_count=6, disk_blob_count=8), tick_interval_s=0.1)
+    set_available_bytes(cluster, 4 * BLOB_BYTES)
+    lines = [make_dated(f"s{index}/qc", ["s0/qc"]) for index in range(1, 80)]
+    lines += [make_command(f"wide-{each['id']}", [each["id"]], Program(), cpus=WIDE_CPUS) for each in lines]
+    job = cluster.submit_job([make_revealing(1), *lines])
+
+    cluster.run_for(200)
+
+    assert job.record.state == "failed"
+    set_available_bytes(cluster, 1 << 40)
+    add_wide_workers(cluster)
+    cluster.sink.retry_job(job)
+    finish_job(cluster, job)
+    assert not cluster.counts["recomputations"]
+
+
 def submit_preallocating_task(cluster, blob_count):
     for worker in cluster.list_workers():
         worker.executor.preallocated_counts["sort"] = blob_count

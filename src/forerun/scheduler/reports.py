@@ -48,8 +48,10 @@ def apply_report(
         elif not (report.disk_usage and reactor.parts.failures.await_space(execution, failure, load.is_freeing_space)):
             _record_worker_fault(tables, worker, execution.attempt, failure)
             reactor.accept_error(worker.site, execution, failure)
-            if load.blocked_check_count >= MAX_BLOCKED_CHECKS:
-                reactor.parts.failures.fail_for_space(execution.attempt, worker.site, failure)
+            is_blocked = load.blocked_check_count >= MAX_BLOCKED_CHECKS
+            has_failed = is_blocked and reactor.parts.failures.fail_for_space(execution.attempt, worker.site, failure)
+            if has_failed and load.is_disk_full:
+                reactor.fail_remaining_tasks(worker.site, now)
     reactor.count_executions(report.started_count, stale_count)
     reactor.short_executions.record_executions(report.ended_count, report.busy_s, now)
     if report.transferred_bytes:

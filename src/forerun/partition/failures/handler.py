@@ -28,7 +28,7 @@ from forerun.partition.failures.retries import (
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions
 from forerun.partition.launch.policy import ReadyQueue
-from forerun.partition.state.attempts import AWAITS_BOTH, CLOSED, Attempt, AttemptTable, EndedExecution
+from forerun.partition.state.attempts import AWAITS_BOTH, CLOSED, REPORTED, Attempt, AttemptTable, EndedExecution
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.specs import SpecTable
 from forerun.partition.state.steps import StepTable
@@ -314,16 +314,20 @@ class FailureHandler:
         else:
             self._fail_task(attempt, _build_failure(attempt, "", message, None))
 
-    def fail_for_space(self, attempt: Attempt, site: Site, failure: Failure) -> None:
-        """Give up a stalled attempt that did not fit on a worker from which no output can leave."""
+    def fail_for_space(self, attempt: Attempt, site: Site, failure: Failure) -> bool:
+        """Give up a stalled attempt that did not fit on a worker from which no output can leave, and return True."""
         history = self._attempts.histories.get(attempt.vertex)
         is_stalled = attempt.phase != CLOSED and history and history.stall_count and not self._is_speculative(attempt)
-        if is_stalled and failure.kind in (ErrorKind.OUT_OF_SPACE, ErrorKind.WORKER_FAULT):
-            message = (
-                f"The task does not fit on the disk of {site.worker} beside committed outputs that the stores have no "
-                f"space to retain. Add disk space to the workers or the stores, then run `retry`.\n{failure.message}"
-            )
-            self.fail_attempt(attempt, message)
+        if not (is_stalled and failure.kind in (ErrorKind.OUT_OF_SPACE, ErrorKind.WORKER_FAULT)):
+            return False
+        self.fail_attempt(attempt, f"{_describe_space_failure(site)}\n{failure.message}")
+        return True
+
+    def fail_waiting_attempts(self, site: Site) -> None:
+        """Give up every attempt on verified inputs that lacks a result, because site's disk is full."""
+        for attempt in list(self._attempts.live.values()):
+            if attempt.phase not in (REPORTED, CLOSED) and not self._is_speculative(attempt):
+                self.fail_attempt(attempt, _describe_space_failure(site))
 
     def _abandon_recomputation(self, vertex: int, cause: str) -> None:
         task_id = self._specs.read_task_id(vertex)
@@ -344,6 +348,13 @@ class FailureHandler:
     def _stop_task(self, attempt: Attempt) -> None:
         self._rollbacks.supersede_attempt(attempt)
         self._tasks.mark_failed([attempt.vertex])
+
+
+def _describe_space_failure(site: Site) -> str:
+    return (
+        f"The task does not fit on the disk of {site.worker} beside committed outputs that the stores have no "
+        "space to retain. Add disk space to the workers or the stores, then run `retry`."
+    )
 
 
 def _build_failure(attempt: Attempt, worker: str, message: str, command: CommandRecord | None) -> TaskFailure:
