@@ -135,6 +135,20 @@ def test_audit_on_two_faulty_machines_is_outweighed_by_audits_on_one(is_first):
     assert job.summaries[0].counters.unreproducible_steps == ["align"] * is_first
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they cannot be told from a mark by two faulty machines")
+def test_marked_step_is_retained_after_audits_that_one_machine_failed():
+    cluster = start_cluster(make_workers(4, slots=4))
+    lines = [
+        make_aligned(0, differing_attempt_count=1),
+        *(make_aligned(each, 2, corrupt_attempts=1) for each in (1, 2)),
+    ]
+    job = cluster.submit_job([*lines, make_aligned(3, 15), make_wide_consumer("s3/align")])
+
+    cluster.run_for(30)
+
+    assert count_retained(job) == 1
+
+
 def test_partition_that_was_in_a_takeover_learns_of_the_step():
     cluster = start_cluster(scheduler_count=2, checkpoint_capacities=NO_CHECKPOINTS)
     job = cluster.submit_job(

@@ -179,7 +179,7 @@ def _is_irreplaceable(partition: Partition, blob: BlobOutput, load: WorkerLoad) 
     """Return whether the worker is the last holder of a verified output that a recomputation would not restore."""
     parts = partition.reactor.parts
     vertex = parts.tasks.get_vertex(blob.task)
-    if not parts.retention.is_unprotected(vertex) or parts.steps.get_step(vertex).is_reproducible:
+    if not parts.retention.is_unprotected(vertex) or not parts.steps.get_step(vertex).needs_retention:
         return False
     holder_count = partition.replicas.count_remaining_holders(blob.task, blob.digest, load.worker.name)
     return not holder_count and partition.reactor.is_verified(blob.task)

@@ -192,7 +192,7 @@ class OutputRetention:
         for vertex, blob in sorted(self._retained.blobs.items(), key=lambda item: item[0] not in reader_counts):
             is_consumed = reader_counts[vertex] == outputs.reference_counts[vertex]
             is_held = len(self._replicas.list_holders(blob.task, blob.digest)) >= 2 and vertex not in self._reused
-            if shortage_bytes > 0 and (is_consumed or is_held) and self._steps.get_step(vertex).is_reproducible:
+            if shortage_bytes > 0 and (is_consumed or is_held) and not self._steps.get_step(vertex).needs_retention:
                 self._retained.request_freeing(vertex)
                 shortage_bytes -= blob.size
 
