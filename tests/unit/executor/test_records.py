@@ -130,3 +130,14 @@ def test_workers_share_a_scan_although_the_target_of_a_link_differs(worker, peer
     (tmp_path / "mounts").touch()
     monkeypatch.setattr(host_scan.HostScanner, "_list_files", lambda _: [])
     assert record_fingerprint(peer) == fingerprint
+
+
+def test_listing_that_outlasts_the_stall_timeout_yields_a_fingerprint(host_root, worker, tmp_path, monkeypatch):
+    install_programs(host_root / "usr/lib/a/b")  # Deep enough for the concurrent listings.
+    (program := tmp_path / "slow" / "find").parent.mkdir()
+    throttle = 'if [[ "$*" = *-mindepth* ]]; then for _ in {1..35}; do dd bs=1 count=1; sleep 0.2; done; fi'
+    program.write_text(f'#!/bin/bash\n{shutil.which("find")} "$@" | {{ {throttle}; cat; }}\n')
+    program.chmod(0o755)
+    monkeypatch.setattr(os, "defpath", f"{program.parent}:{os.defpath}")
+    monkeypatch.setattr("forerun.worker.mounts.calls.STALL_TIMEOUT_S", 5)
+    assert len(query_fingerprint(worker)) == 32

@@ -107,5 +107,16 @@ def _read_output(command: list[str]) -> str:
 
 
 def run_program(command: list[str], data: bytes = b"") -> subprocess.CompletedProcess[bytes]:
+    """command must read all of data before it writes. Each block of its stdout counts as progress."""
     report_progress()
-    return subprocess.run(command, env={"PATH": os.defpath, "LC_ALL": "C"}, input=data, capture_output=True, cwd="/")
+    output, environment, pipe = bytearray(), {"PATH": os.defpath, "LC_ALL": "C"}, subprocess.PIPE
+    with subprocess.Popen(
+        command, env=environment, cwd="/", stdin=pipe, stdout=pipe, stderr=subprocess.DEVNULL
+    ) as process:
+        assert process.stdin and process.stdout
+        with process.stdin:
+            process.stdin.write(data)
+        while block := os.read(process.stdout.fileno(), CHUNK_BYTES):
+            output += block
+            report_progress()
+    return subprocess.CompletedProcess(command, process.returncode, bytes(output))

@@ -25,7 +25,7 @@ from forerun.tools.names import HOST_PROGRAMS
 from forerun.worker.command.launcher.configuration import scan_configuration
 from forerun.worker.host.programs import run_program
 from forerun.worker.listings import save_listing
-from forerun.worker.mounts.calls import BlockingCalls, report_progress
+from forerun.worker.mounts.calls import BlockingCalls, create_thread_initializer, report_progress
 from forerun.worker.mounts.content import hash_entry
 from forerun.worker.mounts.layout import PROGRAM_ROOTS
 from forerun.worker.mounts.watcher import Watcher, WatchSet
@@ -213,7 +213,7 @@ class HostScanner:
 
 def _map_concurrently(function: Callable[[Any], bytes], values: Iterable[Any]) -> bytes:
     data = bytearray()
-    with ThreadPoolExecutor(_CONCURRENCY) as executor:
+    with ThreadPoolExecutor(_CONCURRENCY, initializer=create_thread_initializer()) as executor:
         for result in executor.map(function, values):
             data += result
             report_progress()

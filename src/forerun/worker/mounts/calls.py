@@ -4,6 +4,7 @@ import asyncio
 import threading
 import time
 from collections.abc import Callable, Hashable
+from functools import partial
 from typing import Any, TypeVar, cast
 
 from forerun.blocking import ThreadPool
@@ -20,6 +21,11 @@ def report_progress() -> None:
     """Restart the timeout of the call that this thread runs."""
     if call := getattr(_thread_state, "call", None):
         call.progress_at = time.monotonic()
+
+
+def create_thread_initializer() -> Callable[[], None]:
+    """Return a function after which another thread's progress counts for the call that this thread runs."""
+    return partial(setattr, _thread_state, "call", getattr(_thread_state, "call", None))
 
 
 class _Call:
