@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from msgspec.structs import replace
 
 from tests.unit.executor.harness import create_command
@@ -25,3 +26,10 @@ def test_clock_runs_from_the_start_time_only_in_that_execution(harness):
     assert all(START_TIME <= each < START_TIME + 60 for each in shifted_times)
     assert shifted_times[0] < shifted_times[3]
     assert now <= record.started_at < min(times) + 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="absolute deadlines are not shifted")
+def test_timed_wait_lasts_its_timeout_under_an_earlier_clock(worker):
+    script = "import multiprocessing as m, time; t = time.monotonic(); m.Event().wait(3); print(time.monotonic() - t)"
+    result = worker.run(replace(create_command(f"python3 -c '{script}' > out"), start_time=START_TIME))
+    assert float(worker.read_file(result.output.files[0])) > 2.9
