@@ -49,6 +49,8 @@ class Cluster:
         self.workers_with_lost_blobs = set()
         self.workers_with_full_disks = set()
         self.drained_workers = set()
+        self.workers_without_space = set()  # Those that have reported a full disk or a refused allocation.
+        self.written_blobs = set()  # (worker name, digest) of each blob that a worker has ever held.
         self.cached_blobs = set()  # (worker name, digest) of the blobs that ended jobs have left.
         self._blob_servers = {}  # The latest worker at each blob address.
         for name in *self.scheduler_names, *self.worker_options:

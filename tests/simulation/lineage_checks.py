@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from math import inf
+from statistics import median_low
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ from tests.simulation.violations import require
 
 MAX_TAG_BYTES = 64
 # A task may fail only after this many errors or mismatches on verified inputs.
+MIN_SHORTAGE_S = 55.0
 MIN_ERROR_COUNT = 3
 MIN_TERMINATION_COUNT = 16  # These retries can stay within one attempt.
 MIN_DISPUTED_ERROR_COUNT = 24  # So can these: 12 rounds of two errors, beside the other execution's result.
@@ -372,13 +374,25 @@ class LineageChecker:
         available_bytes = min(store.available_bytes for store in self._scheduler._cluster.checkpoint_stores)
         return 2 * len(self.job.logs) * sum(file.size for each in outputs for file in each.files) > available_bytes
 
-    def _exceeds_half_of_the_stores(self):
-        committed = (
-            each.committed_attempt for job in self._scheduler._cluster.sink.jobs.values() for each in job.tasks
-        )
-        outputs = [each.expected_output for each in committed if each and list_blobs(each.expected_output)]
-        available_bytes = min(store.available_bytes for store in self._scheduler._cluster.checkpoint_stores)
-        return 2 * len(self.job.logs) * sum(file.size for each in outputs for file in each.files) > available_bytes
+    def _is_blocked_by_outputs(self, task, worker):
+        """Return whether worker has lacked space for MIN_SHORTAGE_S beside outputs that the stores cannot take."""
+        cluster, executor = self._scheduler._cluster, worker.executor
+        if executor.shortage_at - executor.first_shortage_at < MIN_SHORTAGE_S:
+            return False
+        stored = {digest for _, digest in cluster.sink.blobs}
+        held = set().union(*(each.executor.blobs for each in cluster.list_workers()))
+        checkpointed = set().union(*(store.keys_by_digest for store in cluster.checkpoint_stores))
+        tasks = (each for job in cluster.sink.jobs.values() for each in job.tasks if not each.is_published)
+        outputs = [each.committed_attempt.expected_output for each in tasks if each.committed_attempt]
+        sizes = {file.digest: file.size for each in outputs if list_blobs(each) for file in each.files}
+        blocking = (executor.blobs & sizes.keys()) - stored
+        if len(executor.blobs) >= worker.options.disk_blob_count:
+            blocking -= checkpointed
+        elif task.space_error_count < MIN_ERROR_COUNT:
+            return False
+        present_bytes = sum(sizes.get(digest, 0) for digest in stored | held | checkpointed)
+        available_bytes = median_low(store.available_bytes for store in cluster.checkpoint_stores)
+        return bool(blocking) and 2 * len(self.job.logs) * present_bytes > available_bytes
 
     def _is_left_by_drain(self, attempt):
         """Such an attempt is not released until its output is back."""
@@ -404,9 +418,7 @@ class LineageChecker:
         """A task fails only through its own errors or mismatches on verified inputs, or those of a recomputation."""
         if task.program.is_command and self._probe.has_tool_differences and self._scheduler.lacks_tools(self.job):
             return
-        workers = self._scheduler._cluster.list_workers()
-        has_full_disk = any(len(each.executor.blobs) >= each.options.disk_blob_count for each in workers)
-        if (task.space_error_count >= MIN_ERROR_COUNT or has_full_disk) and self._exceeds_half_of_the_stores():
+        if any(self._is_blocked_by_outputs(task, worker) for worker in self._scheduler._cluster.list_workers()):
             return
         ancestors = [self.job.tasks[index] for index in task.ancestors]
         min_mismatch_count = MIN_COMMAND_MISMATCH_COUNT if task.program.is_command else MIN_SYNTHETIC_MISMATCH_COUNT

@@ -193,6 +193,15 @@ class SchedulerChecker:
             return True
         return _record_result(lineage, execution, outcome)
 
+    def _may_store_after_commit(self, attempt):
+        """Return whether the output is a command's result, or its intermediate that a full or draining worker has held."""
+        if not attempt.task.program.is_command:
+            return False
+        names = self._cluster.drained_workers | self._cluster.workers_without_space
+        digests = list_blobs(attempt.expected_output)
+        may_leave = any((name, digest) in self._cluster.written_blobs for name in names for digest in digests)
+        return may_leave or attempt.task.is_published
+
     def check_publication(self, claim, digests):
         """Returns the attempts that the blobs belong to."""
         lineage = self.lineages[claim.key]
@@ -202,7 +211,7 @@ class SchedulerChecker:
             if task.partition == claim.partition
             for attempt in task.attempts
             if (attempt.is_verified and any(map(lineage.is_unreproducible, [attempt, *attempt.ancestors.values()])))
-            or (attempt is task.committed_attempt and task.program.is_command)
+            or (attempt is task.committed_attempt and self._may_store_after_commit(attempt))
             or (
                 lineage.is_live(attempt)
                 and lineage.get_progress(attempt).is_audited

@@ -29,6 +29,7 @@ class Sink:
         self.hidden_successes = {}  # The last running JobRecord, by job key.
         self.watchers = {}  # Callbacks by scheduler name.
         self.counts = Counter()
+        self.freed_blobs = set()  # Those that were in blobs until an entry freed them.
         self._loop = loop
         self._can_fetch_blob = can_fetch_blob
         self._heartbeats = {}
@@ -180,6 +181,7 @@ class Sink:
         retained.apply_list(claim.partition, PublishedList([], append.retained_digests, append.freed_digests))
         self._published_blobs.update((key, digest) for digest in append.published.keys() - append.retained_digests)
         freed = {(key, digest) for digest in retained.freed_digests.intersection(append.freed_digests)}
+        self.freed_blobs |= (freed - self._published_blobs) & self.blobs
         self.blobs -= freed - self._published_blobs
         if append.batch.freed:
             self.counts["freed outputs"] += len(append.batch.freed)

@@ -12,6 +12,7 @@ from tests.simulation.test_unreproducible import (
     commit_dated_outputs,
     count_retained,
     finish_on_new_workers,
+    make_aligned,
     make_dated,
     make_revealing,
     make_wide_consumer,
@@ -118,9 +119,34 @@ def test_moved_outputs_yield_to_a_result_that_has_read_them(monkeypatch):
     assert not cluster.sink.blobs
 
 
-def test_job_whose_irreplaceable_outputs_fit_nowhere_fails_soon_and_loses_none():
-    cluster = start_cluster(make_workers(2, max_blob_count=6, disk_blob_count=8), tick_interval_s=0.1)
+def start_small_cluster(store_blob_count):
+    workers, capacities = make_workers(2, max_blob_count=6, disk_blob_count=8), (store_blob_count * BLOB_BYTES,) * 3
+    cluster = start_cluster(workers, tick_interval_s=0.1, checkpoint_capacities=capacities)
     set_available_bytes(cluster, 4 * BLOB_BYTES)
+    return cluster
+
+
+@pytest.mark.parametrize("partition_count", [1, 2])
+@pytest.mark.parametrize(("store_blob_count", "lost_store_index"), [(10, None), (40, 0), (40, 1), (40, 2)])
+def test_irreplaceable_outputs_beyond_retention_spill(store_blob_count, lost_store_index, partition_count):
+    cluster = start_small_cluster(store_blob_count)
+    lines = [make_revealing(1), *(make_dated(f"s{index}/qc", ["s0/qc"]) for index in range(1, 30))]
+    lines.append(make_wide_consumer(*(line["id"] for line in lines)))
+    job = cluster.submit_job(lines, partitions=[index * partition_count // len(lines) for index in range(len(lines))])
+
+    cluster.run_until(lambda: not job.is_running or all(task.committed_attempt for task in job["consumer"].inputs))
+
+    assert job.is_running
+    if lost_store_index is not None:
+        store = cluster.checkpoint_stores[lost_store_index]
+        store.drop_entries(list(store.entries))
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    assert not cluster.counts["recomputations"]
+
+
+def test_job_whose_irreplaceable_outputs_fit_nowhere_fails_soon_and_loses_none():
+    cluster = start_small_cluster(store_blob_count=4)
     lines = [make_dated(f"s{index}/qc", ["s0/qc"]) for index in range(1, 80)]
     lines += [make_command(f"wide-{each['id']}", [each["id"]], Program(), cpus=WIDE_CPUS) for each in lines]
     job = cluster.submit_job([make_revealing(1), *lines])
@@ -133,6 +159,23 @@ def test_job_whose_irreplaceable_outputs_fit_nowhere_fails_soon_and_loses_none()
     cluster.sink.retry_job(job)
     finish_job(cluster, job)
     assert not cluster.counts["recomputations"]
+
+
+def test_step_that_faulty_machines_marked_finishes_beyond_the_space_of_the_stores():
+    cluster = start_small_cluster(store_blob_count=4)
+    lines = [
+        make_aligned(0, differing_attempt_count=1),
+        *(make_aligned(each, 2, corrupt_attempts=1) for each in (1, 2)),
+    ]
+    lines += [make_aligned(index) | {"inputs": ["s1/align", "s2/align"]} for index in range(3, 40)]
+    consumers = [make_command(f"wide-{each['id']}", [each["id"]], Program(), cpus=WIDE_CPUS) for each in lines]
+    job = cluster.submit_job(lines + consumers)
+
+    cluster.run_until(lambda: not job.is_running or all(job[each["id"]].committed_attempt for each in lines), 600)
+
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    assert job.summaries[0].counters.unreproducible_steps == ["align"]
 
 
 def submit_preallocating_task(cluster, blob_count):

@@ -48,10 +48,8 @@ def list_held(job):
 
 
 def list_stored(cluster, job):
-    stored = {digest for key, digest in cluster.sink.blobs if key == job.record.key}
-    present = [task for task in job.tasks if stored.intersection(list_blobs(task.committed_attempt.expected_output))]
-    freed = [job.tasks[index] for log in job.logs for batch in log for index in batch.freed]
-    return {task.id for task in present + freed}
+    stored = {digest for key, digest in cluster.sink.blobs | cluster.sink.freed_blobs if key == job.record.key}
+    return {task.id for task in job.tasks if stored.intersection(list_blobs(task.committed_attempt.expected_output))}
 
 
 @LAYOUTS
@@ -111,6 +109,24 @@ def test_intermediate_that_the_stores_refuse_to_retain_runs_afresh():
     job, _ = run_next_night(cluster, [first], make_lines(report={"version": 2}))
 
     assert "call" in list_held(job) & list_executed(job)
+
+
+@pytest.mark.parametrize(("result_blob_count", "is_freed"), [(5, True), (6, False)])
+def test_reused_input_is_freed_early_only_if_its_waiting_result_then_fits(result_blob_count, is_freed, monkeypatch):
+    monkeypatch.setattr("tests.simulation.sink.check_freed_outputs", lambda *_: None)  # The consumer is uncommitted.
+    graph = {"align": [], "call": ["align"]}
+    cluster, first = run_first_night(make_lines(graph))
+    for store in cluster.checkpoint_stores:
+        store.available_bytes = 4 * BLOB_BYTES
+    lines = make_lines(graph, call={"version": 1, "duration_s": 10, "output_bytes": result_blob_count * BLOB_BYTES})
+    submit_with_reuse(cluster, job := Job(lines, day=1), [first], 1.0)
+    cluster.run_until(lambda: job["align"].committed_attempt)
+    for scheduler in cluster.list_schedulers():
+        scheduler.publish_blobs = lambda *_: None
+
+    cluster.run_for(40)
+
+    assert list_freed(job) == ["align"] * is_freed
 
 
 def list_freed(job):

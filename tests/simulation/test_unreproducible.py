@@ -131,11 +131,10 @@ def test_audit_on_two_faulty_machines_is_outweighed_by_audits_on_one(is_first):
 
     job = run_alignments(start_cluster(make_workers(4, slots=4)), lines)
 
-    assert count_retained(job) <= 2 * is_first
+    assert count_retained(job) == len(lines) * is_first
     assert job.summaries[0].counters.unreproducible_steps == ["align"] * is_first
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they cannot be told from a mark by two faulty machines")
 def test_marked_step_is_retained_after_audits_that_one_machine_failed():
     cluster = start_cluster(make_workers(4, slots=4))
     lines = [

@@ -25,6 +25,7 @@ from forerun.messages.worker import (
 )
 from forerun.outputs import compute_output_digest
 from forerun.placement.disk import SURPLUS_USAGE
+from forerun.placement.loads import FULL_DISK_USAGE
 from forerun.worker.cache.blobs import SHORTAGE_REPORT_DURATION_S
 from forerun.worker.drain import Handover
 from forerun.worker.request import ExecutionError
@@ -212,6 +213,8 @@ class WorkerProcess(Process):
     def get_disk_usage(self):
         if (usage := len(self.executor.blobs) / self.options.max_blob_count) > SURPLUS_USAGE:
             self._workers_with_full_disks.add(self.name)
+        if usage > FULL_DISK_USAGE:
+            self._cluster.workers_without_space.add(self.name)
         return usage
 
     def take_transferred_bytes(self, key):

@@ -66,6 +66,8 @@ class DiskPressure:
                     blocked_count += not is_freeing_space and self._is_quiescent(loads, self._partitions)
                 if load.is_disk_full and not any(outcomes):
                     outcomes = [_evict_outputs(*each, load, load in stalled, now) for each in holds]
+                    if blocked_count:
+                        outcomes += [_release_irreplaceable(*each, load) for each in holds]
                 if load.is_disk_full and not any(outcomes):
                     self._irreducible.add(load)
             self._tables.loads.record_disk_check(load, is_freeing_space, blocked_count)
@@ -175,11 +177,24 @@ def _evict_outputs(
     return bool(holds)
 
 
+def _release_irreplaceable(partition: Partition, unused: dict[int, BlobOutput], load: WorkerLoad) -> bool:
+    """Leave outputs to their checkpoints, because a task would otherwise fail for space. Returns whether any can go."""
+    parts = partition.reactor.parts
+    checkpointed = filter(parts.checkpoints.table.has_confirmed_copy, _list_committed(partition, unused))
+    irreplaceable = [each for each in checkpointed if _is_irreplaceable(partition, unused[each], load)]
+    vertices = _select_needed_last(partition, irreplaceable)
+    if vertices and not parts.checkpoints.replicate_checkpoints(vertices, parts.steps.indices):
+        parts.retention.record_eviction()
+        holds = [(unused[each].task, unused[each].digest) for each in vertices]
+        partition.replicas.release_worker_holds(load.worker.name, holds)
+    return bool(vertices)
+
+
 def _is_irreplaceable(partition: Partition, blob: BlobOutput, load: WorkerLoad) -> bool:
     """Return whether the worker is the last holder of a verified output that a recomputation would not restore."""
     parts = partition.reactor.parts
     vertex = parts.tasks.get_vertex(blob.task)
-    if not parts.retention.is_unprotected(vertex) or not parts.steps.get_step(vertex).needs_retention:
+    if not parts.retention.is_unprotected(vertex) or not parts.steps.get_step(vertex).is_irreplaceable:
         return False
     holder_count = partition.replicas.count_remaining_holders(blob.task, blob.digest, load.worker.name)
     return not holder_count and partition.reactor.is_verified(blob.task)

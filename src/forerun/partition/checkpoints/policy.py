@@ -49,6 +49,7 @@ class CheckpointPolicy:
         """started_at is the wall time of the partition's first commit, if it has one."""
         self.table = table
         self.turnover = min(previous_turnover, 1)  # The chance that a worker leaves during the job.
+        self._partition_count = partition_count
         self._exports = exports
         self._imports = imports
         self._previous_turnover = previous_turnover
@@ -78,6 +79,19 @@ class CheckpointPolicy:
         vertices = self._select_unprotected(vertices)
         awaited = vertices[self.table.failure_counts[vertices] < MAX_AWAITED_FAILURES]
         return any(map(self._outputs.is_available, awaited.tolist()))
+
+    def replicate_checkpoints(self, vertices: list[int], step_indices: NDArray[np.integer]) -> bool:
+        """Copy the checkpoints of vertices to a majority of stores. Returns whether a copy is still due.
+
+        The copies leave space for one checkpoint of each output that the same steps have yet to store.
+        """
+        task_count, sizes = self._tasks.task_count, self._outputs.unpublished_bytes[vertices]
+        related = np.flatnonzero(np.isin(step_indices[:task_count], step_indices[vertices]))
+        uncommitted_count = np.count_nonzero(np.frombuffer(self._tasks.states, np.uint8)[related] != COMMITTED)
+        unstored_count = uncommitted_count + len(self._select_unprotected(related))
+        reserved_bytes = float(sizes.mean()) * int(unstored_count) * self._partition_count
+        self.table.record_lost_replicas()
+        return self.table.replicate_checkpoints(vertices, reserved_bytes)
 
     def record_recomputation(self, vertex: int) -> None:
         self._redo_costs.record_recomputation(vertex)

@@ -32,6 +32,8 @@ class _Store:
     in_flight: dict[int, int] | None = None  # The size of each vertex that the present request adds.
     dropped: list[int] = field(default_factory=list)  # This and the next have vertices.
     unconfirmed: set[int] = field(default_factory=set)  # Not offered to workers until the store lists them again.
+    replica_queue: deque[int] = field(default_factory=deque)  # Vertices to copy although another store has them.
+    replicas: set[int] = field(default_factory=set)  # Those in its last listing that count as another store's.
     sent_at: float = 0
 
     def get_silent_since(self, now: float) -> float:
@@ -71,6 +73,7 @@ class CheckpointTable:
         ]
         self._queue: deque[int] = deque()
         self._bypassed: set[int] = set()
+        self._replicated: set[int] = set()  # Vertices whose further copies have been requested.
         self._sent_bytes = 0
 
     @property
@@ -108,6 +111,26 @@ class CheckpointTable:
         """Replace the committed tasks whose outputs wait to be copied."""
         in_flight = {vertex for store in self._stores for vertex in store.in_flight or ()}
         self._queue = deque([vertex for vertex in vertices if vertex not in in_flight])
+
+    def has_confirmed_copy(self, vertex: int) -> bool:
+        number = self.store_numbers.item(vertex)
+        return bool(number) and vertex not in self._bypassed and vertex not in self._stores[number - 1].unconfirmed
+
+    def replicate_checkpoints(self, vertices: list[int], reserved_bytes: float) -> bool:
+        """Try once to copy each to a majority of stores, while reserved_bytes stay free. Returns whether any is due."""
+        now = self._instructions.get_time()
+        free_bytes = {store: store.free_bytes for store in self._stores if store.get_silent_since(now) >= now}
+        for vertex in sorted(set(vertices) - self._replicated):
+            size = self._outputs.unpublished_bytes.item(vertex)
+            others = [store for store in free_bytes if store.number != self.store_numbers[vertex]]
+            for store in sorted(others, key=lambda each: -free_bytes[each])[: self.store_count // 2]:
+                if size <= min(free_bytes[store], sum(free_bytes.values()) - reserved_bytes):
+                    free_bytes[store] -= size
+                    store.replica_queue.append(vertex)
+                    self._replicated.add(vertex)
+        present = [store for store in self._stores if store.absent_since is None]
+        due = {vertex for store in present for vertex in (*store.replica_queue, *(store.in_flight or ()))}
+        return not due.isdisjoint(vertices)
 
     def take_sent_bytes(self) -> int:
         """Return the size of the copies that were requested since the previous call."""
@@ -160,7 +183,7 @@ class CheckpointTable:
         idle = [store for store in self._stores if store.in_flight is None]
         max_count = ceil(len(self._queue) / self.store_count)
         for store in sorted(idle, key=lambda each: -each.free_bytes):
-            added = self._take_batch(max_count, store.free_bytes) if store.absent_since is None else {}
+            added = self._take_batch(store, len(store.replica_queue) or max_count) if store.absent_since is None else {}
             if added or now >= store.due_at:
                 dropped = list(map(self._tasks.get_task, store.dropped))
                 store.in_flight = {vertex: sum(each.sizes.values()) for vertex, each in added.items()}
@@ -187,15 +210,17 @@ class CheckpointTable:
         if all(each.is_listed for each in self._stores):
             self._logged_files = {}
 
-    def _take_batch(self, max_count: int, free_bytes: float) -> dict[int, Checkpoint]:
+    def _take_batch(self, store: _Store, max_count: int) -> dict[int, Checkpoint]:
+        queue, is_replica = store.replica_queue or self._queue, bool(store.replica_queue)
         batch: dict[int, Checkpoint] = {}
         blob_count = byte_count = 0
-        while self._queue and blob_count < min(max_count, MAX_CHECKPOINT_BLOBS) and byte_count < MAX_CHECKPOINT_BYTES:
-            blob = self._outputs.find_blob(vertex := self._queue[0])
-            if blob and byte_count + blob.size > free_bytes:
+        while queue and blob_count < min(max_count, MAX_CHECKPOINT_BLOBS) and byte_count < MAX_CHECKPOINT_BYTES:
+            blob = self._outputs.find_blob(vertex := queue[0])
+            if blob and byte_count + blob.size > store.free_bytes:
+                store.replica_queue.clear()
                 break
-            self._queue.popleft()
-            blobs = {} if self.store_numbers[vertex] else self._outputs.locate_blobs(vertex)
+            queue.popleft()
+            blobs = {} if self.store_numbers[vertex] and not is_replica else self._outputs.locate_blobs(vertex)
             if blob and blobs and (sources := next(iter(blobs.values()))[1]):
                 batch[vertex] = Checkpoint(blob.task, {key: size for key, (size, _) in blobs.items()}, sources)
                 blob_count += len(blobs)
@@ -206,7 +231,7 @@ class CheckpointTable:
         is_gone = self.store_numbers == store.number
         new_vertices = set(vertices[~is_gone[vertices]].tolist()).difference(store.dropped)
         is_gone[vertices] = False
-        self._forget_checkpoints(np.flatnonzero(is_gone).tolist())
+        self._forget_checkpoints([each for each in np.flatnonzero(is_gone).tolist() if not self._promote_replica(each)])
         for vertex in sorted(new_vertices):
             if self._outputs.values[vertex] is None and vertex in self._logged_files:
                 self._outputs.store_output(vertex, self._logged_files[vertex])
@@ -221,6 +246,19 @@ class CheckpointTable:
             if self.store_numbers[vertex] == store.number:
                 self._outputs.mark_checkpointed(vertex, is_readable=True)
         store.unconfirmed = set()
+        store.replicas = {vertex for vertex in new_vertices if self.store_numbers[vertex] not in (0, store.number)}
+
+    def _promote_replica(self, vertex: int) -> bool:
+        """Use another store's copy of a lost checkpoint, to avoid a recomputation. Returns False if none has one."""
+        for store in self._stores:
+            if vertex in store.replicas and store.number != self.store_numbers[vertex]:
+                store.replicas.remove(vertex)
+                self._bypassed.discard(vertex)
+                self.store_numbers[vertex] = store.number
+                store.unconfirmed.add(vertex)
+                self._outputs.mark_checkpointed(vertex, is_readable=store.absent_since is None)
+                return True
+        return False
 
     def _count_outcomes(self, sizes: dict[int, int]) -> None:
         vertices = np.fromiter(sizes, np.int32)

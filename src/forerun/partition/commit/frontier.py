@@ -100,7 +100,8 @@ class Frontier:
             return bool(attempt.reused_from) or self._publisher.ensure_stored(attempt)
         if not self._outputs.is_published(vertex):
             has_consumers = self._outputs.reference_counts[vertex] > 1  # Its pending commit is one reference.
-            needs_retention = has_consumers and not attempt.reused_from and self._steps.get_step(vertex).needs_retention
+            is_reproducible = self._steps.get_step(vertex).is_reproducible
+            needs_retention = has_consumers and not (attempt.reused_from or is_reproducible)
             if needs_retention and self._retention.defer_until_space_is_known(attempt):
                 return False
             if not (self._publisher.has_stored(attempt) or (needs_retention and self._retention.admit_output(vertex))):

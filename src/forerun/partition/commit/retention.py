@@ -177,6 +177,7 @@ class OutputRetention:
         """Free space for the verified results with these vertices, once they have lacked it for a while.
 
         Only their commits would free anything. An output may go if two workers hold it, or only those results read it.
+        One that was reused, or is of a marked step, goes last, and only if a result then fits.
         """
         outputs, tasks = self._outputs, self._tasks
         available_bytes = self._checkpoints.query_available_bytes() if results else None
@@ -189,12 +190,22 @@ class OutputRetention:
             return
         self._yield_at = now + RESULT_WAIT_S
         reader_counts = Counter(each for vertex in results for each in tasks.get_inputs(vertex))
-        for vertex, blob in sorted(self._retained.blobs.items(), key=lambda item: item[0] not in reader_counts):
+        sizes: dict[int, int] = {}
+        for vertex, blob in self._retained.blobs.items():
             is_consumed = reader_counts[vertex] == outputs.reference_counts[vertex]
             is_held = len(self._replicas.list_holders(blob.task, blob.digest)) >= 2 and vertex not in self._reused
-            if shortage_bytes > 0 and (is_consumed or is_held) and not self._steps.get_step(vertex).needs_retention:
+            if (is_consumed or is_held) and not self._steps.get_step(vertex).is_irreplaceable:
+                sizes[vertex] = blob.size
+
+        def is_recomputable(vertex: int) -> bool:
+            return vertex not in self._reused and self._steps.get_step(vertex).is_reproducible
+
+        shortages = outputs.unpublished_bytes[results] - (available_bytes or 0)
+        unblocks_result = ((shortages > 0) & (shortages <= sum(sizes.values()))).any()
+        for vertex in sorted(sizes, key=lambda each: (not is_recomputable(each), each not in reader_counts)):
+            if shortage_bytes > 0 and (unblocks_result or is_recomputable(vertex)):
                 self._retained.request_freeing(vertex)
-                shortage_bytes -= blob.size
+                shortage_bytes -= sizes[vertex]
 
     def _is_blocked(self) -> bool:
         """Return whether others have filled the stores since the batch in flight was admitted."""
@@ -214,7 +225,7 @@ class OutputRetention:
         Another output that the stores had no space for is retained as soon as they have.
         """
         for vertex in vertices if self._steps.unreproducible_indices else ():
-            if not self._steps.get_step(vertex).needs_retention:
+            if self._steps.get_step(vertex).is_reproducible:
                 continue
             if not self._outputs.find_blob(vertex):
                 self._retain_inline_output(vertex)
@@ -228,7 +239,6 @@ class OutputRetention:
     def start_batch(self) -> None:
         if new_indices := self._steps.unreproducible_indices[self._visited_step_count :]:
             self._visited_step_count += len(new_indices)
-            new_indices = [index for index in new_indices if self._steps.by_index[index].needs_retention]
             states = np.frombuffer(self._tasks.states, np.uint8, self._tasks.task_count)
             is_selected = np.isin(states, (VERIFIED, COMMITTED)) & np.isin(self._steps.indices, new_indices)
             self._pending.update(np.flatnonzero(is_selected).tolist())

@@ -51,7 +51,8 @@ class Step:
         return self.explained_count > max(self.unexplained_count, 1)
 
     @property
-    def needs_retention(self) -> bool:
+    def is_irreplaceable(self) -> bool:
+        """Every marked step is retained. If faulty machines may explain the mark, its outputs yield to a full disk."""
         return not (self.is_reproducible or self.has_mostly_explained_failures)
 
     def record_job_evidence(self, task_count: int, has_verified_task: bool) -> None:
