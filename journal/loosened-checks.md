@@ -104,3 +104,19 @@ that cost. Both workflows now run: the original expects exactly two jobs, and th
 call another result. [That now ends the run](bugs/wdl-sheet-replaced-during-run-loses-results.md), so both disable that check with the fixture `unchecked_input_versions`.
 Their assertions are unchanged, but they are looser: they no longer run the unpatched client, in which a changed tool reaches the same code.
 `tests/wdl/test_input_versions.py` covers an edited file without the fixture.
+
+## Outputs that leave full workers
+
+A second model's reading found three of the simulator's checks weaker after [this fix](bugs/released-output-has-one-evictable-copy.md).
+
+| Check | Had accepted | Now requires | Still looser than before the fix |
+| --- | --- | --- | --- |
+| `_check_failure` | Any failure beside a full disk, once all outputs ever committed exceeded half of a store | One worker has refused writes over 55 s and holds a committed intermediate that is not retained; on a completely full disk, one without a checkpoint. The intermediates that still exist exceed a partition's share. | Any task may then fail, whatever its message, and the refusals need not be consecutive. |
+| `list_stored` | Any task that an entry freed | Its blob is on the stores, or was when it was freed. | It need not stay until the job's end. `check_freed_outputs` checks when it goes. |
+| `check_publication` | A copy of any committed output of a command | It is a result, or a worker that was full or drained has held it. | That may have been at another time, and the output may have other holders or no further consumer. |
+
+`checkpoint_unnoticed_date` is narrower: its stores have no space to retain the output, since only then does a drain leave a single checkpoint.
+`test_output_survives_any_loss_straight_after_a_drain` covers stores with space. Two tests of results that wait for space disable `check_freed_outputs`, because they free an input before its consumer commits.
+
+`test_audit_on_two_faulty_machines_is_outweighed_by_audits_on_one` allowed at most two retained outputs after a wrong mark, and now [expects all five](bugs/corrupt-audits-end-retention.md).
+`test_job_whose_irreplaceable_outputs_fit_nowhere_fails_soon_and_loses_none` had unlimited space for checkpoints, with which its job [now finishes](bugs/unreproducible-outputs-never-spill.md). It has four blobs on each store.

@@ -22,7 +22,7 @@ outputs get checkpoints on a majority of stores, or else another holder, and bot
 | Three copies of some outputs evicted, or left no space for, the only checkpoints of others. | A store reserves no space that such checkpoints use, and a drain retains only if every output would still fit once. |
 
 The same test showed that a job fails if the needed outputs of an unreproducible step exceed the workers' disks and the stores' limit, although 9f95422 finished it on single checkpoints.
-That is kept, because evicting such a checkpoint is a certain loss. But its tasks failed at 2 in 15 s, each after its own retries, so the first such failure on a full disk now fails the other waiting tasks too.
+That was kept at first, because evicting such a checkpoint is a certain loss, and [fixed later](unreproducible-outputs-never-spill.md). Its tasks failed at 2 in 15 s, each after its own retries, so the first such failure on a full disk now fails the other waiting tasks too.
 
 The handover of an ended job's outputs to a worker also hung at first, because workers ignored a `Replicate` for a partition without an owner.
 

@@ -24,6 +24,4 @@ Reused outputs have no limit, because a reused result may not commit without its
 
 **Tests.** `test_retained_outputs_leave_half_of_the_space_to_the_results` and `test_audit_on_two_faulty_machines_is_outweighed_by_audits_on_one` in `tests/simulation/test_unreproducible.py`.
 
-**Still open.** A model-run test showed that two audits that one machine failed also end the retention of a step that does write a date, while `status` still says that its outputs are kept. A backup then
-lacks them. Retaining every marked step was not tried: a falsely marked step would fail a job whose intermediates exceed the [limit](released-output-has-one-evictable-copy.md).
-`test_marked_step_is_retained_after_audits_that_one_machine_failed` is expected to fail.
+**Later.** The first rule also [ended the retention of steps that do write a date](corrupt-audits-end-retention.md). A marked step is now always retained.

@@ -194,7 +194,7 @@ class SchedulerChecker:
         return _record_result(lineage, execution, outcome)
 
     def _may_store_after_commit(self, attempt):
-        """Return whether the output is a command's result, or its intermediate that a full or draining worker has held."""
+        """Return whether a command's output is published, or a full or draining worker has held it."""
         if not attempt.task.program.is_command:
             return False
         names = self._cluster.drained_workers | self._cluster.workers_without_space
