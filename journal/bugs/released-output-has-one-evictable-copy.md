@@ -26,7 +26,7 @@ That was kept at first, because evicting such a checkpoint is a certain loss, an
 
 The handover of an ended job's outputs to a worker also hung at first, because workers ignored a `Replicate` for a partition without an owner.
 
-**Cost.** A moved output goes to every store instead of one. While the stores alone have it, or its job awaits `retry`, results cannot displace it: those that do not fit the other half wait for space. A drain also waits for that copy. Beyond the limit,
+**Cost.** A moved output goes to every store instead of one. Results displace it [only as the last resort](retained-outputs-block-results.md). A drain also waits for that copy. Beyond the limit,
 full workers idle until the running tasks end. Time was not measured.
 
 **Tests.** `test_output_that_left_full_workers_survives_the_loss_of_its_checkpoint`, the first two of `tests/simulation/test_durability.py`, and `test_drain_leaves_two_copies_or_a_holder_of_a_cancelled_jobs_outputs`.

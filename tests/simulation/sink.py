@@ -176,9 +176,16 @@ class Sink:
         )
         return [digest for digest in blobs if (job_key, digest) not in self.blobs]
 
+    def evict_blobs(self, job):
+        """Delete the retained blobs of job that are not pinned, and return their number."""
+        digests = self._retained_blobs[job.record.key].list_evictable()
+        self.blobs -= {(job.record.key, digest) for digest in digests}
+        return len(digests)
+
     def _free_blobs(self, claim, append):
         key, retained = claim.job.key, self._retained_blobs[claim.job.key]
-        retained.apply_list(claim.partition, PublishedList([], append.retained_digests, append.freed_digests))
+        listed = PublishedList([], append.retained_digests, append.freed_digests, append.pinned_digests)
+        retained.apply_list(claim.partition, listed)
         self._published_blobs.update((key, digest) for digest in append.published.keys() - append.retained_digests)
         freed = {(key, digest) for digest in retained.freed_digests.intersection(append.freed_digests)}
         self.freed_blobs |= (freed - self._published_blobs) & self.blobs

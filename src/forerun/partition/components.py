@@ -81,7 +81,7 @@ class Components:
         self.exports = exports = Exports(graph, tasks, outputs, exposures, replicas, instructions)
         self.imports = imports = Imports(manifest.partition_starts, tasks, outputs, instructions)
         logged = LoggedOutputs(batches, tasks, instructions)
-        self.retained = retained = RetainedOutputs(log.stored_vertices, tasks, outputs, exports, imports, logged)
+        self.retained = retained = RetainedOutputs(log.stored_vertices, tasks, steps, outputs, exports, imports, logged)
         self.checkpoints = CheckpointPolicy(
             claim.job.partition_count,
             next((batch.committed_at for batch in batches if batch.tasks), None),

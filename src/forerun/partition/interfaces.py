@@ -39,6 +39,7 @@ class Append(Struct):
     index: bytes  # From LogIndexer.
     retained_digests: frozenset[bytes]  # Those of published that belong to no published task.
     freed_digests: list[bytes]  # As in PublishedList.freed.
+    pinned_digests: list[bytes]  # As in PublishedList.pinned.
 
 
 class Fleet(NamedTuple):

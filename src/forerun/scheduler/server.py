@@ -314,6 +314,7 @@ class SchedulerServer:
                 append.index,
                 append.retained_digests,
                 append.freed_digests,
+                append.pinned_digests,
             )
         except ForerunError as error:
             logger.warning("partition %d of job %s cannot commit: %s", claim.partition, claim.job.id, error)

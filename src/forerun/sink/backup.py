@@ -21,6 +21,7 @@ from forerun.sink.backup_directory import (
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
+from forerun.sink.retained import build_eviction_marker
 
 _BLOBS_PER_FLUSH = 1000
 
@@ -105,22 +106,32 @@ class _BackupWriter:
             if previous_digest and (await asyncio.to_thread(directory.load_job, previous_digest))[0].image == image:
                 return previous_digest
         self._intact_digests.clear()
+        evicted: set[bytes] = set()
         while True:
             longer_logs = await self._sink.read_log_entries(job, dict.fromkeys(range(job.partition_count), 0))
             logs = [longer_logs[partition][:length] for partition, length in enumerate(image.log_lengths)]
             entries = [entry for log in logs for entry in log]
             await self._copy_blobs(list_direct_digests(job, entries))
-            digests = await asyncio.to_thread(directory.list_retained_digests, image.assignment.job, logs)
-            if failure and digests.issuperset(failure.digests):
-                raise failure
+            retained = await asyncio.to_thread(directory.load_retained_blobs, image.assignment.job, logs)
+            if failure and retained.partitions.keys() >= set(failure.digests):
+                if not (all(map(retained.is_evictable, failure.digests)) and await self._copy_eviction_marker(job)):
+                    raise failure
+                evicted.update(failure.digests)
             try:
-                await self._copy_blobs(digests)
+                await self._copy_blobs(retained.partitions.keys() - evicted)
                 break
             except BlobUnavailableError as error:  # The job may have freed a retained blob since the image.
                 failure, image = error, await self._sink.get_job_image(job.id)
         await self._copy_blobs(await asyncio.to_thread(directory.list_indirect_digests, job, entries))
         segments = [await asyncio.to_thread(self._write_segments, log) for log in logs]
         return directory.write_blob(SAVED_JOB_FORMAT.encode(SavedJob(image, segments)))
+
+    async def _copy_eviction_marker(self, job: JobRecord) -> bool:
+        """Returns False if no store has it."""
+        with suppress(BlobUnavailableError):
+            await self._copy_blobs(build_eviction_marker(job))
+            return True
+        return False
 
     async def _copy_blobs(self, digests: Collection[bytes]) -> None:
         directory, unchecked = self._directory, [each for each in digests if each not in self._intact_digests]

@@ -17,7 +17,7 @@ from forerun.locks import hold_lock_file
 from forerun.sink.formats import SEGMENT_FORMAT, decode_published_list
 from forerun.sink.protocol import JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import RetainedBlobs
+from forerun.sink.retained import RetainedBlobs, build_eviction_marker
 
 _CHECKSUM_BYTES = 32
 _STAGING_PREFIX = ".unflushed-"
@@ -127,12 +127,12 @@ class BackupDirectory:
                 digests.update(decode_published_list(self._read_blob(entry.published_list_digest), job).published)
         return digests
 
-    def list_retained_digests(self, job: JobRecord, logs: list[list[LogEntry]]) -> set[bytes]:
+    def load_retained_blobs(self, job: JobRecord, logs: list[list[LogEntry]]) -> RetainedBlobs:
         retained = RetainedBlobs()
         for partition, log in enumerate(logs if job.state != "succeeded" else ()):
             for digest in filter(None, (entry.published_list_digest for entry in log)):
                 retained.apply_list(partition, decode_published_list(self._read_blob(digest), job))
-        return set(retained.partitions)
+        return retained
 
     def load_logs(self, digest: bytes) -> tuple[SavedJob, list[list[LogEntry]]]:
         """Return a job and the log of each partition. Raises DamagedBackupError."""
@@ -149,7 +149,12 @@ class BackupDirectory:
         digests = {segment.digest for segments in saved.segments for segment in segments}
         entries = [entry for log in logs for entry in log]
         digests |= list_direct_digests(job, entries) | self.list_indirect_digests(job, entries)
-        digests |= self.list_retained_digests(job, logs)
+        retained, (marker,) = self.load_retained_blobs(job, logs), build_eviction_marker(job)
+        evicted = set()
+        if retained.partitions and self.get_path(marker).exists():
+            digests.add(marker)
+            evicted = {each for each in retained.list_evictable() if not self.get_path(each).exists()}
+        digests |= retained.partitions.keys() - evicted
         return saved, {each: self.check_blob(each) for each in digests}
 
     def _read_blob(self, digest: bytes) -> bytes:

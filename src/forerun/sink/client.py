@@ -286,11 +286,12 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         index: bytes = b"",
         retained_digests: frozenset[bytes] = frozenset(),
         freed_digests: Sequence[bytes] = (),
+        pinned_digests: list[bytes] | None = None,
     ) -> None:
         """Commit batch as entry log_index (the first is 0) of a partition's log. Outlasts outages.
 
         index comes from LogIndexer. retained_digests are those of published that stay only until the job succeeds,
-        or until the freed_digests of this partition list them.
+        or until the freed_digests of this partition list them. pinned_digests is PublishedList.pinned.
         Raises FencedError, or BlobUnavailableError if no source has a published blob. Neither commits the batch.
         """
         blobs: dict[bytes, bytes] = {}
@@ -299,8 +300,11 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             blobs[digest := sha256(data).digest()] = data
             return digest
 
-        digests = PublishedList(sorted(published.keys() - retained_digests), sorted(retained_digests), [*freed_digests])
-        list_digest = add_blob(PUBLISHED_LIST_FORMAT.encode(digests)) if published or freed_digests else None
+        digests = PublishedList(
+            sorted(published.keys() - retained_digests), sorted(retained_digests), [*freed_digests], pinned_digests
+        )
+        has_list = published or freed_digests or pinned_digests
+        list_digest = add_blob(PUBLISHED_LIST_FORMAT.encode(digests)) if has_list else None
         failure_digest = add_blob(BATCH_FORMAT.encode(_extract_failures(batch))) if batch.failures else None
         logs_digest = None
         if any(map(has_inline_logs, batch.commands.values())):

@@ -23,11 +23,13 @@ class PublishedList(Struct):
     published: list[bytes]
     retained: list[bytes]
     freed: list[bytes] = []  # The partition no longer retains these, even if retained has them. Version 2 has none.
+    # Retained blobs of this or an earlier entry that no store may evict. None, as in versions 1 to 3, means retained.
+    pinned: list[bytes] | None = None
 
 
 BATCH_FORMAT = StoredFormat("commit-batch", 5, CommitBatch, oldest_version=1)
 _ANY_PUBLISHED_LIST: Any = PublishedList | list[bytes]
-PUBLISHED_LIST_FORMAT = StoredFormat[PublishedList | list[bytes]]("published-list", 3, _ANY_PUBLISHED_LIST, 1)
+PUBLISHED_LIST_FORMAT = StoredFormat[PublishedList | list[bytes]]("published-list", 4, _ANY_PUBLISHED_LIST, 1)
 SEGMENT_FORMAT = StoredFormat("log-segment", 2, list[LogEntry], oldest_version=1)
 
 _ENCODED_BATCH_FORMAT = BATCH_FORMAT.change_type(_EncodedBatch)

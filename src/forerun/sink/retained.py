@@ -1,6 +1,7 @@
 """Derives the blobs that a job retains from the published lists of its logs."""
 
 from collections.abc import Awaitable, Callable, Mapping
+from hashlib import sha256
 
 from forerun.concurrency import split_batches
 from forerun.errors import BlobUnavailableError
@@ -14,23 +15,41 @@ LogLoader = Callable[[JobRecord, Mapping[int, int]], Awaitable[dict[int, list[Lo
 LISTS_PER_READ = 256
 
 
+def build_eviction_marker(job: JobRecord) -> dict[bytes, bytes]:
+    """Return, by digest, the blob that a store writes before its first eviction for job.
+
+    Without it, a missing evictable blob is lost. It does not depend on job.key, which `restore` changes.
+    """
+    data = f"evicted {job.submitted_at:f} {job.id}".encode()
+    return {sha256(data).digest(): data}
+
+
 class RetainedBlobs:
     """Several partitions can retain an equal blob. It is freed once all of them have freed it."""
 
     def __init__(self) -> None:
         self.partitions: dict[bytes, set[int]] = {}  # By retained digest.
         self.freed_digests: set[bytes] = set()  # A store removes those that it has deleted.
+        self._pinned_digests: set[bytes] = set()
+
+    def is_evictable(self, digest: bytes) -> bool:
+        return digest in self.partitions and digest not in self._pinned_digests
+
+    def list_evictable(self) -> list[bytes]:
+        return list(filter(self.is_evictable, self.partitions))
 
     def apply_list(self, partition: int, listed: PublishedList) -> None:
         """The lists of one partition must be applied in their order."""
         for digest in listed.retained:
             self.partitions.setdefault(digest, set()).add(partition)
             self.freed_digests.discard(digest)
+        self._pinned_digests.update(listed.retained if listed.pinned is None else listed.pinned)
         for digest in listed.freed:
             if remaining := self.partitions.pop(digest, set()) - {partition}:
                 self.partitions[digest] = remaining
             else:
                 self.freed_digests.add(digest)
+                self._pinned_digests.discard(digest)
 
 
 class RetainedBlobFollower(RetainedBlobs):

@@ -5,8 +5,8 @@ import logging
 import math
 import time
 from collections import defaultdict
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
 from hashlib import sha256
 from typing import NoReturn
@@ -25,11 +25,13 @@ from forerun.sink.blob_protocol import (
 )
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
+from forerun.sink.retained import RetainedBlobFollower, build_eviction_marker
 from forerun.store.catalog import Catalog, RetainedJob
 from forerun.store.collection import Collector
 from forerun.store.disk.layout import ROOT_BUCKET
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.disk.write_queue import DiskError
+from forerun.store.eviction import evict_retained_blobs
 from forerun.store.references import ReferenceCursor
 from forerun.store.replica import Replica
 
@@ -65,6 +67,7 @@ class Maintenance:
         self._pool = pool
         self._excluded_stores = excluded_stores
         self._renewal_lock = asyncio.Lock()  # The replica must get the incarnation that was registered last.
+        self._fence_lock = asyncio.Lock()
         self._collection_requested = asyncio.Event()
         self._next_collection = asyncio.Event()  # Set once a collection that has not begun yet has ended.
         self._stale_buckets: set[str] = set()  # Their jobs must be repaired from the start.
@@ -96,6 +99,9 @@ class Maintenance:
 
     async def run_maintenance(self) -> NoReturn:
         """Catch up, let the replica acknowledge writes, and maintain it until cancelled."""
+        await run_until_first(self._maintain_replica(), self._evict_continuously())  # Catching up may need the space.
+
+    async def _maintain_replica(self) -> NoReturn:
         try:
             self._replica.incarnation = await self._catch_up()
             self._excluded_stores.clear()
@@ -144,6 +150,43 @@ class Maintenance:
                         await self.collector.collect_buckets()
                 finally:
                     finished.set()
+
+    async def _evict_continuously(self) -> NoReturn:
+        storage, read_blobs = self._storage, self._replica.read_blobs
+        while True:
+            shortage_bytes = await storage.space.wait_for_lasting_shortage()
+            with self._record_errors():
+                await evict_retained_blobs(storage, self._catalog, read_blobs, self._evict_blobs, shortage_bytes)
+
+    async def _evict_blobs(self, job: JobRecord, retained: RetainedBlobFollower, digests: set[bytes]) -> None:
+        bucket = get_result_bucket(job)
+        async with self._replica.open_bucket(get_retained_bucket(bucket)), self._fence_retained_bucket(bucket):
+            if not (await retained.apply_new_entries(job) and (evicted := set(filter(retained.is_evictable, digests)))):
+                return
+            if not await self._has_eviction_marker(job):
+                await self._storage.write_into_reserve(get_retained_bucket(bucket), build_eviction_marker(job))
+            for name in (get_retained_bucket(bucket), get_staging_bucket(bucket)):
+                await self._storage.delete_blobs(name, evicted)
+
+    @asynccontextmanager
+    async def _fence_retained_bucket(self, result_bucket: str) -> AsyncIterator[None]:
+        """An entry that retains a blob again is visible in the context, or needs a new pull after it."""
+        async with self._fence_lock:
+            with self._storage.delay_adoption(get_retained_bucket(result_bucket)):
+                if self._replica.incarnation is not None:  # A store that is catching up has passed its fence.
+                    await self._renew_incarnation()
+                yield
+
+    async def _has_eviction_marker(self, job: JobRecord) -> bool:
+        bucket = get_retained_bucket(get_result_bucket(job))
+        return not await self._storage.find_missing_digests(bucket, build_eviction_marker(job))
+
+    async def _exclude_evicted(
+        self, job: JobRecord, cursor: ReferenceCursor, bucket: str, missing: list[bytes]
+    ) -> list[bytes]:
+        if missing and bucket != get_owning_bucket(bucket) and await self._has_eviction_marker(job):
+            return [digest for digest in missing if not cursor.retained.is_evictable(digest)]
+        return missing
 
     async def _wait_for_collection_request(self, timeout_s: float) -> bool:
         with suppress(TimeoutError):
@@ -267,11 +310,7 @@ class Maintenance:
             return
         freed = retained.freed_digests.copy()
         if present := freed.difference(await self._storage.find_missing_digests(get_retained_bucket(bucket), freed)):
-            # An entry that retains one of them again is visible after the fence, or needs a new pull. A store that is
-            # catching up has passed its fence.
-            with self._storage.delay_adoption(get_retained_bucket(bucket)):
-                if self._replica.incarnation is not None:
-                    await self._renew_incarnation()
+            async with self._fence_retained_bucket(bucket):
                 if not await retained.apply_new_entries(job):
                     return
                 for name in buckets:
@@ -284,9 +323,13 @@ class Maintenance:
         self, job: JobRecord, cursor: ReferenceCursor, is_loss_confirmed: bool, bucket: str, digests: list[bytes]
     ) -> set[bytes]:
         missing = await self._storage.find_missing_digests(bucket, digests)
+        missing = await self._exclude_evicted(job, cursor, bucket, missing)
         if not missing:
             return set()
         lost = await self._replica.pull_blobs(bucket, dict.fromkeys(missing, ()), is_repair=True)
+        if lost and bucket != get_owning_bucket(bucket):  # The other stores may have evicted them.
+            await self._replica.pull_blobs(bucket, dict.fromkeys(build_eviction_marker(job), ()), is_repair=True)
+            lost = await self._exclude_evicted(job, cursor, bucket, lost)
         if lost and await self._rescan_if_due(job, bucket):
             lost = list(await self._storage.verify_blobs(bucket, lost))
         if lost:
@@ -339,17 +382,20 @@ class Maintenance:
         for key, cursor in list(cursors.items()):
             with self._record_errors():
                 if retained := self._jobs.get(key):
-                    await cursor.visit_new_references(*retained, partial(self._scrub_blobs, retained.job))
+                    await cursor.visit_new_references(*retained, partial(self._scrub_blobs, retained.job, cursor))
                 del cursors[key]
             job_count = max(len(self._jobs), 1)
             pause_s = min(job_count * _SCRUB_PAUSE_PER_JOB_S, SCRUB_INTERVAL_S / job_count)
             await asyncio.sleep(REPAIR_INTERVAL_S if key in cursors else pause_s)
 
-    async def _scrub_blobs(self, job: JobRecord, bucket: str, digests: list[bytes]) -> set[bytes]:
+    async def _scrub_blobs(
+        self, job: JobRecord, cursor: ReferenceCursor, bucket: str, digests: list[bytes]
+    ) -> set[bytes]:
         lost = self._lost_digests.get(get_result_bucket(job), set())
         for batch in split_batches(digests, _SCRUB_BATCH_BLOBS):
             started_at = time.monotonic()
-            if await self._storage.verify_blobs(bucket, batch) - lost:
+            missing = await self._storage.verify_blobs(bucket, batch) - lost
+            if await self._exclude_evicted(job, cursor, bucket, list(missing)):
                 self._storage.damage.request_repair(bucket)
             await asyncio.sleep((time.monotonic() - started_at) * (1 / _SCRUB_DUTY_CYCLE - 1))
         return lost.intersection(digests)

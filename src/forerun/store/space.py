@@ -20,6 +20,7 @@ logger = logging.getLogger(__name__)
 MAX_RESERVE_BYTES = 512 << 20
 RESERVE_FRACTION = 0.05
 _REFUSAL_LIFETIME_S = 5.0  # A writer that still waits for space repeats its request sooner.
+EVICTION_DELAY_S = 15.0  # By then, garbage is collected and the partitions have freed the outputs that they can.
 
 
 class Cache(Protocol):
@@ -54,6 +55,9 @@ class DiskSpace:
         self._pending_bytes = self._written_bytes = 0  # Of the admitted writes that are in progress, and have ended.
         self._blocked_at = -math.inf  # Like refused_at, without submissions, which do not wait for space.
         self._blocked_bytes = 0
+        self._blocked_since = math.inf  # The first of the consecutive refusals that end with _blocked_at.
+        self._shortage_bytes = 0  # What the last blocked write would have lacked with an empty cache.
+        self._has_lasting_shortage = asyncio.Event()
         self._kept_bytes = 0  # The part of the cache that the last shortage was not allowed to evict.
 
     @property
@@ -88,6 +92,12 @@ class DiskSpace:
         written_bytes = self._written_bytes
         self._total_bytes, free_bytes, self._reserve_bytes = await asyncio.to_thread(_measure_space, self._data_dir)
         self._free_bytes = free_bytes - (self._written_bytes - written_bytes)
+
+    async def wait_for_lasting_shortage(self) -> int:
+        """Return the bytes that the next refused result lacks, once results have been refused for EVICTION_DELAY_S."""
+        self._has_lasting_shortage.clear()
+        await self._has_lasting_shortage.wait()
+        return self._shortage_bytes
 
     async def check_submission(self, byte_count: int) -> None:
         """Raise StoreFullError unless byte_count more bytes fit. A running job's checkpoint may be an only copy."""
@@ -127,6 +137,10 @@ class DiskSpace:
     async def _require_bytes(self, byte_count: int, is_result: bool) -> None:
         if not await self._evict_until_fit(byte_count, is_result):
             self._record_blocked_write(byte_count + self._kept_bytes)
+            shortage_bytes = byte_count - self._get_available_bytes()
+            if shortage_bytes > 0 and self._blocked_at >= self._blocked_since + EVICTION_DELAY_S:
+                self._shortage_bytes = shortage_bytes
+                self._has_lasting_shortage.set()
             raise StoreFullError(f"{self.describe_shortage()}, and writes need {format_bytes(byte_count)}")
 
     async def _evict_until_fit(self, byte_count: int, is_result: bool) -> bool:
@@ -149,6 +163,7 @@ class DiskSpace:
 
     def _record_blocked_write(self, byte_count: int) -> None:
         if time.monotonic() - self._blocked_at > _REFUSAL_LIFETIME_S:
+            self._blocked_since = time.monotonic()
             logger.error("%s", self.describe_shortage())
         self.refused_at = self._blocked_at = time.monotonic()
         self._blocked_bytes = byte_count

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from forerun.partition.takeover.replay import collect_retained_tasks
 from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT, PublishedList, decode_published_list
+from forerun.sink.retained import RetainedBlobs
 from tests.unit.store.test_replication import create_job
 
 
@@ -21,3 +22,11 @@ def test_previous_versions_free_nothing():
     assert decode_published_list(data, create_job(1)) == PublishedList([b"a"], [b"b"], [])
     batch = BATCH_FORMAT.decode(msgpack.encode(("commit-batch", 4, {"run": 1, "stored": [7]})))
     assert collect_retained_tasks([batch]) == {7}
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_previous_versions_pin_every_retained_blob(version):
+    data, retained = msgpack.encode(("published-list", version, {"published": [], "retained": [b"b"]})), RetainedBlobs()
+    retained.apply_list(0, decode_published_list(data, create_job(1)))
+    retained.apply_list(0, PublishedList([], [b"c"], [], []))
+    assert retained.list_evictable() == [b"c"]

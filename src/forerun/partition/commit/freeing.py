@@ -12,6 +12,7 @@ from forerun.partition.edges.imports import Imports
 from forerun.partition.failures.logged_outputs import LoggedOutputs
 from forerun.partition.state.needs import LISTED_PER_VISIT, MIN_INTERVAL_PER_VISIT_S, find_unneeded
 from forerun.partition.state.outputs import BlobOutput, OutputTable
+from forerun.partition.state.steps import StepTable
 from forerun.sink.records import CommitBatch
 
 REVIEW_INTERVAL_S = 0.25
@@ -21,12 +22,14 @@ class RetainedOutputs:
     """An output is *obsolete* once every path from it to a referenced task passes an output that the sink holds.
 
     A checkpoint does not count, because it can be lost. Other partitions are asked about the paths that enter them.
+    The stores may evict an output that is not *pinned*, so that does not make a pinned or remote one obsolete.
     """
 
     def __init__(
         self,
         stored_vertices: list[int],
         tasks: TaskTable,
+        steps: StepTable,
         outputs: OutputTable,
         exports: Exports,
         imports: Imports,
@@ -35,6 +38,7 @@ class RetainedOutputs:
         self.blobs: dict[int, BlobOutput] = {}  # By vertex: what the log retains, including the entry in flight.
         self.size_bytes = 0  # Of blobs.
         self._tasks = tasks
+        self._steps = steps
         self._outputs = outputs
         self._exports = exports
         self._imports = imports
@@ -42,12 +46,29 @@ class RetainedOutputs:
         self._digest_counts = Counter[bytes]()  # Several outputs can have an equal file.
         self._unconfirmed: set[int] = set()  # Those of blobs that the entry in flight retains.
         self._obsolete: set[int] = set()  # Those of blobs that the next entry frees.
+        self._pinned: set[int] = set()  # They cannot be recomputed. Some may not be in blobs yet.
+        self._unlogged_pins: set[int] = set()  # Those of blobs that the next entry pins.
         self._next_search_at = self._next_review_at = 0.0
         self._add_outputs(stored_vertices)
 
     @property
     def has_obsolete_outputs(self) -> bool:
         return bool(self._obsolete)
+
+    @property
+    def has_unlogged_pins(self) -> bool:
+        return bool(self._unlogged_pins)
+
+    def pin_output(self, vertex: int) -> None:
+        if vertex in self.blobs and vertex not in self._pinned:
+            self._unlogged_pins.add(vertex)
+        self._pinned.add(vertex)
+
+    def take_pinned_digests(self) -> list[bytes]:
+        """Return the blob digests that the prepared entry pins."""
+        vertices, self._unlogged_pins = self._unlogged_pins, set()
+        blobs = (self.blobs[vertex] for vertex in vertices if vertex in self.blobs)
+        return sorted({digest for blob in blobs for digest in blob.decode_files().list_blob_digests()})
 
     def request_freeing(self, vertex: int) -> None:
         self._obsolete.add(vertex)
@@ -97,12 +118,22 @@ class RetainedOutputs:
                 self.blobs[vertex] = blob
                 self.size_bytes += blob.size
                 self._digest_counts.update(blob.decode_files().list_blob_digests())
+                if vertex in self._pinned or self._steps.get_step(vertex).needs_retention:
+                    self._pinned.add(vertex)
+                    self._unlogged_pins.add(vertex)
 
     def _search_obsolete(self, vertices: list[int], newly_durable: Container[int], now: float) -> set[int]:
         tasks, reference_counts = self._tasks, self._outputs.reference_counts
 
         def is_in_sink(vertex: int) -> bool:
-            if vertex in self.blobs or vertex in newly_durable or self._logged.has_output(vertex):
+            return vertex in self.blobs or is_unevictable(vertex)
+
+        def is_unevictable(vertex: int) -> bool:
+            if (
+                (vertex in self.blobs and vertex in self._pinned)
+                or vertex in newly_durable
+                or self._logged.has_output(vertex)
+            ):
                 return True
             return tasks.states[vertex] == COMMITTED and bool(tasks.flags[vertex] & PUBLISH_FLAG)
 
@@ -113,6 +144,10 @@ class RetainedOutputs:
         listed = np.array(vertices, np.int32)
         candidates = {vertex for vertex in listed[reference_counts[listed] == 0].tolist() if not is_needed(vertex)}
         obsolete, visit_count = find_unneeded(tasks, candidates, is_in_sink, is_needed)
+        if self.blobs and (pinned := {each for each in obsolete if each in self._pinned or each >= tasks.task_count}):
+            unneeded, pinned_visit_count = find_unneeded(tasks, pinned, is_unevictable, is_needed)
+            obsolete -= pinned - unneeded
+            visit_count += pinned_visit_count
         self._exports.send_queries()
         self._obsolete |= obsolete & self.blobs.keys()
         self._next_search_at = now + (visit_count + len(vertices) // LISTED_PER_VISIT) * MIN_INTERVAL_PER_VISIT_S

@@ -159,7 +159,7 @@ class CommitPipeline:
         if self.in_flight is not None:
             return False
         has_unlogged_recovery = self._statistics.has_unlogged_recovery or self._outputs.has_unlogged_retained
-        has_unlogged_recovery |= self._retained.has_obsolete_outputs
+        has_unlogged_recovery |= self._retained.has_obsolete_outputs or self._retained.has_unlogged_pins
         if self._is_settlement_recorded:  # Other partitions may still need its outputs.
             return has_unlogged_recovery
         if self._is_urgent or self._omissions.unlogged or now >= self.launches.first_launched_at + MAX_LINGER_S:
@@ -219,8 +219,9 @@ class CommitPipeline:
             summary = replace(summary, committed_tasks=bitmap if len(bitmap) <= MAX_BITMAP_BYTES else b"")
         published = {digest: location for each in blobs.values() for digest, location in each.items()}
         index, retained_digests = self._indexer.add_batch(batch), self._outputs.select_retained_digests(blobs)
+        pinned_digests = self._retained.take_pinned_digests()
         self._instructions.append_batch(
-            Append(self._log_length, batch, summary, published, index, retained_digests, freed_digests)
+            Append(self._log_length, batch, summary, published, index, retained_digests, freed_digests, pinned_digests)
         )
 
     def _list_next_attempts(self) -> list[Attempt | int]:

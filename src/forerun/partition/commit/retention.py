@@ -295,7 +295,8 @@ class OutputRetention:
         while self._queue and blob_count < MAX_PUBLICATION_BLOBS and byte_count < MAX_PUBLICATION_BYTES:
             if (vertex := self._queue.pop()) not in self._pending:
                 continue
-            blob = outputs.find_blob(vertex)
+            if blob := outputs.find_blob(vertex):
+                self._retained.pin_output(vertex)
             if outputs.is_published(vertex):
                 self._pending.remove(vertex)
             elif blob is None and outputs.values[vertex] is not None:

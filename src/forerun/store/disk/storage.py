@@ -122,6 +122,11 @@ class BlobStorage:
         present = await self._run_reads(lambda: self._index.find_digests(digests, _list_searched_buckets(bucket)))
         return [digest for digest in digests if digest not in present]
 
+    async def find_sizes(self, bucket: str, digests: Collection[bytes]) -> dict[bytes, int]:
+        """Return the size of each of digests that find_missing_digests would not return."""
+        locations = await self._run_reads(lambda: self._index.find_locations(digests, _list_searched_buckets(bucket)))
+        return {digest: location.size for digest, location in locations.items()}
+
     @contextmanager
     def delay_adoption(self, bucket: str) -> Iterator[None]:
         """Every pull begins with adopt_blobs, so no later one relies on a blob that the context deletes."""

@@ -1,0 +1,21 @@
+# Retained outputs blocked results for ever
+
+**Found by** a model-run test of [the retention of moved outputs](released-output-has-one-evictable-copy.md), which caused it.
+
+**How it showed.** After a drain, a cancelled job kept half of each store. The next job's result of 60% waited until that job was deleted. Commit 9f95422 finished.
+
+**Cause.** Outputs that had been evictable checkpoints became unevictable. Only an entry of their own partition could free them, and a failed or cancelled job writes none.
+
+**Fix.** Each entry lists the blobs that it *pins*: those of unreproducible steps, and those that stand in for them. A store that has refused results for 15 s evicts unpinned blobs by the
+size of the shortage, from ended jobs first, and none if all would not suffice. A consumer then has them copied or computed again, as after any loss. An evictable output no longer
+makes a pinned ancestor obsolete, because its recomputation would read that.
+
+**Failed attempts and rejected designs.**
+- The first fix let a partition free outputs for its own results. It missed other partitions, other jobs, ended jobs and outputs that only the stores held. It stays, because it frees what needs no recomputation.
+- Truncating the index's log let one reproduction pass, with little space to spare.
+- Excusing every missing unpinned blob would hide real losses from `status` and `backup`. A store therefore writes a marker blob for the job first, which repair, backup and restore copy.
+
+**Cost.** `published-list` has version 4. A blocked result waits 15 s. An evicted output with an unnoticed stamp that no clock restores is lost, as an evicted checkpoint was. After a job's first eviction, its
+other unpinned blobs are neither repaired nor reported as lost. Pinned outputs can stay longer. Time was not measured.
+
+**Tests.** `tests/cluster/test_store_eviction.py` and `tests/simulation/test_pinned_outputs.py`.

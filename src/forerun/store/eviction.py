@@ -1,0 +1,43 @@
+"""Evicts retained outputs that can be recomputed, as the last resort for a result that does not fit."""
+
+import logging
+from collections.abc import Awaitable, Callable
+
+from forerun.sink.blob_protocol import get_result_bucket, get_retained_bucket, get_staging_bucket
+from forerun.sink.records import JobRecord
+from forerun.sink.retained import BlobLoader, RetainedBlobFollower
+from forerun.store.catalog import MAX_PAGE_ENTRIES, Catalog
+from forerun.store.disk.storage import BlobStorage
+
+logger = logging.getLogger(__name__)
+
+_MAX_OVERHEAD_BYTES = 4096  # A blob's padding to a whole block.
+
+BlobEvictor = Callable[[JobRecord, RetainedBlobFollower, set[bytes]], Awaitable[None]]
+
+
+async def evict_retained_blobs(
+    storage: BlobStorage, catalog: Catalog, read_blobs: BlobLoader, evict_blobs: BlobEvictor, shortage_bytes: int
+) -> None:
+    """Free shortage_bytes, from ended jobs first. Evicts nothing if all evictable blobs together are too small."""
+    buckets, candidates = set(await storage.list_buckets()), []
+    for job in sorted(await catalog.list_jobs(), key=lambda job: (job.state == "running", job.key)):
+        bucket = get_result_bucket(job)
+        if buckets.isdisjoint((get_retained_bucket(bucket), get_staging_bucket(bucket))):
+            continue
+        retained = RetainedBlobFollower(catalog.read_logs, read_blobs, MAX_PAGE_ENTRIES)
+        if await retained.apply_new_entries(job):
+            digests = retained.list_evictable()
+            sizes = await storage.find_sizes(get_retained_bucket(bucket), digests)
+            candidates.append((job, retained, {digest: sizes[digest] for digest in digests if digest in sizes}))
+    if shortage_bytes > sum(size + _MAX_OVERHEAD_BYTES for *_, sizes in candidates for size in sizes.values()):
+        return
+    for job, retained, sizes in candidates:
+        selected = set()
+        while sizes and shortage_bytes > 0:  # In reverse log order, so that all stores select the same blobs.
+            digest, size = sizes.popitem()
+            selected.add(digest)
+            shortage_bytes -= size
+        if selected:
+            logger.warning("evicting %d retained blobs of job %r for a result that does not fit", len(selected), job.id)
+            await evict_blobs(job, retained, selected)
