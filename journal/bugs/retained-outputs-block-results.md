@@ -7,7 +7,7 @@
 **Cause.** Outputs that had been evictable checkpoints became unevictable. Only an entry of their own partition could free them, and a failed or cancelled job writes none.
 
 **Fix.** Each entry lists the blobs that it *pins*: those of unreproducible steps, and those that stand in for them. A store that has refused results for 15 s evicts unpinned blobs by the
-size of the shortage, from ended jobs first, and none if all would not suffice. A consumer then has them copied or computed again, as after any loss. An evictable output no longer
+size of the shortage, from ended jobs first, and none if all would not suffice. A submission evicts only from ended jobs. A consumer then has them copied or computed again, as after any loss. An evictable output no longer
 makes a pinned ancestor obsolete, because its recomputation would read that.
 
 **Failed attempts and rejected designs.**

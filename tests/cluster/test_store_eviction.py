@@ -9,6 +9,7 @@ import pytest
 from forerun.errors import BlobUnavailableError
 from forerun.sink.backup import back_up_sink
 from forerun.sink.backup_directory import BackupDirectory
+from forerun.sink.blob_protocol import CheckSpace, StoreFullError
 from forerun.sink.restore import restore_sink
 from forerun.store.space import EVICTION_DELAY_S
 from tests.cluster.test_full_disks import MEGABYTE, mount_small_disk
@@ -81,6 +82,22 @@ async def test_result_that_would_still_not_fit_evicts_nothing(tmp_path):
             await asyncio.wait_for(append_blobs(cluster, writer, [15 * MEGABYTE]), EVICTION_DELAY_S + 7)
 
         assert [len(await cluster.client.read_blob(digest)) for digest in digests] == sizes
+
+
+@run_async
+async def test_submission_evicts_only_blobs_of_ended_jobs(tmp_path):
+    async with run_small_stores(tmp_path, 40) as (cluster, disks):
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        (digest,) = await append_blobs(cluster, writer, [20 * MEGABYTE], 0)
+        await wait_until(lambda: list(disks[0].root.rglob(digest.hex())))
+        link = cluster.client._pool.links["store-0"]
+        with pytest.raises(StoreFullError):
+            await link.call(CheckSpace(30 * MEGABYTE), None)
+
+        await cluster.client.cancel_job("job")
+        await link.call(CheckSpace(30 * MEGABYTE), None)
+
+        assert disks[0].get_free_bytes() > (RESERVE_MB + 30) * MEGABYTE
 
 
 @run_async

@@ -218,7 +218,16 @@ class BlobService:
             await self.space.check_submission(request.byte_count)
         except StoreFullError:  # Deleted jobs and abandoned uploads may still occupy the space.
             await self._maintenance.wait_for_collection()
-            await self.space.check_submission(request.byte_count)
+            await self._evict_for_submission(request.byte_count)
+
+    async def _evict_for_submission(self, byte_count: int) -> None:
+        while True:
+            try:
+                return await self.space.check_submission(byte_count)
+            except StoreFullError:
+                shortage_bytes = byte_count - self.space.get_unprotected_bytes()
+                if not await self._maintenance.evict_retained_bytes(shortage_bytes, is_result=False):
+                    raise
 
     async def _replicate_blobs(self, bucket: str, blobs: BlobSet) -> Acknowledgements:
         async def store_blobs(link: StoreLink) -> int:

@@ -17,21 +17,35 @@ BlobEvictor = Callable[[JobRecord, RetainedBlobFollower, set[bytes]], Awaitable[
 
 
 async def evict_retained_blobs(
-    storage: BlobStorage, catalog: Catalog, read_blobs: BlobLoader, evict_blobs: BlobEvictor, shortage_bytes: int
-) -> None:
-    """Free shortage_bytes, from ended jobs first. Evicts nothing if all evictable blobs together are too small."""
+    storage: BlobStorage,
+    catalog: Catalog,
+    read_blobs: BlobLoader,
+    evict_blobs: BlobEvictor,
+    shortage_bytes: int,
+    is_result: bool,
+) -> bool:
+    """Free shortage_bytes, from ended jobs first. Evicts nothing if all evictable blobs together are too small.
+
+    Only a result evicts the blobs of running jobs. Returns whether a blob was deleted.
+    """
     buckets, candidates = set(await storage.list_buckets()), []
+    freeable_bytes = 0
     for job in sorted(await catalog.list_jobs(), key=lambda job: (job.state == "running", job.key)):
         bucket = get_result_bucket(job)
-        if buckets.isdisjoint((get_retained_bucket(bucket), get_staging_bucket(bucket))):
+        retained_buckets = buckets & {get_retained_bucket(bucket), get_staging_bucket(bucket)}
+        if not retained_buckets or (job.state == "running" and not is_result):
             continue
         retained = RetainedBlobFollower(catalog.read_logs, read_blobs, MAX_PAGE_ENTRIES)
         if await retained.apply_new_entries(job):
             digests = retained.list_evictable()
             sizes = await storage.find_sizes(get_retained_bucket(bucket), digests)
             candidates.append((job, retained, {digest: sizes[digest] for digest in digests if digest in sizes}))
-    if shortage_bytes > sum(size + _MAX_OVERHEAD_BYTES for *_, sizes in candidates for size in sizes.values()):
-        return
+            freeable_bytes += sum(sizes.values()) + _MAX_OVERHEAD_BYTES * len(sizes)
+            for name in retained_buckets if sizes else ():
+                freeable_bytes += await storage.count_unused_pack_bytes(name)
+    if shortage_bytes > freeable_bytes:
+        return False
+    deleted_count = storage.deleted_count
     for job, retained, sizes in candidates:
         selected = set()
         while sizes and shortage_bytes > 0:  # In reverse log order, so that all stores select the same blobs.
@@ -39,5 +53,6 @@ async def evict_retained_blobs(
             selected.add(digest)
             shortage_bytes -= size
         if selected:
-            logger.warning("evicting %d retained blobs of job %r for a result that does not fit", len(selected), job.id)
+            logger.warning("evicting %d retained blobs of job %r for a write that does not fit", len(selected), job.id)
             await evict_blobs(job, retained, selected)
+    return storage.deleted_count > deleted_count

@@ -152,11 +152,15 @@ class Maintenance:
                     finished.set()
 
     async def _evict_continuously(self) -> NoReturn:
-        storage, read_blobs = self._storage, self._replica.read_blobs
         while True:
-            shortage_bytes = await storage.space.wait_for_lasting_shortage()
+            shortage_bytes = await self._storage.space.wait_for_lasting_shortage()
             with self._record_errors():
-                await evict_retained_blobs(storage, self._catalog, read_blobs, self._evict_blobs, shortage_bytes)
+                await self.evict_retained_bytes(shortage_bytes, is_result=True)
+
+    async def evict_retained_bytes(self, shortage_bytes: int, is_result: bool) -> bool:
+        return await evict_retained_blobs(
+            self._storage, self._catalog, self._replica.read_blobs, self._evict_blobs, shortage_bytes, is_result
+        )
 
     async def _evict_blobs(self, job: JobRecord, retained: RetainedBlobFollower, digests: set[bytes]) -> None:
         bucket = get_result_bucket(job)

@@ -190,6 +190,16 @@ class BlobStorage:
     async def count_retained_bytes(self) -> int:
         return await self._run_reads(self._index.count_retained_bytes)
 
+    async def count_unused_pack_bytes(self, bucket: str) -> int:
+        """Return the bytes of bucket's packs that are no blob's content, such as deleted ones before a compaction."""
+
+        def count_bytes() -> int:
+            packs = self._index.list_packs(bucket)
+            locations = (each for pack in packs for each in self._index.list_packed_locations(bucket, pack))
+            return sum(packs.values()) - sum(each.size for each in locations)
+
+        return await self._run_reads(count_bytes)
+
     async def select_existing_buckets(self, buckets: list[str]) -> list[str]:
         return await self._run_reads(lambda: [each for each in buckets if self._layout.get_directory(each).is_dir()])
 
