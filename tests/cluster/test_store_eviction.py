@@ -105,9 +105,9 @@ async def test_backup_reports_an_unpinned_blob_that_is_lost_without_an_eviction(
     async with run_stores(tmp_path) as cluster:
         writer = await cluster.claim_partition(await cluster.submit_job("job"))
         (digest,) = await append_blobs(cluster, writer, [9 * MEGABYTE], 0)
-        await wait_until(lambda: len(list(tmp_path.rglob(digest.hex()))) == 3)
+        await wait_until(lambda: len(list((tmp_path / "data").rglob(digest.hex()))) == 3)
         await cluster.kill_stores(*cluster.stores)
-        for path in list(tmp_path.rglob(digest.hex())):
+        for path in list((tmp_path / "data").rglob(digest.hex())):
             path.unlink()
         cluster.start_nodes(*cluster.stores)
 
