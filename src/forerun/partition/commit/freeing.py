@@ -118,7 +118,7 @@ class RetainedOutputs:
                 self.blobs[vertex] = blob
                 self.size_bytes += blob.size
                 self._digest_counts.update(blob.decode_files().list_blob_digests())
-                if vertex in self._pinned or self._steps.get_step(vertex).needs_retention:
+                if vertex in self._pinned or not self._steps.get_step(vertex).is_reproducible:
                     self._pinned.add(vertex)
                     self._unlogged_pins.add(vertex)
 
