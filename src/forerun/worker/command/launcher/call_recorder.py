@@ -95,6 +95,7 @@ class CallRecorder:
                 (self._recorder if self._is_confined else self._program_recorder).record_program(path)
             elif self._is_confined:
                 is_read = _read_open_flags(pid, registers) is not None
+                self._recorder.track_module_search(pid, path)
                 is_scan = self._track_scan(pid, path) and not is_read
                 self._recorder.record_path(
                     path, follows_link and not (is_scan or flags & _AT_SYMLINK_NOFOLLOW), is_read

@@ -1,15 +1,14 @@
 """Collects, inside the sandbox, the state of each host path at the moment at which a command names it."""
 
 import os
-import re
 import stat
-from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
 from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.protocol import TEMPORARY_DIRECTORIES
+from forerun.worker.command.launcher.python_listings import PythonListings, is_python_process
 
 MAX_TRACED_PATH_COUNT = 60_000  # Their pins fit a backup. See journal/bugs/pins-incomplete-trace-mixes-versions.md.
 _MAX_LOOKUP_COUNT = 40_000  # The remaining paths are reserved for the files that the command reads or executes.
@@ -21,8 +20,6 @@ _PRIVATE_PREFIXES = tuple(f"/{name}/" for name in TEMPORARY_DIRECTORIES)
 MAX_LINK_COUNT = 40  # These three as in Linux.
 _MAX_INTERPRETER_DEPTH = 5
 _MAX_SHEBANG_BYTES = 256
-_PYTHON_MAPPING = re.compile(r"/(lib)?python[^/\n]*$", re.MULTILINE)
-_STANDARD_LIBRARY = re.compile(r"/python\d[\w.]*(/lib-dynload)?$")
 
 
 class Trace(NamedTuple):
@@ -46,24 +43,19 @@ class PathRecorder:
         self._final_directories = {*roots, *_KERNEL_DIRECTORIES}
         self._trace = Trace({}, {}, set(), set(), set(), set(), set(), True)
         self._listing_times: dict[str, int] = {}
-        # By Python thread and directory: its listings, without the importer's first.
-        self._listing_counts = defaultdict[int, Counter[str]](Counter)
+        self._python_listings = PythonListings()
 
     def build_trace(self) -> Trace:
         """A path that the command has created is not missing."""
-        for pid in list(self._listing_counts):
+        for pid in self._python_listings.list_threads():
             self.forget_thread(pid)
         return self._trace._replace(
             missing_paths={each for each in self._trace.missing_paths if not read_identity(each)}
         )
 
     def forget_thread(self, pid: int) -> None:
-        """A search for packages lists the whole search path, so the standard library too. Other listings are globs."""
-        trace, counts = self._trace, self._listing_counts.pop(pid, Counter())
-        search_count = min((count for path, count in counts.items() if _STANDARD_LIBRARY.search(path)), default=0)
-        trace.plain_directories.update(
-            path for path, count in counts.items() if count > search_count and not holds_packages(path)
-        )
+        trace, paths = self._trace, self._python_listings.pop_globbed_directories(pid)
+        trace.plain_directories.update(path for path in paths if not holds_packages(path))
 
     def mark_incomplete(self) -> None:
         if self._trace.is_complete:
@@ -104,13 +96,13 @@ class PathRecorder:
                 self._listing_times[path], names = mtime_ns, set(os.listdir(path)) - {"__pycache__"}
                 if trace.listings.setdefault(path, names) != names:
                     trace.changed_paths.add(path)
-            if not _PYTHON_MAPPING.search(linux.read_process_file(pid, "maps")):
+            if not is_python_process(pid):
                 trace.plain_directories.add(path)
-            elif is_import and path not in self._listing_counts[pid] and _is_on_python_path(pid, path):
+            elif self._python_listings.record_listing(pid, path, is_import):
                 trace.import_directories.add(path)
-                self._listing_counts[pid][path] = 0
-            else:
-                self._listing_counts[pid][path] += 1
+
+    def track_module_search(self, pid: int, path: str) -> None:
+        self._python_listings.record_lookup(pid, path)
 
     def is_plugin_directory(self, path: str) -> bool:
         """Return whether path holds programs and Python imports from it, so that a search for plugins tests them."""
@@ -162,16 +154,6 @@ def list_executed_files(path: str) -> Iterator[str]:
         yield path
         if not (_is_executable(path) and (path := _read_interpreter(path)).startswith("/")):
             return
-
-
-def _is_on_python_path(pid: int, path: str) -> bool:
-    """Return whether path holds the standard library or the script of the Python process pid, or is on PYTHONPATH."""
-    environment = "\0" + linux.read_process_file(pid, "environ")
-    directories = environment.partition("\0PYTHONPATH=")[2].partition("\0")[0].split(":")
-    scripts = [each for each in linux.read_process_file(pid, "cmdline").split("\0")[1:] if each[:1] not in "-"]
-    directories += [f"{each}/.." for each in scripts[:1]]
-    real_paths = (os.path.realpath(each) for each in directories if os.path.isabs(each))
-    return bool(_STANDARD_LIBRARY.search(path)) or path in real_paths
 
 
 def _is_executable(path: str) -> bool:

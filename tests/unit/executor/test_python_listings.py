@@ -1,0 +1,69 @@
+"""A Python program's glob pins the names in a directory, and its search for modules does not."""
+
+import pytest
+
+from forerun.tools.names import DIRECTORY
+from forerun.worker.command.launcher.seccomp import CAN_TRACE
+from tests.unit.executor.test_mounts import write_file
+from tests.unit.executor.test_programs import install_program, read_tools
+
+pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
+
+PREAMBLE = """#!/usr/bin/python3 -BS
+import os, sys
+directory = sys.path[0]
+def list_like_importer():
+    return [os.stat(directory) for _ in range(3)] and os.listdir(directory)
+"""
+INVALIDATION = "import importlib; importlib.invalidate_caches()"
+
+
+def is_listing_pinned(worker, system_root, code, command="{script}"):
+    install_program(script := system_root / "bin/script", PREAMBLE + code)
+    write_file(script.parent / "sibling.py", "")
+    return f"{DIRECTORY}{script.parent}" in read_tools(worker, command.format(script=script)).versions
+
+
+@pytest.mark.parametrize("pool", ["ThreadPoolExecutor", "ProcessPoolExecutor"])
+@pytest.mark.parametrize("has_glob", [False, True])
+def test_only_a_glob_in_a_pool_pins_the_listing(worker, system_root, pool, has_glob):
+    call = "list_like_importer" if has_glob else "exec, 'import csv, sibling', {}"
+    code = f"from concurrent.futures import {pool}\nwith {pool}(1) as pool: pool.submit({call}).result()"
+    assert is_listing_pinned(worker, system_root, code) == has_glob
+
+
+@pytest.mark.parametrize("has_python_path", [False, True])
+@pytest.mark.parametrize("statement", ["pass", "import importlib.metadata as m; m.entry_points()"])
+def test_cache_invalidation_does_not_pin_the_listing(worker, system_root, has_python_path, statement):
+    write_file(system_root / "modules/other.py")
+    prefix = f"PYTHONPATH={system_root}/modules:{system_root}/missing " if has_python_path else ""
+    code = f"import bz2; {INVALIDATION}; import keyword; {INVALIDATION}; import colorsys; {statement}"
+    assert not is_listing_pinned(worker, system_root, code, prefix + "{script}")
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        f"{INVALIDATION}; list_like_importer(); import colorsys",
+        f"{INVALIDATION}; import colorsys; list_like_importer()",
+        "import keyword; list_like_importer(); import colorsys",
+        "import keyword; del sys.path[0]; list_like_importer(); import colorsys",
+    ],
+)
+def test_glob_next_to_an_import_pins_the_listing(worker, system_root, code):
+    assert is_listing_pinned(worker, system_root, code)
+
+
+def test_each_interpreter_has_its_own_importer_cache(worker, system_root):
+    code = "import sibling; sys.argv[1:] or os.system(sys.argv[0] + ' child')"
+    assert not is_listing_pinned(worker, system_root, code, "{script}; {script}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its system calls equal those of the first import")
+def test_glob_before_the_first_import_pins_the_listing(worker, system_root):
+    assert is_listing_pinned(worker, system_root, "list_like_importer()")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search ends before the standard library")
+def test_sibling_import_after_cache_invalidation_does_not_pin_the_listing(worker, system_root):
+    assert not is_listing_pinned(worker, system_root, f"{INVALIDATION}; import sibling")
