@@ -21,8 +21,7 @@ MODULE_NAME = "module "  # The entries of such a directory that have the base na
 LIBRARY_NAME = "location of "  # The path that ld.so.cache gives for a library's name.
 PROGRAM_DIRECTORY = "content of "  # The files in a directory on the PATH of an unconfined command.
 PROGRAM_FILE = "program file "  # Like FILE, for a program or a library of such a command, anywhere on the host.
-TREE = "tree "  # All files below a directory that the sandbox takes from its host, outside /usr and /etc.
-HOST_KINDS = (FILE, DIRECTORY, SEARCH_DIRECTORY, MODULE_NAME, LIBRARY_NAME, PROGRAM_DIRECTORY, PROGRAM_FILE, TREE)
+HOST_KINDS = (FILE, DIRECTORY, SEARCH_DIRECTORY, MODULE_NAME, LIBRARY_NAME, PROGRAM_DIRECTORY, PROGRAM_FILE)
 
 INSTALLATION = "installation in /usr and /etc"  # The host's fingerprint, for an execution without a complete trace.
 # Those two ways to pin a host cannot be compared, so a job uses either the workers that trace or the others.

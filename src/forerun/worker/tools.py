@@ -24,15 +24,9 @@ from forerun.tools.names import ABSENT, VERSION_BYTES, describe_tool
 from forerun.tools.sets import Program, ToolSet, encode_tool_set
 from forerun.worker.command.launcher.path_recorder import Trace
 from forerun.worker.command.launcher.program_recorder import ProgramTrace
-from forerun.worker.command.sandbox import list_host_roots, list_host_trees
+from forerun.worker.command.sandbox import list_host_roots
 from forerun.worker.host.scan import HostPrograms
-from forerun.worker.host.used_files import (
-    TraceReader,
-    build_change_error,
-    read_program_directories,
-    read_program_files,
-    read_trees,
-)
+from forerun.worker.host.used_files import TraceReader, build_change_error, read_program_directories, read_program_files
 from forerun.worker.host.versions import read_host_version
 from forerun.worker.listings import find_changed_path
 from forerun.worker.mounts.calls import BlockingCalls
@@ -153,7 +147,6 @@ class ToolObserver:
         if settings.image or request.trace is None:
             return ToolSet()
         versions, programs = dict[str, bytes](), dict[str, Program]()
-        trees = list_host_trees()  # Those that it may have used.
         if trace := Trace(*request.trace) if request.trace and settings.confined else None:
             reader = TraceReader(trace, list_host_roots(), settings.mounts, self._private_paths, started_ns)
             versions, programs = await self._calls.run_call(reader.read_tools)
@@ -163,15 +156,13 @@ class ToolObserver:
             versions |= await self._calls.run_call(read_program_directories, _list_search_paths(settings), started_ns)
             if request.trace:
                 program_trace, mounts = ProgramTrace(*request.trace), map(normalize_mount, settings.mounts)
-                roots = (*list_host_roots(), *trees, *mounts, *map(str, self._private_paths))
+                roots = (*list_host_roots(), *mounts, *map(str, self._private_paths))
                 versions |= await self._calls.run_call(partial(read_program_files, program_trace, roots, started_ns))
-                trees = tuple(program_trace.used_roots)
             if not (request.trace and program_trace.is_complete):  # It may have used any program of the other steps.
                 for tool in sorted(self._queried_programs.get(request.job_key) or ()):
                     if version := await self._read_version(tool, False):
                         versions.setdefault(tool, version)
         if not (trace and trace.is_complete):
-            versions |= await self._calls.run_call(read_trees, trees, started_ns)
             if not record.tools or record.tools != await self.host_programs.read_fingerprint():
                 raise build_change_error(names.INSTALLATION)
             versions[names.INSTALLATION] = record.tools[:VERSION_BYTES]

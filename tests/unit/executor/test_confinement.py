@@ -221,7 +221,6 @@ def test_key_that_is_renewed_by_a_rename_stays_masked(harness, tmp_path, monkeyp
     (link := tmp_path / "usr/current").symlink_to(directory)
     harness.config = replace(harness.config, path=link / "worker.json")
     monkeypatch.setattr(sandbox, "SYSTEM_DIRECTORIES", (*sandbox.SYSTEM_DIRECTORIES, str(link.parent)))
-    monkeypatch.setattr(sandbox, "list_host_trees", tuple)  # Its pin would discard the output.
     worker = harness.start_worker()
     command = f"grep -rhs . {quote(str(directory.parent))} | sort -u > /tmp/seen || :; cp /tmp/seen out"
     with harness.pause_command(worker, "true", command) as task:

@@ -4,7 +4,6 @@ import shlex
 import shutil
 import struct
 import subprocess
-from itertools import product
 
 import pytest
 
@@ -22,14 +21,11 @@ from forerun.tools.names import (
     SEARCH_DIRECTORY,
     STAMP,
     TRACING,
-    TREE,
 )
-from forerun.worker.command import sandbox
 from forerun.worker.command.launcher.path_recorder import Trace, read_identity
 from forerun.worker.command.launcher.seccomp import CAN_TRACE
 from forerun.worker.host import used_files
 from forerun.worker.host import versions as host_versions
-from forerun.worker.mounts import layout
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import create_command
 from tests.unit.executor.test_mounts import WAIT_FOR_TEST, read_version, replace_link, run_during_change, write_file
@@ -209,6 +205,18 @@ def test_installed_file_conflicts_between_tasks_with_and_without_its_mount(worke
     assert list_conflicts(before, read_tools(worker, f"cat {path}")) == [f"{FILE}{path}"]
 
 
+@pytest.mark.parametrize("name", [".git/index", "conda-meta/history", "cache/fontconfig/fonts", "call.pyc"])
+def test_entry_that_a_mount_ignores_is_not_pinned_as_an_installed_file(worker, system_root, name):
+    root = system_root / "pipeline"
+    for each in "call.py", "cache/data":
+        write_file(root / each, "1")
+    command = f"ls -A {root} {root}/cache; (cat {root}/{name} || true)"
+    before = read_tools(worker, command, mounts=[str(root)])
+    write_file(root / name, "1")
+    assert list_conflicts(before, read_tools(worker, command, mounts=[str(root)])) == []
+    assert read_tools(worker, command).versions[f"{FILE}{root}/{name}"]
+
+
 def test_listing_of_the_configuration_is_changed_only_by_its_visible_names(worker):
     def read_trace(names):  # It starts before the last change of /etc.
         trace = Trace({}, {"/etc": names}, *[set()] * 5, True)
@@ -218,40 +226,6 @@ def test_listing_of_the_configuration_is_changed_only_by_its_visible_names(worke
     assert read_trace(names).keys() == {f"{DIRECTORY}/etc"}
     with pytest.raises(ExecutionError, match="/etc changed"):
         read_trace(names - {"profile"})
-
-
-@pytest.fixture
-def generated_root(tmp_path, monkeypatch):
-    """A directory that the worker treats like /var/lib/texmf."""
-    write_file((root := tmp_path / "generated") / "config/paper", "a4")
-    for module in layout, sandbox:
-        monkeypatch.setattr(module, "SYSTEM_DIRECTORIES", (*module.SYSTEM_DIRECTORIES, str(root)))
-    return root
-
-
-@pytest.mark.parametrize(
-    ("command", "is_confined"),
-    [
-        *product(["cat {0}/config/paper", "cat {1}/link"], [True, False]),
-        ("mkdir x; " + mount_before("cat x/config/paper", "none", "overlay", "lowerdir={0}:/usr/share"), True),
-    ],
-)
-def test_used_directory_outside_the_installation_is_reported(worker, generated_root, system_root, command, is_confined):
-    (system_root / "link").symlink_to(path := generated_root / "config/paper")
-    before = read_tools(worker, command := command.format(generated_root, system_root), confined=is_confined)
-    path.write_text("letter")
-    after = read_tools(worker, command, confined=is_confined)
-    assert list_conflicts(before, after) == [tool := f"{TREE}{generated_root}"]
-    assert read_version(worker, tool) == after.versions[tool]
-    assert tool not in read_tools(worker, "true", confined=is_confined).versions
-
-
-def test_font_caches_that_differ_only_in_a_time_have_one_version(worker, generated_root):
-    versions = []
-    for seconds, font in (1, b"Sans"), (2, b"Sans"), (2, b"Mono"):
-        (generated_root / "cache").write_bytes(struct.pack("<I44x2q", 0xFC02FC04, seconds, 0) + font)
-        versions.append(read_version(worker, f"{TREE}{generated_root}"))
-    assert versions[0] == versions[1] != versions[2]
 
 
 def test_scan_of_a_directory_does_not_require_the_targets_of_its_links(worker, system_root, tmp_path):

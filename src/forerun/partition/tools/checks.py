@@ -140,8 +140,7 @@ class ToolChecks:
             self._instructions.request_executions([attempt], execution.role)
             return True
         if not self.table.list_unpinned(versions | list_references(observed, step)):
-            if versions.items() <= self.table.pins.items():  # A pair holds only in its own domains.
-                self._pinned_sets[step, tool_set] = tool_set
+            self._pinned_sets[step, tool_set] = tool_set
         elif not is_error:  # Unless it is omissible, an error pins nothing, so that `retry` accepts a repair.
             self._open_ballot(attempt.vertex, versions, [tool for tool, version in versions.items() if version])
         return False
@@ -191,9 +190,7 @@ class ToolChecks:
         self.table.add_task_size(tools, requirements.cpus, requirements.memory_mb)
 
     def _find_conflicts(self, site: Site, versions: dict[str, bytes]) -> dict[str, bytes]:
-        return self.table.find_conflicts(versions, site.domain) | self.table.find_unseen_conflicts(
-            site.worker, versions
-        )
+        return self.table.find_conflicts(versions) | self.table.find_unseen_conflicts(site.worker, versions)
 
     def _report_conflicts(self, site: Site, attempt: Attempt, versions: dict[str, bytes]) -> bool:
         """Return whether an execution that saw versions is void."""

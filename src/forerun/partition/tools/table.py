@@ -5,7 +5,7 @@ tools that are used together: the combination that most failure domains have, if
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from math import inf
 from operator import itemgetter
@@ -15,8 +15,7 @@ from forerun.job.format.spec import JobSettings
 from forerun.messages.fingerprints import EMPTY_FINGERPRINT
 from forerun.text import join_names
 from forerun.tools.installation import decode_page, is_installed, name_page
-from forerun.tools.names import ABSENT, HOST_KINDS, INSTALLATION, TREE, describe_tool, get_requirement, is_mount
-from forerun.tools.pairs import encode_pair, is_in_pair
+from forerun.tools.names import ABSENT, HOST_KINDS, INSTALLATION, describe_tool, get_requirement, is_mount
 
 AGREEMENT_DELAY_S = 2.0  # How long two agreeing domains wait for the other workers, which may outnumber them.
 MAX_PIN_REQUEST_BYTES = 256 << 10
@@ -100,10 +99,8 @@ class ToolTable:
     def list_unpinned(self, tools: Iterable[str]) -> list[str]:
         return [tool for tool in tools if tool not in self.pins]
 
-    def find_conflicts(self, versions: Mapping[str, bytes], domain: str) -> dict[str, bytes]:
-        """versions are those of a worker in domain."""
-        items = ((tool, version) for tool, version in versions.items() if self.pins.get(tool, version) != version)
-        return {tool: version for tool, version in items if not is_in_pair(tool, version, domain, self.pins[tool])}
+    def find_conflicts(self, versions: Mapping[str, bytes]) -> dict[str, bytes]:
+        return {tool: version for tool, version in versions.items() if self.pins.get(tool, version) != version}
 
     def open_ballot(self, tools: Iterable[str], present_tools: Collection[str]) -> None:
         """Have tools pinned, unless they are already, perhaps by another scheduler."""
@@ -182,11 +179,6 @@ class ToolTable:
                     votes[tuple(worker.versions[tool] for tool in tools)][name] = worker
             ranks = {key: _rank_votes(key, voters, ballot.sizes, can_fit) for key, voters in votes.items()}
             winner, rank = max(ranks.items(), key=itemgetter(1), default=((), _Rank()))
-            if not silent_domains and rank.domain_count < 2 and (pair := _find_pair(tools, votes, ballot, can_fit)):
-                winner = tuple(
-                    encode_pair({each.domain: each.versions[tool] for each in pair.values()}) for tool in tools
-                )
-                rank = _rank_votes(winner, pair, ballot.sizes, can_fit)
             ballot.is_deadlocked = rank.domain_count < 2 and not silent_domains
             if rank.domain_count > 1:
                 ballot.agreed_at = min(ballot.agreed_at, now)
@@ -254,8 +246,7 @@ class ToolTable:
     def _compare_workers(self, workers: Iterable[WorkerTools]) -> None:
         has_changed = False
         for worker in workers:
-            conflicts = self.find_conflicts(worker.versions, worker.domain)
-            differing_tools = {get_requirement(tool): tool for tool in conflicts}
+            differing_tools = {get_requirement(tool): tool for tool in self.find_conflicts(worker.versions)}
             has_changed |= differing_tools != worker.differing_tools
             worker.differing_tools = differing_tools
         if has_changed:
@@ -301,28 +292,6 @@ class ToolTable:
             yield f"Tasks wait until two failure domains agree on the content of the mount {path}."
             if lacking := [name for name, each in self.workers.items() if each.versions.get(path) == ABSENT]:
                 yield f"The mount {path} is missing on {join_names(lacking)}, so its tasks do not run there."
-
-
-def _find_pair(
-    tools: tuple[str, ...],
-    votes: Mapping[tuple[bytes, ...], dict[str, WorkerTools]],
-    ballot: _Ballot,
-    can_fit: SizePredicate,
-) -> dict[str, WorkerTools]:
-    """Return the voters of two domains that differ only in the content of trees, if any. Larger workers come first."""
-
-    def rank_voter(item: tuple[str, WorkerTools]) -> tuple[int, bool]:
-        return sum(can_fit(item[0], *size) for size in ballot.sizes.items()), not item[1].is_failing
-
-    groups: defaultdict[Hashable, dict[str, WorkerTools]] = defaultdict(dict)
-    for versions, voters in votes.items():
-        key = tuple(bool(each) if tool.startswith(TREE) else each for tool, each in zip(tools, versions, strict=True))
-        groups[key].update(voters)
-    group = max(groups.values(), key=lambda voters: len({each.domain for each in voters.values()}), default={})
-    names_by_domain: dict[str, str] = {}
-    for name, voter in sorted(group.items(), key=rank_voter, reverse=True):
-        names_by_domain.setdefault(voter.domain, name)
-    return {name: group[name] for name in list(names_by_domain.values())[:2]} if len(names_by_domain) > 1 else {}
 
 
 def _rank_votes(

@@ -145,14 +145,9 @@ def list_host_roots() -> tuple[str, ...]:
     return (*PROGRAM_ROOTS, CONFIGURATION_DIRECTORY)
 
 
-def list_host_trees() -> tuple[str, ...]:
-    """Return the other directories that a sandbox takes from its host's disks. A job pins each as a whole."""
-    return tuple(path for path in SYSTEM_DIRECTORIES if path not in (*PROGRAM_ROOTS, TOPOLOGY_DIRECTORY))
-
-
 def list_traced_roots(mounts: list[Mount]) -> tuple[str, ...]:
-    """Return the host's roots and trees, and the other paths at which mounts show parts of them."""
-    roots = list_host_roots() + list_host_trees()
+    """Return the host's roots, and the other paths at which mounts show parts of them."""
+    roots = list_host_roots()
     aliases = (path for kind, source, path in mounts if kind == "read-only" and is_inside(source, *roots))
     return *roots, *(path for path in aliases if not is_inside(path, *roots))
 

@@ -23,7 +23,6 @@ from forerun.tools.names import (
     PROGRAM_DIRECTORY,
     PROGRAM_FILE,
     SEARCH_DIRECTORY,
-    TREE,
     describe_tool,
     name_host_tool,
     split_host_tool,
@@ -32,9 +31,7 @@ from forerun.tools.sets import Program
 from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES
 from forerun.worker.command.launcher.path_recorder import Trace, holds_packages, read_identity
 from forerun.worker.command.launcher.program_recorder import ProgramTrace
-from forerun.worker.command.sandbox import list_host_trees
 from forerun.worker.host.programs import describe_program
-from forerun.worker.host.trees import scan_tree
 from forerun.worker.host.versions import (
     COPIED_FIELD_COUNT,
     has_library_moved,
@@ -44,6 +41,7 @@ from forerun.worker.host.versions import (
 )
 from forerun.worker.mounts.calls import report_progress
 from forerun.worker.mounts.layout import build_view, is_inside
+from forerun.worker.mounts.tree import is_ignored_path
 from forerun.worker.request import ExecutionError
 
 _LOADER_CACHE = "/etc/ld.so.cache"
@@ -62,7 +60,6 @@ class TraceReader:
     ) -> None:
         self._trace = trace
         self._roots = tuple(roots)
-        self._trees = list_host_trees()
         self._mounts = mounts
         self._private_paths = private_paths
         self._started_ns = started_ns
@@ -94,9 +91,7 @@ class TraceReader:
         tools.update(
             name_host_tool(MODULE_NAME, f"{path}/{each}") for path in search_directories for each in module_names
         )
-        own_tools = (tool for tool in tools if not is_inside(split_host_tool(tool)[1], *self._trees))
-        versions = {tool: read_host_version(tool) for tool in own_tools}
-        versions |= read_trees([*files, *files.values(), *directories], self._started_ns)
+        versions = {tool: read_host_version(tool) for tool in tools}
         for path in search_directories:  # As the command saw it, so that another package's installation is no change.
             entries = self._trace.listings.get(path, ())
             versions[name_host_tool(SEARCH_DIRECTORY, path)] = encode_module_names(map(get_module_name, entries))
@@ -131,8 +126,12 @@ class TraceReader:
             if _DERIVED_PATH.search(path) or (path == _LOADER_CACHE and skips_cache):
                 continue
             real_path, is_absent = os.path.realpath(path), self._trace.identities.get(path) == ()
+            if any(is_ignored_path(real_path, root) for root in self._mount_roots) and is_inside(
+                path, *self._mount_roots
+            ):
+                continue
             is_replaced = is_inside(path, *self._replaced_paths) or is_inside(real_path, *self._replaced_paths)
-            is_host_file = is_inside(real_path, *self._roots, *self._trees, *self._mount_roots)
+            is_host_file = is_inside(real_path, *self._roots, *self._mount_roots)
             if not is_replaced and (is_host_file or is_absent or _was_changed(path, self._started_ns)):
                 real_paths[path] = real_path
         return real_paths
@@ -196,17 +195,6 @@ class TraceReader:
                 is_alias = name in programs and programs[name].sha256 == program.sha256
                 programs.setdefault(name if is_alias or name not in programs else program.path, program)
         return programs
-
-
-def read_trees(paths: Iterable[str], started_ns: int) -> dict[str, bytes]:
-    """Return the version of each tree with one of paths. Raises ExecutionError if it has changed since started_ns."""
-    versions, roots = {}, list_host_trees()
-    paths = [path for path in paths if is_inside(path, *roots)]
-    for root in (root for root in roots if any(is_inside(path, root) for path in paths)):
-        versions[tool := name_host_tool(TREE, root)], changed_ns = scan_tree(root)
-        if started_ns <= changed_ns <= time.time_ns():
-            raise build_change_error(tool)
-    return versions
 
 
 def read_program_directories(paths: Iterable[str], started_ns: int) -> dict[str, bytes]:

@@ -14,10 +14,10 @@ from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES, is_pub
 from forerun.worker.command.launcher.path_recorder import read_identity
 from forerun.worker.command.sandbox import list_host_roots
 from forerun.worker.host.programs import forget_cached_reads, hash_file, read_cached, run_program
-from forerun.worker.host.trees import scan_tree
 from forerun.worker.mounts.calls import report_progress
 from forerun.worker.mounts.content import hash_large_file
 from forerun.worker.mounts.layout import get_denied_access, is_inside
+from forerun.worker.mounts.tree import is_ignored_path
 
 _LOADER_CACHE = "/etc/ld.so.cache"
 _CACHED_LIBRARY = re.compile(rb"^\t(\S+) \(libc6,x86-64(?:, OS ABI[^)]*)?\) => (.*)$", re.MULTILINE)
@@ -38,8 +38,6 @@ def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
         return _read_visible_version(path, is_rehash)
     if kind == names.PROGRAM_FILE:
         return _read_file_version(path, is_rehash)
-    if kind == names.TREE:
-        return scan_tree(path)[0]
     if kind == names.LIBRARY_NAME:
         return _hash_values(*_read_library_index().get(path, ()))
     if kind == names.MODULE_NAME:
@@ -51,6 +49,7 @@ def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
         files = sorted(name for name in list_names(path) if os.path.isfile(f"{path}/{name}"))
         return _hash_values(*((name, _read_file_version(f"{path}/{name}", is_rehash)) for name in files))
     entries = {name for name in list_visible_names(path) if not name.endswith(_GENERATED_SUFFIXES)}
+    entries = {name for name in entries if not is_ignored_path(f"{path}/{name}", path)}  # path may be in a mount.
     return _hash_values(path, *sorted(entries)) if os.path.isdir(path) else ABSENT
 
 

@@ -66,6 +66,22 @@ def is_ignored_name(name: bytes) -> bool:
     return bool(_IGNORED_NAME_PATTERN.fullmatch(name))
 
 
+def is_ignored_entry(path: bytes, has_sibling: Callable[[bytes], bool]) -> bool:
+    """has_sibling returns whether the parent directory of path has an entry with a given name."""
+    name = path.rpartition(b"/")[2]
+    is_bytecode = name.endswith(b".pyc") and has_sibling(name[:-1])  # Python 2 keeps it beside the source.
+    return is_bytecode or is_ignored_name(name) or path.endswith(_FONT_CACHE_SUFFIX)
+
+
+def is_ignored_path(path: str, root: str) -> bool:
+    """Return whether path is at or below an entry that the fingerprint of a mount at root ignores by name."""
+    if not path.startswith(f"{root}/"):
+        return False
+    parent = os.path.dirname(path)
+    is_ignored = is_ignored_entry(os.fsencode(path), lambda name: os.path.lexists(f"{parent}/{os.fsdecode(name)}"))
+    return is_ignored or is_ignored_path(parent, root)
+
+
 def walk_mount(
     root: bytes, excluded_paths: Collection[bytes], add_watch: Callable[[bytes], None] = lambda _: None
 ) -> Iterator[FileBatch]:
@@ -92,9 +108,7 @@ def walk_mount(
         paths, ignored_names = list[bytes](), []
         for name in sorted(entries):
             path = directory + b"/" + name
-            is_bytecode = name.endswith(b".pyc") and name[:-1] in entries  # Python 2 keeps it beside the source.
-            is_ignored = is_bytecode or is_ignored_name(name) or path.endswith(_FONT_CACHE_SUFFIX)
-            if is_ignored or root + path in excluded_paths:
+            if is_ignored_entry(path, entries.__contains__) or root + path in excluded_paths:
                 ignored_names.append(name)
             else:
                 (pending if entries[name] else paths).append(path)

@@ -28,7 +28,7 @@ class CallRecorder:
     def __init__(self, launch: Launch) -> None:
         self._is_confined = bool(launch.mounts)
         self._recorder = PathRecorder(launch.traced_roots)
-        self._program_recorder = ProgramRecorder(launch.traced_roots)
+        self._program_recorder = ProgramRecorder()
         self._remapped_paths = RemappedPaths(launch.traced_roots)
         self._is_remapped = False
         self._last_paths: dict[int, tuple[str, int]] = {}  # By thread, with the number of calls in a row that named it.

@@ -5,7 +5,6 @@ import stat
 from contextlib import suppress
 from typing import NamedTuple
 
-from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.path_recorder import (
     is_kernel_path,
     list_executed_files,
@@ -22,14 +21,11 @@ class ProgramTrace(NamedTuple):
 
     identities: dict[str, tuple[int, ...]]  # By path: read_identity at its first use.
     missing_paths: set[str]  # Those with the base name of a program, as on a search path.
-    used_roots: set[str]  # Those of Launch.traced_roots in which it has named any path.
     is_complete: bool = True  # False if a process has run unobserved.
 
 
 class ProgramRecorder:
-    def __init__(self, roots: tuple[str, ...]) -> None:
-        self._roots = roots
-        self._used_roots: set[str] = set()
+    def __init__(self) -> None:
         self._identities: dict[str, tuple[int, ...]] = {}
         self._missing_paths: set[str] = set()
         self._written_paths: set[str] = set()
@@ -43,15 +39,11 @@ class ProgramRecorder:
         }
         names = set(map(os.path.basename, identities))
         paths = (path for path in self._missing_paths - identities.keys() if os.path.basename(path) in names)
-        return ProgramTrace(
-            identities, set(filter(_is_missing_or_program, paths)) - self._written_paths, self._used_roots
-        )
+        return ProgramTrace(identities, set(filter(_is_missing_or_program, paths)) - self._written_paths)
 
     def record_lookup(self, path: str, open_flags: int | None) -> None:
         """path is absolute. open_flags is None unless the call opens it."""
         path = normalize_path(path)
-        for each in {path, os.path.realpath(path) if linux.has_link(path) else os.path.normpath(path)}:
-            self._used_roots.update(root for root in self._roots if f"{each}/".startswith(f"{root}/"))
         if open_flags is not None and open_flags & os.O_ACCMODE != os.O_RDONLY:
             self._written_paths.update(() if os.path.isdir(path) else (path, os.path.realpath(path)))
         elif not read_identity(path):
