@@ -361,6 +361,16 @@ def test_link_that_is_switched_and_restored_between_two_uses_replaces_the_result
     assert str(task.exception()) == f"the file {link} changed while the task ran"
 
 
+def test_change_above_the_installation_is_no_change_of_an_unreachable_file(harness, worker, system_root):
+    write_file(path := system_root / "site/caller.sh")
+    path.parent.chmod(0)
+    request = create_command(f"cat {path} > out || true; {WAIT_FOR_TEST}")
+    try:
+        assert run_during_change(harness, worker, request, system_root.with_name("unrelated").touch).result()
+    finally:
+        path.parent.chmod(0o700)
+
+
 def test_installation_of_an_unused_module_does_not_replace_the_result(harness, worker, system_root):
     request = create_command(f"PYTHONPATH={system_root}/bin python3 -c 'import json' > out; {WAIT_FOR_TEST}")
     assert run_during_change(harness, worker, request, (system_root / "bin/other.py").touch).result()

@@ -145,7 +145,10 @@ class TraceReader:
         seen, current = self._trace.identities[path], read_identity(path)
         if current and not seen:  # Its creation has changed one of these, unless the sandbox has hidden it.
             parents = (each[: match.end()] for each in (path, real_path) for match in re.finditer("/[^/]+", each))
-            return any(_was_changed(each, self._started_ns) for each in parents if each.count("/") > 1)
+            visible = (
+                each for each in parents if each.count("/") > 1 and is_inside(each, *self._roots, *self._mount_roots)
+            )
+            return any(_was_changed(each, self._started_ns) for each in visible)
         if seen[:1] == current[:1] == (stat.S_IFDIR,):  # The sandbox's copy of a directory has another inode too.
             return seen != current and _was_lookup_changed(path, self._started_ns)
         if is_inside(real_path, "/etc"):
