@@ -86,6 +86,9 @@ checkpoints, so the recomputation that it checks always happens. The assertions 
 `test_noexec_data_directory_gives_right_results_or_none` failed once because its `noexec` worker completed no execution, probably while it scanned the host's programs.
 With that scan delayed by 8 s it failed 3 of 3 runs. It now has one ordinary worker instead of two, so every task needs the other. A second model's reading found it as strict.
 
+`test_the_job_uses_the_output_of_its_early_executions` counted five executions instead of four in 8 of 400 runs under load. Each time the scheduler had rightly duplicated an execution
+that lagged behind its partner. The test now has two workers instead of three, so no duplicate is possible. Its assertions are unchanged.
+
 ## Reused results that do not fit the stores
 
 [Such a result is now rolled back](bugs/reuse-fills-stores.md), which the check for needless rollbacks had to accept. Its first version excused every discarded result once all

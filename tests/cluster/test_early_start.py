@@ -9,7 +9,7 @@ from contextlib import contextmanager
 import psutil
 import pytest
 
-from forerun import InvalidInputError
+from forerun import Client, InvalidInputError
 from forerun.job.compile.compiler import MIN_EARLY_START_CHUNK_COUNT
 from forerun.job.format.reader import CHUNK_BYTES
 from tests.harness.support import wait_until
@@ -35,9 +35,16 @@ def start_submission(client, path, job_id):
             yield file, submission, lambda: list_sleeps(duration)
 
 
+@pytest.fixture
+def two_worker_client(start_cluster):
+    """A third worker could get a duplicate of an execution that lags behind its partner."""
+    with Client(start_cluster(workers=2).directory) as client:
+        yield client
+
+
 @pytest.mark.parametrize("ends_before_acknowledgement", [False, True])
-def test_the_job_uses_the_output_of_its_early_executions(client, tmp_path, ends_before_acknowledgement):
-    job_id = secrets.token_hex()
+def test_the_job_uses_the_output_of_its_early_executions(two_worker_client, tmp_path, ends_before_acknowledgement):
+    client, job_id = two_worker_client, secrets.token_hex()
     with start_submission(client, tmp_path / "job.jsonl", job_id) as (file, submission, list_processes):
         processes = list_processes()
         for process in processes if ends_before_acknowledgement else ():
