@@ -19,3 +19,6 @@ makes a pinned ancestor obsolete, because its recomputation would read that.
 other unpinned blobs are neither repaired nor reported as lost. Pinned outputs can stay longer. Time was not measured.
 
 **Tests.** `tests/cluster/test_store_eviction.py` and `tests/simulation/test_pinned_outputs.py`.
+
+**The first rule also evicted reused outputs.** Those come from another day, and no clock restores them, so one job's result could destroy what another job's `retry` needed.
+They are pinned too, at the cost that such a result waits for space or for that job's deletion. The test is `test_stores_do_not_evict_a_reused_result_that_a_retry_needs`.

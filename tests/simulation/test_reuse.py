@@ -298,6 +298,15 @@ def test_retry_reads_the_reused_results_that_the_log_lists_as_stored(is_dated):
     assert (list_executed(job), cluster.counts["recomputations"]) == ({"report"}, 0)
 
 
+def test_stores_do_not_evict_a_reused_result_that_a_retry_needs():
+    cluster, job = fail_last_step(is_dated=True)
+    assert cluster.sink.evict_blobs(job) == 0
+    lose_all_blobs(cluster)
+
+    cluster.sink.retry_job(job)
+    finish_job(cluster, job)
+
+
 def test_result_whose_only_holder_has_a_hanging_disk_runs_afresh():
     """That worker still answers pings, and the other one has evicted the output."""
 

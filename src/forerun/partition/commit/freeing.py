@@ -82,6 +82,8 @@ class RetainedOutputs:
     def prepare_entry(self, batch: CommitBatch, is_last: bool, now: float) -> tuple[list[int], list[bytes]]:
         """Return the task indices and the blob digests that the entry of batch frees."""
         self._unconfirmed = set(map(self._tasks.get_vertex, batch.stored))
+        for group in batch.reused_from.values() if batch.stored else ():
+            self._pinned.update(map(self._tasks.get_vertex, set(batch.stored).intersection(group)))
         self._add_outputs(sorted(self._unconfirmed))
         if self.blobs and (is_last or now >= self._next_search_at):
             flags, is_readable = self._tasks.flags, self._logged.is_readable

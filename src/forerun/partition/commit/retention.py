@@ -72,6 +72,8 @@ class OutputRetention:
         # Earlier releases committed a reused result that only workers held.
         reused = (task - tasks.first_task for each in batches for group in each.reused_from.values() for task in group)
         self._reused = {vertex for vertex in reused if outputs.find_blob(vertex)}
+        for vertex in self._reused:
+            retained.pin_output(vertex)
         self._pending = {vertex for vertex in self._reused if outputs.unpublished_bytes[vertex]}
         self._moving: set[int] = set()  # Admitted outputs whose workers are about to give them up.
         self._failed_move_counts = Counter[int]()
