@@ -87,7 +87,8 @@ checkpoints, so the recomputation that it checks always happens. The assertions 
 With that scan delayed by 8 s it failed 3 of 3 runs. It now has one ordinary worker instead of two, so every task needs the other. A second model's reading found it as strict.
 
 `test_the_job_uses_the_output_of_its_early_executions` counted five executions instead of four in 8 of 400 runs under load. Each time the scheduler had rightly duplicated an execution
-that lagged behind its partner. The test now has two workers instead of three, so no duplicate is possible. Its assertions are unchanged.
+that lagged behind its partner. The test now has two workers instead of three, so no duplicate is possible. Its assertions are unchanged. A second model's reading found it narrower:
+only the simulator's version now detects a needless duplicate.
 
 ## Reused results that do not fit the stores
 

@@ -18,7 +18,7 @@ makes a pinned ancestor obsolete, because its recomputation would read that.
 **Cost.** `published-list` has version 4. A blocked result waits 15 s. An evicted output with an unnoticed stamp that no clock restores is lost, as an evicted checkpoint was. After a job's first eviction, its
 other unpinned blobs are neither repaired nor reported as lost. Pinned outputs can stay longer. Time was not measured.
 
-**Tests.** `tests/cluster/test_store_eviction.py` and `tests/simulation/test_pinned_outputs.py`.
+**Tests.** `tests/cluster/test_retained_eviction.py` and `tests/simulation/test_pinned_outputs.py`.
 
 **The first rule also evicted reused outputs.** Those come from another day, and no clock restores them, so one job's result could destroy what another job's `retry` needed.
 They are pinned too, at the cost that such a result waits for space or for that job's deletion. The test is `test_stores_do_not_evict_a_reused_result_that_a_retry_needs`.

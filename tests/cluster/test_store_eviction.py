@@ -1,132 +1,110 @@
-"""Retained blobs on real stores whose disks are full."""
+"""Which writes may evict a checkpoint that is an only copy, on stores with small file systems."""
 
-import asyncio
 import os
+from array import array
 from contextlib import ExitStack, asynccontextmanager
+from hashlib import sha256
 
 import pytest
 
-from forerun.errors import BlobUnavailableError
+from forerun.errors import ClusterUnavailableError
+from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
+from forerun.net.tls import Role
 from forerun.sink.backup import back_up_sink
-from forerun.sink.backup_directory import BackupDirectory
-from forerun.sink.blob_protocol import CheckSpace, StoreFullError
+from forerun.sink.blob_protocol import (
+    BlobSet,
+    FindMissingBlobs,
+    StoreBlobs,
+    StoreFullError,
+    get_result_bucket,
+    get_staging_bucket,
+)
 from forerun.sink.restore import restore_sink
-from forerun.store.space import EVICTION_DELAY_S
 from tests.cluster.test_full_disks import MEGABYTE, mount_small_disk
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores, serve_worker_blobs
 
 pytestmark = pytest.mark.usefixtures("require_mount_namespaces")
 
-RESERVE_MB = 13
-APPEND_TIMEOUT_S = 60
+UPLOAD_BUCKET = "0" * 32
+CHECKPOINT_COUNT = 4
+
+
+class NearlyFullStore:
+    """store-0, with checkpoints of 2 MiB each and 4 MiB of free space beyond its reserve."""
+
+    def __init__(self, cluster, job):
+        self.cluster, self.job = cluster, job
+
+    async def count_checkpoints(self, added=()):
+        request = SyncCheckpoints(self.job.key, list(added), [])
+        return len(array("i", (await self.cluster.scheduler.blobs.sync_checkpoints("store-0", request)).tasks))
+
+    async def store_blobs(self, bucket, blobs, name="store-0"):
+        """Return whether blobs fit."""
+        try:
+            return bool(await self.cluster.call_store(Role.STORE, StoreBlobs(bucket, blobs), int, name))
+        except StoreFullError:
+            return False
+
+
+def create_blobs(size_mb):
+    return BlobSet({sha256(data := os.urandom(size_mb * MEGABYTE)).digest(): data})
 
 
 @asynccontextmanager
-async def run_small_stores(directory, available_mb):
+async def run_nearly_full_store(tmp_path):
     with ExitStack() as stack:
-        async with run_stores(directory, start=False) as cluster:
-            disks = []
-            for name in cluster.stores:
-                disks.append(stack.enter_context(mount_small_disk(cluster.get_data_dir(name), 20 * RESERVE_MB)))
-                cluster.launch_options[name].prefix = disks[-1].prefix
+        async with run_stores(tmp_path, start=False) as cluster:
+            disk = stack.enter_context(mount_small_disk(cluster.get_data_dir("store-0"), 260))
+            cluster.launch_options["store-0"].prefix = disk.prefix
             cluster.start_nodes(*cluster.stores, bootstrap=True)
             await cluster.wait_until_ready()
-            for disk in disks:
-                disk.fill_space((RESERVE_MB + available_mb) * MEGABYTE)
-            yield cluster, disks
-
-
-async def append_blobs(cluster, writer, sizes, pinned_count=None):
-    """Publish the blobs if pinned_count is None. Otherwise retain them, and pin the last pinned_count."""
-    async with serve_worker_blobs(cluster, list(map(os.urandom, sizes))) as (sources, digests):
-        digests, fields = list(digests), {}
-        if pinned_count is not None:
-            fields = {"retained_digests": frozenset(digests), "pinned_digests": digests[len(digests) - pinned_count :]}
-        await asyncio.wait_for(writer.append_batch(dict.fromkeys(digests, sources), **fields), APPEND_TIMEOUT_S)
-    return digests
-
-
-@pytest.mark.parametrize(("is_cancelled", "blob_bytes"), [(True, 4 * MEGABYTE), (False, MEGABYTE // 16)])
-@run_async
-async def test_result_evicts_unpinned_blobs_of_another_job(tmp_path, is_cancelled, blob_bytes):
-    async with run_small_stores(tmp_path, 40) as (cluster, _):
-        old, new = [await cluster.claim_partition(await cluster.submit_job(job_id)) for job_id in ("old", "new")]
-        *unpinned, pinned = await append_blobs(cluster, old, [blob_bytes] * (20 * MEGABYTE // blob_bytes), 1)
-        if is_cancelled:
-            await cluster.client.cancel_job("old")
-
-        await append_blobs(cluster, new, [25 * MEGABYTE])
-
-        await cluster.restart_stores(*cluster.stores)
-        assert not any("blobs:" in store.detail for store in await cluster.client.get_store_statuses())
-        await back_up_sink(cluster.client, tmp_path / "backup")
-        is_saved = BackupDirectory(tmp_path / "backup").is_blob_intact
-        assert is_saved(pinned)
-        assert 0 < sum(map(is_saved, unpinned)) < len(unpinned)
-    (tmp_path / "restored").mkdir()
-    async with run_stores(tmp_path / "restored") as cluster:
-        await restore_sink(cluster.client, tmp_path / "backup")
-        await cluster.restart_stores(*cluster.stores)
-        assert not any("blobs:" in store.detail for store in await cluster.client.get_store_statuses())
-        assert len(await cluster.client.read_blob(pinned)) == blob_bytes
+            store = NearlyFullStore(cluster, await cluster.submit_job("running"))
+            contents = [os.urandom(2 * MEGABYTE) for _ in range(CHECKPOINT_COUNT)]
+            async with serve_worker_blobs(cluster, contents) as (sources, digests):
+                added = [Checkpoint(task, {digest: 2 * MEGABYTE}, sources) for task, digest in enumerate(digests)]
+                assert await store.count_checkpoints(added) == CHECKPOINT_COUNT
+            (disk.root / "filler").write_bytes(bytes(disk.get_free_bytes() - (13 + 4) * MEGABYTE))
+            await cluster.wait_for_status("store-0", lambda status: status.disk.available_bytes < 13 * MEGABYTE)
+            yield store
 
 
 @run_async
-async def test_result_that_would_still_not_fit_evicts_nothing(tmp_path):
-    async with run_small_stores(tmp_path, 20) as (cluster, _):
-        writer = await cluster.claim_partition(await cluster.submit_job("job"))
-        digests = await append_blobs(cluster, writer, sizes := [2 * MEGABYTE, 8 * MEGABYTE], 1)
-
-        with pytest.raises(TimeoutError):
-            await asyncio.wait_for(append_blobs(cluster, writer, [15 * MEGABYTE]), EVICTION_DELAY_S + 7)
-
-        assert [len(await cluster.client.read_blob(digest)) for digest in digests] == sizes
-
-
-@run_async
-async def test_submission_evicts_only_blobs_of_ended_jobs(tmp_path):
-    async with run_small_stores(tmp_path, 40) as (cluster, disks):
-        writer = await cluster.claim_partition(await cluster.submit_job("job"))
-        (digest,) = await append_blobs(cluster, writer, [20 * MEGABYTE], 0)
-        await wait_until(lambda: list(disks[0].root.rglob(digest.hex())))
-        link = cluster.client._pool.links["store-0"]
-        with pytest.raises(StoreFullError):
-            await link.call(CheckSpace(30 * MEGABYTE), None)
-
-        await cluster.client.cancel_job("job")
-        await link.call(CheckSpace(30 * MEGABYTE), None)
-
-        assert disks[0].get_free_bytes() > (RESERVE_MB + 30) * MEGABYTE
+async def test_no_copy_of_a_submission_or_restore_evicts_an_only_copy(tmp_path):
+    async with run_nearly_full_store(tmp_path) as store:
+        assert await store.store_blobs(get_result_bucket(store.job), create_blobs(3))
+        for bucket in ("1" * 32, get_staging_bucket("2" * 32)):
+            assert not await store.store_blobs(bucket, blobs := create_blobs(3))
+            assert await store.store_blobs(bucket, blobs, "store-1")
+            assert not await store.store_blobs(bucket, BlobSet(uploaded=[*blobs.inline]))
+        assert await store.count_checkpoints() == CHECKPOINT_COUNT
 
 
 @run_async
-async def test_backup_reports_an_unpinned_blob_that_is_lost_without_an_eviction(tmp_path):
-    async with run_stores(tmp_path) as cluster:
-        writer = await cluster.claim_partition(await cluster.submit_job("job"))
-        (digest,) = await append_blobs(cluster, writer, [9 * MEGABYTE], 0)
-        await wait_until(lambda: len(list((tmp_path / "data").rglob(digest.hex()))) == 3)
-        await cluster.kill_stores(*cluster.stores)
-        for path in list((tmp_path / "data").rglob(digest.hex())):
-            path.unlink()
-        cluster.start_nodes(*cluster.stores)
-
-        with pytest.raises(BlobUnavailableError):
-            await back_up_sink(cluster.client, tmp_path / "backup")
+async def test_result_takes_the_space_of_an_abandoned_upload_first_and_then_evicts_only_its_shortage(tmp_path):
+    async with run_nearly_full_store(tmp_path) as store:
+        assert await store.store_blobs(UPLOAD_BUCKET, create_blobs(3))
+        await wait_until(lambda: store.store_blobs(get_result_bucket(store.job), create_blobs(3)))
+        assert await store.count_checkpoints() == CHECKPOINT_COUNT
+        await wait_until(lambda: store.store_blobs(get_result_bucket(store.job), create_blobs(2)))
+        assert await store.count_checkpoints() == CHECKPOINT_COUNT - 1
 
 
 @run_async
-async def test_entry_that_frees_blobs_is_written_into_the_reserve(tmp_path):
-    async with run_small_stores(tmp_path, 40) as (cluster, disks):
-        writer = await cluster.claim_partition(await cluster.submit_job("job"))
-        digests = await append_blobs(cluster, writer, [16 * MEGABYTE], 1)
-        await wait_until(lambda: all(list(disk.root.rglob(digests[0].hex())) for disk in disks))
-        for disk in disks:
-            disk.fill_space((RESERVE_MB - 1) * MEGABYTE)
-        async with asyncio.timeout(APPEND_TIMEOUT_S):
-            while {store.state for store in await cluster.client.get_store_statuses()} != {"full"}:
-                await asyncio.sleep(0.1)
-
-        await asyncio.wait_for(writer.append_batch(freed_digests=digests), APPEND_TIMEOUT_S)
-
-        await wait_until(lambda: all(disk.get_free_bytes() > (RESERVE_MB + 10) * MEGABYTE for disk in disks))
+async def test_restore_is_refused_before_it_uploads_retained_outputs_that_do_not_fit(tmp_path):
+    async with run_stores(tmp_path / "source") as source:
+        writer = await source.claim_partition(await source.submit_job("job"))
+        async with serve_worker_blobs(source, [os.urandom(2_000_000) for _ in range(3)]) as (sources, digests):
+            await writer.append_batch(dict.fromkeys(digests, sources), retained_digests=frozenset(digests))
+        await back_up_sink(source.client, tmp_path / "backup")
+    async with run_nearly_full_store(tmp_path / "target") as store:
+        await store.cluster.kill_stores("store-2")  # Every majority then includes store-0.
+        await store.cluster.submit_job("small")
+        jobs, client = await store.cluster.client.list_jobs(), store.cluster.client
+        client.blobs = store.cluster.connect(Role.CLIENT, outage_timeout_s=1).blobs
+        with pytest.raises(ClusterUnavailableError, match=r"the job needs 6\.0 MB"):
+            await restore_sink(client, tmp_path / "backup", job_ids=["job"])
+        assert await store.cluster.call_store(Role.STORE, FindMissingBlobs(digests), list[bytes]) == digests
+        assert await client.list_jobs() == jobs
+        assert await store.count_checkpoints() == CHECKPOINT_COUNT

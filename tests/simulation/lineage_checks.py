@@ -20,8 +20,8 @@ from tests.simulation.omission_checks import has_two_wrong_results
 from tests.simulation.violations import require
 
 MAX_TAG_BYTES = 64
-# A task may fail only after this many errors or mismatches on verified inputs.
 MIN_SHORTAGE_S = 55.0
+# A task may fail only after this many errors or mismatches on verified inputs.
 MIN_ERROR_COUNT = 3
 MIN_TERMINATION_COUNT = 16  # These retries can stay within one attempt.
 MIN_DISPUTED_ERROR_COUNT = 24  # So can these: 12 rounds of two errors, beside the other execution's result.

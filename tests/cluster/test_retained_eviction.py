@@ -1,0 +1,132 @@
+"""Retained blobs on real stores whose disks are full."""
+
+import asyncio
+import os
+from contextlib import ExitStack, asynccontextmanager
+
+import pytest
+
+from forerun.errors import BlobUnavailableError
+from forerun.sink.backup import back_up_sink
+from forerun.sink.backup_directory import BackupDirectory
+from forerun.sink.blob_protocol import CheckSpace, StoreFullError
+from forerun.sink.restore import restore_sink
+from forerun.store.space import EVICTION_DELAY_S
+from tests.cluster.test_full_disks import MEGABYTE, mount_small_disk
+from tests.harness.coroutines import run_async, wait_until
+from tests.harness.stores import run_stores, serve_worker_blobs
+
+pytestmark = pytest.mark.usefixtures("require_mount_namespaces")
+
+RESERVE_MB = 13
+APPEND_TIMEOUT_S = 60
+
+
+@asynccontextmanager
+async def run_small_stores(directory, available_mb):
+    with ExitStack() as stack:
+        async with run_stores(directory, start=False) as cluster:
+            disks = []
+            for name in cluster.stores:
+                disks.append(stack.enter_context(mount_small_disk(cluster.get_data_dir(name), 20 * RESERVE_MB)))
+                cluster.launch_options[name].prefix = disks[-1].prefix
+            cluster.start_nodes(*cluster.stores, bootstrap=True)
+            await cluster.wait_until_ready()
+            for disk in disks:
+                disk.fill_space((RESERVE_MB + available_mb) * MEGABYTE)
+            yield cluster, disks
+
+
+async def append_blobs(cluster, writer, sizes, pinned_count=None):
+    """Publish the blobs if pinned_count is None. Otherwise retain them, and pin the last pinned_count."""
+    async with serve_worker_blobs(cluster, list(map(os.urandom, sizes))) as (sources, digests):
+        digests, fields = list(digests), {}
+        if pinned_count is not None:
+            fields = {"retained_digests": frozenset(digests), "pinned_digests": digests[len(digests) - pinned_count :]}
+        await asyncio.wait_for(writer.append_batch(dict.fromkeys(digests, sources), **fields), APPEND_TIMEOUT_S)
+    return digests
+
+
+@pytest.mark.parametrize(("is_cancelled", "blob_bytes"), [(True, 4 * MEGABYTE), (False, MEGABYTE // 16)])
+@run_async
+async def test_result_evicts_unpinned_blobs_of_another_job(tmp_path, is_cancelled, blob_bytes):
+    async with run_small_stores(tmp_path, 40) as (cluster, _):
+        old, new = [await cluster.claim_partition(await cluster.submit_job(job_id)) for job_id in ("old", "new")]
+        *unpinned, pinned = await append_blobs(cluster, old, [blob_bytes] * (20 * MEGABYTE // blob_bytes), 1)
+        if is_cancelled:
+            await cluster.client.cancel_job("old")
+
+        await append_blobs(cluster, new, [25 * MEGABYTE])
+
+        await cluster.restart_stores(*cluster.stores)
+        assert not any("blobs:" in store.detail for store in await cluster.client.get_store_statuses())
+        await back_up_sink(cluster.client, tmp_path / "backup")
+        is_saved = BackupDirectory(tmp_path / "backup").is_blob_intact
+        assert is_saved(pinned)
+        assert 0 < sum(map(is_saved, unpinned)) < len(unpinned)
+    (tmp_path / "restored").mkdir()
+    async with run_stores(tmp_path / "restored") as cluster:
+        await restore_sink(cluster.client, tmp_path / "backup")
+        await cluster.restart_stores(*cluster.stores)
+        assert not any("blobs:" in store.detail for store in await cluster.client.get_store_statuses())
+        assert len(await cluster.client.read_blob(pinned)) == blob_bytes
+
+
+@run_async
+async def test_result_that_would_still_not_fit_evicts_nothing(tmp_path):
+    async with run_small_stores(tmp_path, 20) as (cluster, _):
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        digests = await append_blobs(cluster, writer, sizes := [2 * MEGABYTE, 8 * MEGABYTE], 1)
+
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(append_blobs(cluster, writer, [15 * MEGABYTE]), EVICTION_DELAY_S + 7)
+
+        assert [len(await cluster.client.read_blob(digest)) for digest in digests] == sizes
+
+
+@run_async
+async def test_submission_evicts_only_blobs_of_ended_jobs(tmp_path):
+    async with run_small_stores(tmp_path, 40) as (cluster, disks):
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        (digest,) = await append_blobs(cluster, writer, [20 * MEGABYTE], 0)
+        await wait_until(lambda: list(disks[0].root.rglob(digest.hex())))
+        link = cluster.client._pool.links["store-0"]
+        with pytest.raises(StoreFullError):
+            await link.call(CheckSpace(30 * MEGABYTE), None)
+
+        await cluster.client.cancel_job("job")
+        await link.call(CheckSpace(30 * MEGABYTE), None)
+
+        assert disks[0].get_free_bytes() > (RESERVE_MB + 30) * MEGABYTE
+
+
+@run_async
+async def test_backup_reports_an_unpinned_blob_that_is_lost_without_an_eviction(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        (digest,) = await append_blobs(cluster, writer, [9 * MEGABYTE], 0)
+        await wait_until(lambda: len(list((tmp_path / "data").rglob(digest.hex()))) == 3)
+        await cluster.kill_stores(*cluster.stores)
+        for path in list((tmp_path / "data").rglob(digest.hex())):
+            path.unlink()
+        cluster.start_nodes(*cluster.stores)
+
+        with pytest.raises(BlobUnavailableError):
+            await back_up_sink(cluster.client, tmp_path / "backup")
+
+
+@run_async
+async def test_entry_that_frees_blobs_is_written_into_the_reserve(tmp_path):
+    async with run_small_stores(tmp_path, 40) as (cluster, disks):
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        digests = await append_blobs(cluster, writer, [16 * MEGABYTE], 1)
+        await wait_until(lambda: all(list(disk.root.rglob(digests[0].hex())) for disk in disks))
+        for disk in disks:
+            disk.fill_space((RESERVE_MB - 1) * MEGABYTE)
+        async with asyncio.timeout(APPEND_TIMEOUT_S):
+            while {store.state for store in await cluster.client.get_store_statuses()} != {"full"}:
+                await asyncio.sleep(0.1)
+
+        await asyncio.wait_for(writer.append_batch(freed_digests=digests), APPEND_TIMEOUT_S)
+
+        await wait_until(lambda: all(disk.get_free_bytes() > (RESERVE_MB + 10) * MEGABYTE for disk in disks))
