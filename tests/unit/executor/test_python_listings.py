@@ -32,6 +32,12 @@ def test_only_a_glob_in_a_pool_pins_the_listing(worker, system_root, pool, has_g
     assert is_listing_pinned(worker, system_root, code) == has_glob
 
 
+@pytest.mark.parametrize("interpreter", ["python3 -BSI", "python3 -BS -P", "PYTHONSAFEPATH=1 python3 -BS"])
+def test_glob_of_a_script_directory_outside_the_search_path_pins_the_listing(worker, system_root, interpreter):
+    code = "import csv; directory = os.path.dirname(__file__); list_like_importer()"
+    assert is_listing_pinned(worker, system_root, code, interpreter + " {script}")
+
+
 @pytest.mark.parametrize("has_python_path", [False, True])
 @pytest.mark.parametrize("statement", ["pass", "import importlib.metadata as m; m.entry_points()"])
 def test_cache_invalidation_does_not_pin_the_listing(worker, system_root, has_python_path, statement):

@@ -4,6 +4,7 @@ import os
 import re
 import struct
 from collections import Counter, defaultdict
+from itertools import takewhile
 
 from forerun.worker.command.launcher import linux
 
@@ -83,8 +84,13 @@ def _read_execution_id(pid: int) -> bytes:
 def _is_on_python_path(pid: int, path: str) -> bool:
     """Return whether path holds the standard library or the script of the Python process pid, or is on PYTHONPATH."""
     environment = "\0" + linux.read_process_file(pid, "environ")
-    directories = environment.partition("\0PYTHONPATH=")[2].partition("\0")[0].split(":")
-    scripts = [each for each in linux.read_process_file(pid, "cmdline").split("\0")[1:] if each[:1] not in "-"]
-    directories += [f"{each}/.." for each in scripts[:1]]
+    arguments = linux.read_process_file(pid, "cmdline").split("\0")[1:]
+    options = list(takewhile(lambda each: each[:1] in "-", arguments))
+    flags = set().union(*(takewhile(lambda letter: letter not in "-cmWX", each[1:]) for each in options))
+    directories = []
+    if flags.isdisjoint("IE"):
+        directories += environment.partition("\0PYTHONPATH=")[2].partition("\0")[0].split(":")
+    if flags.isdisjoint("IP") and not re.search("\0PYTHONSAFEPATH=[^\0]", environment):
+        directories += [f"{each}/.." for each in arguments[len(options) :][:1]]
     real_paths = (os.path.realpath(each) for each in directories if os.path.isabs(each))
     return bool(_STANDARD_LIBRARY.search(path)) or path in real_paths
