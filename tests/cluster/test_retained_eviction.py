@@ -2,11 +2,13 @@
 
 import asyncio
 import os
+from array import array
 from contextlib import ExitStack, asynccontextmanager
 
 import pytest
 
 from forerun.errors import BlobUnavailableError
+from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
 from forerun.sink.backup import back_up_sink
 from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.blob_protocol import CheckSpace, StoreFullError
@@ -70,6 +72,28 @@ async def test_result_evicts_unpinned_blobs_of_another_job(tmp_path, is_cancelle
         await cluster.restart_stores(*cluster.stores)
         assert not any("blobs:" in store.detail for store in await cluster.client.get_store_statuses())
         assert len(await cluster.client.read_blob(pinned)) == blob_bytes
+
+
+@run_async
+async def test_result_evicts_unpinned_blobs_before_an_only_checkpoint(tmp_path):
+    async with run_small_stores(tmp_path, 60) as (cluster, disks):
+        old, new = [await cluster.claim_partition(await cluster.submit_job(job_id)) for job_id in ("old", "new")]
+        (retained,) = await append_blobs(cluster, old, [20 * MEGABYTE], 0)
+        await wait_until(lambda: all(list(disk.root.rglob(retained.hex())) for disk in disks))
+        await cluster.client.cancel_job("old")
+        job = await cluster.submit_job("running")
+
+        async def count_checkpoints(added=()):
+            request = SyncCheckpoints(job.key, list(added), [])
+            replies = [await cluster.scheduler.blobs.sync_checkpoints(name, request) for name in cluster.stores]
+            return sum(len(array("i", reply.tasks)) for reply in replies)
+
+        async with serve_worker_blobs(cluster, [os.urandom(16 * MEGABYTE)]) as (sources, digests):
+            assert await count_checkpoints([Checkpoint(0, dict.fromkeys(digests, 16 * MEGABYTE), sources)]) == 3
+
+        await append_blobs(cluster, new, [30 * MEGABYTE])
+
+        assert await count_checkpoints() == 3
 
 
 @run_async

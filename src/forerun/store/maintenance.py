@@ -99,6 +99,7 @@ class Maintenance:
 
     async def run_maintenance(self) -> NoReturn:
         """Catch up, let the replica acknowledge writes, and maintain it until cancelled."""
+        self._storage.space.evict_recomputable_bytes = self._evict_for_result
         await run_until_first(self._maintain_replica(), self._evict_continuously())  # Catching up may need the space.
 
     async def _maintain_replica(self) -> NoReturn:
@@ -153,9 +154,13 @@ class Maintenance:
 
     async def _evict_continuously(self) -> NoReturn:
         while True:
-            shortage_bytes = await self._storage.space.wait_for_lasting_shortage()
-            with self._record_errors():
-                await self.evict_retained_bytes(shortage_bytes, is_result=True)
+            await self._evict_for_result(await self._storage.space.wait_for_lasting_shortage())
+
+    async def _evict_for_result(self, shortage_bytes: int) -> bool:
+        is_evicted = False
+        with self._record_errors():
+            is_evicted = await self.evict_retained_bytes(shortage_bytes, is_result=True)
+        return is_evicted
 
     async def evict_retained_bytes(self, shortage_bytes: int, is_result: bool) -> bool:
         return await evict_retained_blobs(

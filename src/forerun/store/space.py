@@ -5,7 +5,7 @@ import logging
 import math
 import shutil
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Protocol
@@ -42,12 +42,14 @@ class DiskSpace:
     A write that fits the last measurement, less the writes since, costs no system call. A refusal follows a new one.
 
     Any write evicts the cache's unprotected bytes. Only a result, without which no job ends and frees its checkpoints,
-    evicts the others, and only once no upload or garbage takes the space.
+    evicts the others, and only once no upload, garbage or recomputable retained blob takes the space.
     """
 
     def __init__(self, data_dir: Path) -> None:
         self.refused_at = -math.inf  # The time.monotonic() of the last refusal.
         self.has_reclaimable_files: Callable[[], bool] = lambda: False  # Uploads that are no job's yet, or garbage.
+        self.evict_recomputable_bytes: Callable[[int], Coroutine[None, None, bool]] | None = None
+        self._eviction: asyncio.Task[bool] | None = None
         self._submission_write_count = 0  # Of the admitted writes in progress, those that are not results.
         self._data_dir = data_dir
         self._cache: Cache | None = None
@@ -154,12 +156,25 @@ class DiskSpace:
                 break
             if unprotected_bytes:
                 await self._cache.evict_bytes(shortage_bytes + self._reserve_bytes, keeps_only_copies=True)
+            elif await self._evict_recomputable_first(shortage_bytes):
+                await self.measure_disk()
+                break
             else:
-                await self._cache.evict_bytes(shortage_bytes)
+                await self.measure_disk()  # A concurrent write may have evicted enough.
+                await self._cache.evict_bytes(self._get_shortage_bytes(byte_count))
             await self.measure_disk()
             if self._cache.size_bytes >= cached_bytes:
                 break
         return not self._get_shortage_bytes(byte_count)
+
+    async def _evict_recomputable_first(self, shortage_bytes: int) -> bool:
+        """Return whether retained blobs yield the space, or may still. Their eviction can await the caller's write."""
+        if self.evict_recomputable_bytes is None:
+            return False
+        if self._eviction is None or self._eviction.done():
+            self._eviction = asyncio.create_task(self.evict_recomputable_bytes(shortage_bytes))
+        done, _ = await asyncio.wait([self._eviction], timeout=_REFUSAL_LIFETIME_S)
+        return all(task.result() for task in done)
 
     def _record_blocked_write(self, byte_count: int) -> None:
         if time.monotonic() - self._blocked_at > _REFUSAL_LIFETIME_S:
