@@ -8,3 +8,5 @@ standard library, the script's own, or one on `PYTHONPATH`. Any other listing is
 script adds to `sys.path` itself.
 
 Test: `test_directory_that_python_tests_like_the_importer_is_pinned_by_a_glob` in `tests/unit/executor/test_tracing.py`.
+
+This rule was later replaced by [reading the call stack](python-glob-in-pool-mixes-versions.md).

@@ -11,8 +11,9 @@ tests the script's directory once more.
 
 **Failed attempts.** The first version overlooked that `zipimport` tests the ancestors of a missing entry. The first test passed without the fix, because its script had never searched `lib-dynload`.
 
-**What remains.** If the first import after the invalidation ends before the standard library, the names are still pinned. Exempting that would also exempt a glob whose match is then opened.
+**Second fix.** If the first import after the invalidation ended before the standard library, the names were still pinned. Exempting that would also have exempted a glob whose match is then opened.
+This rule was later replaced by [reading the call stack](python-glob-in-pool-mixes-versions.md).
 
 **Cost.** After a repeated listing, two reads of `/proc` for each lookup until the search ends. Not measured.
 
-**Tests.** In `tests/unit/executor/test_python_listings.py`: `test_cache_invalidation_does_not_pin_the_listing`, and `test_sibling_import_after_cache_invalidation_does_not_pin_the_listing`, which is expected to fail.
+**Tests.** In `tests/unit/executor/test_python_listings.py`: `test_cache_invalidation_does_not_pin_the_listing`, and `test_sibling_import_after_cache_invalidation_does_not_pin_the_listing`.

@@ -7,3 +7,5 @@ A model-run check of the pins of Python's listings found this. A job used two re
 **Fix.** The tracer honors those settings, and `-E` for `PYTHONPATH`. **Cost.** Not measured.
 
 **Test.** `test_glob_of_a_script_directory_outside_the_search_path_pins_the_listing`.
+
+This rule was later replaced by [reading the call stack](python-glob-in-pool-mixes-versions.md).

@@ -50,7 +50,7 @@ path and looks names up in memory, so no system call shows a module that it lack
 
 A step's first verdict pins the names in each search directory. An execution claims the modules that it used, and the absence of each pinned
 name that its host lacks; a module outside the pinned names is pinned as absent (`tools/modules.py`). So no task of a step uses a module that
-another one lacked. The importer is recognized by its three `stat` calls before a listing. A miss only pins the whole listing.
+another one lacked. The importer is recognized by its [call stack](python-glob-in-pool-mixes-versions.md). A miss only pins the whole listing.
 
 At first the existence of `dist-packages` was pinned like any path, so a host's first unrelated package still excluded it. A missing one now counts as empty.
 

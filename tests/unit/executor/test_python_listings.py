@@ -65,11 +65,33 @@ def test_each_interpreter_has_its_own_importer_cache(worker, system_root):
     assert not is_listing_pinned(worker, system_root, code, "{script}; {script}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its system calls equal those of the first import")
 def test_glob_before_the_first_import_pins_the_listing(worker, system_root):
     assert is_listing_pinned(worker, system_root, "list_like_importer()")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search ends before the standard library")
 def test_sibling_import_after_cache_invalidation_does_not_pin_the_listing(worker, system_root):
     assert not is_listing_pinned(worker, system_root, f"{INVALIDATION}; import sibling")
+
+
+@pytest.mark.parametrize(
+    ("code", "is_pinned"),
+    [
+        ("import site; site.addsitedir(sys.path[1])", False),
+        ("import importlib.metadata as m; m.version('caller')", False),
+        ("[glob.glob(each + '/*.dist-info') for each in sys.path]", False),
+        ("[glob.glob(each + '/*.dist-info') for each in sys.path]; glob.glob(sys.path[1] + '/*')", True),
+        ("import pkgutil; list(pkgutil.iter_modules())", False),
+        ("import pkgutil; list(pkgutil.iter_modules(sys.path[1:2]))", True),
+        ("import pathlib; list(pathlib.Path(sys.path[1]).iterdir())", True),
+    ],
+)
+def test_only_a_glob_pins_the_listing_of_site_packages(worker, system_root, code, is_pinned):
+    directory = system_root / "lib/python3/site-packages"
+    write_file(directory / "caller-1.dist-info/METADATA", "Name: caller\nVersion: 1\n")
+    versions = read_tools(worker, f'PYTHONPATH={directory} python3 -BS -c "import glob, sys; {code}"').versions
+    assert (f"{DIRECTORY}{directory}" in versions) == is_pinned
+
+
+def test_import_from_a_directory_that_a_script_adds_does_not_pin_the_listing(worker, system_root):
+    code = "sys.path.append(os.path.dirname(__file__)); import sibling"
+    assert not is_listing_pinned(worker, system_root, code, "python3 -BSI {script}")

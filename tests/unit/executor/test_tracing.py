@@ -188,7 +188,6 @@ def test_directory_of_a_python_script_is_pinned_only_by_a_glob(worker, system_ro
     assert (f"{DIRECTORY}{script.parent}" in read_tools(worker, str(script)).versions) == has_glob
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as a search for modules")
 def test_glob_of_site_packages_is_pinned(worker, system_root):
     write_file((directory := system_root / "lib/python3/site-packages") / "panel_v1.bed")
     command = f"""PYTHONPATH={directory} python3 -c 'import glob; print(glob.glob("{directory}/panel_*"))'"""

@@ -20,8 +20,6 @@ NAMING_CALLS: dict[int, tuple[int | None, int]] = {
     **dict.fromkeys((264, 265, 316), (linux.RDX, linux.R10)),
     266: (linux.RSI, linux.RDX),
 }
-# Python's importer tests a directory of its search path three times, and then opens it.
-_IMPORTER_CALL_COUNT = 4
 
 
 class CallRecorder:
@@ -31,7 +29,7 @@ class CallRecorder:
         self._program_recorder = ProgramRecorder()
         self._remapped_paths = RemappedPaths(launch.traced_roots)
         self._is_remapped = False
-        self._last_paths: dict[int, tuple[str, int]] = {}  # By thread, with the number of calls in a row that named it.
+        self._last_paths: dict[int, str] = {}  # By thread.
         self._scanned_directories: dict[int, set[str]] = {}  # By thread, those that it has listed and not left since.
         self._deferred_calls: set[tuple[Callable[..., None], tuple[object, ...]]] = set()
 
@@ -58,14 +56,13 @@ class CallRecorder:
         self._is_remapped |= number in seccomp.REMAPPING_CALLS
         if number in seccomp.PATH_CALLS:
             self._record_path_call(pid, fd, registers)
-            if not is_native and self._last_paths.get(pid, ("", 0))[0] == "/etc/ld.so.cache":
+            if not is_native and self._last_paths.get(pid) == "/etc/ld.so.cache":
                 self._recorder.mark_incomplete()  # Only the locations of 64-bit libraries are pinned.
         elif number in NAMING_CALLS and not self._is_confined:
             self._program_recorder.record_new_name(_read_new_name(pid, registers))
         elif number in seccomp.LISTING_CALLS and _is_at_start(pid, fd):
-            is_import = self._last_paths.get(pid, ("", 0))[1] >= _IMPORTER_CALL_COUNT
             for path in self._list_host_paths(pid, f"/proc/{pid}/fd/{fd}", "."):
-                self._recorder.record_listing(pid, os.path.normpath(path), is_import)
+                self._recorder.record_listing(pid, os.path.normpath(path))
                 if self._recorder.is_plugin_directory(os.path.normpath(path)):
                     self._scanned_directories.setdefault(pid, set()).add(os.path.normpath(path))
 
@@ -87,15 +84,13 @@ class CallRecorder:
         if not (argument := linux.read_path(pid, registers[linux.RSI if has_directory else linux.RDI])):
             return
         directory = f"/proc/{pid}/fd/{fd}" if has_directory and fd >= 0 else f"/proc/{pid}/cwd"
-        last_path, call_count = self._last_paths.get(pid, ("", 0))
-        self._last_paths[pid] = argument, call_count + 1 if argument == last_path else 1
+        self._last_paths[pid] = argument
         flags = 0 if flags_register is None else registers[flags_register]
         for path in self._list_host_paths(pid, directory, argument):
             if number in seccomp.EXECUTING_CALLS:
                 (self._recorder if self._is_confined else self._program_recorder).record_program(path)
             elif self._is_confined:
                 is_read = _read_open_flags(pid, registers) is not None
-                self._recorder.track_module_search(pid, path)
                 is_scan = self._track_scan(pid, path) and not is_read
                 self._recorder.record_path(
                     path, follows_link and not (is_scan or flags & _AT_SYMLINK_NOFOLLOW), is_read

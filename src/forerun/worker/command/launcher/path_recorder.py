@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.protocol import TEMPORARY_DIRECTORIES
-from forerun.worker.command.launcher.python_listings import PythonListings, is_python_process
+from forerun.worker.command.launcher.python_listings import STANDARD_LIBRARY, PythonListings
 
 MAX_TRACED_PATH_COUNT = 60_000  # Their pins fit a backup. See journal/bugs/pins-incomplete-trace-mixes-versions.md.
 _MAX_LOOKUP_COUNT = 40_000  # The remaining paths are reserved for the files that the command reads or executes.
@@ -55,7 +55,7 @@ class PathRecorder:
 
     def forget_thread(self, pid: int) -> None:
         trace, paths = self._trace, self._python_listings.pop_globbed_directories(pid)
-        trace.plain_directories.update(path for path in paths if not holds_packages(path))
+        trace.plain_directories.update(path for path in paths if path in trace.listings)
 
     def mark_incomplete(self) -> None:
         if self._trace.is_complete:
@@ -86,9 +86,11 @@ class PathRecorder:
             if has_room and _is_executable(each) and not normalize_path(each).startswith(_UNMOUNTABLE_PREFIXES):
                 trace.programs.add(normalize_path(each))
 
-    def record_listing(self, pid: int, path: str, is_import: bool) -> None:
-        """Call this when pid starts to list path, which has no links. With is_import, it acts like an importer."""
+    def record_listing(self, pid: int, path: str) -> None:
+        """Call this when pid starts to list path, which has no links."""
         if not (f"{path}/".startswith(self._prefixes) and self._has_room(path, _MAX_LOOKUP_COUNT)):
+            if STANDARD_LIBRARY.search(path):  # That of a mounted interpreter.
+                self._python_listings.record_listing(pid, path)
             return
         trace = self._trace
         with suppress(NotADirectoryError, FileNotFoundError):
@@ -96,13 +98,8 @@ class PathRecorder:
                 self._listing_times[path], names = mtime_ns, set(os.listdir(path)) - {"__pycache__"}
                 if trace.listings.setdefault(path, names) != names:
                     trace.changed_paths.add(path)
-            if not is_python_process(pid):
-                trace.plain_directories.add(path)
-            elif self._python_listings.record_listing(pid, path, is_import):
+            if self._python_listings.record_listing(pid, path):
                 trace.import_directories.add(path)
-
-    def track_module_search(self, pid: int, path: str) -> None:
-        self._python_listings.record_lookup(pid, path)
 
     def is_plugin_directory(self, path: str) -> bool:
         """Return whether path holds programs and Python imports from it, so that a search for plugins tests them."""
