@@ -1,5 +1,6 @@
 """A staged directory behaves like a real one."""
 
+import asyncio
 import os
 import shutil
 import time
@@ -10,6 +11,7 @@ import pytest
 
 from forerun.job.format.spec import ExternalFile, OutputRule
 from forerun.messages.worker import ErrorKind
+from forerun.worker.request import ExecutionError
 from tests.harness.programs import require_programs
 from tests.images import create_base_layer, create_image
 from tests.unit.executor.harness import SUBMITTED_AT, create_command, create_inline_input
@@ -309,10 +311,50 @@ def test_earlier_mapping_of_a_large_input_shows_a_write(harness, worker, request
         assert worker.read_stdout(command, files=files) == "b'x'\n", code
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="distinct seconds do not fit after the external file")
 def test_many_inputs_of_one_size_are_not_dated_in_the_future(harness, worker):
     inputs = [create_inline_input(str(index), "x", b"%03d" % index) for index in range(1000)]
     options = {"inputs": inputs, "files": [harness.store_file("e", b"e")], "mtimes": {"e": time.time()}}
     request = create_command("find inputs -type f -newer /forerun/command.sh | wc -l > out", **options)
     request.submitted_at = time.time()
     assert worker.run(request).output.files[0].data == b"0\n"
+
+
+def create_cohort_command(harness, command, input_count, files=()):
+    """The inputs have one size, and the external file e is as new as the submission. $SAVED is its time."""
+    inputs, now = [create_inline_input(str(each), "x", b"%03d" % each) for each in range(input_count)], int(time.time())
+    options = {"files": [harness.store_file("e", b"e"), *files], "mtimes": {"e": now}, "inputs": inputs}
+    request = create_command(f"exec > out; {command}", environment={"SAVED": str(now)}, **options)
+    request.submitted_at = now
+    return request
+
+
+TIME_CHECKS = {
+    "past": "touch now; find inputs -newer now | wc -l",
+    "distinct": "stat -c %Y inputs/*/x | sort | uniq -d | wc -l",
+    "external": "echo $(($(stat -c %Y e) - SAVED))",
+}
+
+
+@pytest.mark.usefixtures("share_large_files")
+@pytest.mark.parametrize("name", ["past", "distinct"])
+@pytest.mark.parametrize("template", ["{}", "[[ $({}) == 0 ]]; echo 0"], ids=["prints", "asserts"])
+def test_large_cohort_needs_no_wait_for_one_property_of_its_times(harness, worker, name, template):
+    check = template.format(TIME_CHECKS[name])
+    command, files = f"{check}; find inputs ! -newer e; find large -newer e", [harness.store_file("large", LARGE_DATA)]
+    execution = worker.executor.run_request(create_cohort_command(harness, command, 500, files))
+    assert harness.runner.run(asyncio.wait_for(execution, 100)).output.files[0].data == b"0\n"
+
+
+@pytest.mark.parametrize("prefix", ["", "(($(date +%s) >= SAVED + 5)) || sleep 600;"], ids=["short", "long"])
+def test_command_that_depends_on_all_properties_of_its_times_waits_for_them(harness, worker, monkeypatch, prefix):
+    monkeypatch.setattr("forerun.worker.command.layout._MAX_LEAD_S", 0.1)
+    worker.run_command("touch out")  # Later commands start at once.
+    request = create_cohort_command(harness, prefix + "; ".join(TIME_CHECKS.values()), 5)
+    result = harness.runner.run(asyncio.wait_for(worker.executor.run_request(request), 60))
+    assert result.output.files[0].data == b"0\n0\n0\n"
+
+
+def test_error_of_a_large_cohort_needs_no_wait(harness, worker):
+    execution = worker.executor.run_request(create_cohort_command(harness, "exit 3", 500))
+    with pytest.raises(ExecutionError, match="the command failed"):
+        harness.runner.run(asyncio.wait_for(execution, 100))

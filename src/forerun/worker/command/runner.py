@@ -7,6 +7,7 @@ import os
 import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import astuple
@@ -23,13 +24,14 @@ from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.command.corruption import corrupt_files
 from forerun.worker.command.directory import measure_tree, remove_tree
 from forerun.worker.command.disk_shares import DiskClaim, DiskShares
+from forerun.worker.command.early_dating import run_early
 from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_success, list_entrypoint_arguments
 from forerun.worker.command.environment import build_environment, build_jvm_options, check_no_jvm_announcement
 from forerun.worker.command.failure import classify_failure, format_failure
 from forerun.worker.command.images import hold_image, list_image_entries
 from forerun.worker.command.launcher.protocol import ROOT_NAME, SHELL, Entry, Launch, Mount, ProcessResult
 from forerun.worker.command.launcher.trees import MAX_COPY_FRACTION, create_tree
-from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
+from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout, EarlyDating, FutureInputsError
 from forerun.worker.command.process import Launcher, SupervisorConnection, build_launcher_command
 from forerun.worker.command.redirected_log import append_redirected_log
 from forerun.worker.command.sandbox import Sandbox, build_unavailable_error, list_traced_roots
@@ -99,6 +101,25 @@ class CommandRunner:
         self, request: ExecutionRequest, layouts: list[DirectoryLayout], method: StagingMethod
     ) -> AsyncIterator[ProducedOutput]:
         """The caller holds what Stager.stage_files needs. After a success, leaving the context does not suspend."""
+        run_script, produced = partial(self._run_script, request, layouts, method), None
+        async with AsyncExitStack() as holds:
+            while produced is None:
+                try:
+                    produced = await holds.enter_async_context(run_script(None))
+                except FutureInputsError as error:
+                    logger.info("the inputs of task %s are dated up to %.0f s ahead", request.spec.id, error.lead_s)
+                    produced = await run_early(run_script, error.lead_s, holds)
+            yield produced
+
+    @asynccontextmanager
+    async def _run_script(
+        self,
+        request: ExecutionRequest,
+        layouts: list[DirectoryLayout],
+        method: StagingMethod,
+        dating: EarlyDating | None,
+    ) -> AsyncIterator[ProducedOutput]:
+        """Repeats the script if it needs other copies of its files."""
         policy = CopyPolicy(MAX_COPY_FRACTION)
         while True:
             if self._disk_shares.is_blamed(claim := DiskClaim(request.job_key, request.spec.id)):
@@ -106,7 +127,7 @@ class CommandRunner:
             policy.set_disk_share(self._disk_shares.get_share(claim))
             try:
                 async with AsyncExitStack() as holds:
-                    yield await self._run_command(request, layouts, method, policy, claim, holds)
+                    yield await self._run_command(request, layouts, method, dating, policy, claim, holds)
                 self._disk_shares.record_success(claim)
                 return
             except _SharedWriteError:
@@ -145,6 +166,7 @@ class CommandRunner:
         request: ExecutionRequest,
         layouts: list[DirectoryLayout],
         method: StagingMethod,
+        dating: EarlyDating | None,
         policy: CopyPolicy,
         claim: DiskClaim,
         holds: AsyncExitStack,
@@ -162,7 +184,7 @@ class CommandRunner:
         result, started_at = None, 0.0
         try:
             preparation = holds.enter_context(ExitStack())
-            staging = await self._stager.stage_files(request, layouts, method, policy, holds, preparation)
+            staging = await self._stager.stage_files(request, layouts, method, dating, policy, holds, preparation)
             supervisor = await self._take_supervisor(request, directory, holds)
             jvm_options = "" if supervisor.can_intercept else build_jvm_options(request)
             launch = await self._build_launch(request, method, directory, staging, jvm_options, holds)
@@ -180,7 +202,8 @@ class CommandRunner:
                     raise _SharedWriteError
                 if result.outcome == "unmasked":
                     raise classify_failure(result, launch)
-                if not (result.outcome == "disk-full" and policy.has_optional_copies):  # Otherwise it may be repeated.
+                may_repeat = dating or (result.outcome == "disk-full" and policy.has_optional_copies)
+                if not may_repeat:
                     request.slot.release()
                 if result.outcome not in ("lost", "not-started") and not shell_fds:
                     request.set_trace(result.trace)
