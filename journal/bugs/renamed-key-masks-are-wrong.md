@@ -9,8 +9,14 @@ A model-run check of [the fix for renamed keys](confinement-replaced-key-directo
 
 The cost was not measured.
 
-**Still open.** A worker does not know a key that was renamed before it started. No fix was built. Saved inode numbers could mask a data file that has reused one,
-and a search for the key would have to read every mount.
+## Keys that were renamed or copied before the worker started
+
+No descriptor leads to those. Saved inode numbers could mask a data file that has reused one. A search by content was first rejected because it would read every mount, but the fingerprint does that already.
+The scan now notes the small files that contain `PRIVATE KEY`, and saves the list with its digests. A worker masks those that equal one of its key files, name the cluster's id, or lie beside a certificate of its CAs.
+Masking every private key was rejected, because a job may mount its own, for example to decrypt its reads.
+
+The first scan reads each file of up to 64 KiB a second time, from the page cache, and the first scan after the upgrade hashes each mount again. Neither was measured.
+A copy in an archive, in `.git` or `.snapshot`, or below `/usr` outside any mount, is not recognized.
 
 **Tests.** In `tests/unit/executor/test_confinement.py`: `test_former_path_of_a_key_is_not_masked`, `test_key_that_is_installed_and_renamed_between_commands_stays_masked`,
-and `test_key_that_is_renamed_before_the_worker_starts_is_masked`, which is expected to fail.
+`test_key_that_is_renamed_before_the_worker_starts_is_masked` and `test_copies_of_earlier_keys_of_the_cluster_are_masked_and_other_keys_are_not`.

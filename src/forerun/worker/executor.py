@@ -74,7 +74,9 @@ class Executor:
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address, private_paths)
         self.small_tasks = SmallTaskRunner(self._cache, self.holds, self._fetcher, self._address)
         self._tools = ToolObserver(private_paths, lambda: self._command_runner.can_trace())
-        self._command_runner = CommandRunner(self._cache, self._tools.host_programs, private_paths, scratch_root)
+        self._command_runner = CommandRunner(
+            self._cache, self._tools.host_programs, private_paths, scratch_root, self._config.cluster_id
+        )
         self._synthetic_runner = SyntheticTaskRunner(self._cache)
         self._background_tasks.start_task(self.holds.maintain_log())
         self._background_tasks.start_task(self._command_runner.follow_private_files())

@@ -63,10 +63,15 @@ class Slot:
 
 
 class MountLinks(Struct):
-    """The symbolic links that may leave a mount, and its entries whose permissions may exclude a command."""
+    """The symbolic links that may leave a mount, and its entries that a command may be unable or forbidden to read."""
 
     paths: list[str]  # Below the mount, each with a leading slash.
     checked_views: set[object] = set()  # The sandboxes that are known to show their targets.
+    possible_keys: list[Path] = []  # The real paths of the files that may hold a private key.
+    cluster_keys: list[Path] | None = None  # Those that must be masked, once a sandbox has selected them.
+
+    def set_cluster_keys(self, paths: list[Path]) -> None:
+        self.cluster_keys = paths
 
     def mark_checked(self, view: object) -> None:
         self.checked_views.add(view)

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import platform
+import shutil
 import socket
 import subprocess
 import sys
@@ -11,6 +12,7 @@ from shlex import quote
 import pytest
 from msgspec.structs import replace
 
+from forerun.cluster.provision import create_cluster_files, issue_certificates
 from forerun.config import get_config_path
 from forerun.messages.worker import ErrorKind
 from forerun.net.tls import RENEWAL_POLL_INTERVAL_S, Role
@@ -320,11 +322,22 @@ def test_key_that_is_installed_and_renamed_between_commands_stays_masked(harness
     assert read_mount(worker, mount) == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only descriptors identify a renamed key")
 def test_key_that_is_renamed_before_the_worker_starts_is_masked(harness, tmp_path):
     install_key(harness, mount := tmp_path / "mount").rename(mount / "previous")
     install_key(harness, mount)
     assert read_mount(harness.start_worker(), mount) == ""
+
+
+def test_copies_of_earlier_keys_of_the_cluster_are_masked_and_other_keys_are_not(harness, tmp_path, monkeypatch):
+    monkeypatch.setattr("forerun.worker.mounts.snapshot.is_recently_changed", lambda _: False)
+    shutil.copytree(tmp_path / "cluster", (mount := tmp_path / "mount") / "backup")
+    shutil.copyfile(tmp_path / "cluster/client.json", mount / "notes.txt")
+    issue_certificates(tmp_path / "cluster")
+    create_cluster_files(mount / "other", ["127.0.0.1"] * 3, ["127.0.0.1"])
+    expected = {str(path) for pattern in ("other/*.json", "other/*/key.pem") for path in mount.glob(pattern)}
+    for _ in range(2):  # The second worker uses the saved scan of the first.
+        command = f"grep -rls 'PRIVATE KEY' {quote(str(mount))} || :"
+        assert set(harness.start_worker().read_stdout(command, mounts=[str(mount)]).splitlines()) == expected
 
 
 def create_large_mount(tmp_path):

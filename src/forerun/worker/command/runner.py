@@ -65,6 +65,7 @@ class CommandRunner:
         host_programs: HostPrograms,
         private_paths: list[Path],
         root: Path,
+        cluster_id: str,
     ) -> None:
         self.startup_window = StartupWindow()
         self._cache = cache
@@ -74,7 +75,7 @@ class CommandRunner:
         self._disk_shares = DiskShares(cache)
         self._host_programs = host_programs
         self._host_scan: asyncio.Future[bytes] | None = None
-        self._sandbox = Sandbox(private_paths, root)
+        self._sandbox = Sandbox(private_paths, root, cluster_id)
         self._confined_launcher = Launcher(self._sandbox.build_launcher_command)
         self._unconfined_launcher = Launcher(build_launcher_command)
         self._method: StagingMethod | None = None

@@ -21,6 +21,7 @@ from forerun.worker.command.launcher.protocol import (
 )
 from forerun.worker.command.layout import list_directory_entries
 from forerun.worker.command.process import build_launcher_command
+from forerun.worker.mounts.keys import select_cluster_keys
 from forerun.worker.mounts.layout import PROGRAM_ROOTS, SYSTEM_DIRECTORIES, TOPOLOGY_DIRECTORY, is_inside, plan_mounts
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
@@ -37,7 +38,8 @@ _BUBBLEWRAP_OPTIONS = (
 class Sandbox:
     """The mounts of one worker's confined commands, none of which reveals private_paths. All methods block."""
 
-    def __init__(self, private_paths: Iterable[Path], scratch_root: Path) -> None:
+    def __init__(self, private_paths: Iterable[Path], scratch_root: Path, cluster_id: str) -> None:
+        self._cluster_id = cluster_id
         self._scratch_root = Path(os.path.realpath(scratch_root))
         self._given_paths = list(private_paths)
         self._private_paths: list[Path] = []
@@ -73,8 +75,13 @@ class Sandbox:
 
     def list_mounts(self, request: ExecutionRequest, image: Image | None) -> list[Mount]:
         mounts = [mount for mount in self.system_mounts if image is None or mount[2] == TOPOLOGY_DIRECTORY]
+        key_paths = self._list_key_copies(request)
         for source, destination in plan_mounts(request, image.root if image else None):
             mounts += self._list_host_mounts(Path(source), Path(destination))
+            # A copy may lie among data, whose directory must keep its device and may be too large to rebuild.
+            mounts += (
+                ("mask", "", destination + path.removeprefix(source)) for path in key_paths if is_inside(path, source)
+            )
         return mounts
 
     def close(self) -> None:
@@ -88,6 +95,15 @@ class Sandbox:
                 status = os.stat(fd := os.open(path, os.O_PATH))
                 if self._private_fds.setdefault((status.st_dev, status.st_ino), fd) != fd:
                     os.close(fd)
+
+    def _list_key_copies(self, request: ExecutionRequest) -> list[str]:
+        """Return the cluster's keys in the mounts of request that lie at or below no private path."""
+        paths = set[Path]()
+        for links in request.mount_links.values():
+            if links.cluster_keys is None and links.possible_keys:
+                links.set_cluster_keys(select_cluster_keys(links.possible_keys, self._cluster_id, self._given_paths))
+            paths.update(links.cluster_keys or ())
+        return sorted(str(path) for path in paths if not any(map(path.is_relative_to, self._private_paths)))
 
     def _locate_private_files(self) -> list[Path]:
         """Return the present paths of all that has been private."""

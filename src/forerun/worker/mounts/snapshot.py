@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from hashlib import sha256
 from itertools import takewhile
+from pathlib import Path
 from zlib import crc32
 
 from msgspec import Struct, field
@@ -20,6 +21,7 @@ from forerun.tools.names import ABSENT, STAMP, VERSION_BYTES
 from forerun.worker.command.files import get_version, is_recently_changed
 from forerun.worker.listings import save_listing
 from forerun.worker.mounts.content import HashBudget, hash_entry
+from forerun.worker.mounts.keys import has_private_key
 from forerun.worker.mounts.layout import get_denied_access
 from forerun.worker.mounts.tree import FileBatch, read_status
 from forerun.worker.request import MountLinks
@@ -66,9 +68,10 @@ class _SavedScan(Struct):
     digests: dict[bytes, bytes] = {}  # Of each batch of files, by the digest of its stat data.
     # By path: the mtime, the ignored names, and the mtime without the changes that came with those names.
     directories: dict[bytes, tuple[int, list[bytes], int]] = {}
+    key_paths: dict[bytes, list[bytes]] = {}  # By the keys of digests, the files for which has_private_key holds.
 
 
-_SCAN_FORMAT = StoredFormat("mount-scan", 1, _SavedScan)
+_SCAN_FORMAT = StoredFormat("mount-scan", 2, _SavedScan)
 
 
 def build_snapshot(
@@ -76,8 +79,9 @@ def build_snapshot(
 ) -> MountSnapshot:
     """The workers of a host share what they have hashed. With is_rehash, the files are read from the disk again."""
     budget = HashBudget(file for batch in walk() for file in batch.files)
-    link_paths: list[str] = []
-    snapshot = MountSnapshot(root=root, image_id=image_id, is_cacheable=True, links=MountLinks(link_paths))
+    link_paths, possible_keys = list[str](), list[Path]()
+    links = MountLinks(link_paths, possible_keys=possible_keys)
+    snapshot = MountSnapshot(root=root, image_id=image_id, is_cacheable=True, links=links)
     hasher, versions = sha256(), array("q")
     listing = bytearray()  # What commands can see, but may differ between equal copies.
 
@@ -93,7 +97,7 @@ def build_snapshot(
                 is_kept = mtime_ns == status.st_mtime_ns or saved_names != names  # As after a new __pycache__.
                 scan.directories[path] = status.st_mtime_ns, names, age_ns if is_kept else status.st_mtime_ns
             if batch.files:
-                hasher.update(add_files(batch, {} if is_rehash else saved.digests, scan.digests))
+                hasher.update(add_files(batch, _SavedScan() if is_rehash else saved, scan))
         directories = defaultdict(list)  # By parent. Their order by age is what `ls -td` shows.
         for path, (_, _, age_ns) in scan.directories.items():
             directories[os.path.dirname(path)].append((age_ns, path))
@@ -101,7 +105,7 @@ def build_snapshot(
             listing.extend(b"".join(b"%s/\0%d\n" % (path, rank) for rank, (_, path) in enumerate(sorted(siblings))))
         return saved if scan == saved else scan
 
-    def add_files(batch: FileBatch, saved_digests: dict[bytes, bytes], digests: dict[bytes, bytes]) -> bytes:
+    def add_files(batch: FileBatch, saved: _SavedScan, scan: _SavedScan) -> bytes:
         files = [(path, status, budget.is_large(path, status)) for path, status in batch.files]
         for path, status, is_large in files:
             versions.append(hash((root + path, get_version(status))))
@@ -115,11 +119,17 @@ def build_snapshot(
         key = sha256(batch.encode_writes() + batch.encode_ctimes() + image_id)
         key.update(bytes(is_large for _, _, is_large in files))
         entries = (path + b"\0" + hash_entry(root + path, status, large, is_rehash) for path, status, large in files)
-        digest = saved_digests.get(key.digest()) or sha256(b"".join(entries)).digest()
+        if digest := saved.digests.get(key.digest()):
+            key_paths = saved.key_paths.get(key.digest(), [])
+        else:
+            digest = sha256(b"".join(entries)).digest()
+            key_paths = [path for path, status, large in files if not large and has_private_key(root + path, status)]
+        possible_keys.extend(Path(os.fsdecode(root + path)) for path in key_paths)
         if any(is_recently_changed(status.st_ctime_ns) for _, status in batch.files):
             snapshot.is_cacheable = False
         else:
-            digests[key.digest()] = digest
+            scan.digests[key.digest()] = digest
+            scan.key_paths |= {key.digest(): key_paths} if key_paths else {}
         return digest
 
     update_cached_value(f"mount-{crc32(root, os.stat(root).st_ino) % _SCAN_FILE_COUNT}", _SCAN_FORMAT, update_scan)
