@@ -3,7 +3,7 @@
 A model-run reading of the tracer suspected it, and a test committed two paper sizes. The sandbox showed five directories in `/var`, but pins
 came from another list, with only `/usr` and `/etc`. They had been left out because each host generates them, so that no two would agree.
 
-**This bug is open.** Adding the directory to `mounts` avoids it, but requires equal bytes on two hosts.
+A change during the job is now noticed. **Hosts that differ from the start can still mix versions.** Adding the directory to `mounts` avoids that, but requires equal bytes on two hosts.
 
 ## The failed attempt
 
@@ -32,9 +32,36 @@ A model-run check of the pins then found four ordinary jobs that succeed on 9f95
 | A file deleted during an unconfined task | Only the ctimes of the remaining files were checked. |
 
 The wrong guess was that a job can afford two fixed domains. These failures need no fault, whereas the bug needs hosts that are configured
-differently, so the pins and the pairs were removed. The last case is again a part of this bug.
+differently, so the pins and the pairs were removed.
 
-Not tried: holding each host to the version that it first showed in the job. That would notice a change during the job, but not hosts that differ from the start.
+## The fix: a pin for each worker
 
-Tests, in `tests/faults/test_traced_tools.py`: `test_job_keeps_to_its_version_of_a_directory_that_each_host_generates` and
-`test_change_of_a_generated_directory_mixes_no_versions` are expected to fail. `test_hosts_that_differ_in_a_generated_directory_take_over` fails with pairs.
+The tracer records these directories like `/usr`, also for unconfined commands, but the pin's name includes the worker's (`name_pin` in `tools/names.py`). No two hosts have to agree, so
+none of the five cases returns. With real formats of pdfTeX on four hosts, a new paper size on all of them failed the job and named the format; on two of them, the job ended on the others.
+
+| Trap | Answer |
+| --- | --- |
+| All hosts change, and two that have not yet run the step agree with each other. | Every connected worker is asked and pinned at the file's first use. |
+| An operator then installs TeX on an idle host, or repairs its version. | An answer pins neither an absence nor the file of a worker that differs in another tool. |
+| Any package update rewrites `/var/lib/dpkg/status`, and root's programs fill font caches. | Those stay unpinned. The programs and fonts that a command opens are pinned. |
+| Ballots required every file that an execution had found, but no longer asked for these. | The first version therefore gave no verdict. Ballots now leave them out. |
+
+A reused result needs a worker that still has its generated files, and passes none of these pins on.
+
+The cost: an update that regenerates a used format or `ls-R` on all hosts stops the job until `retry --accept-changed-mounts`, even if only dates have changed. So does reinstalling the hosts under their old worker names.
+Each used file takes one pin per worker. Times were not measured.
+
+## What remains
+
+A result's audit shows that its two hosts agree, so mixing needs two failure domains of each configuration. Audits across them fail, but nothing forces one, and the first hosts may be gone.
+A new host's format differs from every pinned one in bytes that only TeX can interpret. A scheduler that accepts it accepts another paper size, and one that refuses it refuses another date.
+
+| Option, rejected on paper | Problem |
+| --- | --- |
+| Pin for the whole job each file in which the first hosts agree | Clones of one image agree in their dates too, and `ls-R` lists unused packages, so harmless hosts could not take over. |
+| Have each new host repeat a committed task | Its inputs may be deleted, and the difference may matter only for the next sample. |
+
+An untraced command pins none of these files.
+
+Tests, in `tests/faults/test_traced_tools.py`: `test_change_of_a_generated_directory_mixes_no_versions` and `test_regeneration_on_every_host_stops_the_job_until_it_is_undone`.
+`test_job_keeps_to_its_version_of_a_directory_that_each_host_generates` is expected to fail. `test_hosts_that_differ_in_a_generated_directory_take_over` fails with pairs.

@@ -120,7 +120,7 @@ def test_hosts_that_differ_in_a_generated_directory_take_over(cluster, is_empty)
     assert collect_outputs(cluster, job) == {"a4"}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="/var is not pinned; the result depends on placement")
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="each worker has its own pin; placement decides")
 @pytest.mark.parametrize("has_dates", [False, True])
 def test_job_keeps_to_its_version_of_a_directory_that_each_host_generates(cluster, has_dates):
     def add_host(host, paper, slot_count):
@@ -135,13 +135,34 @@ def test_job_keeps_to_its_version_of_a_directory_that_each_host_generates(cluste
     assert collect_outputs(cluster, job) == {"a4"}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="/var is not pinned; the result depends on placement")
 def test_change_of_a_generated_directory_mixes_no_versions(cluster):
     add_hosts(cluster, "ab", {"paper": "a4"}, target="/var/lib/dpkg")
     job = start_job(cluster, "(cat /var/lib/dpkg/paper || echo letter) > output")
     for host in "ab":
         (cluster.directory / f"bin-{host}/paper").unlink()
     add_hosts(cluster, "cd", {"paper": "a4"}, target="/var/lib/dpkg", slot_count=1)
+    assert collect_outputs(cluster, job) == {"a4"}
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_regeneration_on_every_host_stops_the_job_until_it_is_undone(cluster, has_failover):
+    def write_formats(paper):
+        for host in "ab":
+            (cluster.directory / f"bin-{host}/format").write_text(f"{paper} {host}")
+
+    def is_waiting(report):
+        release_executions(job.list_blocked_executions())
+        return any("/var/lib/dpkg/format differs" in reason for reason in report.wait_reasons)
+
+    for host in "ab":
+        add_hosts(cluster, host, {"format": f"a4 {host}"}, target="/var/lib/dpkg")
+    job = start_job(cluster, "cut -d ' ' -f 1 /var/lib/dpkg/format > output")
+    write_formats("letter")
+    if has_failover:
+        cluster.kill_nodes(*cluster.schedulers)
+        cluster.start_nodes(*cluster.schedulers)
+    job.wait_while_running(is_waiting)
+    write_formats("a4")
     assert collect_outputs(cluster, job) == {"a4"}
 
 

@@ -7,6 +7,8 @@ import os
 from hashlib import sha256
 from urllib.parse import quote, unquote, unquote_to_bytes
 
+from forerun.tools.generated import is_generated_path
+
 ABSENT = b""  # The version of a tool that is missing or unreadable.
 VERSION_BYTES = 8  # Except for mounts.
 PIN_KEY_BYTES = 8
@@ -46,6 +48,15 @@ def split_host_tool(tool: str) -> tuple[str, str]:
     """Undo name_host_tool. What follows a NUL does not concern the host."""
     kind, space, path = tool.partition("\0")[0].rpartition(" ")
     return kind + space, os.fsdecode(unquote_to_bytes(path))
+
+
+def is_generated(tool: str) -> bool:
+    return " /var/" in tool and tool.startswith(HOST_KINDS) and is_generated_path(split_host_tool(tool)[1])
+
+
+def name_pin(tool: str, worker: str) -> str:
+    """Return the name of the pin with which worker's version of tool is compared."""
+    return f"{tool}\0{quote(f' on {worker}')}" if is_generated(tool) else tool
 
 
 def name_large_file(mount: str, suffix: bytes) -> str:

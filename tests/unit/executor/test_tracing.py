@@ -21,6 +21,8 @@ from forerun.tools.names import (
     SEARCH_DIRECTORY,
     STAMP,
     TRACING,
+    is_generated,
+    split_host_tool,
 )
 from forerun.worker.command.launcher.path_recorder import Trace, read_identity
 from forerun.worker.command.launcher.seccomp import CAN_TRACE
@@ -74,6 +76,16 @@ def test_shell_and_its_libraries_are_reported_but_no_host_specific_file(worker):
     assert versions[f"{FILE}/bin/bash"] and versions[f"{LIBRARY_NAME}libc.so.6"]
     assert versions[TRACING] == read_version(worker, TRACING) != ABSENT
     assert not [tool for tool in versions if tool.endswith(("hostname", "passwd", "ld.so.cache", INSTALLATION))]
+
+
+@pytest.mark.parametrize("confined", [True, False])
+def test_generated_files_are_reported_except_the_package_database(worker, confined):
+    paths = [f"/var/lib/dpkg/alternatives{suffix}" for suffix in ("", "/awk", "/missing")]
+    command = "ls {}; cat {}; [ ! -e {} ]; head -1 /var/lib/dpkg/status".format(*paths)
+    versions = read_tools(worker, command, confined=confined).versions
+    tools = list(filter(is_generated, versions))
+    assert {split_host_tool(tool)[1] for tool in tools} == set(paths) and f"{DIRECTORY}{paths[0]}" in tools
+    assert all(read_version(worker, tool) == versions[tool] for tool in tools)
 
 
 def test_configuration_file_is_reported(worker):

@@ -26,6 +26,7 @@ from forerun.tools.names import (
     TRACING,
     describe_tool,
     get_requirement,
+    is_generated,
     is_mount,
 )
 from forerun.tools.sets import decode_tool_set
@@ -122,7 +123,7 @@ class ToolChecks:
         for site, versions in zip(sites.values(), observed, strict=True):
             if self._find_conflicts(site, add_claims(versions, step, self.table.pins.get)[0]):
                 return "void"
-        if not observed or not (unpinned := self._request_pins(vertex, observed)):
+        if not observed or not (unpinned := self._request_pins(vertex, sites.values(), observed)):
             return "pinned"
         return "pending" if self.table.list_deadlocked_tools().isdisjoint(unpinned) else "deadlocked"
 
@@ -158,17 +159,17 @@ class ToolChecks:
             if attempt.phase != CLOSED:
                 self._rollbacks.supersede_attempt(attempt)
             return False
-        if unpinned := self._request_pins(attempt.vertex, observed):
+        if unpinned := self._request_pins(attempt.vertex, (attempt.worker, attempt.auditor), observed):
             self.held_attempts[attempt] = unpinned
         return not unpinned
 
-    def _request_pins(self, vertex: int, observed: list[dict[str, bytes]]) -> list[str]:
+    def _request_pins(self, vertex: int, sites: Iterable[Site], observed: list[dict[str, bytes]]) -> list[str]:
         """Return the next tools whose pins are awaited, given the versions of executions that had equal outcomes."""
         table, step = self.table, self._steps.get_step(vertex).name
         claims = [add_claims(each, step, table.pins.get) for each in observed]
         claimed, new_modules = [each for each, _ in claims], [tool for _, each in claims for tool in each]
         # What only some executions saw has had no effect if the outcomes are equal.
-        tools = [tool for tool in claimed[0] if all(tool in each for each in claimed)]
+        tools = [tool for tool in claimed[0] if all(tool in each for each in claimed) and not is_generated(tool)]
         references = reduce(merge_references, (list_references(each, step) for each in observed))
         if unpinned := table.list_unpinned(filter(_needs_ballot, tools)):
             self._open_ballot(vertex, tools, [tool for tool in tools if all(each[tool] for each in claimed)])
@@ -181,16 +182,23 @@ class ToolChecks:
                 table.open_ballot(disputed_tools, [tool for tool in disputed_tools if not is_claim(tool)])
             else:
                 table.propose_pins({tool: claimed[0][tool] for tool in tools if not _needs_ballot(tool)})
+        else:
+            for site, versions in zip(sites, observed, strict=True):
+                unpinned += table.pin_generated_tools(site.worker, versions)
         return unpinned
 
     def _open_ballot(self, vertex: int, tools: Iterable[str], present_tools: list[str]) -> None:
-        files = [tool for tool in present_tools if tool.startswith((FILE, TRACING, INSTALLATION))]
+        files = [
+            tool for tool in filter(_needs_ballot, present_tools) if tool.startswith((FILE, TRACING, INSTALLATION))
+        ]
         requirements, tools = self._attempts.build_requirements(vertex), list(filter(_needs_ballot, tools))
         self.table.open_ballot(tools, files)
         self.table.add_task_size(tools, requirements.cpus, requirements.memory_mb)
 
     def _find_conflicts(self, site: Site, versions: dict[str, bytes]) -> dict[str, bytes]:
-        return self.table.find_conflicts(versions) | self.table.find_unseen_conflicts(site.worker, versions)
+        return self.table.find_conflicts(site.worker, versions) | self.table.find_unseen_conflicts(
+            site.worker, versions
+        )
 
     def _report_conflicts(self, site: Site, attempt: Attempt, versions: dict[str, bytes]) -> bool:
         """Return whether an execution that saw versions is void."""
@@ -210,4 +218,4 @@ class ToolChecks:
 
 
 def _needs_ballot(tool: str) -> bool:
-    return not (tool.startswith(LARGE_FILE) or is_claim(tool))
+    return not (tool.startswith(LARGE_FILE) or is_claim(tool) or is_generated(tool))

@@ -15,7 +15,16 @@ from forerun.job.format.spec import JobSettings
 from forerun.messages.fingerprints import EMPTY_FINGERPRINT
 from forerun.text import join_names
 from forerun.tools.installation import decode_page, is_installed, name_page
-from forerun.tools.names import ABSENT, HOST_KINDS, INSTALLATION, describe_tool, get_requirement, is_mount
+from forerun.tools.names import (
+    ABSENT,
+    HOST_KINDS,
+    INSTALLATION,
+    describe_tool,
+    get_requirement,
+    is_generated,
+    is_mount,
+    name_pin,
+)
 
 AGREEMENT_DELAY_S = 2.0  # How long two agreeing domains wait for the other workers, which may outnumber them.
 MAX_PIN_REQUEST_BYTES = 256 << 10
@@ -29,6 +38,7 @@ SizePredicate = Callable[[str, int, int], bool]  # Whether a worker is large eno
 class WorkerTools:
     """What one worker has reported last, in an answer or with an execution."""
 
+    name: str
     domain: str
     versions: dict[str, bytes] = field(default_factory=dict)
     differing_tools: dict[str, str] = field(default_factory=dict)  # By get_requirement.
@@ -70,6 +80,7 @@ class ToolTable:
         self.pin_version = self.eligibility_version = 0  # They grow when pins, or results of is_usable, change.
         self._ballots: dict[tuple[str, ...], _Ballot] = {}
         self._proposals: list[dict[str, bytes | None]] = []
+        self._proposed_worker_pins: set[str] = set()
         self._page_count = 0  # See tools/installation.py.
         self._paged_tools: list[str] = []  # Those of the first _page_count pages.
         for mounts in (settings.mounts, *([path] for path in settings.task_mounts)):
@@ -85,7 +96,7 @@ class ToolTable:
                 self.mount_pins = self.mount_pins | mounts
                 self.eligibility_version += 1
             self._read_pages()
-            if any(tool in self.queried_tools or tool == INSTALLATION for tool in new_tools):
+            if any(tool in self.queried_tools or tool == INSTALLATION or is_generated(tool) for tool in new_tools):
                 self._ballots = {tools: each for tools, each in self._ballots.items() if self.list_unpinned(tools)}
                 self._compare_workers(self.workers.values())
 
@@ -99,8 +110,21 @@ class ToolTable:
     def list_unpinned(self, tools: Iterable[str]) -> list[str]:
         return [tool for tool in tools if tool not in self.pins]
 
-    def find_conflicts(self, versions: Mapping[str, bytes]) -> dict[str, bytes]:
-        return {tool: version for tool, version in versions.items() if self.pins.get(tool, version) != version}
+    def find_conflicts(self, worker: str, versions: Mapping[str, bytes]) -> dict[str, bytes]:
+        pins = self.pins
+        unmatched = {tool: version for tool, version in versions.items() if pins.get(tool) != version}
+        return {tool: each for tool, each in unmatched.items() if pins.get(name_pin(tool, worker), each) != each}
+
+    def pin_generated_tools(self, worker: str, versions: Mapping[str, bytes]) -> list[str]:
+        """Propose worker's own pins among versions, and have the other workers asked. Return the awaited pins."""
+        tools = list(filter(is_generated, self.list_unpinned(versions)))
+        self.queried_tools.update(dict.fromkeys(tools))
+        pins = {name_pin(tool, worker): versions[tool] for tool in tools}
+        for pin in (unpinned := self.list_unpinned(pins)):
+            if pin not in self._proposed_worker_pins:
+                self._proposed_worker_pins.add(pin)
+                self.propose_pins({pin: pins[pin]})
+        return unpinned
 
     def open_ballot(self, tools: Iterable[str], present_tools: Collection[str]) -> None:
         """Have tools pinned, unless they are already, perhaps by another scheduler."""
@@ -222,17 +246,20 @@ class ToolTable:
         return {tool: worker.versions[tool] for tool in tools if is_installed(tool)}
 
     def record_versions(self, name: str, domain: str, versions: Mapping[str, bytes]) -> None:
-        worker = self.workers.setdefault(name, WorkerTools(domain))
+        worker = self.workers.setdefault(name, WorkerTools(name, domain))
         self.eligibility_version += any(is_mount(tool) and tool not in worker.versions for tool in versions)
         changed_tools = {tool for tool, version in versions.items() if worker.versions.get(tool) != version}
         worker.joint_tools -= worker.joint_tools if INSTALLATION in changed_tools else changed_tools
         worker.joint_tools.update(versions if INSTALLATION in versions else ())
         worker.versions.update(versions)
         self._compare_workers([worker])
+        if not worker.differing_tools:  # A later installation or repair of a tool may generate its files.
+            self.pin_generated_tools(name, {tool: version for tool, version in versions.items() if version})
 
     def set_outcome(self, name: str, domain: str, is_error: bool) -> None:
         if is_error or name in self.workers:
-            (self.workers.get(name) or self.workers.setdefault(name, WorkerTools(domain))).is_failing = is_error
+            worker = self.workers.get(name) or self.workers.setdefault(name, WorkerTools(name, domain))
+            worker.is_failing = is_error
 
     def forget_worker(self, name: str) -> None:
         if worker := self.workers.pop(name, None):
@@ -246,7 +273,8 @@ class ToolTable:
     def _compare_workers(self, workers: Iterable[WorkerTools]) -> None:
         has_changed = False
         for worker in workers:
-            differing_tools = {get_requirement(tool): tool for tool in self.find_conflicts(worker.versions)}
+            conflicts = self.find_conflicts(worker.name, worker.versions)
+            differing_tools = {get_requirement(tool): tool for tool in conflicts}
             has_changed |= differing_tools != worker.differing_tools
             worker.differing_tools = differing_tools
         if has_changed:
@@ -270,7 +298,7 @@ class ToolTable:
             described_workers.update([tuple(workers)] if tool.startswith(HOST_KINDS) else [])
             if is_absent:
                 yield f"The {describe_tool(tool)} is missing on {join_names(workers)}; its tasks run elsewhere."
-            elif self.pins[tool] == ABSENT:
+            elif self.pins.get(tool) == ABSENT:
                 yield (
                     f"The {describe_tool(tool)} is on {join_names(workers)}, but the job has pinned its absence, so "
                     "its tasks do not run there. Install it on every worker, and run "

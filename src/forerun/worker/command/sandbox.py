@@ -11,6 +11,7 @@ from pathlib import Path
 from forerun.images.unpack import Image
 from forerun.messages.worker import ErrorKind
 from forerun.programs import find_program
+from forerun.tools.generated import GENERATED_ROOTS
 from forerun.worker.command.launcher.confinement import CONFIGURATION_COPY
 from forerun.worker.command.launcher.protocol import (
     SANDBOX_HOST_NAME,
@@ -162,10 +163,10 @@ def list_host_roots() -> tuple[str, ...]:
 
 
 def list_traced_roots(mounts: list[Mount]) -> tuple[str, ...]:
-    """Return the host's roots, and the other paths at which mounts show parts of them."""
+    """Return the host's roots, the other paths at which mounts show parts of them, and GENERATED_ROOTS."""
     roots = list_host_roots()
     aliases = (path for kind, source, path in mounts if kind == "read-only" and is_inside(source, *roots))
-    return *roots, *(path for path in aliases if not is_inside(path, *roots))
+    return *roots, *GENERATED_ROOTS, *(path for path in aliases if not is_inside(path, *roots))
 
 
 def _is_root_link(path: str) -> bool:

@@ -13,6 +13,7 @@ from pathlib import Path
 from forerun.images.paths import read_link, resolve_links
 from forerun.job.format.paths import normalize_mount
 from forerun.messages.worker import ErrorKind
+from forerun.tools.generated import GENERATED_ROOTS, is_volatile_path
 from forerun.tools.modules import encode_module_names, get_module_name
 from forerun.tools.names import (
     ABSENT,
@@ -59,7 +60,7 @@ class TraceReader:
         self, trace: Trace, roots: Iterable[str], mounts: list[str], private_paths: Iterable[Path], started_ns: int
     ) -> None:
         self._trace = trace
-        self._roots = tuple(roots)
+        self._roots = (*roots, *GENERATED_ROOTS)
         self._mounts = mounts
         self._private_paths = private_paths
         self._started_ns = started_ns
@@ -123,7 +124,7 @@ class TraceReader:
         skips_cache = "ldconfig" not in map(os.path.basename, self._trace.programs)
         for path in paths:
             report_progress()
-            if _DERIVED_PATH.search(path) or (path == _LOADER_CACHE and skips_cache):
+            if _DERIVED_PATH.search(path) or is_volatile_path(path) or (path == _LOADER_CACHE and skips_cache):
                 continue
             real_path, is_absent = os.path.realpath(path), self._trace.identities.get(path) == ()
             if any(is_ignored_path(real_path, root) for root in self._mount_roots) and is_inside(
@@ -218,7 +219,8 @@ def read_program_files(trace: ProgramTrace, skipped_roots: Iterable[str], starte
     for path in sorted(trace.missing_paths | trace.identities.keys()):
         if is_inside(path, *skipped_roots):
             continue
-        tool, seen = name_host_tool(PROGRAM_FILE, path), trace.identities.get(path, ())
+        seen = trace.identities.get(path, ())
+        tool = name_host_tool(DIRECTORY if seen[:1] == (stat.S_IFDIR,) else PROGRAM_FILE, path)
         version = read_host_version(tool) if seen else ABSENT
         if not seen or read_identity(path)[:-1] == seen[:-1]:  # chmod and new hard links alter the last field.
             versions[tool] = version

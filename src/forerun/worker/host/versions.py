@@ -8,6 +8,7 @@ from contextlib import suppress
 from hashlib import sha256
 
 from forerun.tools import names
+from forerun.tools.generated import is_generated_path
 from forerun.tools.modules import encode_module_names, get_module_name
 from forerun.tools.names import ABSENT, VERSION_BYTES
 from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES, is_public
@@ -87,8 +88,8 @@ def _read_visible_version(path: str, is_rehash: bool) -> bytes:
     """Return the version of what a confined command finds at path. It has no privileges, and only a part of /etc."""
     if not os.path.exists(path) or _is_hidden(real_path := os.path.realpath(path)):
         return ABSENT
-    if not is_inside(real_path, *list_host_roots()):  # A command sees it only in a mount, which has its own version.
-        return _hash_values(real_path)
+    if not (is_inside(real_path, *list_host_roots()) or all(map(is_generated_path, (path, real_path)))):
+        return _hash_values(real_path)  # A mount or a generated file has its own version.
     with suppress(FileNotFoundError):
         if denied_access := get_denied_access(os.stat(real_path)):
             content = b"" if denied_access & os.R_OK else _read_file_version(path, is_rehash)

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from forerun.images.paths import MAX_LINK_COUNT, read_link, resolve_links
 from forerun.job.format.paths import is_reserved_mount, normalize_mount
 from forerun.messages.worker import ErrorKind
+from forerun.tools.generated import GENERATED_ROOTS
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
 PROGRAM_ROOTS = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64")
@@ -15,7 +16,7 @@ TOPOLOGY_DIRECTORY = "/sys/devices/system"
 SYSTEM_DIRECTORIES = (
     *PROGRAM_ROOTS,
     # What system packages generate when they are installed, and the processor's topology.
-    *("/var/lib/dpkg", "/var/lib/rpm", "/var/lib/texmf", "/var/lib/ghostscript", "/var/cache/fontconfig"),
+    *(*GENERATED_ROOTS, "/var/lib/rpm", "/var/cache/fontconfig"),
     TOPOLOGY_DIRECTORY,
 )
 

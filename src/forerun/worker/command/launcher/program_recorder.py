@@ -1,10 +1,11 @@
-"""Collects the programs and libraries that an unconfined command uses. Any other file may be its data."""
+"""Collects the programs, libraries and generated files that an unconfined command uses. Any other may be its data."""
 
 import os
 import stat
 from contextlib import suppress
 from typing import NamedTuple
 
+from forerun.tools.generated import is_generated_path
 from forerun.worker.command.launcher.path_recorder import (
     is_kernel_path,
     list_executed_files,
@@ -20,7 +21,7 @@ class ProgramTrace(NamedTuple):
     """Its paths are absolute. A program has the one that the command named, and its real path."""
 
     identities: dict[str, tuple[int, ...]]  # By path: read_identity at its first use.
-    missing_paths: set[str]  # Those with the base name of a program, as on a search path.
+    missing_paths: set[str]  # Generated ones, and those with the base name of a program, as on a search path.
     is_complete: bool = True  # False if a process has run unobserved.
 
 
@@ -38,7 +39,8 @@ class ProgramRecorder:
             if not (self._is_own_path(path) or self._is_own_path(os.path.realpath(path)))
         }
         names = set(map(os.path.basename, identities))
-        paths = (path for path in self._missing_paths - identities.keys() if os.path.basename(path) in names)
+        missing_paths = self._missing_paths - identities.keys()
+        paths = (path for path in missing_paths if os.path.basename(path) in names or is_generated_path(path))
         return ProgramTrace(identities, set(filter(_is_missing_or_program, paths)) - self._written_paths)
 
     def record_lookup(self, path: str, open_flags: int | None) -> None:
@@ -48,7 +50,9 @@ class ProgramRecorder:
             self._written_paths.update(() if os.path.isdir(path) else (path, os.path.realpath(path)))
         elif not read_identity(path):
             self._missing_paths.add(path)
-        elif open_flags is not None and (path in self._identities or _has_program_signature(path)):
+        elif open_flags is not None and (
+            path in self._identities or is_generated_path(path) or _has_program_signature(path)
+        ):
             self._record_file(path)
 
     def record_program(self, path: str) -> None:
