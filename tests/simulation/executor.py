@@ -8,6 +8,7 @@ from forerun.costs.waiting import compute_flush_pause_s
 from forerun.job.format.spec import CommandSpec
 from forerun.messages.worker import RECOMPUTE, ErrorKind
 from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
+from forerun.partition.checkpoints.policy import SECONDS_PER_DAY
 from forerun.sink.records import CommandRecord
 from forerun.tools.names import ABSENT, FILE, is_mount
 from forerun.tools.sets import ToolSet, encode_tool_set
@@ -111,17 +112,18 @@ class Executor:
         is_command = isinstance(request.spec, CommandSpec)
         tools = [*request.settings.mounts, *[PROGRAM_TOOL] * (self.program_version is not None)] * is_command
         record = None
-        if tools:
-            record = CommandRecord(
-                0, 0, 0, b"", b"", b"", 0, tool_set=encode_tool_set(ToolSet(self.get_tool_versions(tools)))
-            )
+        if is_command:
+            tool_set = encode_tool_set(ToolSet(self.get_tool_versions(tools))) if tools else b""
+            record = CommandRecord(0, 0, 0, b"", b"", b"", 0, tool_set=tool_set, started_at=self._get_wall_time())
         try:
-            return *(
-                yield from self._compute_output(request, role, slowdown, is_command and self.program_version)
-            ), record
+            result = yield from self._compute_output(request, role, slowdown, is_command and self.program_version)
         except ExecutionError as error:
             error.command = record
             raise
+        return *result, record and replace(record, duration_s=self._get_wall_time() - record.started_at)
+
+    def _get_wall_time(self):
+        return self._cluster.command_clock_offset_s + self._cluster.loop.now
 
     def get_tool_versions(self, tools):
         return {tool: self.mount_fingerprint if is_mount(tool) else self.program_version or ABSENT for tool in tools}
@@ -141,10 +143,15 @@ class Executor:
             task.space_error_count += 1
             raise ExecutionError(ErrorKind.OUT_OF_SPACE, "No space left on device")
         hangs = has_corrupt_input and task.program.behavior is Behavior.HANGS_ON_CORRUPT_INPUT
+        clock_offset_s = request.start_time - self._get_wall_time() if request.start_time else 0
         yield HANG_DURATION_S if hangs else task.program.duration_s * slowdown
         request.slot.release()
         yield COLLECTION_DURATION_S
         corruption = self._apply_behavior(job, task, request, role, has_corrupt_input) or request.corruption
+        if task.id in self._cluster.dated_task_ids:
+            day = (self._get_wall_time() + clock_offset_s) // SECONDS_PER_DAY
+            if day != self._cluster.written_days.setdefault(task.id, day) and role == RECOMPUTE:
+                corruption = b"another day"
         if program_version not in (None, False, REFERENCE_VERSION):
             corruption = corruption or program_version
         output = task.program.compute_output(task.id, request.inputs, corruption)

@@ -48,4 +48,4 @@ class ReusePlan(Struct):
     unreproducible_steps: list[str] = []  # As the earlier jobs found. Their needed outputs get checkpoints.
 
 
-REUSE_PLAN_FORMAT = StoredFormat("reuse-plan", 3, ReusePlan, oldest_version=1)
+REUSE_PLAN_FORMAT = StoredFormat("reuse-plan", 4, ReusePlan, oldest_version=1)
