@@ -120,7 +120,10 @@ class Executor:
         except ExecutionError as error:
             error.command = record
             raise
-        return *result, record and replace(record, duration_s=self._get_wall_time() - record.started_at)
+        if record:
+            duration_s, is_unreplayable = self._get_wall_time() - record.started_at, not self._cluster.can_shift_clock
+            record = replace(record, duration_s=duration_s, is_unreplayable=is_unreplayable)
+        return *result, record
 
     def _get_wall_time(self):
         return self._cluster.command_clock_offset_s + self._cluster.loop.now
@@ -143,7 +146,9 @@ class Executor:
             task.space_error_count += 1
             raise ExecutionError(ErrorKind.OUT_OF_SPACE, "No space left on device")
         hangs = has_corrupt_input and task.program.behavior is Behavior.HANGS_ON_CORRUPT_INPUT
-        clock_offset_s = request.start_time - self._get_wall_time() if request.start_time else 0
+        task.is_unreplayable = task.program.is_command and not self._cluster.can_shift_clock
+        is_shifted = request.start_time and self._cluster.can_shift_clock
+        clock_offset_s = request.start_time - self._get_wall_time() if is_shifted else 0
         yield HANG_DURATION_S if hangs else task.program.duration_s * slowdown
         request.slot.release()
         yield COLLECTION_DURATION_S

@@ -107,6 +107,7 @@ class Task:
         self.committed_epoch = None
         self.termination_count = 0
         self.space_error_count = 0
+        self.is_unreplayable = False  # Of its latest execution.
         self.command_error_count = 0
         self.attempts = []
         self.committed_attempt = None

@@ -468,8 +468,11 @@ class LineageChecker:
                 )
 
     def is_retained(self, attempt):
-        """Return whether the attempt has blobs and belongs to a step that this owner knows to be unreproducible."""
-        return self.is_unreproducible(attempt) and bool(list_blobs(attempt.expected_output))
+        """Return whether the attempt has blobs, and is unreplayable or of a step that this owner has marked."""
+        return self.is_irreplaceable(attempt) and bool(list_blobs(attempt.expected_output))
+
+    def is_irreplaceable(self, attempt):
+        return attempt.task.is_unreplayable or self.is_unreproducible(attempt)
 
     def is_unreproducible(self, attempt):
         parts, task = self.partition.reactor.parts, attempt.task

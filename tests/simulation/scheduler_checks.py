@@ -210,7 +210,7 @@ class SchedulerChecker:
             for task in lineage.job.tasks
             if task.partition == claim.partition
             for attempt in task.attempts
-            if (attempt.is_verified and any(map(lineage.is_unreproducible, [attempt, *attempt.ancestors.values()])))
+            if (attempt.is_verified and any(map(lineage.is_irreplaceable, [attempt, *attempt.ancestors.values()])))
             or (attempt is task.committed_attempt and self._may_store_after_commit(attempt))
             or (
                 lineage.is_live(attempt)

@@ -1,7 +1,22 @@
 """Lost outputs that hold the day of their execution."""
 
+import pytest
+from msgspec.structs import replace
 
+from forerun.partition.checkpoints.policy import SECONDS_PER_DAY
+from tests.simulation.jobs import BLOB_BYTES, Program, make_command
+from tests.simulation.scenarios import finish_job, start_cluster, wait_for_commit
 from tests.simulation.test_reuse import make_lines, run_first_night, run_next_night
+from tests.simulation.test_turnover import WIDE_CPUS, add_wide_workers
+from tests.simulation.test_unreproducible import (
+    NO_CHECKPOINTS,
+    commit_dated_outputs,
+    count_retained,
+    finish_on_new_workers,
+    make_dated,
+    make_wide_consumer,
+)
+from tests.simulation.worker import WorkerOptions
 
 
 def get_logged_start_time(job, task_id):
@@ -15,3 +30,68 @@ def test_start_time_is_kept_through_a_chain_of_reuse():
     third, _ = run_next_night(cluster, [second], make_lines(call={"version": 1}))
 
     assert get_logged_start_time(third, "align") == get_logged_start_time(first, "align") > 0
+
+
+@pytest.mark.parametrize("output_bytes", [BLOB_BYTES, 10 << 30])
+@pytest.mark.parametrize("remaining_s", [40_000, 12], ids=["noon", "close to midnight"])
+def test_dated_output_is_recomputed_by_slower_workers_on_a_later_day(remaining_s, output_bytes):
+    cluster = start_cluster(checkpoint_capacities=NO_CHECKPOINTS, tick_interval_s=0.25)
+    cluster.command_clock_offset_s = 20_000 * SECONDS_PER_DAY - remaining_s - cluster.loop.now
+    cluster.dated_task_ids.add("qc")
+    dated = make_command("qc", [], Program(duration_s=10, output_bytes=output_bytes))
+    job = cluster.submit_job([dated, make_wide_consumer("qc")])
+    wait_for_commit(cluster, job["qc"])
+    assert cluster.written_days == {"qc": 19_999}
+    cluster.command_clock_offset_s += SECONDS_PER_DAY
+    for worker in cluster.list_workers():
+        cluster.kill_node(worker.name)
+    for index in range(2):
+        cluster.add_worker(WorkerOptions(f"slow-{index}", slots=WIDE_CPUS, slowdown=2))
+
+    finish_job(cluster, job)
+
+    assert count_retained(job) == 0
+
+
+def start_untraced_cluster(available_bytes):
+    cluster = start_cluster(checkpoint_capacities=NO_CHECKPOINTS, tick_interval_s=0.1)
+    cluster.can_shift_clock = False
+    set_available_bytes(cluster, available_bytes)
+    return cluster
+
+
+def set_available_bytes(cluster, available_bytes):
+    for store in cluster.checkpoint_stores:
+        store.available_bytes = available_bytes
+
+
+@pytest.mark.parametrize("fitting_count", [0, 2])
+def test_unreplayable_outputs_do_not_block_small_stores(fitting_count):
+    job = commit_dated_outputs(cluster := start_untraced_cluster(2 * fitting_count * BLOB_BYTES), BLOB_BYTES, count=8)
+    cluster.restart_node("scheduler-0")
+    cluster.run_for(10)
+
+    assert count_retained(job) == cluster.sink.evict_blobs(job) == fitting_count
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+
+
+@pytest.mark.parametrize("has_derived_output", [False, True])
+@pytest.mark.parametrize("log", ["unread", "current", "version 5"])
+def test_unreplayable_output_is_retained_once_the_stores_have_space(log, has_derived_output):
+    cluster = start_untraced_cluster(available_bytes=0)
+    lines = [make_dated("qc"), make_command("derived", ["qc"], Program(output_bytes=BLOB_BYTES))]
+    del lines[1 + has_derived_output :]
+    job = cluster.submit_job([*lines, make_wide_consumer(lines[-1]["id"])])
+    wait_for_commit(cluster, job["qc"])
+    cluster.can_shift_clock = True
+    cluster.run_for(5)
+    if log == "version 5":
+        job.logs[0][:] = [replace(batch, unreplayable=None) for batch in job.logs[0]]
+    if log != "unread":
+        cluster.restart_node("scheduler-0")
+    set_available_bytes(cluster, 100 * BLOB_BYTES)
+    cluster.run_for(15)
+
+    assert count_retained(job) == 1
+    finish_on_new_workers(cluster, job)

@@ -246,10 +246,12 @@ def test_outputs_beyond_the_rate_limit_are_copied_when_their_day_ends():
     finish_on_new_workers(cluster, job)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no clock restores a stamp that was lost before its copy")
 @pytest.mark.parametrize(("output_bytes", "delay_s"), [(BLOB_BYTES, 0), (10 << 30, 30)], ids=["at once", "backlog"])
 def test_output_with_an_unnoticed_date_survives_any_loss_of_workers(output_bytes, delay_s):
-    job = commit_dated_outputs(cluster := start_cluster(), output_bytes, count=4)
+    """No recomputation restores these outputs. test_original_clock.py has the commands whose clock can be shifted."""
+    cluster = start_cluster()
+    cluster.can_shift_clock = False
+    job = commit_dated_outputs(cluster, output_bytes, count=4)
     cluster.run_for(delay_s)
     finish_on_new_workers(cluster, job)
 

@@ -67,6 +67,7 @@ class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
     logs_digest: bytes = b""  # In a stored batch: the blob with both streams. See command_logs.py.
     logs_index: int = 0
     started_at: float = 0  # Unix time on the worker. A stored batch has it in start_times instead.
+    is_unreplayable: bool = False  # A recomputation could not be shown the date that this execution saw.
 
 
 Commands = dict[int, CommandRecord]
@@ -144,6 +145,7 @@ class CommitBatch(Struct):
     launches: Launches | None = None
     tool_sets: ToolSets = {}  # Of commands.
     start_times: list[float] = []  # A column of CommandRecord.started_at. Empty without commands, and in version 4.
+    unreplayable: list[int] | None = None  # The tasks with CommandRecord.is_unreplayable. Unknown up to version 5.
 
     def list_executed_attempts(self) -> list[int]:
         """Return the number of each task's attempt in the job that executed it."""

@@ -52,8 +52,9 @@ class Frontier:
     def release_attempts(self, candidates: list[int]) -> None:
         """Advance the frontier from audited tasks and committed remote inputs."""
         if verified := self._tasks.advance_frontier(candidates, self._select_released):
-            self._commits.add_verified(self._attempts.close_attempts(verified))
+            self._commits.add_verified(attempts := self._attempts.close_attempts(verified))
             self._retention.add_verified(verified)
+            self._retention.add_unreplayable(attempts)
         while self._rejected:
             attempt = self._rejected.pop()
             task = self._tasks.get_task(attempt.vertex)
@@ -100,7 +101,7 @@ class Frontier:
             return bool(attempt.reused_from) or self._publisher.ensure_stored(attempt)
         if not self._outputs.is_published(vertex):
             has_consumers = self._outputs.reference_counts[vertex] > 1  # Its pending commit is one reference.
-            is_reproducible = self._steps.get_step(vertex).is_reproducible
+            is_reproducible = self._steps.get_step(vertex).is_reproducible and not attempt.is_unreplayable
             needs_retention = has_consumers and not (attempt.reused_from or is_reproducible)
             if needs_retention and self._retention.defer_until_space_is_known(attempt):
                 return False

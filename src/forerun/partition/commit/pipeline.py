@@ -278,6 +278,7 @@ class CommitPipeline:
             commands=commands,
             tool_sets=tool_sets,
             start_times=[each.command.started_at if each.command else 0 for each in attempts] if commands else [],
+            unreplayable=[task for task, record in commands.items() if record.is_unreplayable],
             reused_from=reused_from,
             unreproducible_steps=self._steps.describe_unreproducible(),
             original_attempts={

@@ -8,6 +8,7 @@ import numpy as np
 
 from forerun.job.format.graph import COMMAND_FLAG, PUBLISH_FLAG
 from forerun.lineage.tasks import COMMITTED, VERIFIED, TaskTable
+from forerun.outputs import FileSet
 from forerun.partition.checkpoints.policy import MAX_AWAITED_FAILURES
 from forerun.partition.checkpoints.table import CheckpointTable
 from forerun.partition.commit.freeing import RetainedOutputs
@@ -32,7 +33,10 @@ REFUSAL_DURATION_S = 5.0  # Nothing is admitted for this long after the stores h
 
 
 class OutputRetention:
-    """A *pass* tries once to copy each pending output. If one was released, its consumers take its place."""
+    """A *pass* tries once to copy each pending output. If one was released, its consumers take its place.
+
+    The output of an unreplayable execution is not pinned. Most hold no date, and must not keep a result from its space.
+    """
 
     def __init__(
         self,
@@ -75,6 +79,9 @@ class OutputRetention:
         for vertex in self._reused:
             retained.pin_output(vertex)
         self._pending = {vertex for vertex in self._reused if outputs.unpublished_bytes[vertex]}
+        self._unpinned: set[int] = set()  # Those that became pending only because of an unreplayable execution.
+        for batch in batches if self.has_commands else ():
+            self._add_unpinned(_list_unreplayable_blobs(batch, tasks))
         self._moving: set[int] = set()  # Admitted outputs whose workers are about to give them up.
         self._failed_move_counts = Counter[int]()
         self._has_evictions = False  # A checkpoint may then be an only copy, which a move must not displace.
@@ -179,7 +186,7 @@ class OutputRetention:
         """Free space for the verified results with these vertices, once they have lacked it for a while.
 
         Only their commits would free anything. An output may go if two workers hold it, or only those results read it.
-        One that was reused, or is of a marked step, goes last, and only if a result then fits.
+        One that is reused, unreplayable or of a marked step goes last, and only if a result then fits.
         """
         outputs, tasks = self._outputs, self._tasks
         available_bytes = self._checkpoints.query_available_bytes() if results else None
@@ -200,7 +207,8 @@ class OutputRetention:
                 sizes[vertex] = blob.size
 
         def is_recomputable(vertex: int) -> bool:
-            return vertex not in self._reused and self._steps.get_step(vertex).is_reproducible
+            is_reproducible = self._steps.get_step(vertex).is_reproducible
+            return not (vertex in self._reused or vertex in self._unpinned) and is_reproducible
 
         shortages = outputs.unpublished_bytes[results] - (available_bytes or 0)
         unblocks_result = ((shortages > 0) & (shortages <= sum(sizes.values()))).any()
@@ -238,12 +246,25 @@ class OutputRetention:
             ):
                 self._pending.add(vertex)
 
+    def add_unreplayable(self, verified: list[Attempt]) -> None:
+        """If the stores had no space for the output of an unreplayable execution, retain it as soon as they have."""
+        for attempt in verified if self.has_commands else ():
+            if attempt.is_unreplayable and not attempt.reused_from:
+                is_published = self._tasks.flags[vertex := attempt.vertex] & PUBLISH_FLAG
+                if self._outputs.find_blob(vertex) and not (is_published or self._is_unread(vertex)):
+                    self._add_unpinned([vertex])
+
+    def _add_unpinned(self, vertices: list[int]) -> None:
+        self._unpinned.update(vertex for vertex in vertices if vertex not in self._pending)
+        self._pending.update(vertex for vertex in vertices if not self._outputs.is_published(vertex))
+
     def start_batch(self) -> None:
         if new_indices := self._steps.unreproducible_indices[self._visited_step_count :]:
             self._visited_step_count += len(new_indices)
             states = np.frombuffer(self._tasks.states, np.uint8, self._tasks.task_count)
             is_selected = np.isin(states, (VERIFIED, COMMITTED)) & np.isin(self._steps.indices, new_indices)
-            self._pending.update(np.flatnonzero(is_selected).tolist())
+            self._pending.update(vertices := np.flatnonzero(is_selected).tolist())
+            self._unpinned.difference_update(vertices)
             self._queue, self.delays_commits = sorted(self._pending), True
         if self._in_flight or not (self._pending or self._moving or self.delays_commits):
             return
@@ -297,7 +318,7 @@ class OutputRetention:
         while self._queue and blob_count < MAX_PUBLICATION_BLOBS and byte_count < MAX_PUBLICATION_BYTES:
             if (vertex := self._queue.pop()) not in self._pending:
                 continue
-            if blob := outputs.find_blob(vertex):
+            if (blob := outputs.find_blob(vertex)) and vertex not in self._unpinned:
                 self._retained.pin_output(vertex)
             if outputs.is_published(vertex):
                 self._pending.remove(vertex)
@@ -322,13 +343,31 @@ class OutputRetention:
 
     def _replace_by_consumers(self, vertex: int) -> None:
         self._pending.remove(vertex)
-        if self._exports.is_exported[vertex]:
+        if self._exports.is_exported[vertex] and vertex not in self._unpinned:
             self.released_exports.append(self._tasks.get_task(vertex))
         self._add_consumers(vertex)
 
     def _add_consumers(self, vertex: int) -> None:
         """After a failover, one that was verified may run again. It then reads the output, or fails."""
-        states, candidates = self._tasks.states, set(self._tasks.get_consumers(vertex)) - self._pending
-        consumers = sorted(each for each in candidates if states[each] in (VERIFIED, COMMITTED))
-        self._pending.update(consumers)
-        self._queue += consumers
+        states = self._tasks.states
+        consumers = {each for each in self._tasks.get_consumers(vertex) if states[each] in (VERIFIED, COMMITTED)}
+        new_consumers = sorted(consumers - self._pending)
+        if vertex in self._unpinned:
+            self._unpinned.update(new_consumers)
+        else:
+            self._unpinned -= consumers
+        self._pending.update(new_consumers)
+        self._queue += new_consumers
+
+
+def _list_unreplayable_blobs(batch: CommitBatch, tasks: TaskTable) -> list[int]:
+    """Return the vertices of the intermediates that an entry executed. If it is too old to tell, all commands count."""
+    selected = set(batch.tasks if batch.unreplayable is None else batch.unreplayable)
+    selected.difference_update(*batch.reused_from.values())
+    rows = zip(batch.tasks, batch.outputs, strict=True) if selected else ()
+    files = ((task - tasks.first_task, output) for task, output in rows if task in selected and type(output) is FileSet)
+    return [
+        vertex
+        for vertex, output in files
+        if tasks.flags[vertex] & (COMMAND_FLAG | PUBLISH_FLAG) == COMMAND_FLAG and output.list_blob_digests()
+    ]

@@ -144,9 +144,17 @@ class FailureHandler:
         self._reissue_execution(attempt, RECOMPUTE)
 
     def select_start_time(self, vertex: int) -> float:
-        """Return DispatchEntry.start_time of a recomputation. If two have differed, the output may hold a date."""
-        history = self._attempts.histories.get(vertex)
-        return float(self._recovery.logged.start_times[vertex]) if history and history.mismatch_count >= 2 else 0
+        """Return DispatchEntry.start_time of a recomputation. If two have differed, the output may hold a date.
+
+        A recomputation has another speed. So the later ones start at the beginning of the original second, minute, hour
+        or day, and do not leave it even if the original ended just in time.
+        """
+        history, started_at = self._attempts.histories.get(vertex), float(self._recovery.logged.start_times[vertex])
+        if not (history and history.mismatch_count >= 2 and started_at):
+            return 0
+        second, minute, hour, day = (started_at - started_at % period_s for period_s in (1, 60, 3600, 86_400))
+        start_times = started_at, second, second + 1, minute, hour, day, second - 1
+        return start_times[(history.mismatch_count - 2) % len(start_times)]
 
     def check_reproducibility(self, verified: Attempt) -> None:
         """Count toward a command's step whether an execution of each of its failed audits had the verified output."""

@@ -77,6 +77,10 @@ class Attempt(Struct, gc=False, eq=False):
     reused_from: str = ""  # The job that ran the two executions, if it is another one.
     held_error_sites: dict[int, Site] | None = None  # By role. Placement treats a held error like a result.
 
+    @property
+    def is_unreplayable(self) -> bool:
+        return self.command is not None and self.command.is_unreplayable
+
     def discard_audit_files(self) -> None:
         assert self.audit_files is not None
         self.file_count, self.audit_files, self.audit_digest = len(self.audit_files.files), None, self.digest

@@ -102,6 +102,7 @@ class ProcessResult(NamedTuple):
     refused_bytes: int = 0  # After "disk-full": the length of a failed fallocate.
     is_over_quota: bool = False  # After "disk-full": a write failed although the disk reported free space.
     written_paths: tuple[str, ...] = ()  # For "shared-write", a subset of Launch.shared_paths.
+    can_shift_clock: bool = False  # Launch.start_time would have applied to every program of the command.
 
     @property
     def stdout_text(self) -> str:

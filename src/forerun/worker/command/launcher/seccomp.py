@@ -5,14 +5,14 @@ import os
 import struct
 from collections.abc import Iterable
 
-from forerun.worker.command.launcher.linux import PR_SET_DUMPABLE, R10, RDI, RDX, RSI
+from forerun.worker.command.launcher.linux import PR_SET_DUMPABLE, R8, R10, RDI, RDX, RSI
 
 AUDIT_ARCHITECTURES = {"x86_64": 0xC000_003E, "aarch64": 0xC000_00B7}
 _MACHINE = os.uname().machine
 IS_SUPPORTED = _MACHINE in AUDIT_ARCHITECTURES
 SECCOMP_NUMBER = 317 if _MACHINE == "x86_64" else 277
 
-_LOAD, _JUMP_IF_EQUAL, RETURN = 0x20, 0x15, 0x06
+_LOAD, _AND, _JUMP_IF_EQUAL, RETURN = 0x20, 0x54, 0x15, 0x06
 _ALLOW, NOTIFY, _ERRNO = 0x7FFF_0000, 0x7FC0_0000, 0x0005_0000
 _REFUSE = _ERRNO | errno.ENOSYS
 _NUMBER_OFFSET, _ARCHITECTURE_OFFSET = 0, 4  # In struct seccomp_data.
@@ -79,10 +79,17 @@ I386_CALLS = {
 }
 RENAMING_CALLS = (82, 264, 316)  # rename, renameat, renameat2.
 # These may free disk space: truncate, ftruncate, rmdir, creat, unlink, unlinkat, fallocate, and an open with O_TRUNC.
-GETTIMEOFDAY, TIME, CLOCK_GETTIME = 96, 201, 228
-_REAL_TIME_CLOCKS = (0, 5)  # CLOCK_REALTIME, CLOCK_REALTIME_COARSE.
 FALLOCATE = 285
 FREEING_CALLS = (76, 77, 84, 85, 87, 263, FALLOCATE, *RENAMING_CALLS)
+GETTIMEOFDAY, TIME, CLOCK_GETTIME = 96, 201, 228
+_REAL_TIME_CLOCKS = (0, 5)  # CLOCK_REALTIME, CLOCK_REALTIME_COARSE.
+FUTEX, FUTEX_WAITV, FUTEX_WAIT, CLOCK_NANOSLEEP, TIMER_SETTIME, TIMERFD_SETTIME = 202, 449, 455, 230, 223, 286
+FUTEX_LOCK_PI, FUTEX_OPERATION_MASK, FUTEX_CLOCK_REALTIME = 6, 0x7F, 0x100
+# By number, the register with the address of the call's timeout. 242 and 243 are mq_timedsend and mq_timedreceive.
+DEADLINE_REGISTERS = {FUTEX: R10, FUTEX_WAITV: R10, FUTEX_WAIT: R8, 242: R8, 243: R8}
+DEADLINE_REGISTERS |= dict.fromkeys((CLOCK_NANOSLEEP, TIMER_SETTIME, TIMERFD_SETTIME), RDX)
+STATX = 332
+STATUS_REGISTERS = {4: RSI, 5: RSI, 6: RSI, 262: RDX, STATX: R8}  # The results of stat, fstat, lstat and newfstatat.
 PIDFD_SEND_SIGNAL = 424
 SIGNALLING_CALLS = (62, 129, PIDFD_SEND_SIGNAL)  # kill, rt_sigqueueinfo. Any thread of the target may take the signal.
 WRITING_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
@@ -159,13 +166,17 @@ def _build_dumpable_filter() -> bytes:
 
 
 def build_clock_filter() -> bytes:
-    """It stops the calls that read the time of day."""
+    """It stops the calls that read the time of day or a file's times, and those that may have an absolute deadline."""
     allow, trace = (RETURN, 0, 0, _ALLOW), (RETURN, 0, 0, TRACE)
+    calls = sorted({GETTIMEOFDAY, TIME, *STATUS_REGISTERS, *DEADLINE_REGISTERS} - {FUTEX})
     return _encode_instructions(
         [
             *((_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, AUDIT_ARCHITECTURES["x86_64"]), allow),
             (_LOAD, 0, 0, _NUMBER_OFFSET),
-            *((_JUMP_IF_EQUAL, 0, 1, GETTIMEOFDAY), trace, (_JUMP_IF_EQUAL, 0, 1, TIME), trace),
+            *(each for number in calls for each in ((_JUMP_IF_EQUAL, 0, 1, number), trace)),
+            *((_JUMP_IF_EQUAL, 0, 6, FUTEX), (_LOAD, 0, 0, _ARGUMENT_OFFSETS[RSI])),
+            *((_JUMP_IF_SET, 2, 0, FUTEX_CLOCK_REALTIME), (_AND, 0, 0, FUTEX_OPERATION_MASK)),
+            *((_JUMP_IF_EQUAL, 0, 1, FUTEX_LOCK_PI), trace, allow),
             *((_JUMP_IF_EQUAL, 1, 0, CLOCK_GETTIME), allow, (_LOAD, 0, 0, _ARGUMENT_OFFSETS[RDI])),
             *(each for clock in _REAL_TIME_CLOCKS for each in ((_JUMP_IF_EQUAL, 0, 1, clock), trace)),
             allow,

@@ -128,6 +128,7 @@ class Supervisor:
             refused_bytes=self._disk.refused_bytes,
             is_over_quota=self._disk.is_over_quota,
             written_paths=tuple(self._shared_writes.written_paths),
+            can_shift_clock=self._tracer.can_shift_clock,
         )
 
     def end_if_stalled(self, is_cancelled: bool) -> ProcessResult | None:

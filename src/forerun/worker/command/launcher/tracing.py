@@ -30,6 +30,7 @@ class Tracer:
 
     def __init__(self, launch: Launch, disk: DiskMonitor) -> None:
         """disk is checked before each call that may free space. If it is full, the thread stays stopped."""
+        self.can_shift_clock = bool(launch.mounts) and seccomp.CAN_TRACE  # As in ProcessResult.
         self._records_paths = bool(launch.traced_roots)
         self._disk = disk
         self._start_time = launch.start_time if launch.mounts else 0
@@ -68,6 +69,7 @@ class Tracer:
                 os.write(start_writer, b"x")
                 self._error_fd = status_reader
         if self._error_fd is None:
+            self.can_shift_clock = False
             os.kill(pid, signal.SIGKILL)
             os.waitpid(pid, 0)
             os.close(status_reader)
@@ -95,6 +97,8 @@ class Tracer:
         self._interrupted_calls.forget_thread(pid)
         self._renames.forget_thread(pid)
         self._masks.forget_thread(pid)
+        if self._clock:
+            self._clock.forget_thread(pid)
         self._allocating_threads.discard(pid)
         self._deferred_stops.pop(pid, None)
         self._finish_signal(pid)
@@ -116,6 +120,8 @@ class Tracer:
                 self._renames.finish_call(pid)
             elif signal_number == _SYSCALL_STOP and pid in self._allocating_threads:
                 self._finish_allocation(pid)
+            elif signal_number == _SYSCALL_STOP and self._clock and pid in self._clock:
+                self._clock.finish_call(pid)
             elif signal_number == _SYSCALL_STOP:
                 request = _SYSCALL if self._interrupted_calls.continue_transfer(pid) else _CONTINUE
             elif event == _EVENT_SECCOMP and pid in self._interrupted_calls:
@@ -137,8 +143,11 @@ class Tracer:
                     request = _SYSCALL if self._masks.start_call(pid, registers) else _CONTINUE
                     if self._records_paths:
                         self._recorder.record_call(pid, registers)
+                    if self._clock and self._clock.start_call(pid, registers):
+                        request = _SYSCALL
             elif event == _EVENT_EXEC:
                 self._forget_calls(pid)
+                self.can_shift_clock &= linux.is_native_call(linux.read_registers(pid))
                 if self._clock:
                     self._clock.hide_vdso(pid)
                 if self._records_paths:
