@@ -154,3 +154,27 @@ async def test_entry_that_frees_blobs_is_written_into_the_reserve(tmp_path):
         await asyncio.wait_for(writer.append_batch(freed_digests=digests), APPEND_TIMEOUT_S)
 
         await wait_until(lambda: all(disk.get_free_bytes() > (RESERVE_MB + 10) * MEGABYTE for disk in disks))
+
+
+@run_async
+async def test_other_unpinned_blobs_are_repaired_after_an_eviction(tmp_path):
+    async with run_small_stores(tmp_path, 60) as (cluster, disks):
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        (kept,) = await append_blobs(cluster, writer, [9 * MEGABYTE], 0)
+        (evicted,) = await append_blobs(cluster, writer, [18 * MEGABYTE], 0)
+
+        def count_copies(digest):
+            return sum(any(disk.root.rglob(digest.hex())) for disk in disks)
+
+        await wait_until(lambda: count_copies(kept) == count_copies(evicted) == 3)
+        await cluster.client.cancel_job("job")
+        await cluster.client._pool.links["store-0"].call(CheckSpace(42 * MEGABYTE), None)
+        await cluster.kill_stores("store-0")
+        for path in list(disks[0].root.rglob(kept.hex())):
+            path.unlink()
+
+        cluster.start_nodes("store-0")
+        await cluster.wait_until_ready()
+
+        await wait_until(lambda: count_copies(kept) == 3)
+        assert count_copies(evicted) == 2

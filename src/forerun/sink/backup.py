@@ -21,7 +21,7 @@ from forerun.sink.backup_directory import (
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import build_eviction_marker
+from forerun.sink.retained import map_eviction_markers
 
 _BLOBS_PER_FLUSH = 1000
 
@@ -114,7 +114,8 @@ class _BackupWriter:
             await self._copy_blobs(list_direct_digests(job, entries))
             retained = await asyncio.to_thread(directory.load_retained_blobs, image.assignment.job, logs)
             if failure and retained.partitions.keys() >= set(failure.digests):
-                if not (all(map(retained.is_evictable, failure.digests)) and await self._copy_eviction_marker(job)):
+                are_evictable = all(map(retained.is_evictable, failure.digests))
+                if not (are_evictable and await self._copy_eviction_markers(job, failure.digests)):
                     raise failure
                 evicted.update(failure.digests)
             try:
@@ -126,10 +127,10 @@ class _BackupWriter:
         segments = [await asyncio.to_thread(self._write_segments, log) for log in logs]
         return directory.write_blob(SAVED_JOB_FORMAT.encode(SavedJob(image, segments)))
 
-    async def _copy_eviction_marker(self, job: JobRecord) -> bool:
-        """Returns False if no store has it."""
+    async def _copy_eviction_markers(self, job: JobRecord, digests: Collection[bytes]) -> bool:
+        """Returns False if no store has the marker of one of digests."""
         with suppress(BlobUnavailableError):
-            await self._copy_blobs(build_eviction_marker(job))
+            await self._copy_blobs(map_eviction_markers(job, digests))
             return True
         return False
 

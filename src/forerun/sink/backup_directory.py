@@ -17,7 +17,7 @@ from forerun.locks import hold_lock_file
 from forerun.sink.formats import SEGMENT_FORMAT, decode_published_list
 from forerun.sink.protocol import JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import RetainedBlobs, build_eviction_marker
+from forerun.sink.retained import RetainedBlobs, map_eviction_markers
 
 _CHECKSUM_BYTES = 32
 _STAGING_PREFIX = ".unflushed-"
@@ -149,12 +149,10 @@ class BackupDirectory:
         digests = {segment.digest for segments in saved.segments for segment in segments}
         entries = [entry for log in logs for entry in log]
         digests |= list_direct_digests(job, entries) | self.list_indirect_digests(job, entries)
-        retained, (marker,) = self.load_retained_blobs(job, logs), build_eviction_marker(job)
-        evicted = set()
-        if retained.partitions and self.get_path(marker).exists():
-            digests.add(marker)
-            evicted = {each for each in retained.list_evictable() if not self.get_path(each).exists()}
-        digests |= retained.partitions.keys() - evicted
+        retained = self.load_retained_blobs(job, logs)
+        absent = (each for each in retained.list_evictable() if not self.get_path(each).exists())
+        evicted = {key: each for key, each in map_eviction_markers(job, absent).items() if self.get_path(key).exists()}
+        digests |= evicted.keys() | (retained.partitions.keys() - evicted.values())
         return saved, {each: self.check_blob(each) for each in digests}
 
     def _read_blob(self, digest: bytes) -> bytes:

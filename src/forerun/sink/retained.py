@@ -1,6 +1,6 @@
 """Derives the blobs that a job retains from the published lists of its logs."""
 
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from hashlib import sha256
 
 from forerun.concurrency import split_batches
@@ -15,13 +15,17 @@ LogLoader = Callable[[JobRecord, Mapping[int, int]], Awaitable[dict[int, list[Lo
 LISTS_PER_READ = 256
 
 
-def build_eviction_marker(job: JobRecord) -> dict[bytes, bytes]:
-    """Return, by digest, the blob that a store writes before its first eviction for job.
+def build_eviction_marker(job: JobRecord, digest: bytes) -> bytes:
+    """Return the blob that a store writes before it evicts job's blob with digest.
 
     Without it, a missing evictable blob is lost. It does not depend on job.key, which `restore` changes.
     """
-    data = f"evicted {job.submitted_at:f} {job.id}".encode()
-    return {sha256(data).digest(): data}
+    return f"evicted {job.submitted_at:f} {job.id}".encode() + digest
+
+
+def map_eviction_markers(job: JobRecord, digests: Iterable[bytes]) -> dict[bytes, bytes]:
+    """Return digests by the digest of their eviction markers."""
+    return {sha256(build_eviction_marker(job, digest)).digest(): digest for digest in digests}
 
 
 class RetainedBlobs:

@@ -25,7 +25,7 @@ from forerun.sink.blob_protocol import (
 )
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import RetainedBlobFollower, build_eviction_marker
+from forerun.sink.retained import RetainedBlobFollower, build_eviction_marker, map_eviction_markers
 from forerun.store.catalog import Catalog, RetainedJob
 from forerun.store.collection import Collector
 from forerun.store.disk.layout import ROOT_BUCKET
@@ -44,6 +44,7 @@ SCRUB_INTERVAL_S = 24 * 3600.0
 _CONCURRENT_JOBS = 4
 _SCRUB_DUTY_CYCLE = 0.1
 _SCRUB_PAUSE_PER_JOB_S = 1e-4  # After each job, for each retained one: the longer a pass, the less CPU it uses.
+_MAX_EVICTION_BATCH_BLOBS = 16_384  # Their markers fit the reserve.
 _SCRUB_BATCH_BLOBS = 256
 _CATCH_UP_RETRY_INTERVAL_S = 0.25
 
@@ -172,10 +173,13 @@ class Maintenance:
         async with self._replica.open_bucket(get_retained_bucket(bucket)), self._fence_retained_bucket(bucket):
             if not (await retained.apply_new_entries(job) and (evicted := set(filter(retained.is_evictable, digests)))):
                 return
-            if not await self._has_eviction_marker(job):
-                await self._storage.write_into_reserve(get_retained_bucket(bucket), build_eviction_marker(job))
-            for name in (get_retained_bucket(bucket), get_staging_bucket(bucket)):
-                await self._storage.delete_blobs(name, evicted)
+            for batch in split_batches(evicted, _MAX_EVICTION_BATCH_BLOBS):
+                markers = {
+                    key: build_eviction_marker(job, digest) for key, digest in map_eviction_markers(job, batch).items()
+                }
+                await self._storage.write_into_reserve(get_retained_bucket(bucket), markers)
+                for name in (get_retained_bucket(bucket), get_staging_bucket(bucket)):
+                    await self._storage.delete_blobs(name, set(batch))
 
     @asynccontextmanager
     async def _fence_retained_bucket(self, result_bucket: str) -> AsyncIterator[None]:
@@ -186,16 +190,15 @@ class Maintenance:
                     await self._renew_incarnation()
                 yield
 
-    async def _has_eviction_marker(self, job: JobRecord) -> bool:
-        bucket = get_retained_bucket(get_result_bucket(job))
-        return not await self._storage.find_missing_digests(bucket, build_eviction_marker(job))
-
     async def _exclude_evicted(
         self, job: JobRecord, cursor: ReferenceCursor, bucket: str, missing: list[bytes]
     ) -> list[bytes]:
-        if missing and bucket != get_owning_bucket(bucket) and await self._has_eviction_marker(job):
-            return [digest for digest in missing if not cursor.retained.is_evictable(digest)]
-        return missing
+        if not missing or bucket == get_owning_bucket(bucket):
+            return missing
+        markers = map_eviction_markers(job, filter(cursor.retained.is_evictable, missing))
+        absent_markers = await self._storage.find_missing_digests(get_retained_bucket(get_result_bucket(job)), markers)
+        evicted = {markers[key] for key in markers.keys() - absent_markers}
+        return [digest for digest in missing if digest not in evicted]
 
     async def _wait_for_collection_request(self, timeout_s: float) -> bool:
         with suppress(TimeoutError):
@@ -337,7 +340,8 @@ class Maintenance:
             return set()
         lost = await self._replica.pull_blobs(bucket, dict.fromkeys(missing, ()), is_repair=True)
         if lost and bucket != get_owning_bucket(bucket):  # The other stores may have evicted them.
-            await self._replica.pull_blobs(bucket, dict.fromkeys(build_eviction_marker(job), ()), is_repair=True)
+            markers = map_eviction_markers(job, filter(cursor.retained.is_evictable, lost))
+            await self._replica.pull_blobs(bucket, dict.fromkeys(markers, ()), is_repair=True)
             lost = await self._exclude_evicted(job, cursor, bucket, lost)
         if lost and await self._rescan_if_due(job, bucket):
             lost = list(await self._storage.verify_blobs(bucket, lost))
