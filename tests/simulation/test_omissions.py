@@ -543,3 +543,24 @@ def test_retries_wait_for_the_untried_workers_of_a_domain():
         worker.executor.missing_versions = {1}
 
     finish_job(cluster, cluster.submit_job(make_samples(24)))
+
+
+@pytest.mark.parametrize("hung_role", [PRIMARY, AUDIT])
+def test_unlogged_success_at_a_cancellation_prevents_an_omission_after_retry(hung_role):
+    cluster = start_cluster(make_workers(2), tick_interval_s=0.1)
+    script_executions(cluster, {hung_role: [HANG]})
+    sample = make_command("call", [], Program(duration_s=5))
+    job = cluster.submit_job([sample, make_synthetic("cohort", ["call"], max_failed_inputs=1)])
+    cluster.run_for(4)
+    for scheduler in cluster.list_schedulers():
+        scheduler.append_batch = lambda *_: cluster.sink.cancel_job(job)  # It precedes the entry with the success.
+    cluster.run_for(7)
+    assert job.record.state == "cancelled" and not any(batch.successes for batch in job.logs[0])
+    for scheduler in cluster.list_schedulers():
+        del scheduler.append_batch
+    job["call"].program = Program(Behavior.ALWAYS_FAILS, exit_status=65, is_command=True)
+    cluster.sink.retry_job(job)
+
+    cluster.run_until(lambda: not job.is_running)
+
+    assert job.get_failures().get("cohort") == NOT_OMISSIBLE_MESSAGE

@@ -68,6 +68,7 @@ def set_available_bytes(cluster, available_bytes):
 @pytest.mark.parametrize("fitting_count", [0, 2])
 def test_unreplayable_outputs_do_not_block_small_stores(fitting_count):
     job = commit_dated_outputs(cluster := start_untraced_cluster(2 * fitting_count * BLOB_BYTES), BLOB_BYTES, count=8)
+    set_available_bytes(cluster, fitting_count * BLOB_BYTES)  # The simulated stores do not subtract what they retain.
     cluster.restart_node("scheduler-0")
     cluster.run_for(10)
 

@@ -382,6 +382,7 @@ class Inventory(Message):
     replicas: list[tuple[int, bytes, bool]] = []  # (task index, output digest, whether every blob is present)
     revoked: list[int] = []  # Attempt ids of the job.
     started_count: int = 0  # Executions that ended while the partition had no connected owner.
+    successes: list[tuple[int, bytes]] = []  # As in CommitBatch, for the results that the end of a run discarded.
 
 
 class Replicated(Message):

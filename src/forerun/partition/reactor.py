@@ -296,6 +296,10 @@ class PartitionReactor:
         parts.statistics.count_adoption(len(adopted), result_count, parts.commits.committed_count)
         parts.adoption.check_inputs(vertices)
 
+    def add_reported_successes(self, successes: list[tuple[int, bytes]]) -> None:
+        if self._may_omit_inputs:
+            self.parts.rollbacks.add_reported_successes(successes)
+
     def check_late_inventory(self, inventory: Inventory, now: float) -> None:
         """Check the inputs of the executions of adopted attempts, before they are applied."""
         for entry in inventory.entries:

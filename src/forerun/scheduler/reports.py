@@ -110,6 +110,7 @@ def apply_inventory(
     """Reconcile the partition with the worker. Returns the number of results that were refused as superseded."""
     executions, reactor, name = tables.executions, partition.reactor, worker.name
     executions.confirm_executions(name, reactor.key, inventory.entries, now)
+    reactor.add_reported_successes(inventory.successes)
     results, cancelled, discarded, stale_count = [], [], [], 0
     for entry in inventory.entries:
         if attempt := reactor.find_awaiting_attempt(entry):

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from forerun.job.format.graph import COMMAND_FLAG, HUB_FLAG
 from forerun.lineage.tags import encode_hub
-from forerun.lineage.tasks import TaskTable
+from forerun.lineage.tasks import COMMITTED, TaskTable
 from forerun.messages.worker import Cause
 from forerun.outputs import combine_input_digests
 from forerun.partition.commit.pipeline import CommitPipeline
@@ -53,6 +53,14 @@ class Rollbacks:
                 success = self._tasks.get_task(attempt.vertex), attempt.input_digest
                 if self._add_success(*success):
                     self._commits.add_success(*success)
+
+    def add_reported_successes(self, successes: list[tuple[int, bytes]]) -> None:
+        """Log Inventory.successes."""
+        for task, input_digest in successes:
+            vertex = task - self._tasks.first_task
+            is_open = 0 <= vertex < self._tasks.task_count and self._tasks.states[vertex] != COMMITTED
+            if is_open and self._add_success(task, input_digest):
+                self._commits.add_success(task, input_digest)
 
     def _add_success(self, task: int, input_digest: bytes) -> bool:
         """Returns whether it is new."""

@@ -201,7 +201,8 @@ class WorkerSlots:
             entries += [execution.build_inventory_entry(now) for execution in accepted]
             replicas = [(*replica, False) for execution in accepted for replica in execution.list_input_replicas()]
             replicas += self._effects.list_replicas(key)
-            inventory = Inventory(key, definition.epoch, entries, replicas, revoked, started_count)
+            successes = self._results.list_successes(key)
+            inventory = Inventory(key, definition.epoch, entries, replicas, revoked, started_count, successes)
             self._results.add_message(scheduler, inventory)
             self._occupancy_at = -inf
             self._return_unrevoked()

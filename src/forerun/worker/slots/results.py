@@ -9,7 +9,8 @@ from operator import attrgetter
 
 from msgspec import Struct, msgpack
 
-from forerun.messages.worker import AUDIT, Failure, FromWorker, InventoryEntry, Report, Result
+from forerun.lineage.tags import TASK_MASK
+from forerun.messages.worker import AUDIT, Failure, FromWorker, InventoryEntry, PartitionKey, Report, Result
 from forerun.outputs import FileSet
 from forerun.worker.slots.effects import WorkerEffects
 from forerun.worker.slots.execution import AcceptedExecution, Selector
@@ -23,6 +24,7 @@ LONG_QUEUE_REPORT_DELAY_S = 0.22
 PROMPT_REPORT_WEIGHT = 0.25  # Few executions are queued behind one of this weight, so its end is reported at once.
 VERDICT_DELAY_FRACTION = 0.02  # A verdict may wait this fraction of its audit delay for a frame to share.
 RETAINED_END_COUNT = 1024
+MAX_ENDED_PARTITION_COUNT = 1024
 MAX_INVENTORY_RESULT_BYTES = 64 << 20
 
 _get_partition = attrgetter("partition")
@@ -67,6 +69,7 @@ class ResultTable:
         self._reports: dict[WorkerPartition, Report] = {}
         self._messages: dict[str, list[FromWorker]] = {}  # By scheduler.
         self._unreported_counts: dict[WorkerPartition, int] = {}  # Executions that ended without a connected owner.
+        self._successes: dict[PartitionKey, set[tuple[int, bytes]]] = {}  # Inventory.successes, the oldest first.
         # (ended_at, started_at, the arguments of a Selector)
         self._recent_ends: deque[tuple[float, float, WorkerPartition, int, bytes]] = deque(maxlen=RETAINED_END_COUNT)
 
@@ -116,12 +119,28 @@ class ResultTable:
     def drop_partition(self, partition: WorkerPartition) -> list[Result]:
         """Returns the results that were never reported."""
         self.flush_reports()
+        self._record_successes(partition)
         unreported = [each.result for *_, each in self._delayed if each.partition is partition]
         self._delayed = sorted(item for item in self._delayed if item[3].partition is not partition)
         self._retained = {key: each for key, each in self._retained.items() if each.partition is not partition}
         self._unreported_counts.pop(partition, None)
         self.flush_at = -inf
         return unreported
+
+    def _record_successes(self, partition: WorkerPartition) -> None:
+        """A cancelled job takes no further log entry, so its log may lack the latest results."""
+        successes = {
+            (each.result.attempt_id & TASK_MASK, each.result.input_digest)
+            for each in chain(self._retained.values(), (item[3] for item in self._delayed))
+            if each.partition is partition and each.result.command
+        }
+        if successes:
+            self._successes[partition.key] = successes | self._successes.pop(partition.key, set())
+        if len(self._successes) > MAX_ENDED_PARTITION_COUNT:
+            del self._successes[next(iter(self._successes))]
+
+    def list_successes(self, key: PartitionKey) -> list[tuple[int, bytes]]:
+        return sorted(self._successes.get(key, ()))
 
     def take_inventory(self, partition: WorkerPartition, now: float) -> tuple[list[InventoryEntry], int]:
         """Return the partition's results, and Inventory.started_count. Call flush_reports first.
