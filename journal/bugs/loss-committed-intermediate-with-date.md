@@ -55,11 +55,33 @@ The tracer removes the vDSO from each new program's auxiliary vector, and answer
 | A time namespace | It shifts only the monotonic clocks. |
 | A time zone with a large offset, or a preloaded library | The first misses `date -u` and `date +%s`, the second static programs. |
 
-**Cost.** 9 bytes in the log for each task, in entries with a command, and a ptrace stop for each read of the time in such a recomputation. There, a wait until an absolute time of day ends early. Not measured.
+**Cost.** 9 bytes in the log for each task, in entries with a command, and a ptrace stop for each read of the time in such a recomputation. Not measured.
 
-**What remains.** The clock is not restored for unconfined or untraced commands and 32-bit programs, nor in the times of files. A stamp may also come from outside, or be read so near midnight that a
-recomputation at another speed crosses it. Those rely on the copies above. A complete fix would need every output on the stores before its commit, because a commit is final.
+The first version kept the start time in the command's record, which a new owner does not load. The fault test caught that.
 
-**Tests.** `tests/faults/test_dated_outputs.py` and `tests/unit/executor/test_clock.py`. In `tests/simulation/test_unreproducible.py`: `test_output_with_an_unnoticed_date_outlives_its_workers`,
-`test_outputs_beyond_the_rate_limit_are_copied_when_their_day_ends`, and for the remainder `test_output_with_an_unnoticed_date_survives_any_loss_of_workers`, which is expected to fail.
-For reuse, `test_retry_reads_the_reused_results_that_the_log_lists_as_stored` in `test_reuse.py`. The first version kept the start time in the command's record, which a new owner does not load. The fault test caught that.
+## Then one rule for what no clock restores
+
+| Case that was left | Fix |
+| --- | --- |
+| A reused result had no start time | The reuse plan carries it, and the new job logs it again. |
+| A slower recomputation passed midnight | Later recomputations start at the beginning of the original second, minute, hour and day. |
+| Timed waits | [Their deadlines are shifted](restored-clock-expires-timed-waits.md). |
+| The time of a new file, as in gzip and tar | The tracer shifts those times in the results of `stat` and its relatives that lie within the recomputation. Such a stamp passes an audit if both executions write in one second, or if it holds only the day. |
+| Unconfined, untraced, 32-bit, or spanning midnight UTC | The worker reports the execution as *unreplayable*, and its output is retained before it commits. The log lists such tasks, so that a new owner still copies those that had no space. In an older entry, every command counts. |
+
+| Rejected unbuilt | Why |
+| --- | --- |
+| Retaining what ended close to midnight | It needs a threshold, and a machine can be slower than any. Starting at the beginning of the day needs none. |
+| Stopping the restored clock at the original's end | A program that polls the time would hang. |
+| Pinning unreplayable outputs like those of an unreproducible step | Nearly all hold no date. Every failed unconfined job would keep half of each store from other jobs' results until its deletion, and one partition could block another's. So they are admitted within the same share, but a result that lacks space evicts them. |
+
+**Cost.** A job of unconfined or untraced commands sends every needed intermediate to the stores before its commit: the second row of the first table. It was not measured again.
+Synthetic tasks and confined, traced commands copy nothing more, except those that run at midnight.
+
+**What remains.** Stores without space cannot keep an output, and the alternative to going on without the copy is a job that never ends. The output then has its two workers and perhaps a checkpoint.
+A stamp finer than a day, or a day in a time zone that the command sets, is restored only if a recomputation reads it in the same period. A reused command's inputs have the times of the new job.
+
+**Tests.** `tests/faults/test_dated_outputs.py`, `tests/unit/executor/test_clock.py` and `tests/simulation/test_original_clock.py`, whose `test_unreplayable_output_survives_beside_full_stores` is expected to fail.
+In `tests/simulation/test_unreproducible.py`: `test_output_with_an_unnoticed_date_outlives_its_workers`, `test_outputs_beyond_the_rate_limit_are_copied_when_their_day_ends` and
+`test_output_with_an_unnoticed_date_survives_any_loss_of_workers`. The simulator had no clock, so the last one's commands differ under any; they are now reported as unreplayable.
+For reuse, `test_retry_reads_the_reused_results_that_the_log_lists_as_stored` in `test_reuse.py`.

@@ -12,11 +12,13 @@ digests in memory and lost them in a failover. The second logged them only with 
 audit is retried, so a restart of the whole cluster during those retries lost it. They are now logged at the first error too, at
 about 40 bytes each. That missed `cancel`, which discards unaudited results without a rollback, so that the task could be omitted
 after `retry`. Nothing can be logged once a job is cancelled. So a job with `max_failed_inputs` logs every result of a command with the
-next entry, unless that entry commits it. This cost was not measured. A success is still lost if the job is cancelled, or its scheduler
-and its worker both die, before that entry, which normally follows within a second. No log or result shows such a success.
+next entry, unless that entry commits it. This cost was not measured. That still lost a success if the job was cancelled before that entry, which
+normally follows within a second; the simulator showed the omission. A last entry before `cancel` would race with the next result. So a worker remembers the task and input digest of the results
+that the end of a run discards, and reports them to the next owner. A success is now lost only if it is unlogged and its worker has restarted or rolled it back. No log or result shows such a success.
 
 **Tests.** `test_status_65_after_a_success_on_unverified_inputs_is_not_omitted`,
-`test_success_beside_failing_audits_outlasts_its_worker_and_scheduler` and `test_success_before_a_cancellation_prevents_an_omission_after_retry`.
+`test_success_beside_failing_audits_outlasts_its_worker_and_scheduler`, `test_success_before_a_cancellation_prevents_an_omission_after_retry` and
+`test_unlogged_success_at_a_cancellation_prevents_an_omission_after_retry`.
 
 **The original case holds, but no longer reaches this fix.** It breaks a host by changing a file in `/usr/local/share`, which tracing now pins, so the task waits
 for its tools instead of failing. A copy that differs only in naming that file `site.jsa`, which is not pinned, kept the sample with exit status 1

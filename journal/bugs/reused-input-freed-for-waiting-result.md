@@ -10,7 +10,7 @@
 
 **Cost.** Not measured. Two partitions that could fit a result only by both freeing such outputs now wait for space.
 
-**Still open.** Between the freeing and the result's commit, the input is only on workers or in a checkpoint. A reused commit has no start time, so no recomputation gets its original clock.
-Carrying that time in the reuse plan was not tried.
+Between the freeing and the result's commit, the input is only on workers or in a checkpoint. The reuse plan now carries its start time, so a recomputation gets
+[its original clock](loss-committed-intermediate-with-date.md).
 
 **Test.** `test_reused_input_is_freed_early_only_if_its_waiting_result_then_fits` in `tests/simulation/test_reuse.py`.

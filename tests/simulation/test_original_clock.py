@@ -96,3 +96,9 @@ def test_unreplayable_output_is_retained_once_the_stores_have_space(log, has_der
 
     assert count_retained(job) == 1
     finish_on_new_workers(cluster, job)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no store has space for the output")
+def test_unreplayable_output_survives_beside_full_stores():
+    job = commit_dated_outputs(cluster := start_untraced_cluster(available_bytes=0), BLOB_BYTES)
+    finish_on_new_workers(cluster, job)
