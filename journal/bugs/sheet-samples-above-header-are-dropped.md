@@ -33,6 +33,12 @@ in sorted position is now a title only if it leaves a column of paths empty, and
 So `Operator,Ann,,` above `sample,condition,fastq_1,fastq_2` may need a `#`: it cannot be told from `NTC,control,,`.
 The tests are `test_sample_with_empty_cells_above_a_sorted_header_is_refused` and `test_padded_title_is_skipped_in_any_sort_order`.
 
-**A lone id** such as `NTC,,` is now refused too, if it is one word, as wide as the rows, and the whole column of ids is sorted with it and the header. Comparing only
-leading letters, to allow for different collations, took `Samples,,` above `S1` and `S2` for a descending sort. In an unsorted sheet, that row has exactly the
-form of a title, which the format skips, so it remains a known issue. The cost is that a padded one-word title such as `Batch7,,` needs a `#` if the ids happen to sort after it. The test is `test_lone_id_above_a_sorted_header_is_refused`.
+**A lone id** such as `NTC,,` was first refused only if the whole column of ids was sorted with it and the header. Comparing only
+leading letters, to allow for different collations, took `Samples,,` above `S1` and `S2` for a descending sort. In an unsorted sheet the row was still skipped as a title.
+
+The order decides nothing there, so that test of four collations is deleted. A lone value in the sample column is now refused as ambiguous, unless the file shows a title:
+an empty row follows, it has fewer cells than every sample, it has a space or a separator that no id has, or it is a generic heading (`Samples`, `Values`). The first version lacked
+`Values`, and refused a saved variant of a real sheet with such a merged heading. A word that the list lacks costs an error message, never a sample. Rejected on paper: refusing phrases too.
+`Cohort of May,,` directly above the header is the ordinary title that the manual promises to skip, so `no template,,` above ids without spaces is skipped like it.
+The cost is that a padded one-word title such as `Cohort,,` needs a `#` or an empty row. The tests are `test_lone_id_above_a_sorted_header_is_refused` and
+`test_lone_id_typed_above_the_header_is_not_dropped`.

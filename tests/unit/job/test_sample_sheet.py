@@ -1,6 +1,5 @@
 """Sample sheets as spreadsheets save them."""
 
-from contextlib import suppress
 from unittest.mock import Mock
 
 import pytest
@@ -295,7 +294,9 @@ def test_rows_that_differ_in_an_unnamed_column_are_not_merged(read_sheet, text):
     [
         ",sample,fastq_1\n0,T1,a.fq\n1,T1,b.fq\n",
         '"","sample","lane"\n"2","T1",1\n"1","T1",2\n',
-        ",sample,lane\n45,T1,1\n46,T1,2\n",
+        ",patient,sample,lane\n45,p,T1,1\n46,p,T1,2\n",
+        ",sample,lane\n1,T1,1\n0,T1,2\n",
+        '"","sample","lane"\n"1","T1",1\n"2","T1",2\n',
         "sample,lane,\nT1,1,repeated\nT1,2,\n",
         "sample,lane,\nT1,1,a.fq\nT1,2,b.fq\n",
     ],
@@ -411,10 +412,21 @@ def test_index_of_concatenated_data_frames_is_accepted(read_sheet, rows):
     assert list_lanes(read_sheet(f",sample,lane\n{rows}")) == {"T1": ["1", "2"], "T2": ["1"], "T3": ["1", "2"]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they cannot be told from a data frame's index")
-def test_patient_numbers_in_an_unnamed_first_column_are_not_merged(read_sheet):
-    with suppress(InvalidInputError):
-        assert list_lanes(read_sheet(",sample,lane\n101,T1,1\n102,T1,2\n")) != {"T1": ["1", "2"]}
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "101,T1,1\n102,T1,2\n",
+        "1,T1,1\n2,T1,2\n",
+        '"101",T1,1\n"102",T1,2\n',
+        "0,NTC,1\n101,T1,1\n102,T1,2\n",
+        "0,T1,1\n0,N1,1\n1,T1,2\n1,N1,2\n",
+    ],
+)
+def test_patient_numbers_in_an_unnamed_first_column_are_not_merged(read_sheet, rows):
+    with pytest.raises(InvalidInputError, match=r"line \d: sample 'T1' has \(column 1\) .* list '' in varying_columns"):
+        read_sheet(f",sample,lane\n{rows}")
+
+    assert list_lanes(read_sheet(f",sample,lane\n{rows}", varying_columns=[""]))["T1"] == ["1", "2"]
 
 
 @pytest.mark.parametrize(
@@ -455,7 +467,24 @@ def test_lone_title_that_sorting_cannot_have_moved_is_skipped(read_sheet, title)
     assert [sample.id for sample in read_sheet(f"{title}\nsample,fastq_1,fastq_2\nT1,a.fq,b.fq\n")] == ["T1"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a one-word title")
-def test_lone_id_typed_above_the_header_is_not_dropped(read_sheet):
-    with suppress(InvalidInputError):
-        assert "NTC" in [sample.id for sample in read_sheet("NTC,,\nsample,fastq_1,fastq_2\nA1,a.fq,b.fq\n")]
+@pytest.mark.parametrize(
+    ("text", "column_number"),
+    [
+        ("NTC,,\nsample,fastq_1,fastq_2\nA1,a.fq,b.fq\n", 1),
+        ("H2O(2);;\n# checked\nsample;lane;fastq\nA1;1;a.fq\n", 1),
+        (",water,\npatient,sample,fastq\np,x1,a.fq\n", 2),
+        ("NTC\nsample,fastq\nA1,a.fq\nA2\n", 1),
+        ("NTC\nsample\nA1\n", 1),
+        ("no template,\nsample,fastq\nliver 1,a.fq\n", 1),
+    ],
+)
+def test_lone_id_typed_above_the_header_is_not_dropped(read_sheet, text, column_number):
+    with pytest.raises(InvalidInputError, match=rf"line 1: .* in column {column_number}, .* start the row with '#'"):
+        read_sheet(text)
+
+    assert read_sheet(f"# {text}")
+
+
+@pytest.mark.parametrize("title", ["sep=,", "SampleSheet,", "Values,", "Cohort:,", "Cohort,\n,\nSecond run of May,"])
+def test_lone_value_that_is_no_id_is_skipped(read_sheet, title):
+    assert [sample.id for sample in read_sheet(f"{title}\nsample,fastq\nA1,a.fq\n")] == ["A1"]

@@ -166,7 +166,7 @@ def _collect_unnamed_cells(columns: list[str], rows: list[Row], sample_index: in
     """Return the cells of the columns without a name, by line number. They count as repetitions of the name ""."""
     indices = {index for row in rows for index, cell in enumerate(row.cells) if cell}
     indices -= {index for index, name in enumerate(columns) if name}
-    if _has_row_index(rows, sample_index):
+    if _has_row_index(columns, rows, sample_index):
         indices.discard(0)
     names = {index: f" (column {index + 1})" for index in sorted(indices)}
     return {
@@ -174,11 +174,24 @@ def _collect_unnamed_cells(columns: list[str], rows: list[Row], sample_index: in
     }
 
 
-def _has_row_index(rows: list[Row], sample_index: int) -> bool:
-    """Return whether the first column numbers the rows, as pandas and R do, and not the samples or their patients."""
+def _has_row_index(columns: list[str], rows: list[Row], sample_index: int) -> bool:
+    """Return whether the sheet shows that its first column numbers the rows, and not the samples or their patients.
+
+    The index of a filtered data frame has arbitrary numbers, so it needs another column that identifies the patients.
+    """
     keys = [(row.cells[0], row.cells[sample_index : sample_index + 1]) for row in rows]
-    has_integers = all(re.fullmatch(r"0|[1-9]\d*", row.cells[0]) for row in rows)
-    return has_integers and all(first != second for first, second in pairwise(keys))
+    has_integers = all(re.fullmatch(r"0|[1-9]\d{0,17}", row.cells[0]) for row in rows)
+    if not has_integers or any(first == second for first, second in pairwise(keys)):
+        return False
+    if PATIENT_COLUMN in columns:
+        patient_index = columns.index(PATIENT_COLUMN)
+        if all(any(row.cells[patient_index : patient_index + 1]) for row in rows):
+            return True
+    numbers = [int(row.cells[0]) for row in rows]
+    is_concatenated = all(number in (0, previous + 1) for previous, number in pairwise([-1, *numbers]))
+    # pandas counts from 0. R counts from 1, like a list of patients, but quotes its row names.
+    start = int(0 not in numbers and all(row.lines[0].startswith('"') for row in rows))
+    return is_concatenated or sorted(numbers) == list(range(start, start + len(rows)))
 
 
 def _check_notes(rows: list[Row], sample_index: int, column_count: int) -> None:
@@ -301,6 +314,8 @@ def _check_equal(sample: Sample, column: str, alternative: str) -> None:
     try:
         _ = sample[column]
     except InvalidInputError as error:
+        if column.startswith(" "):
+            alternative = "remove the unnamed column, or "
         raise InvalidInputError(
             f"{error}; give different samples different ids. If the rows are one sample, "
             f"{alternative}list {column.partition(' ')[0]!r} in varying_columns"

@@ -9,7 +9,7 @@ from functools import cached_property
 from itertools import islice, pairwise, product, takewhile
 
 from forerun.job.format.schema import LineError, quote_value
-from forerun.job.samples.resemblance import ColumnProfiles, describe_shape, is_single_word
+from forerun.job.samples.resemblance import ColumnProfiles, describe_shape
 
 DELIMITERS = ",\t;"
 MAX_HEADER_ROW_NUMBER = 100
@@ -18,6 +18,8 @@ is_formula_error = re.compile(r"#(N/A|NV|[A-Z/0]+[!?])").fullmatch
 _match_section = re.compile(r"\[(.+)\]").fullmatch
 _is_sample_section = re.compile(r"(bclconvert_)?data").fullmatch
 _is_settings_section = re.compile(r"header|reads|manifests|\w*settings").fullmatch
+_is_table_caption = re.compile(r"sample(s|_?sheet|_?list)|data|details|values|[\W_]+").fullmatch
+_list_title_separators = re.compile(r"[\s:=/]").findall
 
 
 @dataclass(frozen=True)
@@ -89,6 +91,7 @@ def read_table(text: str, sample_column: str, known_columns: Collection[str]) ->
     _check_numbered_comments(body, data_rows)
     if data_rows:
         _check_rows_above_header(rows[:header_index], header, header.column_names.index(sample_column), data_rows)
+        _check_lone_ids(rows[:header_index], header, header.column_names.index(sample_column), data_rows)
         _check_alignment(header, data_rows)
         if delimiter == ",":
             _check_commas(data_rows)
@@ -256,7 +259,6 @@ def _check_rows_above_header(rows: list[Row], header: Row, sample_index: int, da
         has_numbered_id = any(row.cells[:-1]) and "9" in shape and shape in id_shapes
         is_title = profiles.resembles_title(row.cells, sample_index)
         is_sorted = not is_title and _is_sorted_between(row, header, data_rows, sample_index)
-        is_sorted = is_sorted or _is_sorted_lone_id(row, header, data_rows, sample_index)
         if is_sorted or has_numbered_id or (not is_lone_title and profiles.resembles_rows(row.cells, sample_index)):
             reason = f"the row resembles a sample, but precedes the header on line {header.line_number}"
             raise LineError(row.line_number, f"{reason}; move the header to the top, or start the row with '#'")
@@ -283,18 +285,25 @@ def _is_sorted_between(previous: Row, header: Row, data_rows: list[Row], sample_
     return False
 
 
-def _is_sorted_lone_id(previous: Row, header: Row, data_rows: list[Row], sample_index: int) -> bool:
-    """Return whether previous is a full-width row with only a one-word id, and the whole column of ids is sorted."""
-    if header.follows_empty_row or any(previous.cells[:-1]) or len(previous.cells) != sample_index + 1:
-        return False
-    if previous.cell_count < min(row.cell_count for row in data_rows) or not is_single_word(previous.cells[-1]):
-        return False
-    ids = ["".join(row.cells[sample_index : sample_index + 1]) for row in (previous, header, *data_rows)]
-    # Spreadsheets ignore case, and some also punctuation or compare digits as numbers.
-    folded_ids = list(map(str.casefold, ids))
-    padded_ids = [re.sub(r"\d+", lambda match: f"{len(match[0]):09}{match[0]}", each) for each in folded_ids]
-    key_lists = ids, folded_ids, padded_ids, ["".join(filter(str.isalnum, each)) for each in folded_ids]
-    return any(keys == sorted(keys, reverse=is_descending) for keys, is_descending in product(key_lists, (False, True)))
+def _check_lone_ids(rows: list[Row], header: Row, sample_index: int, data_rows: list[Row]) -> None:
+    """Refuse a row above header whose only value is in the sample column, unless the sheet shows that it is a title.
+
+    A title precedes an empty row, has fewer cells than every sample, or has a separator that no id has.
+    """
+    min_cell_count = min(row.cell_count for row in data_rows)
+    id_characters = set("".join(cell for row in data_rows for cell in row.cells[sample_index : sample_index + 1]))
+    for next_row, row in pairwise([header, *reversed(rows)]):
+        if next_row.follows_empty_row or row.starts_section:
+            return
+        *others, value = row.cells
+        if row.is_comment or any(others) or len(others) != sample_index or row.cell_count < min_cell_count:
+            continue
+        if id_characters.issuperset(_list_title_separators(value)) and not _is_table_caption(normalize_column(value)):
+            raise LineError(
+                row.line_number,
+                f"cannot tell whether {quote_value(value)} in column {sample_index + 1}, which precedes the header on "
+                f"line {header.line_number}, is a sample or a title; move it down, or start the row with '#'",
+            )
 
 
 def _check_alignment(header: Row, data_rows: list[Row]) -> None:
