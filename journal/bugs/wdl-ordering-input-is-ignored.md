@@ -46,6 +46,4 @@ The second attempt differs in 36 of its 60 seeds. The rule agreed in all of them
 In `tests/wdl/test_groups.py`: `test_unused_input_orders_calls`, `test_unused_input_orders_calls_through_sections_and_indices`,
 `test_number_for_an_ignored_runtime_key_orders_calls` and `test_sample_that_references_a_failed_expression_is_never_released`.
 
-**Still open.** `select_all` needs the value of every item. If a failed sample's item holds a value that is read from its result, a scatter over the
-selection never starts for the others. No fix was tried: a partial selection would name the groups by index instead of by sample.
-`test_failed_sample_does_not_block_a_scatter_over_select_all_of_read_values` is the expected failure.
+A scatter over `select_all` of read values [needed a fix of its own](wdl-failed-sample-blocks-selection.md).

@@ -448,7 +448,6 @@ def test_job_that_runs_committed_calls_with_other_tools_releases_no_sample(list_
     assert list(map(set, releases)) == [set(), set(), {"a"}]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="select_all needs the value of every item")
 def test_failed_sample_does_not_block_a_scatter_over_select_all_of_read_values(list_releases):
     releases = list_releases("""struct Result { String name Int n }
       workflow w {

@@ -8,10 +8,11 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cache
 from typing import Any, NamedTuple
 
-from WDL import Expr, Tree, Value
+from WDL import Expr, Tree, Type, Value
 
 from forerun.wdl.evaluation import iterate_nodes, list_items
-from forerun.wdl.ordering import SATISFIED, Prerequisites, merge_prerequisites
+from forerun.wdl.ordering import BLOCKED, SATISFIED, Prerequisites, merge_prerequisites
+from forerun.wdl.partial_collections import PARTIAL_FUNCTIONS, DerivedItem, derive_items, has_partial_items
 from forerun.wdl.values import PartialValue, PendingError, cache_by_identity, require_value
 
 Evaluate = Callable[[Expr.Base], PartialValue]
@@ -21,12 +22,26 @@ PartGetter = Callable[[Any], "Dependencies"]  # Takes an index, a key or a membe
 _ITEMWISE_FUNCTIONS = {"prefix", "suffix", "quote", "squote", "range", "length", "_add", "_sub", "min", "max"}
 
 
+class _MapKey(NamedTuple):
+    value: object
+
+
 class Dependencies(NamedTuple):
     """The prerequisites of a value."""
 
     total: Prerequisites = SATISFIED  # Of the whole value.
     common: Prerequisites = SATISFIED  # Those of total on which every item or member depends.
     get_part: PartGetter | None = None  # Returns the others of one part. May raise PendingError.
+    get_partial_item: PartGetter | None = None  # Likewise, by an index among the partial items or by a _MapKey.
+
+    def select_item(self, collection: PartialValue, key: object) -> "Dependencies":
+        """Return those of one item of collection, which is the value. key selects among its partial items, if any."""
+        return self.select_partial_item(key) if has_partial_items(collection) else self.select_part(key)
+
+    def select_partial_item(self, key: object) -> "Dependencies":
+        if self.get_partial_item is None:
+            return create_dependencies(self.total)
+        return self._replace(get_part=self.get_partial_item).select_part(key)
 
     def select_part(self, key: object) -> "Dependencies":
         try:
@@ -52,12 +67,19 @@ def merge_dependencies(operands: Sequence[Dependencies]) -> Dependencies:
         total,
         merge_prerequisites(each.common for each in operands),
         getters[0] if len(getters) == 1 else lambda key: merge_dependencies([get_part(key) for get_part in getters]),
+        lambda key: merge_dependencies([each.select_partial_item(key) for each in separable]),
     )
 
 
 def gather_dependencies(items: Sequence[Dependencies], are_samples: bool = False) -> Dependencies:
     total = merge_prerequisites((each.total for each in items), are_samples)
     return Dependencies(total, SATISFIED, lambda index: items[index] if index in range(len(items)) else Dependencies())
+
+
+def gather_partial_dependencies(items: Mapping[int, Dependencies]) -> Dependencies:
+    """items are those of the expanded iterations of a scatter over partial items, by index."""
+    blocked = create_dependencies(BLOCKED)
+    return Dependencies(BLOCKED, SATISFIED, lambda index: blocked, lambda index: items.get(index, blocked))
 
 
 def find_dependencies(
@@ -88,12 +110,19 @@ def find_dependencies(
         case Expr.Apply(function_name="select_first", arguments=[Expr.Array(items=items), *_]):
             return merge_dependencies([*map(operands[0].select_part, range(len(items))), *operands[1:]])
         case Expr.Apply(function_name="_at") if isinstance(key := evaluate(children[1]), Value.Base):
-            return operands[0].select_part(_get_key(key)).add_prerequisites(operands[1].total)
+            is_partial_map = isinstance(children[0].type, Type.Map) and has_partial_items(evaluate(children[0]))
+            if is_partial_map and isinstance(evaluate(expression), Value.Base):
+                part = create_dependencies(operands[0].select_partial_item(_MapKey(_get_key(key))).total)
+            else:
+                part = operands[0].select_part(_get_key(key))
+            return part.add_prerequisites(operands[1].total)
         case Expr.Apply(function_name=name) if name in _ITEMWISE_FUNCTIONS:
             return merged
         case Expr.Apply(function_name=name):
-            if get_part := _rearrange_parts(name, operands, cache(lambda index: evaluate(children[index]))):
-                return merged._replace(get_part=get_part)
+            evaluate_argument = cache(lambda index: evaluate(children[index]))
+            if get_part := _rearrange_parts(name, operands, evaluate_argument):
+                get_partial_item = _rearrange_partial_items(name, operands[0], evaluate_argument)
+                return merged._replace(get_part=get_part, get_partial_item=get_partial_item)
     return create_dependencies(merged.total)
 
 
@@ -172,6 +201,33 @@ def _rearrange_parts(
         case "collect_by_key" | "transpose" | "unzip":
             return cache(lambda key: gather_dependencies(list_sources(key), first.total.sample_count > 0))
     return None
+
+
+def _rearrange_partial_items(
+    function_name: str, operand: Dependencies, evaluate_argument: Callable[[int], PartialValue]
+) -> PartGetter | None:
+    """Return get_partial_item for the result of a function."""
+    if function_name not in PARTIAL_FUNCTIONS:
+        return None
+
+    @cache
+    def index_items() -> dict[object, DerivedItem]:
+        items: dict[object, DerivedItem] = {}
+        for index, item in enumerate(derive_items(function_name, evaluate_argument(0))):
+            items[index] = item
+            if function_name == "as_map" and isinstance(item.value, Value.Pair):
+                items[_MapKey(_get_key(item.value.value[0]))] = item
+        return items
+
+    def get_partial_item(key: object) -> Dependencies:
+        if key not in index_items():
+            raise PendingError
+        dependencies = operand
+        for collection, index in index_items()[key].sources:
+            dependencies = dependencies.select_item(collection, index)
+        return dependencies
+
+    return get_partial_item
 
 
 def _iterate_sources(name: str, operand: Dependencies, value: PartialValue) -> Iterable[tuple[object, Dependencies]]:

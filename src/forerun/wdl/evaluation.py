@@ -5,7 +5,7 @@ import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from functools import partial, reduce
+from functools import cache, partial, reduce
 from itertools import chain
 from pathlib import Path
 from typing import IO, cast
@@ -16,6 +16,7 @@ from WDL._util import byte_size_units
 from forerun.errors import ForerunError
 from forerun.wdl.files import RunFiles
 from forerun.wdl.manifests import iterate_referenced_outputs
+from forerun.wdl.partial_collections import PARTIAL_FUNCTIONS, PartialUses, derive_items, list_partial_items
 from forerun.wdl.paths import parse_output_path, select_match
 from forerun.wdl.references import can_embed_path
 from forerun.wdl.values import (
@@ -219,11 +220,11 @@ def coerce_to_paths(value: Value.Base) -> Value.Base:
 class Evaluator:
     """Serves one expansion. Beyond miniwdl, it indexes, measures and zips arrays of which some items are Unknown."""
 
-    def __init__(self, files: RunFiles) -> None:
-        self.files = files
+    def __init__(self, files: RunFiles, partial_uses: PartialUses) -> None:
+        self.files, self.partial_uses = files, partial_uses
         self._scopes: list[Scope] = []
         self._libraries: dict[str, _Library] = {}
-        self._map_indexes: dict[int, tuple[Value.Map, _MapIndex]] = {}  # By id, which the reference keeps unique.
+        self._map_indexes: dict[int, tuple[PartialValue, _MapIndex]] = {}  # By id, which the reference keeps unique.
         self._referring_values: dict[int, tuple[PartialValue, bool]] = {}  # Likewise.
 
     def evaluate(self, expression: Expr.Base, scope: Scope) -> PartialValue:
@@ -261,7 +262,8 @@ class Evaluator:
         def is_source(part: Expr.Base) -> bool:
             return type(part) is Expr.Ident and self.can_name_outputs(scope.get_value(part.name))
 
-        return Unknown(is_listed=not can_embed_path(expression, is_source), list_operands=lambda: [value])
+        is_listed = not can_embed_path(expression, is_source)
+        return Unknown(is_listed=is_listed, list_operands=lambda: [value], list_partial_items=value.list_partial_items)
 
     def evaluate_operand(self, expression: Expr.Base, scope: Scope) -> PartialValue:
         """Evaluate an expression that may never be reached. It publishes nothing, and a failure is Unknown."""
@@ -311,9 +313,11 @@ class Evaluator:
         name = expression.function_name if isinstance(expression, Expr.Apply) else ""
         if isinstance(expression, Expr.Apply) and name == "_at":
             return self._get_item(expression, scope)
+        item_lister = cache(partial(self._derive_items, name, expression, scope)) if name in PARTIAL_FUNCTIONS else None
         is_literal = isinstance(expression, Expr.Array | Expr.Pair | Expr.Map | Expr.Struct)
         if not is_literal and name not in ("flatten", "select_all", "select_first", "zip"):
-            return Unknown(list_operands=partial(self._list_embedded_operands, expression, scope))
+            list_operands = partial(self._list_embedded_operands, expression, scope)
+            return Unknown(list_operands=list_operands, list_partial_items=item_lister)
         parts = [self.evaluate(child, scope) for child in _list_children(expression)]
         first_items, last_items = list_items(parts[0]), list_items(parts[-1])
         if isinstance(expression, Expr.Array):
@@ -332,9 +336,17 @@ class Evaluator:
         is_listed = all(
             are_outputs_listed(part) and not any(iterate_referenced_outputs(part, self.files)) for part in parts
         )
-        return Unknown(
-            chain.from_iterable(map(iterate_outputs, parts)), is_listed=is_listed, list_operands=lambda: parts
-        )
+        outputs = chain.from_iterable(map(iterate_outputs, parts))
+        return Unknown(outputs, is_listed=is_listed, list_operands=lambda: parts, list_partial_items=item_lister)
+
+    def _derive_items(self, function_name: str, expression: Expr.Base, scope: Scope) -> list[PartialValue]:
+        operand = self.evaluate_operand(_list_children(expression)[0], scope)
+        items = [each.value for each in derive_items(function_name, operand)]
+        if function_name == "as_map":
+            keys = [_get_index_key(key) for item in items if not isinstance(key := _get_member(item, "left"), Unknown)]
+            if len(set(keys)) < len(keys):
+                return [Unknown()]  # The function fails whatever the other items are.
+        return items
 
     def _list_embedded_operands(self, expression: Expr.Base, scope: Scope) -> list[PartialValue]:
         """Return the operands whose paths the value of expression can contain."""
@@ -355,6 +367,9 @@ class Evaluator:
                 return item
         if not isinstance(container, Unknown):
             return StdLib._At(self._get_library(scope.wdl_version))._call_eager(expression, [container, key])
+        is_partial_map = container.list_partial_items and isinstance(expression.arguments[0].type, Type.Map)
+        if is_partial_map and self.partial_uses.request_use(id(expression)):
+            return self._index_map(container).get(_get_index_key(key), Unknown())
         if container.items is None:
             is_match = container.is_glob and isinstance(expression.type, Type.File)
             matches = select_match(container.outputs, key.value) if is_match else []
@@ -363,10 +378,12 @@ class Evaluator:
             raise Error.OutOfBounds(expression.arguments[1], "Array index out of bounds")
         return container.items[index]
 
-    def _index_map(self, value: Value.Map) -> _MapIndex:
+    def _index_map(self, value: Value.Map | Unknown) -> _MapIndex:
         """miniwdl searches a map linearly, which would make `map[key]` in a scatter quadratic."""
         if id(value) not in self._map_indexes:
-            self._map_indexes[id(value)] = value, {_get_index_key(key): item for key, item in value.value}
+            known_pairs = (each.value for each in list_partial_items(value) if isinstance(each, Value.Pair))
+            pairs = known_pairs if isinstance(value, Unknown) else value.value
+            self._map_indexes[id(value)] = value, {_get_index_key(key): item for key, item in pairs}
         return self._map_indexes[id(value)][1]
 
     def _is_defined(self, expression: Expr.Apply, scope: Scope) -> PartialValue:

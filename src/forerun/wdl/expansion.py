@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping, Set
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Set
 from functools import partial
 from graphlib import TopologicalSorter
 from typing import NamedTuple, TypeVar
@@ -15,14 +15,16 @@ from forerun.wdl.dependencies import (
     create_dependencies,
     find_dependencies,
     gather_dependencies,
+    gather_partial_dependencies,
     list_itemized_names,
     merge_dependencies,
 )
 from forerun.wdl.document import describe_error
 from forerun.wdl.evaluation import Evaluator, Scope, iterate_nodes, list_items
 from forerun.wdl.files import RunFiles
-from forerun.wdl.labels import LabelTable, can_name_group, format_segment
+from forerun.wdl.labels import LabelTable, can_name_group, find_names, format_segment
 from forerun.wdl.ordering import BLOCKED, SATISFIED, UNVERIFIED, Prerequisites, TaskGraph, merge_prerequisites
+from forerun.wdl.partial_collections import PartialUses, create_partial_array, has_partial_items, list_partial_items
 from forerun.wdl.paths import CallOutput, resolve_host_path
 from forerun.wdl.preconditions import can_fail
 from forerun.wdl.references import can_embed_path, can_return_reference
@@ -90,17 +92,19 @@ class Expansion:
         options: CallOptions,
         labels: LabelTable,
         added_outputs: Mapping[str, Set[CallOutput]] | None = None,
+        partial_use_keys: Set[Hashable] = frozenset(),
     ) -> None:
         """added_outputs are the paths that each task keeps besides those which its output section is known to name."""
         self._added_outputs = added_outputs or {}
-        self.evaluator = Evaluator(files)
+        self.evaluator = Evaluator(files, PartialUses(partial_use_keys))
         self.labels = labels
         self.lines: list[TaskLine] = []
         self.commands: dict[str, str] = {}  # By task id, without the script around each.
         self.errors: list[str] = []
         self.is_complete = True  # Every call has a line.
         self.gap_count = 0  # The evaluations that failed or are pending.
-        self.has_unexpanded_scatter = False  # An outermost one, which may add calls to an existing group.
+        # For each outermost scatter that lacks iterations, the only groups to which those cannot add calls.
+        self.unexpanded_scatters: list[Set[str]] = []
         self.unverified_groups: set[str] = set()  # With an unknown value whose evaluation can fail.
         self._incomplete_groups: set[str] = set()
         self._options = options
@@ -138,8 +142,8 @@ class Expansion:
 
     def list_incomplete_groups(self) -> set[str]:
         """Return the groups that have a failed expression or may lack a call."""
-        groups = {line["group"] for line in self.lines if "group" in line} if self.has_unexpanded_scatter else ()
-        return self._incomplete_groups.union(filter(self.labels.is_shareable, groups))
+        groups = set(filter(self.labels.is_shareable, {line["group"] for line in self.lines if "group" in line}))
+        return self._incomplete_groups.union(*(groups - each for each in self.unexpanded_scatters))
 
     @property
     def has_undecided_outputs(self) -> bool:
@@ -153,10 +157,13 @@ class Expansion:
             self.is_complete = False
         except (Error.RuntimeError, FileNotFoundError) as error:  # miniwdl raises the latter for None as a File.
             self.errors.append(f"{position.task_id or 'workflow'}: {describe_error(error)}")
+        self.record_gap(position)
+        return None
+
+    def record_gap(self, position: Position) -> None:
         self.gap_count += 1
         if position.group:
             self._incomplete_groups.add(position.group)
-        return None
 
     def _expand_task(self, task: Tree.Task, inputs: Values, position: Position, unused_names: Set[str]) -> Values:
         added_outputs = self._added_outputs.get(position.task_id, ())
@@ -306,6 +313,7 @@ class _WorkflowScope(Scope):
         self._task_ids: dict[str, list[str]] = {}  # Of each call that is completely expanded.
         self._iterations: dict[int, list[_WorkflowScope] | None] = {}
         self._pending_sections: set[int] = set()  # Whose one iteration only stands for the unknown ones.
+        self._partial_scatters: dict[int, list[int]] = {}  # The indices of the partial items that have iterations.
 
     def expand_node(self, node: Tree.WorkflowNode, *descendants: Tree.WorkflowNode) -> None:
         """The arguments are a NodePath. Its last node is evaluated in every iteration of the others."""
@@ -383,6 +391,8 @@ class _WorkflowScope(Scope):
         if id(node) in self._pending_sections:
             return Unknown()
         items = [iteration.get_value(name) for iteration in iterations]
+        if indices := self._partial_scatters.get(id(node)):
+            return create_partial_array(dict(zip(indices, items, strict=True)))
         return create_array(items) if isinstance(node, Tree.Scatter) else next(iter(items), Value.Null())
 
     def _evaluate_declaration(self, declaration: Tree.Decl) -> PartialValue:
@@ -412,6 +422,8 @@ class _WorkflowScope(Scope):
         items = [each.get_dependencies(name).add_prerequisites(each._position.prerequisites) for each in iterations]
         if isinstance(section, Tree.Conditional):
             return merge_dependencies(items).add_prerequisites(own.total)
+        if indices := self._partial_scatters.get(id(section)):
+            return gather_partial_dependencies(dict(zip(indices, items, strict=True))).add_prerequisites(own.common)
         gathered = gather_dependencies(items, are_samples=self._position.group is None)
         return merge_dependencies([gathered, own._replace(get_part=None)])
 
@@ -477,13 +489,13 @@ class _WorkflowScope(Scope):
                 raise PendingError
             return self._task_ids[call_name]
         assert isinstance(node, Tree.WorkflowSection)
-        if (iterations := self._get_iterations(node)) is None:
+        if (iterations := self._get_iterations(node)) is None or id(node) in self._partial_scatters:
             raise PendingError
         return [task_id for iteration in iterations for task_id in iteration._list_task_ids(call_name)]
 
-    def _record_unexpanded_node(self, node: Tree.WorkflowNode) -> None:
+    def _record_unexpanded_node(self, node: Tree.WorkflowNode, unaffected_groups: Set[str] = frozenset()) -> None:
         if self._position.group is None and _has_named_scatter(node):
-            self._expansion.has_unexpanded_scatter = True
+            self._expansion.unexpanded_scatters.append(unaffected_groups)
 
     def _get_iterations(self, section: Tree.WorkflowSection) -> "list[_WorkflowScope] | None":
         if id(section) not in self._iterations:
@@ -501,7 +513,7 @@ class _WorkflowScope(Scope):
         def create_scope(position: Position, index: int, item: PartialValue) -> _WorkflowScope:
             variables, given, prerequisites = {}, {}, dependencies.total
             if isinstance(section, Tree.Scatter):
-                part = given[section.variable] = dependencies.select_part(index)
+                part = given[section.variable] = dependencies.select_item(value, index)
                 variables[section.variable] = item
                 is_nested = any(has_type(each, (Type.Array, Type.Map)) for each in section.expr.type.parameters)
                 prerequisites = part.common if is_nested else part.total
@@ -515,11 +527,29 @@ class _WorkflowScope(Scope):
             return [create_scope(position, 0, Unknown())]
         if not isinstance(section, Tree.Scatter):
             return [create_scope(position, 0, value)] if require_value(value).value else []
-        if (items := list_items(value)) is None:
-            raise PendingError
+        items = self._index_items(section, value)
         if position.group is not None:
-            positions = [position._replace(indices=(*position.indices, index)) for index in range(len(items))]
+            positions = [position._replace(indices=(*position.indices, index)) for index in items]
         else:
             labels = self._expansion.labels.get_labels(position.step, section.workflow_node_id, section.variable, items)
             positions = [position._replace(group=label) for label in labels]
-        return list(map(create_scope, positions, range(len(items)), items))
+            if id(section) in self._partial_scatters:  # No two iterations of a scatter get one name.
+                self._record_unexpanded_node(section, {*labels, *find_names(list(items.values()))})
+        return list(map(create_scope, positions, items, items.values()))
+
+    def _index_items(self, scatter: Tree.Scatter, array: PartialValue) -> dict[int, PartialValue]:
+        """Return the items of array that get an iteration, by index, or raise PendingError."""
+        if (items := list_items(array)) is not None:
+            return dict(enumerate(items))
+        partial_uses = self._expansion.evaluator.partial_uses
+        if not (has_partial_items(array) and partial_uses.request_use((self._position.step, id(scatter)))):
+            raise PendingError
+        known_items: dict[int, PartialValue] = {
+            index: item for index, item in enumerate(list_partial_items(array)) if not isinstance(item, Unknown)
+        }
+        if not known_items:
+            raise PendingError
+        self._partial_scatters[id(scatter)] = list(known_items)
+        self._expansion.is_complete = False
+        self._expansion.record_gap(self._position)
+        return known_items

@@ -7,7 +7,7 @@ job comes from a result that this job committed, whether it was reused or execut
 import time
 import warnings
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from dataclasses import replace
 from hashlib import sha256
 from itertools import chain
@@ -64,6 +64,7 @@ class JobSeries:
         self._input_versions = InputVersions(invocation.host_paths)
         self._source_digests: set[tuple[str, str]] = set()
         self._added_outputs: defaultdict[str, set[CallOutput]] = defaultdict(set)  # By task id. It only grows.
+        self._partial_use_keys: set[Hashable] = set()
         self.job_ids: list[str] = []
         self.failures: dict[str, FailedCall] = {}  # Those of the latest job, by task id.
         self._expand_workflow(JobResults())
@@ -112,6 +113,8 @@ class JobSeries:
             if submitted is lines:
                 earlier_id, earlier_results = job_id, results
             self._expand_workflow(results)
+            while self._allow_partial_use(submitted):
+                self._expand_workflow(results)
             self._check_convergence()
         if self.job_ids:
             self._supersede_earlier_jobs(client)
@@ -120,6 +123,14 @@ class JobSeries:
     def list_unexported_jobs(self, client: Client) -> list[str]:
         """Return the jobs of interrupted invocations that this one has not continued."""
         return self._list_other_jobs(client, self._directory.unexported_job_ids)
+
+    def _allow_partial_use(self, submitted: list[TaskLine]) -> bool:
+        """If no further job would yield a value, let one more node use partial items. Returns whether there is one."""
+        key = self.expansion.evaluator.partial_uses.first_denied_key
+        if key is None or not _has_same_calls(list(self._publications.iterate_lines(self.expansion.lines)), submitted):
+            return False
+        self._partial_use_keys.add(key)
+        return True
 
     def _list_lines(self, submitted: list[TaskLine]) -> list[TaskLine]:
         """Return the next job's lines, with which no group that lacks a call or a published file can be released.
@@ -135,8 +146,7 @@ class JobSeries:
         deferred_groups = incomplete_groups | groups
         if not deferred_groups:
             return lines
-        calls = [_omit_fields(line, "group") for line in submitted if line["step"] != _UNEXPANDED_STEP]
-        if calls != [_omit_fields(line, "group") for line in lines]:
+        if not _has_same_calls(lines, submitted):
             return self._rename_groups(lines, deferred_groups)
         for group in sorted(incomplete_groups):
             message = "A call or an expression that this group needs has failed."
@@ -185,7 +195,9 @@ class JobSeries:
         target, inputs = self._invocation.target, self._invocation.inputs
         while True:
             files = self._create_files(results)
-            self.expansion = Expansion(target, inputs, files, self._options, self._labels, self._added_outputs)
+            self.expansion = Expansion(
+                target, inputs, files, self._options, self._labels, self._added_outputs, self._partial_use_keys
+            )
             if not files.uncollected_outputs:
                 break
             file_sets = dict(results.file_sets)
@@ -341,6 +353,11 @@ def _submit_with_retries(
 
 def _get_job_state(client: Client, job_id: str) -> str | None:
     return client.get_report(job_id).state if _has_job(client, job_id) else None
+
+
+def _has_same_calls(lines: list[TaskLine], submitted: list[TaskLine]) -> bool:
+    calls = [_omit_fields(line, "group") for line in submitted if line["step"] != _UNEXPANDED_STEP]
+    return calls == [_omit_fields(line, "group") for line in lines]
 
 
 def _omit_fields(line: TaskLine, *names: str) -> TaskLine:

@@ -2,7 +2,7 @@
 
 import posixpath
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from WDL import Type, Value
 
@@ -21,13 +21,14 @@ class LabelTable:
         self._indexed_scatters: set[tuple[str, str, int]] = set()  # Expanded while some items were Unknown.
         self._owners: dict[str, tuple[str, str, PartialValue | None]] = {}  # Step, scatter id and item, by segment.
 
-    def get_labels(self, step: str, scatter_id: str, variable: str, items: Sequence[PartialValue]) -> list[str]:
-        key = step, scatter_id, len(items)
-        if any(isinstance(item, Unknown) for item in items):
+    def get_labels(self, step: str, scatter_id: str, variable: str, items: Mapping[int, PartialValue]) -> list[str]:
+        """items are those of the scatter's iterations, by index."""
+        key, values = (step, scatter_id, len(items)), list(items.values())
+        if any(isinstance(item, Unknown) for item in values):
             self._indexed_scatters.add(key)
-        if key in self._indexed_scatters or not (names := _find_names(items)):
-            return [self._claim_label(f"{variable}-{index}", step, scatter_id, None) for index in range(len(items))]
-        return [self._claim_label(name, step, scatter_id, item) for name, item in zip(names, items, strict=True)]
+        if key in self._indexed_scatters or not (names := find_names(values)):
+            return [self._claim_label(f"{variable}-{index}", step, scatter_id, None) for index in items]
+        return [self._claim_label(name, step, scatter_id, item) for name, item in zip(names, values, strict=True)]
 
     def is_shareable(self, label: str) -> bool:
         """Return whether another scatter can add calls to the group."""
@@ -65,7 +66,7 @@ def format_segment(label: str) -> str:
     return _UNSAFE_CHARACTER.sub("_", label)
 
 
-def _find_names(items: Sequence[PartialValue]) -> list[str]:
+def find_names(items: Sequence[PartialValue]) -> list[str]:
     """Use the first text that tells the items apart, so that reuse survives an inserted sample; else return []."""
     for column in zip(*map(_iterate_texts, items), strict=False):
         if len(set(map(format_segment, column))) == len(column) and all(

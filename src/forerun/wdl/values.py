@@ -1,6 +1,8 @@
 """Values that may depend on results which are not committed yet."""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from functools import cache
 from itertools import cycle
 from operator import is_
 from typing import TypeVar
@@ -38,6 +40,7 @@ class Unknown:
         is_listed: bool = False,
         is_glob: bool = False,
         list_operands: "Callable[[], Iterable[PartialValue]]" = tuple,
+        list_partial_items: "PartialItemLister | None" = None,
     ) -> None:
         self.outputs = list(outputs)  # It contains each that exists. An omission only costs a further job.
         self.items = items  # Of an array whose length is known.
@@ -45,6 +48,7 @@ class Unknown:
         self.is_listed = is_listed  # Of the calls that are expanded so far, it can name no other output.
         self.is_glob = is_glob  # It is an array of the matches of outputs, with no other item.
         self.list_operands = list_operands  # The values from which it is built, except alternatives of a choice.
+        self.list_partial_items = list_partial_items  # Of a collection without items. See partial_collections.py.
 
     @property
     def is_defined(self) -> bool:
@@ -53,6 +57,7 @@ class Unknown:
 
 
 PartialValue = Value.Base | Unknown
+PartialItemLister = Callable[[], Sequence[PartialValue]]
 
 
 class PendingError(Error.RuntimeError):
@@ -97,16 +102,32 @@ def convert_parts(
     if value.members and types:
         members = {name: convert(each, types[name]) for name, each in value.members.items() if name in types}
         return Unknown(members=members)
+    list_partial_items = _convert_partial_items(value, value_type, convert)
     if not has_paths(value_type):
-        return Unknown(
-            is_listed=not (has_text(value_type) and can_contain_outputs(value)), list_operands=lambda: [value]
-        )
+        is_listed = not (has_text(value_type) and can_contain_outputs(value))
+        return Unknown(is_listed=is_listed, list_operands=lambda: [value], list_partial_items=list_partial_items)
     return Unknown(
         iterate_outputs(value),
         is_listed=are_outputs_listed(value),
         is_glob=value.is_glob,
         list_operands=value.list_operands,
+        list_partial_items=list_partial_items,
     )
+
+
+def _convert_partial_items(
+    value: Unknown, value_type: Type.Base, convert: Callable[[PartialValue, Type.Base], PartialValue]
+) -> PartialItemLister | None:
+    if (list_items := value.list_partial_items) is None or not isinstance(value_type, Type.Array | Type.Map):
+        return None
+    item_type = Type.Pair(*value_type.item_type) if isinstance(value_type, Type.Map) else value_type.item_type
+
+    def convert_item(item: PartialValue) -> PartialValue:
+        with suppress(Error.RuntimeError, FileNotFoundError):  # Only that item's sample is blocked.
+            return convert(item, item_type)
+        return Unknown()
+
+    return cache(lambda: list(map(convert_item, list_items())))
 
 
 def are_outputs_listed(value: PartialValue) -> bool:
