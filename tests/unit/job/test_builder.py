@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from enum import Enum
 from itertools import permutations, product
 from pathlib import Path
 
@@ -305,3 +306,31 @@ def test_number_before_a_redirection_reaches_the_program(tmp_path, command, expe
     job = Job()
     job.add_command("a", command, v=30)
     assert run_command(job, "a", tmp_path) == expected
+
+
+@pytest.mark.parametrize("value", ["male", 2, 0.5])
+def test_member_of_an_enum_stands_for_its_value(tmp_path, value):
+    job = Job()
+    group = job.create_group(Enum("Sample", {"FIRST": "s1"}, type=str).FIRST)
+    group.add_command("a", "printf %s {v}", v=Enum("Kind", {"MEMBER": value}, type=type(value)).MEMBER)
+    assert run_command(job, "s1/a", tmp_path) == str(value)
+
+
+@pytest.mark.parametrize(
+    ("template", "value", "expected"),
+    [
+        ("echo {{v},N}.bam", "T1,2", "T1,2.bam N.bam\n"),
+        ("echo {1..{v}}", 3, "1 2 3\n"),
+        ("[[ CD44 =~ ^(a b|{v})$ ]] || echo other", "CD4+", "other\n"),
+        ("[[ a.b =~ ^{v}$ && ! axb =~ ^{v}$ ]] && echo same", "a.b", "same\n"),
+    ],
+)
+def test_value_is_literal_in_a_brace_expansion_or_a_regular_expression(tmp_path, template, value, expected):
+    job = Job()
+    job.add_command("a", template, v=value)
+    assert run_command(job, "a", tmp_path) == expected
+
+
+def test_value_that_needs_quotes_is_refused_after_what_may_be_a_comment():
+    with pytest.raises(InvalidInputError, match="cannot quote"):
+        Job().add_command("a", "(:)# don't\necho {v}", v="a b")

@@ -133,3 +133,63 @@ def test_joined_names_are_refused_unless_wrapped_twice(has_families):
         with pytest.raises(InvalidInputError, match="one sample's data to another"):
             job.add_command("join", "tool {x} {counts}", counts=counts, max_failed_inputs=1, **values)
     job.add_command("join", "tool {x} {counts}", counts=counts, max_failed_inputs=1, x=[[names]])
+
+
+@pytest.mark.parametrize("present_count", [0, 3])
+@pytest.mark.parametrize(
+    "command",
+    [
+        "show() { printf '<%s>' {v}; }; export -f show; echo | xargs bash -c show",
+        """show() { printf '<%s>' "{v}"; }; env -i bash -c "$(declare -f show); show" """,
+        """IFS=$'\\n\\t'; printf '<%s>' "{v}" '{v}' a{v}z # last""",
+        "shopt -s extglob\nprintf '<%s>' {v} @(none); cat <<END\n$# it's\nEND",
+    ],
+)
+def test_list_expands_as_without_the_omitted_tasks(tmp_path, monkeypatch, command, present_count):
+    (tmp_path / "list").write_text("".join(f"inputs/{task_id}\n" for task_id in IDS[:present_count]))
+    monkeypatch.setenv("FORERUN_INPUT_LIST", str(tmp_path / "list"))
+    job = Job()
+    items = [(text, task) for text, task in zip(["", "~", "a\n{b,c}", "-V"], add_inputs(job), strict=True)]
+    job.add_command("actual", command, v=items, max_failed_inputs=4)
+    job.add_command("expected", command, v=items[:present_count])
+    assert run_command(job, "actual", tmp_path) == run_command(job, "expected", tmp_path)
+
+
+@pytest.mark.parametrize("repeats_normals", [False, True])
+def test_list_of_tasks_that_is_parallel_to_inputs_is_refused(repeats_normals):
+    job = Job()
+    tumors, normals = add_counts(job, "tumor"), add_counts(job, "normal")
+    inputs, command = tumors + normals * repeats_normals, "paste <(cat inputs/*/tumor/n) <(cat {normals})"
+    with pytest.raises(InvalidInputError, match="one sample's data to another"):
+        job.add_command("join", command, inputs=inputs, normals=normals, max_failed_inputs=1)
+    job.add_command("wrapped", command, inputs=inputs, normals=[[normals]], max_failed_inputs=1)
+    job.add_command("same", command, inputs=[*normals, tumors[0]], normals=normals, max_failed_inputs=1)
+
+
+@pytest.mark.parametrize(
+    ("steps", "create_items"),
+    [
+        (("lane1", "lane2"), lambda tasks: [["name", tasks]]),
+        (("lane1", "lane2"), lambda tasks: ["name", tasks]),
+        (("tumor", "normal"), lambda tasks: [tasks]),
+    ],
+)
+def test_table_with_several_tasks_in_a_row_is_refused(steps, create_items):
+    job = Job()
+    rows = [[job.create_group(name).add_command(step, "true", outputs="n") for step in steps] for name in SAMPLES]
+    with pytest.raises(InvalidInputError, match="with max_failed_inputs"):
+        job.add_command("join", "tool {v}", v=[each for row in rows for each in create_items(row)], max_failed_inputs=1)
+
+
+def test_nested_lists_of_shards_are_accepted():
+    job, steps = Job(), ["chr1", "chr2", "chrX"]
+    rows = [[job.create_group(name).add_command(step, "true", outputs="n") for step in steps] for name in SAMPLES]
+    job.add_command("shards", "tool {v}", v=rows, max_failed_inputs=1)
+    job.add_command("options", "tool {v}", v=["--cases", rows[:2], "--controls", rows[2:]], max_failed_inputs=1)
+    assert job.task_count == 14
+
+
+def test_header_in_a_tuple_is_not_wrapped():
+    job = Job()
+    with pytest.raises(InvalidInputError, match="one sample's data to another"):
+        job.add_command("a", "echo {x}; cat {v}", x=[("gene", *SAMPLES)], v=add_lanes(job), max_failed_inputs=1)

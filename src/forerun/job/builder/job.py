@@ -43,7 +43,7 @@ class TaskGroup:
     def __init__(self, state: _JobState, group: str | None) -> None:
         self._state = state
         self._group = group
-        self._prefix = "" if group is None else f"{group}/"
+        self._prefix = "" if group is None else group + "/"  # An f-string would give the name of an Enum's member.
 
     def add_command(
         self,

@@ -27,7 +27,7 @@ def render_array(name: str, words: OptionalWords) -> str:
 
 
 def render_reference(placeholder: Placeholder) -> str:
-    """Like Placeholder.quote_words, for the words of the array."""
+    """Return a bash word that expands to what Placeholder.quote_words would return for the words of the array."""
     array, quote = get_array_name(placeholder.name), placeholder.quote
     if quote is None or placeholder.format == "raw":
         raise ValueError(
@@ -35,7 +35,10 @@ def render_reference(placeholder: Placeholder) -> str:
             f"in a comment or expansion, or after a here-document or backquote; use {{{placeholder.name}:file}} or "
             "$FORERUN_INPUT_LIST"
         )
-    return f'{quote}"${{{array}[*]}}"{quote}' if quote else f'"${{{array}[@]}}"'
+    if quote:
+        return f'{shlex.quote(quote)}"$(printf %q "${{{array}[*]-}}")"{shlex.quote(quote)}'
+    # printf would turn an empty array into one empty word.
+    return f'"$(((${{#{array}[@]}})) || exit 0; printf -v text " %q" "${{{array}[@]}}"; printf %s "${{text:1}}")"'
 
 
 def get_array_name(name: str) -> str:

@@ -18,18 +18,20 @@ def check_parallel_values(
     unnamed_inputs are the ids in the keyword `inputs`, which the script can only list at run time.
     """
     task_ids = {name: list(dict.fromkeys(filter(None, each))) for name, each in conditions.items()}
+    listed_ids = {task_id for ids in task_ids.values() for task_id in ids}
+    unnamed_inputs = [task_id for task_id in unnamed_inputs if task_id not in listed_ids]
     for name, ids in [*task_ids.items(), ("inputs", unnamed_inputs)]:
         entry_count = max(len(ids), item_counts.get(name, 0))  # A list may also have files, such as a control.
         for other in words if ids and entry_count > 1 else ():
             other_ids, item_count = task_ids.get(other, []), item_counts.get(other, 0)
-            if set(ids).issubset(other_ids) or (other_ids and name == "inputs"):
+            if set(ids).issubset(other_ids):
                 continue
             if other_ids:
                 if item_count == 1:
                     continue
                 is_parallel = item_count in (len(ids), entry_count)
             else:  # It may have further entries, such as the first columns of a header.
-                is_parallel = item_count > 1 and len(words[other]) >= _count_samples(ids, groups)
+                is_parallel = item_count > 1 and len(words[other]) >= count_samples(ids, groups)
             if is_parallel or _names_most_samples(words[other], ids, groups):
                 raise ValueError(
                     f"{other}: with max_failed_inputs, {name!r} loses an omitted task while {other!r} keeps its entry, "
@@ -38,13 +40,30 @@ def check_parallel_values(
                 )
 
 
+def is_table_of_tasks(rows: list[list[str | None]]) -> bool:
+    """Return whether two rows have several tasks, and either text too or the same roles, such as tumor and normal.
+
+    A row has the task of each of its words. Ids that differ only in numbers are shards, which have no roles.
+    """
+    layouts = []
+    for row in rows:
+        if len(task_ids := list(dict.fromkeys(filter(None, row)))) < 2:
+            continue
+        id_tokens = [_split_tokens(re.sub(r"\d+", " ", task_id)) for task_id in task_ids]
+        shared_tokens = set.intersection(*id_tokens)
+        roles = tuple(frozenset(each - shared_tokens) for each in id_tokens)
+        if None in row or len(set(roles)) == len(roles):
+            layouts.append(() if None in row else roles)
+    return len(set(layouts)) < len(layouts)
+
+
 def _list_groups(task_ids: list[str], groups: Mapping[str, str | None]) -> set[str]:
     """Return the groups of task_ids if there are several, which then are the samples. Otherwise each task is one."""
     names = set(filter(None, map(groups.get, task_ids)))
     return names if len(names) > 1 else set()
 
 
-def _count_samples(task_ids: list[str], groups: Mapping[str, str | None]) -> int:
+def count_samples(task_ids: list[str], groups: Mapping[str, str | None]) -> int:
     return len(_list_groups(task_ids, groups) or task_ids)
 
 

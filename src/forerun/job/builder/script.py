@@ -3,6 +3,7 @@
 import os
 import shlex
 from collections.abc import Iterable, Mapping
+from enum import Enum
 from functools import lru_cache
 from pathlib import PurePath
 from typing import TypeGuard
@@ -16,7 +17,7 @@ from forerun.job.builder.optional_words import (
     render_array,
     render_reference,
 )
-from forerun.job.builder.parallel_values import check_parallel_values
+from forerun.job.builder.parallel_values import check_parallel_values, count_samples, is_table_of_tasks
 from forerun.job.builder.template import Placeholder, Template, match_plain_word
 from forerun.job.builder.values import File, Task, TaskPath, Value, create_source, describe_pattern_use, list_items
 from forerun.job.format.paths import INPUTS_DIRECTORY
@@ -84,7 +85,7 @@ class Script(Struct, gc=False):
             if may_omit_inputs and _is_list(value):
                 sequence = value if isinstance(value, tuple) else list_items(name, value)
                 item_counts[name] = len(sequence)
-                if len(sequence) == 1 and _is_list(sequence[0]):
+                if len(sequence) == 1 and _is_list(sequence[0]) and not isinstance(sequence[0], tuple):
                     wrapped_names.add(name)
                 conditions[name] = self._append_optional_words(items, name, sequence, is_nested=False)
             else:
@@ -96,14 +97,17 @@ class Script(Struct, gc=False):
         if self.file_words:
             self._add_files(words)
         preamble: dict[str, None] = {}
-        command = template.prefix
+        command, evaluated_prefix = template.prefix, ""
         for placeholder in template.placeholders:
-            items = words[placeholder.name]
-            if placeholder.format or conditions:
-                command += _render_placeholder(placeholder, items, conditions.get(placeholder.name, []), preamble)
+            items, item_conditions = words[placeholder.name], conditions.get(placeholder.name, [])
+            text = _render_placeholder(placeholder, items, item_conditions, preamble)
+            if placeholder.format != "file" and any(item_conditions):
+                evaluated_prefix += shlex.quote(command) + text
+                command = placeholder.suffix
             else:
-                command += placeholder.quote_words(items)
-            command += placeholder.suffix
+                command += text + placeholder.suffix
+        if evaluated_prefix:  # The words must become text of the script, because a child shell inherits no array.
+            command = f"eval {evaluated_prefix}{shlex.quote(command)}"
         return "".join([*preamble, command]) if preamble else command
 
     def _append_words(self, words: list[str], name: str, values: Iterable[Value]) -> None:
@@ -119,7 +123,7 @@ class Script(Struct, gc=False):
             elif isinstance(value, (str, int, float)):
                 if value != value:  # NaN, which stands for an empty cell in a data frame.
                     raise ValueError(f"{name}: expected text or a number; found nan")
-                words.append(str(value))
+                words.append(_format_scalar(value))
             elif isinstance(value, TaskPath):
                 self.inputs[value.task_id] = None
                 words.append(value.path)
@@ -142,18 +146,20 @@ class Script(Struct, gc=False):
             task_id = value.id if isinstance(value, Task) else value.task_id if isinstance(value, TaskPath) else None
             return [task_id] * (len(words) - start)
         items = list_items(name, value)
-        conditions = [each for item in items for each in self._append_optional_words(words, name, item, True)]
-        task_ids = set(conditions) - {None}
+        rows = [self._append_optional_words(words, name, item, True) for item in items]
+        conditions = [each for row in rows for each in row]
+        task_ids = set(filter(None, conditions))
         if len(task_ids) == 1 and (is_nested or isinstance(value, tuple)):
             return [task_ids.pop()] * len(conditions)
-        if len(task_ids) > 1 and is_nested and isinstance(value, tuple):
+        if (len(task_ids) > 1 and is_nested and isinstance(value, tuple)) or is_table_of_tasks(rows):
             raise ValueError(
-                f"{name}: with max_failed_inputs, a tuple of several tasks could lose only some of its words, which "
-                "would shift the rest; combine those tasks in one, or use a list if their positions do not matter"
+                f"{name}: with max_failed_inputs, a row or a tuple of several tasks could lose only some of its words, "
+                "which would shift the rest; combine those tasks in one, or use a flat list if positions do not matter"
             )
         has_text = any(isinstance(item, (str, int, float)) for item in items)
-        has_word_for_each_task = conditions.count(None) >= len(task_ids) > 1
-        if has_word_for_each_task or (has_text and any(isinstance(item, (Task, TaskPath)) for item in items)):
+        sample_count = count_samples(list(task_ids), self.state.groups)
+        has_word_for_each_sample = conditions.count(None) >= sample_count > 1
+        if has_word_for_each_sample or (has_text and any(isinstance(item, (Task, TaskPath)) for item in items)):
             raise ValueError(
                 f"{name}: with max_failed_inputs, it is unclear which text of this list belongs to which task; "
                 'pair them, as in [("-V", task) for task in tasks], or pass the other items as a separate value'
@@ -167,6 +173,13 @@ class Script(Struct, gc=False):
         for name, index, source in self.file_words:
             words[name][index] = file_names[source.path]
             self.files.setdefault(file_names[source.path], source)
+
+
+def _format_scalar(value: str | float) -> str:
+    """str() of a member of an Enum is its name."""
+    if isinstance(value, str):
+        return str.__str__(value)
+    return str(value.real if isinstance(value, Enum) else value)
 
 
 def _is_list(value: Value) -> TypeGuard[Iterable[Value]]:

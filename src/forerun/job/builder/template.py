@@ -15,6 +15,8 @@ _TOKEN = re.compile(
     r"""\\.|\$\{\w+\}|\$\(\(|\$[('{\[$]|\(\(|<<<|<<|(?<![^\s;&|(])\#|\bcase\b|['"`()}\n\0]""", re.DOTALL
 )
 match_plain_word = re.compile(r"[A-Za-z0-9_@%+=:,./-]+").fullmatch  # What shlex.quote returns unchanged.
+_find_operator = re.compile(r"[+,.]").search  # Plain, except in a brace expansion or a regular expression.
+_find_open_pattern = re.compile(r"(?:(?<!\$)\{\S*|\s=~\s(?:(?!\s\]\]).)*)\Z").search
 _MARKER = "\0"  # Stands for a placeholder while a script is scanned.
 _UNKNOWN = "?"
 
@@ -26,9 +28,14 @@ class Placeholder(Struct, frozen=True):
     suffix: str  # The text up to the next placeholder.
     # Where no separator can be inserted: the values that bash might read as one token with the adjacent text.
     unsafe_pattern: str | None
+    is_in_pattern: bool  # Outside quotes, in what may be a brace expansion or a regular expression.
 
     def quote_words(self, words: list[str]) -> str:
         """Return text that bash reads as exactly these words, or inside quotes as the words joined by spaces."""
+        if self.is_in_pattern:
+            return " ".join(
+                f"'{each}'" if match_plain_word(each) and _find_operator(each) else shlex.quote(each) for each in words
+            )
         if self.quote == "":
             return " ".join(words if all(map(match_plain_word, words)) else map(shlex.quote, words))
         text = " ".join(words)
@@ -73,13 +80,19 @@ def parse_template(text: str) -> Template:
             literals.append(literal)
         else:
             raise ValueError(f"unknown format in {{{name}:{format_name}}}; expected 'raw' or 'file'")
-    contexts = _find_contexts(_MARKER.join(literals))
+    contexts = _find_contexts(script := _MARKER.join(literals))
+    are_in_patterns = [
+        quote == "" and bool(_find_open_pattern(script, script.rfind("\n", 0, match.start()) + 1, match.start()))
+        for match, (quote, _) in zip(re.finditer(_MARKER, script), contexts, strict=True)
+    ]
     unsafe_patterns = [
         None if format_name == "raw" else _separate_placeholder(literals, index, *contexts[index])
         for index, (_, format_name) in enumerate(fields)
     ]
     placeholders = tuple(
-        Placeholder(name, format_name, contexts[index][0], literals[index + 1], unsafe_patterns[index])
+        Placeholder(
+            name, format_name, contexts[index][0], literals[index + 1], unsafe_patterns[index], are_in_patterns[index]
+        )
         for index, (name, format_name) in enumerate(fields)
     )
     plain_format = literals[0].replace("%", "%%") + "".join(
@@ -89,7 +102,9 @@ def parse_template(text: str) -> Template:
         literals[0],
         placeholders,
         frozenset(name for name, _ in fields),
-        None if any(each.format or each.unsafe_pattern for each in placeholders) else plain_format,
+        None
+        if any(each.format or each.unsafe_pattern or each.is_in_pattern for each in placeholders)
+        else plain_format,
         frozenset(each.name for each in placeholders if each.quote != ""),
     )
 
@@ -129,6 +144,8 @@ def _find_contexts(script: str) -> list[tuple[str | None, str]]:
             contexts.append((context.strip("(") if is_plain else None, context))
         else:
             _apply_token(stack, token)
+            if token == ")" and script.startswith("#", position) and stack[-1] in ("", "("):
+                stack.append(_UNKNOWN)  # A comment after a subshell, but part of the word after a substitution.
     return contexts + [(None, _UNKNOWN)] * (script.count(_MARKER) - len(contexts))
 
 
