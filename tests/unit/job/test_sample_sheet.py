@@ -488,3 +488,37 @@ def test_lone_id_typed_above_the_header_is_not_dropped(read_sheet, text, column_
 @pytest.mark.parametrize("title", ["sep=,", "SampleSheet,", "Values,", "Cohort:,", "Cohort,\n,\nSecond run of May,"])
 def test_lone_value_that_is_no_id_is_skipped(read_sheet, title):
     assert [sample.id for sample in read_sheet(f"{title}\nsample,fastq\nA1,a.fq\n")] == ["A1"]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        *((f"sample,lane,fastq\nA,1,a.fq\nA,{lane},a.fq\n", "line 3: .* line 2") for lane in ("01", "1.0", "L001")),
+        *((f"sample;x\nA;1\n{error};2\n", "line 3: .* spreadsheet error") for error in ("#I/T", "#¡REF!", "#YOK")),
+        ("date,sample\n2027-01-01,A\n########,B\n", "line 3: .* too narrow"),
+        ("[Data],\nsample,fastq\nA1,a.fq\n[Plate 2],\nNTC,b.fq\n", "line 4: cannot tell whether the rows below"),
+        ("[Data]\nsample,index\nA1,AC\n[Notes]\nrepeated\n[empty]\nA2,GT\n", "line 6: cannot tell whether the rows"),
+        ("#sample,tumor,normal\nA,1,2\n#sample,normal,tumor\nB,3,4\n", "line 3: .* another table"),
+        ("#sample,tumor,normal\nA,1,2\n#sample,blood,biopsy\nB,3,4\n", "line 3: .* another table"),
+        ("sample,tumor,normal\nA,1,2\n# sample,normal,tumor\nB,3,4\n", "line 3: .* another table"),
+        ("sample,tumor,normal\nA,1,2\nSample_ID,normal,tumor\nB,3,4\n", "line 3: .* another table"),
+    ],
+)
+def test_row_that_would_be_doubled_dropped_or_swapped_is_refused(read_sheet, text, expected):
+    with pytest.raises(InvalidInputError, match=expected):
+        read_sheet(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "sample,lane,fastq\nA,1,a.fq\nA,2,a.fq\nB,1,b.fq\nB,01,c.fq\nB,10,b.fq\n",
+        "sample,type\nA,control\n#C,sample\nB,control\n",
+        "ward;sample\nW1;A\n#N/B;B\n",
+        "sample,x\nA,1\n########,\n########\nB,2\n",
+        "#sample,x,y\nA,1,2\n#sample,x,y\n# the next sample, B, is new\nB,3,4\n",
+        "[Data]\nsample,index\nA,AC\nB,GT\n\n[Contact]\nSample_Project,Email\nStudy_1,ann@lab.example\n",
+    ],
+)
+def test_similar_rows_with_one_reading_are_accepted(read_sheet, text):
+    assert [sample.id for sample in read_sheet(text)] == ["A", "B"]

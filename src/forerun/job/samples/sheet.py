@@ -154,6 +154,8 @@ def read_sample_sheet(
     for sample_id, lanes in lanes_by_sample.items():
         lane_ids = _list_lane_ids(sample_id, lanes, lane_column, flowcell_columns, library_columns)
         samples.append(Sample(sample_id, [replace(lane, id=id) for lane, id in zip(lanes, lane_ids, strict=True)]))
+        if lane_column and len(lanes) > 1:
+            _check_lane_spellings(samples[-1], lane_column, [*flowcell_columns, *library_columns])
         for column in constant_columns:
             _ = samples[-1][column]  # Raises unless the rows agree.
         if len(lanes) > 1:
@@ -269,6 +271,26 @@ def _list_lane_ids(
             "or pass flowcell_column"
         )
     return lane_ids
+
+
+def _check_lane_spellings(sample: Sample, lane_column: str, key_columns: list[str]) -> None:
+    """Refuse two rows that name the same reads, and one lane in two spellings, such as 1 and L001."""
+
+    def compute_key(lane: Lane) -> tuple[str, ...]:
+        number = re.sub(r"^l(ane)?[\s_-]*(?=\d)|(?<!\d)0+(?=\d)|[.,]0+$", "", lane[lane_column].casefold())
+        reads = (
+            cell
+            for name, cell in lane.cells.items()
+            if _is_reads_column(name) or _is_location_column(name) or _is_reads_file(cell)
+        )
+        return number, *(lane[column] for column in key_columns), *reads
+
+    if repeat := _find_repeat(list(map(compute_key, sample.lanes))):
+        first, second = (sample.lanes[index] for index in repeat)
+        raise second._create_error(
+            f"lane {second.id!r} of sample {sample.id!r} repeats lane {first.id!r} on line {first.line_number} "
+            "in another spelling; remove one of the rows"
+        )
 
 
 def _find_repeat(keys: Sequence[object]) -> tuple[int, int] | None:

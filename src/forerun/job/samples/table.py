@@ -14,7 +14,8 @@ from forerun.job.samples.resemblance import ColumnProfiles, describe_shape
 DELIMITERS = ",\t;"
 MAX_HEADER_ROW_NUMBER = 100
 
-is_formula_error = re.compile(r"#(N/A|NV|[A-Z/0]+[!?])").fullmatch
+_match_formula_error = re.compile(r"#([^\W\d]/[^\W\d]|NV|YOK|HIÁNYZIK|NENÍ_K_DISPOZICI|[¡¿]?[\w/.]+[!?])").fullmatch
+_is_sample_heading = re.compile(r"(?i)#?sample[ _-]?(id|name)?").fullmatch
 _match_section = re.compile(r"\[(.+)\]").fullmatch
 _is_sample_section = re.compile(r"(bclconvert_)?data").fullmatch
 _is_settings_section = re.compile(r"header|reads|manifests|\w*settings").fullmatch
@@ -49,6 +50,11 @@ class Row:
         return [remove_comment_marker(first), *others]
 
 
+def is_formula_error(cell: str) -> bool:
+    """Spreadsheets translate the words of #N/A and #REF!, and nearly always keep their form."""
+    return bool(_match_formula_error(cell)) and cell.isupper()
+
+
 def normalize_column(name: str) -> str:
     return re.sub(r"[\s-]+", "_", name.strip().lower())
 
@@ -78,8 +84,8 @@ def read_table(text: str, sample_column: str, known_columns: Collection[str]) ->
     min_cell_count = min(len(row.cells) for row in [header, *data_rows])
     for row in body:
         _check_quotes(row, delimiter, min_cell_count)
-    for row in data_rows:
-        if _is_second_header(row, header, sample_column, known_columns):
+    for row in [*_list_commented_headers(body, header, sample_column, data_rows), *data_rows]:
+        if row.is_comment or _is_second_header(row, header, sample_column, known_columns):
             reason = f"the row repeats the header on line {header.line_number}, or starts another table"
             raise LineError(row.line_number, f"{reason}: {quote_value(row.cells)}")
         # A spreadsheet pads the header if a column of notes has no name, so empty cells count in both.
@@ -90,8 +96,11 @@ def read_table(text: str, sample_column: str, known_columns: Collection[str]) ->
             )
     _check_numbered_comments(body, data_rows)
     if data_rows:
-        _check_rows_above_header(rows[:header_index], header, header.column_names.index(sample_column), data_rows)
-        _check_lone_ids(rows[:header_index], header, header.column_names.index(sample_column), data_rows)
+        sample_index = header.column_names.index(sample_column)
+        _check_rows_above_header(rows[:header_index], header, sample_index, data_rows)
+        _check_lone_ids(rows[:header_index], header, sample_index, data_rows)
+        _check_hidden_numbers(body, data_rows)
+        _check_later_sections(rows[header_index + 1 + len(body) :], header, sample_index, data_rows)
         _check_alignment(header, data_rows)
         if delimiter == ",":
             _check_commas(data_rows)
@@ -139,7 +148,7 @@ def _find_delimiter(lines: list[str], sample_column: str) -> str:
         if _may_be_header(row, sample_column):
             return delimiter
     cells = (cell for row, _ in rows for cell in row.cells)
-    similar = next((cell for cell in cells if re.fullmatch(r"(?i)#?sample[ _-]?(id|name)?", cell)), None)
+    similar = next((cell for cell in cells if _is_sample_heading(cell)), None)
     raise LineError(
         1,
         f"expected a header with the column {sample_column!r}; found {quote_value(lines[0][:-1])}. "
@@ -193,8 +202,31 @@ def _ends_table(row: Row, header: Row) -> bool:
     section = row.section or ""
     if _is_sample_section(header.section or "") or _is_settings_section(section) or section.endswith("_data"):
         return True
+    raise _create_section_error(row)
+
+
+def _create_section_error(row: Row) -> LineError:
     reason = f"cannot tell whether the rows below {quote_value(row.cells[0])} are samples"
-    raise LineError(row.line_number, f"{reason}; remove either this row or the whole section")
+    return LineError(row.line_number, f"{reason}; remove either this row or the whole section")
+
+
+def _check_later_sections(rows: list[Row], header: Row, sample_index: int, data_rows: list[Row]) -> None:
+    """Refuse a subheading in brackets: a section unknown to Illumina that starts with a sample, not a header."""
+    starts = [
+        (heading, row)
+        for heading, row in pairwise(row for row in rows if not row.is_comment)
+        if heading.starts_section and not row.starts_section
+        if not (_is_settings_section(row.section or "") or f"_{row.section}".endswith("_data"))
+    ]
+    if not starts:
+        return
+    profiles = ColumnProfiles([row.cells for row in data_rows], header.cell_count)
+    id_shapes = {describe_shape("".join(row.cells[sample_index : sample_index + 1])) for row in data_rows}
+    for heading, row in starts:
+        if profiles.resembles_rows(row.cells, sample_index) and (
+            describe_shape(row.cells[sample_index]) in id_shapes or re.search(r"\d|\.\w", " ".join(row.cells))
+        ):
+            raise _create_section_error(heading)
 
 
 def _check_quotes(row: Row, delimiter: str, min_cell_count: int) -> None:
@@ -225,7 +257,8 @@ def _check_quotes(row: Row, delimiter: str, min_cell_count: int) -> None:
 def _is_second_header(row: Row, header: Row, sample_column: str, known_columns: Collection[str]) -> bool:
     """A cell that equals sample_column is not enough, because "sample" is also a value, as opposed to "control"."""
     if sample_column not in row.column_names:
-        return False
+        has_other_heading = any(_is_sample_heading(each) and each != "sample" for each in row.column_names)
+        return has_other_heading and any(each in header.column_names for each in row.column_names if each)
     sample_index = header.column_names.index(sample_column)
     other_names = set(row.column_names) - {sample_column, ""}
     return (
@@ -233,6 +266,33 @@ def _is_second_header(row: Row, header: Row, sample_column: str, known_columns: 
         or not other_names.isdisjoint([*header.column_names, *known_columns])
         or len(row.cells) > len(header.cells)
     )
+
+
+def _list_commented_headers(body: list[Row], header: Row, sample_column: str, data_rows: list[Row]) -> list[Row]:
+    """Return the comments between data_rows that declare other columns than header, as in two concatenated sheets."""
+
+    def has_other_columns(row: Row) -> bool:
+        headings = [each for each in row.column_names if each == sample_column or _is_sample_heading(each)]
+        if len(row.cells) < 2 or not headings:
+            return False
+        changed = {
+            name for name, expected in zip(row.column_names, header.column_names, strict=False) if name != expected
+        }
+        changed.difference_update(headings)  # A row that was commented out may have "sample" as a value.
+        starts_header = re.match(r"#\w", row.cells[0]) and row.column_names[0] in (*headings, *header.column_names)
+        return any(changed if starts_header else changed.intersection(header.column_names))
+
+    line_numbers = range(data_rows[0].line_number, data_rows[-1].line_number) if data_rows else ()
+    return [row for row in body if row.is_comment and row.line_number in line_numbers and has_other_columns(row)]
+
+
+def _check_hidden_numbers(body: list[Row], data_rows: list[Row]) -> None:
+    """Refuse a complete row that starts with "#####", which a spreadsheet shows for a number that does not fit."""
+    min_cell_count = min(len(row.cells) for row in data_rows)
+    for row in body:
+        if re.fullmatch("#{5,}", row.cells[0]) and len(row.cells) >= min_cell_count and re.search(r"\w", row.cells[-1]):
+            reason = f"cannot tell whether {quote_value(row.cells[0])} starts a comment or its column was too narrow"
+            raise LineError(row.line_number, f"{reason}; restore the value, or write '#' to skip the row")
 
 
 def _check_numbered_comments(body: list[Row], data_rows: list[Row]) -> None:

@@ -1,0 +1,10 @@
+# A translated `#N/A` or a subheading in brackets dropped samples
+
+A model-run check of the clients found this. A row that started with `#I/T`, `#N/B` or `########` was skipped, and so was every row below `[Plate 2]` in `[Data]`.
+
+**Cause.** Only the English and German errors were told from comments, and any row in brackets ended `[Data]`.
+
+**Fix.** An error is recognized by its form in any alphabet; the few translations without a slash or a final mark are listed, from memory. A complete row that starts with five or more `#` is refused.
+So is a section that Illumina does not define if its first row resembles a sample. Rejected on paper: refusing every unknown section, because laboratories append their own, such as `[Contact]`.
+
+**Test.** `test_row_that_would_be_doubled_dropped_or_swapped_is_refused` in `tests/unit/job/test_sample_sheet.py`. The cost was not measured.
