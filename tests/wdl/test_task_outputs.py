@@ -269,3 +269,32 @@ def test_string_output_names_the_file_of_the_client(run_source, tmp_path):
         output { String option = "-i ~{f}" Array[String] printed = read_lines(stdout()) } }"""
 
     assert run_source(text, {"f": str(reads)}).outputs == {"t.option": f"-i {reads}", "t.printed": [str(reads)]}
+
+
+@pytest.mark.parametrize(
+    ("names", "expected"),
+    [
+        (["calls/a.vcf", "truth/a.vcf.gz"], "a.vcf"),
+        (["calls/a.vcf", "other/a.vcf.idx", "truth/a.vcf.gz", "index/a.vcf.gz.tbi"], "a.vcf a.vcf.idx"),
+        (["new/a.sam", "old/a.bam", "old/a.bam.bai"], "a.sam"),
+        (["align/a.bam", "index/a.bai", "index/a.txt"], "a.bai a.bam"),
+        (["new/a.counts", "old/a.counts.gz"], "a.counts"),
+        (["reference/a.fa", "bwa/a.fa.bwt", "picard/a.dict", "bowtie/a.1.bt2"], "a.1.bt2 a.dict a.fa a.fa.bwt"),
+    ],
+)
+def test_only_its_own_indexes_are_linked_beside_a_data_file(run_source, tmp_path, names, expected):
+    for name in names:
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).touch()
+    text = f"""task t {{
+        input {{ Array[File] files }} command <<< cd $(dirname ~{{files[0]}}); echo * >>> output {{ {TEXT} }} }}"""
+
+    assert run_source(text, {"files": [str(tmp_path / name) for name in names]}).outputs == {"t.text": expected}
+
+
+def test_wildcard_of_an_indexed_glob_matches_a_character(run_source):
+    result = run_source("""task t { command <<< touch Ø1.vcf a1.vcf Z1.vcf >>>
+        output { File f = glob("?[0-9].vcf")[2] } }""")
+
+    assert [str(path) for path in result.directory.rglob("*.vcf")] == [result.outputs["t.f"]]
+    assert result.outputs["t.f"].endswith("/Ø1.vcf")

@@ -47,6 +47,11 @@ def format_word(output: CallOutput) -> str:
     return _PATTERN_LITERAL.sub(lambda match: quote(match[0]), output.path) if output.is_pattern else quote(output.path)
 
 
+def format_glob_locale(pattern: CallOutput) -> str:
+    """Return the assignments with which bash sorts the matches of pattern by code point, and `?` is one character."""
+    return "LC_CTYPE=C.UTF-8 LC_COLLATE=C LC_ALL=" if re.search(r"[?\[]", pattern.path) else "LC_ALL=C"
+
+
 def select_match(outputs: list[CallOutput], index: object) -> list[CallOutput]:
     """Return the item at index of an array that consists of outputs, if they are one pattern. Otherwise return []."""
     match outputs, index:

@@ -7,7 +7,7 @@ from shlex import quote
 
 from forerun.outputs import FileSet
 from forerun.wdl.calls import TaskLine, format_outputs
-from forerun.wdl.paths import CallOutput, format_word
+from forerun.wdl.paths import CallOutput, format_glob_locale, format_word
 from forerun.wdl.script import iterate_glob_filters
 
 _SUFFIX = re.compile(r"\+publish\d*$")
@@ -58,8 +58,8 @@ def _render_selection(task_id: str, selection: list[CallOutput]) -> str:
     """An output with a match_index is alone in its selection."""
     lines = [f'cp -rs "$PWD"/{quote("inputs/" + task_id)}/. .', *iterate_glob_filters(selection)]
     if (index := selection[0].match_index) is not None:
-        pattern = format_word(selection[0])
-        lines.append(f'LC_ALL=C index=0; for match in {pattern}; do ((index++ == {index})) || rm -f "$match"; done')
+        pattern, locale = format_word(selection[0]), format_glob_locale(selection[0])
+        lines.append(f'{locale} index=0; for match in {pattern}; do ((index++ == {index})) || rm -f "$match"; done')
     return "\n".join(lines)
 
 

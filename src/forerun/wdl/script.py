@@ -1,11 +1,10 @@
 """The bash script that runs a WDL command as WDL specifies: in an empty directory, and without shell options."""
 
 import posixpath
-from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Set
-from itertools import product
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from shlex import join, quote
 
+from forerun.wdl.companions import link_companions
 from forerun.wdl.paths import (
     SANDBOX_LINK,
     STATUS_PATH,
@@ -18,9 +17,6 @@ from forerun.wdl.paths import (
 )
 from forerun.wdl.preconditions import Precondition
 from forerun.wdl.script_checks import VERIFY_INPUTS, iterate_check_lines, render_input_snapshot
-
-# More directories than this with one prefix are the shards of a scatter, not a file and its indexes.
-MAX_COMPANION_DIRECTORIES = 8
 
 _REMOVE_MATCH = '[[ ! -e $match && ! -L $match ]] || rm -rf "$match" || :'
 # An image may lack cp or mv. Its links then stay, and must still resolve after the filters.
@@ -97,7 +93,7 @@ def iterate_input_lines(input_paths: Collection[str], partial_paths: Collection[
         ancestors = {each for path in partial_paths for each in list_ancestors(path)}
         given = {each for each in ancestors if posixpath.dirname(each) in parents}
         yield f"(directories=({join(directories)}); given=({join(sorted(given))}); {_REMOVE_OTHERS})"
-    yield from _link_companions(list(map(posixpath.split, input_paths)), given_directories)
+    yield from link_companions(list(map(posixpath.split, input_paths)), given_directories)
 
 
 def iterate_glob_filters(
@@ -148,41 +144,3 @@ def _iterate_link_filters(kept: Mapping[CallOutput, bool]) -> Iterator[str]:
         words = ["./**"]
     if words:
         yield f"for match in {' '.join(words)}; do [[ -f $match || -d $match ]] || {_REMOVE_MATCH}; done"
-
-
-def _get_stem(name: str) -> str:
-    return posixpath.splitext(name.removesuffix(".gz"))[0]
-
-
-def _link_companions(
-    inputs: list[tuple[str, str]], given_directories: Set[str], prefix_length: int = 1
-) -> Iterator[str]:
-    """Link a.bam and an a.bam.bai from another directory beside each other, where miniwdl also puts them.
-
-    inputs are directories and names. Companions share the first prefix_length dot-separated parts of their names.
-    A repeated name is not linked and gets no link that could be its index, which may be another sample's.
-    Nothing is added to given_directories.
-    """
-    groups = defaultdict(list)
-    for directory, name in inputs:
-        groups[tuple(name.split(".")[:prefix_length])].append((directory, name))
-    for prefix, files in groups.items():
-        counts = Counter(name for _, name in files)
-        ambiguous_stems = defaultdict(set)  # By directory.
-        for directory, name in (each for each in files if counts[each[1]] > 1):
-            ambiguous_stems[directory].add(f"{_get_stem(name)}.")
-        if len(prefix) == prefix_length and (ambiguous_stems or _has_many_directories(files)):
-            yield from _link_companions(files, given_directories, prefix_length + 1)
-        companions = [each for each in files if counts[each[1]] == 1]
-        if _has_many_directories(companions):
-            companions = [each for each in companions if _get_stem(each[1]) == ".".join(prefix)]
-        if _has_many_directories(companions):
-            continue
-        for (directory, name), other in product(companions, dict.fromkeys(each[0] for each in companions)):
-            if not (other == directory or other in given_directories or name.startswith((*ambiguous_stems[other],))):
-                link = quote(f"{other}/{name}")
-                yield f"[ -e {link} ] || ln -s {quote(f'{directory}/{name}')} {link}"
-
-
-def _has_many_directories(files: list[tuple[str, str]]) -> bool:
-    return len({directory for directory, _ in files}) > MAX_COMPANION_DIRECTORIES

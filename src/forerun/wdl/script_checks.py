@@ -3,7 +3,14 @@
 from collections.abc import Iterable, Iterator
 from shlex import join, quote
 
-from forerun.wdl.paths import SANDBOX_DIRECTORY, STDERR_PATH, STDOUT_PATH, format_word, get_staged_path
+from forerun.wdl.paths import (
+    SANDBOX_DIRECTORY,
+    STDERR_PATH,
+    STDOUT_PATH,
+    format_glob_locale,
+    format_word,
+    get_staged_path,
+)
 from forerun.wdl.preconditions import CONTENT_SYNTAX, Precondition
 
 CHUNK_BYTES = 65536
@@ -78,7 +85,8 @@ def _iterate_path_checks(precondition: Precondition) -> Iterator[str]:
     path = get_staged_path(output).removeprefix(f"{SANDBOX_DIRECTORY}/")
     word = f"../{format_word(output._replace(path=path))}"
     if output.match_index is not None:
-        yield f'LC_ALL=C _matches=(); for _file in {word}; do [[ ! -f $_file ]] || _matches+=("$_file"); done'
+        yield f"{format_glob_locale(output)} _matches=()"
+        yield f'for _file in {word}; do [[ ! -f $_file ]] || _matches+=("$_file"); done'
         yield f"_file=${{_matches[{output.match_index}]-}}"
         message = f"index {output.match_index} is out of bounds for the matches of {path!r}"
         yield _render_assertion("[[ $_file ]]", quote(message))

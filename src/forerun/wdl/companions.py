@@ -1,0 +1,82 @@
+"""Links each index among a call's inputs beside the file that it belongs to."""
+
+import posixpath
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Set
+from itertools import product
+from shlex import quote
+
+# More directories than this with one prefix are the shards of a scatter, not a file and its indexes.
+MAX_COMPANION_DIRECTORIES = 8
+
+_COMPRESSION_SUFFIX = re.compile(r"\.(b?gz|bz2|xz|zst)$")
+# Every tool names its indexes differently, so any other file may be one.
+_is_data_file = re.compile(rf"\.([vb]cf|[sb]am|cram|f(ast)?[aq]|bed|txt|[ct]sv)$|{_COMPRESSION_SUFFIX.pattern}").search
+
+
+class _DataFiles:
+    """The inputs that are no indexes. A link beside one could take a write that is meant for a new file."""
+
+    def __init__(self, files: list[tuple[str, str]]) -> None:
+        self._directories: set[str] = set()
+        self._directories_by_name: defaultdict[str, set[str]] = defaultdict(set)  # Also by stem.
+        self._names = {name for _, name in files if _is_data_file(name)}
+        self._names |= {_COMPRESSION_SUFFIX.sub("", name) for name in self._names}
+        for directory, name in files:
+            if name in self._names:
+                self._directories.add(directory)
+                for key in name, _get_stem(name):
+                    self._directories_by_name[key].add(directory)
+
+    def allows_link(self, directory: str, name: str, other: str) -> bool:
+        """Return whether other has no data file, or has one of which the file name in directory may be an index."""
+        if other not in self._directories:
+            return True
+        if name in self._names:
+            return False
+        while name := name.rpartition(".")[0]:
+            if owners := self._directories_by_name.get(name):
+                return other in owners
+        return True
+
+
+def _get_stem(name: str) -> str:
+    return posixpath.splitext(name.removesuffix(".gz"))[0]
+
+
+def link_companions(
+    inputs: list[tuple[str, str]], given_directories: Set[str], prefix_length: int = 1
+) -> Iterator[str]:
+    """Link a.bam and an a.bam.bai from another directory beside each other, where miniwdl also puts them.
+
+    inputs are directories and names. Companions share the first prefix_length dot-separated parts of their names.
+    A repeated name is not linked and gets no link that could be its index, which may be another sample's.
+    Nothing is added to given_directories.
+    """
+    groups = defaultdict(list)
+    for directory, name in inputs:
+        groups[tuple(name.split(".")[:prefix_length])].append((directory, name))
+    for prefix, files in groups.items():
+        counts = Counter(name for _, name in files)
+        ambiguous_stems = defaultdict(set)  # By directory.
+        for directory, name in (each for each in files if counts[each[1]] > 1):
+            ambiguous_stems[directory].add(f"{_get_stem(name)}.")
+        if len(prefix) == prefix_length and (ambiguous_stems or _has_many_directories(files)):
+            yield from link_companions(files, given_directories, prefix_length + 1)
+        companions = [each for each in files if counts[each[1]] == 1]
+        if _has_many_directories(companions):
+            companions = [each for each in companions if _get_stem(each[1]) == ".".join(prefix)]
+        if _has_many_directories(companions):
+            continue
+        data_files = _DataFiles(companions)
+        for (directory, name), other in product(companions, dict.fromkeys(each[0] for each in companions)):
+            if other == directory or other in given_directories or name.startswith((*ambiguous_stems[other],)):
+                continue
+            if data_files.allows_link(directory, name, other):
+                link = quote(f"{other}/{name}")
+                yield f"[ -e {link} ] || ln -s {quote(f'{directory}/{name}')} {link}"
+
+
+def _has_many_directories(files: list[tuple[str, str]]) -> bool:
+    return len({directory for directory, _ in files}) > MAX_COMPANION_DIRECTORIES
