@@ -1,6 +1,7 @@
 """Computes the fingerprint of one mount, reading only the files whose stat data has changed. Everything blocks."""
 
 import os
+import re
 import stat
 from array import array
 from bisect import bisect_left
@@ -92,7 +93,8 @@ def build_snapshot(
                 path, status, names = batch.directory
                 if get_denied_access(status):
                     link_paths.append(os.fsdecode(path.removeprefix(root)))
-                snapshot.git_paths += [path + b"/.git/" + each for each in _GIT_ENTRIES if b".git" in names]
+                if b".git" in names:
+                    snapshot.git_paths += _list_git_paths(path)
                 mtime_ns, saved_names, age_ns = saved.directories.get(path, (None, names, 0))
                 is_kept = mtime_ns == status.st_mtime_ns or saved_names != names  # As after a new __pycache__.
                 scan.directories[path] = status.st_mtime_ns, names, age_ns if is_kept else status.st_mtime_ns
@@ -138,3 +140,14 @@ def build_snapshot(
     listing += image_id if snapshot.large_files else b""
     snapshot.stamp = save_listing(STAMP + name, bytes(listing))[:VERSION_BYTES]
     return snapshot
+
+
+def _list_git_paths(work_tree: bytes) -> list[bytes]:
+    """The `.git` of a submodule is a file that names its directory. That of a linked worktree names a common one."""
+    directories = [work_tree + b"/.git"]
+    for suffix in b"", b"/commondir":
+        if os.path.isfile(path := directories[-1] + suffix):
+            with suppress(OSError), open(path, "rb") as file:
+                if match := re.fullmatch(rb"(?:gitdir: )?([^\0\r\n]+)\s*", file.read(4096)):
+                    directories.append(os.path.join(os.path.dirname(path), match[1]))
+    return [directory + b"/" + name for directory in directories for name in _GIT_ENTRIES]
