@@ -104,10 +104,10 @@ that cost. Both workflows now run: the original expects exactly two jobs, and th
 
 ## WDL results that change in a further job
 
-`test_value_that_changes_in_a_further_job_is_expanded_again` and `test_outputs_are_kept_if_a_staged_file_changes_before_a_further_job` edit a staged file to give a
-call another result. [That now ends the run](bugs/wdl-sheet-replaced-during-run-loses-results.md), so both disable that check with the fixture `unchecked_input_versions`.
-Their assertions are unchanged, but they are looser: they no longer run the unpatched client, in which a changed tool reaches the same code.
-`tests/wdl/test_input_versions.py` covers an edited file without the fixture.
+`test_value_that_changes_in_a_further_job_is_expanded_again` and `test_outputs_are_kept_if_a_call_changes_before_a_further_job` edited a staged file to give a
+call another result. [That now ends the run](bugs/wdl-sheet-replaced-during-run-loses-results.md), so for a time both disabled that check, which was looser.
+They now change the call's `postprocess` script between two jobs, and run the unpatched client with the same assertions.
+`tests/wdl/test_input_versions.py` covers an edited file.
 
 ## Outputs that leave full workers
 

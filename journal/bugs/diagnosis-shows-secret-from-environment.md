@@ -21,3 +21,7 @@ Rejected on paper:
 or one that the command has encoded, is quoted if the command wrote it. `forerun logs` keeps the streams verbatim. The time was not measured.
 
 **Tests.** `tests/cluster/test_diagnosis_secrets.py` and `tests/unit/worker/test_redaction.py`.
+
+**Still open.** A later model-run check found that a consumer's diagnosis quotes a value which another task wrote into its input. Like a short value, it gets there only because the command printed it.
+No fix was built. Rejected on paper: giving a worker the variables of all ancestors, which sends secrets to more machines and has no bound for a cohort step; and quoting no
+output in a job with `environment`, which removes the diagnosis. `test_printed_value_is_redacted` is the expected failure for both.

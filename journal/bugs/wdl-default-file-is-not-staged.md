@@ -10,3 +10,7 @@ of their image that way, and the client's `/opt/tool.jar` would silently replace
 **Cost.** Not measured.
 
 **Test.** `test_default_of_a_file_input_is_staged` in `tests/wdl/test_task_outputs.py`.
+
+**A computed container** that was `"*"` or `None` counted as an image, so an absolute default stayed unstaged. The name is now evaluated first, in a scope of its own.
+The first attempt evaluated the task with an image and again without, but in WDL 1.2 the first pass already fails on the default.
+The test is `test_default_is_staged_if_the_computed_container_is_no_image`.

@@ -9,7 +9,9 @@ job. The second ran it again with the new tool, where it failed, while the repor
 deferred instead. The next expansion sees the new results. Rejected on paper: failing the run, because an upgrade is an ordinary event.
 
 **Limit.** If that next job has the same lines and the tools have changed once more, it is not deferred again, so that a run ends even
-where results are never reusable.
+where results are never reusable. That is so while one worker has programs with which no call has run, and the plan of reuse gives the same reason for both cases.
+Rejected on paper: deferring until nothing runs again, which never ends on such a cluster; and a larger fixed number of deferrals, which repeats all of its calls that often
+and only moves the limit. `test_second_upgrade_releases_no_sample` is the expected failure.
 
 **Cost.** One more job after an upgrade. Not measured.
 

@@ -1,5 +1,7 @@
 """A diagnosis quotes no value of `environment`, whichever way the command exposed it."""
 
+import pytest
+
 from tests.harness.support import run_forerun, write_job_file
 
 SECRET = "Zx81-qq7-KEY-0123456789"
@@ -25,3 +27,17 @@ def test_diagnoses_name_the_variable_instead_of_its_value(client, shared_cluster
     texts["status"] = run_forerun("status", report.job_id, "--json", "--cluster", shared_cluster.directory).stdout
     assert [name for name, text in texts.items() if SECRET[:8] in text or SECRET[-8:] in text] == []
     assert [name for name, text in texts.items() if "${PASSWORD}" not in text] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker replaces only the task's own long values")
+@pytest.mark.parametrize(("value", "is_shared"), [("Zx81q", True), (SECRET, False)], ids=["short", "other_task"])
+def test_printed_value_is_redacted(client, tmp_path, value, is_shared):
+    settings = {"environment": {"PASSWORD": value}}
+    tasks = [
+        {"id": "write", "command": "echo $PASSWORD > out", "outputs": ["out"]} | settings,
+        {"id": "print", "inputs": ["write"], "command": "cat inputs/write/out; false"}
+        | (settings if is_shared else {}),
+    ]
+    report = client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks)), timeout_s=180)
+
+    assert value not in report.failures[0].message

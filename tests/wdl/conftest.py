@@ -16,9 +16,3 @@ def run_source(client, tmp_path):
         return run_wdl(path, inputs, tmp_path / "runs", **{"client": client} | options)
 
     return run_text
-
-
-@pytest.fixture
-def unchecked_input_versions(monkeypatch):
-    """Lets a changed file give a call another result in a further job, as a replaced tool would."""
-    monkeypatch.setattr("forerun.wdl.input_versions.InputVersions.add_source", lambda *arguments: None)

@@ -193,15 +193,63 @@ def test_file_that_changes_during_the_only_job_changes_no_output(run_night, tmp_
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
-@pytest.mark.usefixtures("unchecked_input_versions")
-def test_outputs_are_kept_if_a_staged_file_changes_before_a_further_job(run_night, tmp_path, is_deleted):
+def test_outputs_are_kept_if_a_call_changes_before_a_further_job(run_night, tmp_path, is_deleted):
+    scripts = {"copy": ":"}
     (reads := tmp_path / "alice").write_text("monday")
     text = COPIES.replace("FURTHER_CALL", "call copy as last { f, n = ceil(size(copy.g)) }")
 
     def change_file(report):
-        reads.unlink(missing_ok=True) if is_deleted else reads.write_text("tuesday")
+        reads.unlink(missing_ok=True) if is_deleted else scripts.update(copy="printf tuesday > report")
 
     with pytest.raises(ForerunError, match="was refused") if is_deleted else nullcontext():
-        run_night(str(reads), text, on_progress=change_file)
+        result = run_night(str(reads), text, postprocess=scripts, on_progress=change_file)
+        assert Path(result.outputs["w.reports"][0]).read_text() == "tuesday"
 
     assert "monday" in [path.read_text() for path in tmp_path.rglob("report")]
+
+
+@pytest.mark.parametrize(
+    "declarations",
+    [
+        'input { File f = "SHEET" } Array[String] names = read_lines(f)',
+        'Array[String] names = read_lines("SHEET")',
+        'input { File f = "SHEET" } call parse { f } Array[String] names = parse.lines',
+    ],
+)
+def test_other_sheet_that_the_workflow_names_starts_a_new_run(run_source, tmp_path, declarations):
+    text = f"""{ECHO} task parse {{ input {{ File f }} command <<< cat ~{{f}} >>>
+        output {{ Array[String] lines = read_lines(stdout()) }} }}
+      workflow w {{ {declarations} scatter (s in names) {{ call echo {{ s }} }} }}"""
+    run_counts = []
+    for content in "alice\nbad", "alice\nbad", "bob\nbad":
+        (sheet := tmp_path / "sheet").write_text(content)
+        with pytest.raises(ForerunError, match="bad/echo"):
+            run_source(text.replace("SHEET", str(sheet)))
+        run_counts.append(len(list(tmp_path.glob("runs/*/calls"))))
+
+    assert run_counts == [1, 1, 2] and list(tmp_path.glob("runs/*/calls/alice/echo/_work/alice"))
+
+
+def test_state_of_version_2_is_continued(tmp_path):
+    state = {"run_id": "run", "version": 2, "job_ids": ["run-1-a"], "job_count": 1, "input_digest": "d"}
+    (state_file := tmp_path / "state").write_text(json.dumps(state))
+
+    directory = RunDirectory(state_file, "w", "d")
+
+    assert (directory.earlier_job_ids, directory.create_job_id("b")) == (["run-1-a"], "run-2-b")
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_repetition_that_only_adds_results_keeps_the_exported_files(run_night, tmp_path, is_edited):
+    with pytest.raises(ForerunError, match="bad/echo"):
+        run_night("alice\nbad")
+    (path,) = tmp_path.glob("runs/*/calls/alice/echo/_work/alice")
+    if is_edited:
+        path.write_text("annotated")
+
+    with path.open() as file:  # Keeps the inode's number from being reused.
+        result = run_night("alice\nbad", NIGHT.replace("echo { s }", 'echo { s = sub(s, "bad", "bob") }'))
+        assert os.path.samestat(os.fstat(file.fileno()), path.stat()) != is_edited
+
+    assert [each.read_text() for each in tmp_path.glob("runs/*/previous/**/_work/*")] == ["annotated"] * is_edited
+    assert verify_ledger(result.directory / "ledger.jsonl", result.directory / "calls").passed

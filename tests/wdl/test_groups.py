@@ -430,22 +430,47 @@ def test_sample_with_a_failing_part_of_an_expression_is_never_released(list_rele
     assert set(releases[-1]) == {"1"} and not any("NA" in each for each in releases)
 
 
-def test_job_that_runs_committed_calls_with_other_tools_releases_no_sample(list_releases, client, monkeypatch):
+@pytest.fixture
+def list_releases_after_upgrades(list_releases, client, monkeypatch):
+    """A function that simulates other tools after each of the first upgrade_count jobs of a workflow."""
     plan_reuse = client._plan_reuse
     monkeypatch.setattr(client, "wait", wait := Mock(wraps=client.wait))
 
-    def plan_after_upgrade(*arguments):
-        compiled, preview = plan_reuse(*arguments)
-        if wait.call_count == 1:
-            preview.reasons.append(RunReason("host_programs", "", 1, ["echo"]))
-        return compiled, preview
+    def run_workflow(upgrade_count):
+        def plan_after_upgrade(*arguments):
+            compiled, preview = plan_reuse(*arguments)
+            if 1 <= wait.call_count <= upgrade_count:
+                preview.reasons.append(RunReason("host_programs", "", 1, ["echo"]))
+            return compiled, preview
 
-    monkeypatch.setattr(client, "_plan_reuse", plan_after_upgrade)
+        monkeypatch.setattr(client, "_plan_reuse", plan_after_upgrade)
+        releases = list_releases("""workflow w { call echo { s = "1" }
+          scatter (s in ["a"]) { call echo as last { s = read_string(echo.f) } } }""")
+        return list(map(set, releases))
 
-    releases = list_releases("""workflow w { call echo { s = "1" }
-      scatter (s in ["a"]) { call echo as last { s = read_string(echo.f) } } }""")
+    return run_workflow
 
-    assert list(map(set, releases)) == [set(), set(), {"a"}]
+
+def test_job_that_runs_committed_calls_with_other_tools_releases_no_sample(list_releases_after_upgrades):
+    assert list_releases_after_upgrades(1) == [set(), set(), {"a"}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal lines are deferred only once")
+def test_second_upgrade_releases_no_sample(list_releases_after_upgrades):
+    assert list_releases_after_upgrades(2) == [set(), set(), set(), {"a"}]
+
+
+@pytest.mark.parametrize("condition", ["true", 'pair.left == "alice"'])
+def test_export_names_no_sample_after_a_scatter_without_calls(run_source, client, tmp_path, condition):
+    result = run_source(f"""{ECHO} task copy {{ input {{ File f }} command <<< >>> }}
+      task pedigree {{ command <<< echo bobby affected > f >>> output {{ File f = "f" }} }}
+      workflow w {{ scatter (s in ["alice", "bobby"]) {{ String names = s }} call pedigree
+        scatter (pair in zip(names, [1, 2])) {{ if ({condition}) {{ call copy {{ f = pedigree.f }} }} }} }}""")
+
+    client.export_group(result.job_ids[-1], "alice", ledger=tmp_path / "ledger")
+
+    text = (tmp_path / "ledger").read_text()
+    assert len(result.job_ids) == 1 and "pedigree" in text and "bobby" not in text
 
 
 def test_failed_sample_does_not_block_a_scatter_over_select_all_of_read_values(list_releases):

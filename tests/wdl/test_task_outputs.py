@@ -298,3 +298,12 @@ def test_wildcard_of_an_indexed_glob_matches_a_character(run_source):
 
     assert [str(path) for path in result.directory.rglob("*.vcf")] == [result.outputs["t.f"]]
     assert result.outputs["t.f"].endswith("/Ø1.vcf")
+
+
+@pytest.mark.parametrize("declaration", ['String image = "*"', "String? image"])
+def test_default_is_staged_if_the_computed_container_is_no_image(run_source, tmp_path, declaration):
+    (regions := tmp_path / "regions.bed").write_text("chr1 ")
+    text = f"""task t {{ input {{ File f = "{regions}" {declaration} }} command <<< cat ~{{f}}; echo end >>>
+        requirements {{ container: image }} output {{ {TEXT} }} }}"""
+
+    assert run_source(text).outputs == {"t.text": "chr1 end"}

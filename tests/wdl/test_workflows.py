@@ -161,24 +161,22 @@ def test_long_chain_of_calls_expands_without_deep_recursion(tmp_path):
     assert (len(expansion.lines), expansion.lines[-1]["inputs"]) == (302, ["index-0/copy300"])
 
 
-@pytest.mark.usefixtures("unchecked_input_versions")
 def test_value_that_changes_in_a_further_job_is_expanded_again(client, tmp_path):
-    (source := tmp_path / "source").write_text("old")
+    scripts = {"read": "echo old > text"}
     text = """
-        task read { input { File file } command <<< cat ~{file} >>> output { String text = read_string(stdout()) } }
+        task read { command <<< >>> output { String text = read_string("text") } }
         task echo { input { String text } command <<< echo ~{text} >>> output { String out = read_string(stdout()) } }
         workflow main {
-          input { File file }
-          call read { input: file }
+          call read
           call echo { input: text = read.text }
           output { Array[String] texts = [read.text, echo.out] }
         }"""
 
-    def edit_source(report):
-        if source.read_text() == "old":
-            source.write_text("new")
+    def edit_script(report):
+        scripts["read"] = "echo new > text"
 
-    result = run_wdl(write_wdl(tmp_path, text), {"file": str(source)}, tmp_path, client=client, on_progress=edit_source)
+    path = write_wdl(tmp_path, text)
+    result = run_wdl(path, {}, tmp_path, client=client, postprocess=scripts, on_progress=edit_script)
 
     assert (result.outputs, len(result.job_ids)) == ({"main.texts": ["new", "new"]}, 3)
 

@@ -24,7 +24,7 @@ from forerun.wdl.preconditions import (
     list_preconditions,
 )
 from forerun.wdl.references import can_return_reference
-from forerun.wdl.runtime import ANY_VALUE, IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
+from forerun.wdl.runtime import IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
 from forerun.wdl.script import iterate_input_lines, render_script
 from forerun.wdl.task_scope import TaskScope, has_source_relative_paths
 from forerun.wdl.values import (
@@ -68,7 +68,7 @@ class TaskCall:
     ) -> None:
         """unused_names are the outputs that the calling workflow never refers to. added_outputs are kept too."""
         self._evaluator, self._task, self._inputs = evaluator, task, inputs
-        self._has_image = options.fetch_image is not None and _can_have_image(task, inputs)
+        self._has_image = options.fetch_image is not None and _can_have_image(evaluator, task, task_id, inputs)
         self._scope = scope = TaskScope(evaluator, task, task_id, inputs, self._has_image)
         environment = self._evaluate_declarations()
         self._runtime = runtime = self._evaluate_runtime(inputs, options)
@@ -294,6 +294,13 @@ def evaluate_runtime_values(
     return values
 
 
+def evaluate_image(
+    evaluator: Evaluator, scope: TaskScope, task: Tree.Task, inputs: Mapping[str, PartialValue]
+) -> str | None:
+    values = evaluate_runtime_values(evaluator, scope, task, inputs, IMAGE_KEYS)
+    return parse_runtime({key: require_value(value).json for key, value in values.items() if key in IMAGE_KEYS}).image
+
+
 def format_outputs(kept: Mapping[CallOutput, bool]) -> list[Any]:
     """Return a job file's `outputs`, in which no path may contain another. kept says whether each is required."""
     literals = {output.path for output in kept if not output.is_pattern}
@@ -310,8 +317,10 @@ def _list_output_operands(task: Tree.Task) -> set[str]:
     return {node.name for each in task.outputs for node in iterate_nodes(each) if isinstance(node, Expr.Ident)}
 
 
-def _can_have_image(task: Tree.Task, inputs: Mapping[str, PartialValue]) -> bool:
-    """The declarations are not evaluated yet, so a computed name counts as an image."""
-    values = {key: expression.literal for key, expression in task.runtime.items() if key in IMAGE_KEYS}
-    overrides = {key: value for name, value in inputs.items() if (key := name.partition(".")[2]) in IMAGE_KEYS}
-    return any(getattr(value, "value", None) != ANY_VALUE for value in (values | overrides).values())
+def _can_have_image(evaluator: Evaluator, task: Tree.Task, task_id: str, inputs: Mapping[str, PartialValue]) -> bool:
+    """Evaluates the name in a scope of its own, because the call's scope depends on the result."""
+    scope = TaskScope(evaluator, task, task_id, inputs, has_image=False)
+    try:
+        return evaluate_image(evaluator, scope, task, inputs) is not None
+    except PendingError:
+        return False  # The call is pending too.

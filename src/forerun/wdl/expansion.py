@@ -106,6 +106,7 @@ class Expansion:
         # For each outermost scatter that lacks iterations, the only groups to which those cannot add calls.
         self.unexpanded_scatters: list[Set[str]] = []
         self.unverified_groups: set[str] = set()  # With an unknown value whose evaluation can fail.
+        self.named_groups: set[str] = set()  # Those that have the name of their item.
         self._incomplete_groups: set[str] = set()
         self._options = options
         self._graph = TaskGraph(files.failed_ids)
@@ -221,11 +222,15 @@ def _iterate_node_paths(block: Block) -> Iterator[NodePath]:
 
 
 @cache_by_identity
+def _has_call(node: Error.SourceNode) -> bool:
+    return any(isinstance(each, Tree.Call) for each in iterate_nodes(node))
+
+
+@cache_by_identity
 def _has_named_scatter(node: Error.SourceNode) -> bool:
     """Return whether node is or contains an outermost scatter with a call, whose items can name its groups."""
     if isinstance(node, Tree.Scatter):
-        has_call = any(isinstance(each, Tree.Call) for each in iterate_nodes(node))
-        return has_call and can_name_group(*node.expr.type.parameters)
+        return _has_call(node) and can_name_group(*node.expr.type.parameters)
     if isinstance(node, Tree.Call):
         return isinstance(node.callee, Tree.Workflow) and _has_named_scatter(node.callee)
     return isinstance(node, Tree.Workflow | Tree.Conditional) and any(map(_has_named_scatter, node.body))
@@ -531,11 +536,19 @@ class _WorkflowScope(Scope):
         if position.group is not None:
             positions = [position._replace(indices=(*position.indices, index)) for index in items]
         else:
-            labels = self._expansion.labels.get_labels(position.step, section.workflow_node_id, section.variable, items)
-            positions = [position._replace(group=label) for label in labels]
-            if id(section) in self._partial_scatters:  # No two iterations of a scatter get one name.
-                self._record_unexpanded_node(section, {*labels, *find_names(list(items.values()))})
+            positions = [position._replace(group=label) for label in self._list_labels(section, items)]
         return list(map(create_scope, positions, items, items.values()))
+
+    def _list_labels(self, scatter: Tree.Scatter, items: Mapping[int, PartialValue]) -> list[str]:
+        """Return the group of each iteration of an outermost scatter."""
+        if not _has_call(scatter) and (names := find_names(list(items.values()))):
+            return names  # A failed declaration fails that group, but the name stays free for a scatter with calls.
+        table = self._expansion.labels
+        labels = table.get_labels(self._position.step, scatter.workflow_node_id, scatter.variable, items)
+        self._expansion.named_groups.update(filter(table.is_shareable, labels))
+        if id(scatter) in self._partial_scatters:  # No two iterations of a scatter get one name.
+            self._record_unexpanded_node(scatter, {*labels, *find_names(list(items.values()))})
+        return labels
 
     def _index_items(self, scatter: Tree.Scatter, array: PartialValue) -> dict[int, PartialValue]:
         """Return the items of array that get an iteration, by index, or raise PendingError."""

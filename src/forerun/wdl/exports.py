@@ -4,23 +4,27 @@ import filecmp
 import json
 import shutil
 from pathlib import Path
+from tempfile import TemporaryFile
+from typing import BinaryIO, cast
 
 from forerun.atomic import sync_path
 from forerun.client.api import Client, generate_job_id
+from forerun.client.export.verify import has_digest
 
 _LEDGER_NAME, _CALLS_NAME, _ARCHIVES_NAME = "ledger.jsonl", "calls", "previous"
 
 
 def replace_export(client: Client, job_id: str, directory: Path) -> None:
     archive = directory / _ARCHIVES_NAME / generate_job_id()
-    if paths := [path for path in (directory / _LEDGER_NAME, directory / _CALLS_NAME) if path.exists()]:
+    paths = [path for path in (directory / _LEDGER_NAME, directory / _CALLS_NAME) if path.exists()]
+    if is_archived := bool(paths) and not _extends_export(client, job_id, directory):
         archive.mkdir(parents=True)
         for path in paths:
             path.rename(archive / path.name)
         for path in archive, archive.parent, directory:
             sync_path(path)
     _export_job(client, job_id, directory)
-    if paths:
+    if is_archived:
         _delete_redundant_archive(archive, directory)
 
 
@@ -36,6 +40,27 @@ def archive_job(client: Client, job_id: str, directory: Path) -> None:
 
 def _export_job(client: Client, job_id: str, directory: Path) -> None:
     client.export_results(job_id, ledger=directory / _LEDGER_NAME, output_directory=directory / _CALLS_NAME)
+
+
+def _extends_export(client: Client, job_id: str, directory: Path) -> bool:
+    """Return whether the job has every result and publishes every file in directory, which then need not move."""
+    missing_results, calls = _read_digests(directory), directory / _CALLS_NAME
+    file_digests, empty_directories = dict[Path, str](), set[Path]()
+    with TemporaryFile() as ledger:
+        client.export_results(job_id, ledger=cast(BinaryIO, ledger))
+        ledger.seek(0)
+        for line in map(json.loads, ledger):
+            missing_results.discard((line["id"], line["digest"]))
+            if line.get("published"):
+                file_digests |= {calls / line["id"] / path: each for path, each in line.get("files", {}).items()}
+                empty_directories.update(calls / line["id"] / path for path in line.get("directories", ()))
+
+    def is_exported(path: Path) -> bool:
+        if path.is_dir():
+            return path in empty_directories or any(path.iterdir())
+        return path in file_digests and has_digest(path, file_digests[path])
+
+    return not missing_results and all(map(is_exported, calls.rglob("*")))
 
 
 def _delete_redundant_archive(archive: Path, directory: Path) -> None:

@@ -4,13 +4,12 @@ from collections.abc import Set
 
 from WDL import Tree
 
-from forerun.wdl.calls import CallOptions, evaluate_runtime_values
+from forerun.wdl.calls import CallOptions, evaluate_image
 from forerun.wdl.expansion import Expansion, Position, Values
 from forerun.wdl.files import RunFiles
 from forerun.wdl.labels import LabelTable
-from forerun.wdl.runtime import IMAGE_KEYS, parse_runtime
 from forerun.wdl.task_scope import TaskScope
-from forerun.wdl.values import Unknown, require_value
+from forerun.wdl.values import Unknown
 
 
 class ImageSearch(Expansion):
@@ -24,7 +23,5 @@ class ImageSearch(Expansion):
 
     def _expand_task(self, task: Tree.Task, inputs: Values, position: Position, unused_names: Set[str]) -> Values:
         scope = TaskScope(self.evaluator, task, position.task_id, inputs)
-        values = evaluate_runtime_values(self.evaluator, scope, task, inputs, IMAGE_KEYS)
-        data = {key: require_value(value).json for key, value in values.items() if key in IMAGE_KEYS}
-        self.references.update(filter(None, [parse_runtime(data).image]))
+        self.references.update(filter(None, [evaluate_image(self.evaluator, scope, task, inputs)]))
         return {each.name: Unknown() for each in task.outputs}

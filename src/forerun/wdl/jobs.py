@@ -83,7 +83,7 @@ class JobSeries:
         report, submitted = None, list[TaskLine]()
         earlier_id, earlier_results = "", JobResults()  # Of the latest job that rests on no outdated result.
         while True:
-            lines = self._list_lines(submitted)
+            lines = self._add_skipped_samples(self._list_lines(submitted))
             try:
                 self._input_versions.check_snapshots()
                 if lines == submitted:
@@ -160,6 +160,12 @@ class JobSeries:
             lines = lines + [_create_placeholder(group) for group in sorted(deferred_groups - groups)]
         names = {group: self._labels.get_incomplete_label(group) for group in deferred_groups}
         return [line | {"group": names[line["group"]]} if line.get("group") in names else line for line in lines]
+
+    def _add_skipped_samples(self, lines: list[TaskLine]) -> list[TaskLine]:
+        """Like _rename_groups, give a task to each sample whose calls are all skipped, if another can be exported."""
+        segments = {line["id"].partition("/")[0] for line in lines if "group" in line}
+        skipped_groups = {each for each in self.expansion.named_groups if format_segment(each) not in segments}
+        return self._rename_groups(lines, skipped_groups) if skipped_groups else lines
 
     def _find_failure(self, line: TaskLine) -> FailedCall | None:
         failure, names = self.failures.get(line["id"]), ("group", "publish")
@@ -271,7 +277,8 @@ class JobSeries:
 
     def _supersede_earlier_jobs(self, client: Client) -> list[str]:
         """Return the jobs of earlier invocations. Cancel those of this run or a local cluster, to free the slots."""
-        self._directory.record_jobs(self.job_ids)
+        sheet_digests = self._input_versions.list_sheet_digests(self._invocation.literal_paths)
+        self._directory.record_jobs(self.job_ids, sheet_digests)
         earlier_ids = self._list_other_jobs(client, self._directory.earlier_job_ids)
         for job_id in earlier_ids:
             if self._is_local or job_id.startswith(self._directory.run_id):

@@ -2,7 +2,7 @@
 
 import json
 import shutil
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from hashlib import sha256
 from pathlib import Path
@@ -13,11 +13,12 @@ from msgspec import Struct
 from forerun.atomic import open_atomically, sync_path
 from forerun.client.api import generate_job_id
 from forerun.client.export.destinations import create_output_directory
+from forerun.client.export.verify import has_digest
 from forerun.errors import InvalidInputError
 from forerun.locks import hold_lock_file
 from forerun.wdl.host_paths import MAX_SAMPLE_SHEET_BYTES
 
-STATE_VERSION = 2
+STATE_VERSION = 3
 
 
 class RunState(Struct):
@@ -29,6 +30,7 @@ class RunState(Struct):
     job_count: int = 0
     input_digest: str = ""
     cluster_run_id: str = ""  # Of the run whose directory holds the local cluster, if that is an earlier one.
+    sheet_digests: dict[str, str] = {}  # By path, also of those that input_digest omits. Since version 3.
 
 
 class RunDirectory:
@@ -39,7 +41,7 @@ class RunDirectory:
         state = _read_state(state_file)
         if not state or (self._locate_run(state.run_id) / "outputs.json").exists():
             state = RunState(generate_job_id())
-        elif state.input_digest not in ("", input_digest):
+        elif state.input_digest not in ("", input_digest) or _has_changed_sheet(state):
             own_ids = [each for each in state.job_ids if each.startswith(state.run_id)]
             state = RunState(
                 generate_job_id(),
@@ -66,8 +68,9 @@ class RunDirectory:
         """Return the directory of the run that submitted a job."""
         return self._locate_run(job_id.rsplit("-", 2)[0])
 
-    def record_jobs(self, job_ids: list[str]) -> None:
+    def record_jobs(self, job_ids: list[str], sheet_digests: Mapping[str, str]) -> None:
         """job_ids are those of this invocation. The last one may not be submitted yet."""
+        self._state.sheet_digests |= sheet_digests
         self._state.interrupted_job_ids = list(job_ids)
         latest_ids = job_ids[:-3:-1]  # The last may end before it has committed what it reuses from the one before.
         self._state.job_ids = list(dict.fromkeys([*latest_ids, *self.earlier_job_ids]))
@@ -96,6 +99,10 @@ class RunDirectory:
     def _write_state(self) -> None:
         with open_atomically(self._state_file) as file:
             file.write(msgspec.json.encode(self._state))
+
+
+def _has_changed_sheet(state: RunState) -> bool:
+    return any(Path(path).is_file() and not has_digest(Path(path), each) for path, each in state.sheet_digests.items())
 
 
 def _read_state(state_file: Path) -> RunState | None:
