@@ -5,8 +5,10 @@ import errno
 import os
 import random
 import shutil
+import threading
 from contextlib import asynccontextmanager, suppress
 from hashlib import sha256
+from unittest.mock import Mock
 
 import pytest
 
@@ -139,10 +141,48 @@ async def test_damage_is_reported_and_a_new_copy_replaces_it(tmp_path, fault, di
         assert storage.damage.report_count == 0
 
 
-@run_async
-async def test_file_whose_read_hangs_counts_as_damaged(tmp_path, monkeypatch):
+@pytest.fixture
+def short_hang_timeout(monkeypatch):
     for module in ("reader", "storage", "indexer"):
         monkeypatch.setattr(f"forerun.store.disk.{module}.HANG_TIMEOUT_S", 1.5 * SLOW_READ_S)
+
+
+@pytest.mark.parametrize("digest", [LAST_PACKED, UNPACKED], ids=["pack", "file"])
+@run_async
+async def test_file_is_served_again_when_its_hanging_read_ends(tmp_path, monkeypatch, short_hang_timeout, digest):
+    async with open_storage(tmp_path) as storage:
+        await storage.write_blobs(BUCKET, BLOBS)
+        os.utime(tmp_path / "blobs/groups" / BUCKET, (1, 1))
+        await storage.check_disk()
+        checks, resumed, pread = asyncio.create_task(storage.run_checks()), threading.Event(), os.pread
+        monkeypatch.setattr(os, "pread", lambda *arguments: resumed.wait(60) and pread(*arguments))
+        with pytest.raises(SlowReadError):
+            await read_blobs(storage, [digest])
+        await wait_until(storage.damage.take_buckets)
+        resumed.set()
+        async with asyncio.timeout(30):
+            while await storage.find_missing_digests(BUCKET, BLOBS):
+                await storage.check_disk()
+        assert await read_blobs(storage) == BLOBS
+        checks.cancel()
+
+
+@run_async
+async def test_compaction_keeps_a_blob_whose_pack_was_unreadable(tmp_path, monkeypatch):
+    earlier, later = create_blobs(100), create_blobs(1000)
+    async with open_storage(tmp_path) as storage:
+        await storage.write_blobs(BUCKET, earlier)
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "pread", Mock(side_effect=OSError(errno.EIO, "I/O error")))
+            assert await read_blobs(storage, earlier) == {}
+        await storage.write_blobs(BUCKET, later)
+        await storage.delete_blobs(BUCKET, later)
+        await storage.check_disk()
+        assert await read_blobs(storage, earlier) == earlier
+
+
+@run_async
+async def test_file_whose_read_hangs_counts_as_damaged(tmp_path, short_hang_timeout):
     async with open_storage(tmp_path) as storage:
         await storage.write_blobs(BUCKET, BLOBS)
         checks = asyncio.create_task(storage.run_checks())

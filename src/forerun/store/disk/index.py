@@ -119,7 +119,7 @@ class BlobIndex:
         return dict(self._select_rows(list[tuple[str, bytes]], "SELECT name, fingerprint FROM groups"))
 
     def list_packs(self, bucket: str) -> dict[int, int]:
-        """Return each pack's number and the end of its last indexed entry."""
+        """Return each pack's number and the offset up to which all of its entries were indexed."""
         query = f"SELECT pack, size FROM packs WHERE {_IN_BUCKET}"
         return dict(self._select_rows(list[tuple[int, Annotated[int, Meta(ge=0)]]], query, bucket))
 
@@ -151,8 +151,8 @@ class BlobIndex:
         return {digest for (digest,) in self._select_rows(list[tuple[bytes]], query, bucket)}
 
     @_repeat_in_memory
-    def add_blobs(self, bucket: str, pack: int, extents: Sequence[Extent]) -> None:
-        """Record durable blobs. The extents of a pack are in ascending order."""
+    def add_blobs(self, bucket: str, pack: int, extents: Sequence[Extent], start_offset: int = 0) -> None:
+        """Record durable blobs. The extents of a pack are all of its entries from start_offset on, in order."""
         if not extents:
             return
         with self._open_transaction() as connection:
@@ -163,10 +163,10 @@ class BlobIndex:
                 connection.execute(f"REPLACE INTO blobs VALUES {rows}", [value for row in batch for value in row])
                 _check_rows(connection, group_id, {digest for digest, _, _ in batch})
             if pack != NO_PACK:
-                connection.execute(
-                    "INSERT INTO packs VALUES (?, ?, ?) "
-                    "ON CONFLICT (group_id, pack) DO UPDATE SET size = max(size, excluded.size)",
-                    (group_id, pack, sum(extents[-1][1:])),
+                connection.execute("INSERT OR IGNORE INTO packs VALUES (?, ?, 0)", (group_id, pack))
+                connection.execute(  # A smaller size means that the pack was discarded, so the indexer must scan it.
+                    "UPDATE packs SET size = max(size, ?) WHERE group_id = ? AND pack = ? AND size >= ?",
+                    (sum(extents[-1][1:]), group_id, pack, start_offset),
                 )
 
     @_repeat_in_memory

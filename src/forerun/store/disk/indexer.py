@@ -83,13 +83,14 @@ class Indexer:
     def _update_pack(self, bucket: str, pack: int, indexed_size: int, is_rescan: bool) -> None:
         path = self._layout.get_path(bucket, pack)
         extents = []
-        problem = ""
+        problem, start_offset = "", 0
         try:
             size = path.stat().st_size
             if size < indexed_size:
                 problem = f"{path} is truncated from {indexed_size} to {size} bytes"
             if size != indexed_size or is_rescan:
-                extents = scan_pack(path, 0 if is_rescan or problem else indexed_size)
+                start_offset = 0 if is_rescan or problem else indexed_size
+                extents = scan_pack(path, start_offset)
         except SlowReadError as error:
             if path not in list_hanging_paths(HANG_TIMEOUT_S):
                 raise
@@ -99,6 +100,6 @@ class Indexer:
             problem = f"{path} is unreadable: {error.strerror}"
         if problem and indexed_size:
             self._index.remove_pack(bucket, pack)
-        self._index.add_blobs(bucket, pack, extents)
+        self._index.add_blobs(bucket, pack, extents, start_offset)
         if problem and indexed_size:
             self._damage.report_damage(bucket, problem)

@@ -137,7 +137,8 @@ class BlobReader:
             raise_unless_damage(error)
             self._discard_file(location, str(error.strerror))
         finally:
-            self._open_locations.pop(token, None)
+            if not self._open_locations.pop(token, None):  # A hanging read has ended, so the file is indexed again.
+                self._index.set_mtime(location.bucket, 0)
 
     def _discard_file(self, location: Location, reason: str) -> None:
         if self._index.discard_copy(location, is_file_damaged=True):  # Its bucket may have been deleted meanwhile.

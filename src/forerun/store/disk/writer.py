@@ -59,7 +59,8 @@ class BlobWriter:
         self._open_packs.add(pack)
         try:
             start = append_entries(self._layout.get_path(bucket, pack), size, entries, is_aligned)
-            self._index.add_blobs(bucket, pack, [(digest, start + offset, size) for digest, offset, size in extents])
+            extents = [(digest, start + offset, blob_size) for digest, offset, blob_size in extents]
+            self._index.add_blobs(bucket, pack, extents, start_offset=size)
         except BaseException:
             self._open_packs.discard(pack)
             raise
@@ -153,7 +154,9 @@ class BlobWriter:
         if pack in self._open_packs:
             return False
         path, locations = self._layout.get_path(bucket, pack), self._index.list_packed_locations(bucket, pack)
-        if 2 * (live_bytes := sum(each.size for each in locations)) > self._index.list_packs(bucket).get(pack, -1):
+        if not (indexed_size := self._index.list_packs(bucket).get(pack)):
+            return False  # A failed read has removed blobs from locations that were not deleted.
+        if 2 * (live_bytes := sum(each.size for each in locations)) > indexed_size:
             return True
         if 2 * live_bytes > shutil.disk_usage(self._layout.root).free:
             return False
