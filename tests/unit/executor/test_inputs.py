@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 from contextlib import suppress
 from hashlib import sha256
 
@@ -9,10 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 from forerun.blobs.directory import BlobDirectory
+from forerun.blobs.protocol import MAX_READ_S
 from forerun.job.format.spec import SyntheticSpec
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet, OutputFile, compute_output_digest
 from forerun.worker.request import ExecutionError
+from tests.harness.blob_files import make_reads_hang
 from tests.unit.executor.harness import FIRST_INPUT_TASK, JOB_KEY, create_command, create_request
 from tests.unit.executor.test_small_tasks import write_packs
 
@@ -58,6 +61,17 @@ def test_corrupt_source_is_skipped_and_a_consumer_serves_its_copy(harness, worke
     corrupt_blob(peer, output)
     output = replace(output, sources=[peer.address, worker.address])
     assert harness.start_worker().read_stdout(CONSUMER, inputs=[output]) == "400000\n"
+
+
+@pytest.mark.parametrize("line_count", [40_000, 400_000])
+def test_store_is_asked_before_a_hanging_peer_is_awaited(harness, worker, peer, line_count):
+    output = peer.run_command(f"seq {line_count} > out")
+    path = peer.get_blob_path(output.files[0].digest)
+    harness.store_file("out", path.read_bytes())
+    with make_reads_hang(path):
+        started_at = time.monotonic()
+        assert worker.read_stdout(CONSUMER, inputs=[output]) == f"{line_count}\n"
+        assert time.monotonic() - started_at < MAX_READ_S / 2
 
 
 def test_every_input_without_an_intact_copy_is_reported(harness, worker, peer):

@@ -12,7 +12,7 @@ import pytest
 
 from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.files import DiskFullError
-from forerun.blobs.protocol import CHUNK_BYTES, MAX_READ_S
+from forerun.blobs.protocol import CHUNK_BYTES, MAX_READ_S, SLOW_READ_S, SlowReadError
 from forerun.blobs.reads import run_reads
 from forerun.errors import BlobUnavailableError
 from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
@@ -20,6 +20,7 @@ from forerun.sink.blob_protocol import StoreFullError
 from forerun.store.checkpoints import service
 from forerun.store.checkpoints.service import CheckpointService
 from forerun.store.space import DiskSpace
+from tests.harness.blob_files import make_reads_hang
 from tests.harness.coroutines import run_async
 from tests.harness.support import find_paths
 
@@ -66,8 +67,8 @@ class Store:
         reply = await self.service.sync_checkpoints(SyncCheckpoints(job_key, checkpoints, list(dropped)))
         return sorted(array("i", reply.tasks))
 
-    async def read_blobs(self, contents=CONTENTS):
-        return await run_reads(lambda: self.service.read_entries(list(map(get_digest, contents))), MAX_READ_S)
+    async def read_blobs(self, contents=CONTENTS, timeout_s=MAX_READ_S):
+        return await run_reads(lambda: self.service.read_entries(list(map(get_digest, contents))), timeout_s)
 
     def list_files(self):
         return [path for path in find_paths(self.root, "**") if path.is_file()]
@@ -86,6 +87,18 @@ async def test_shared_blob_stays_until_its_last_checkpoint_is_dropped(tmp_path):
     assert (await store.read_blobs(), store.cache.size_bytes) == ([None, SECOND, None], store.measure_disk_usage())
     await store.sync_tasks(dropped=[7], job_key=2)
     assert (store.list_files(), store.cache.size_bytes) == ([], 0)
+
+
+@run_async
+async def test_hanging_checkpoint_is_kept_but_not_awaited(tmp_path, monkeypatch):
+    monkeypatch.setattr(service, "HANG_TIMEOUT_S", 1.5 * SLOW_READ_S)
+    store = Store(tmp_path)
+    await store.sync_tasks({1: [FIRST], 2: [SECOND]})
+    with make_reads_hang(store.cache.directory.get_path(get_digest(FIRST))):
+        with pytest.raises(SlowReadError):  # A client's first request has the short timeout.
+            await store.read_blobs(timeout_s=SLOW_READ_S)
+        assert await asyncio.wait_for(store.read_blobs(), MAX_READ_S / 2) == [None, SECOND, None]
+        assert await store.sync_tasks() == [1, 2]
 
 
 @run_async

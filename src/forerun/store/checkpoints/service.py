@@ -12,13 +12,15 @@ from typing import NoReturn
 from forerun.blobs.client import BlobClient
 from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.files import DiskFullError
-from forerun.blobs.protocol import CHUNK_BYTES, BlobEntry
+from forerun.blobs.protocol import CHUNK_BYTES, SLOW_READ_S, BlobEntry
+from forerun.blobs.reads import list_hanging_paths
 from forerun.blobs.server import BlobSource
 from forerun.concurrency import run_for_each
 from forerun.errors import BlobUnavailableError, ForerunError
 from forerun.messages.checkpoints import HeldCheckpoints, SyncCheckpoints
 from forerun.store.catalog import Catalog
 from forerun.store.checkpoints.cache import CheckpointCache
+from forerun.store.disk.reader import HANG_TIMEOUT_S
 
 logger = logging.getLogger(__name__)
 
@@ -83,7 +85,7 @@ class CheckpointService:
             return entries
         byte_count = 0
         for index, digest in enumerate(digests[: len(entries)]):
-            if entries[index] is None and digest in self.cache.sizes:
+            if entries[index] is None and digest in self.cache.sizes and not _is_hanging(directory, digest):
                 (entries[index],) = directory.read_entries([digest])
                 if entries[index] is None:
                     self._lost_digests.add(digest)
@@ -92,9 +94,9 @@ class CheckpointService:
         return entries
 
     def read_chunk(self, digest: bytes, offset: int) -> bytes | None:
-        chunk = self._sink_blobs.read_chunk(digest, offset)
-        if chunk is None and self.cache.directory and digest in self.cache.sizes:
-            return self.cache.directory.read_chunk(digest, offset)
+        chunk, directory = self._sink_blobs.read_chunk(digest, offset), self.cache.directory
+        if chunk is None and directory and digest in self.cache.sizes and not _is_hanging(directory, digest):
+            return directory.read_chunk(digest, offset)
         return chunk
 
     async def verify_blob(self, digest: bytes) -> bool:
@@ -148,3 +150,8 @@ class CheckpointService:
                 batches[untried[digest].pop(0)].append(digest)
             await run_for_each(fetch_from_worker, batches.items(), _CONCURRENT_PULLS)
         return missing
+
+
+def _is_hanging(directory: BlobDirectory, digest: bytes) -> bool:
+    """While a read of this store hangs, a slow checkpoint is kept but not served, so its output may be recomputed."""
+    return bool(list_hanging_paths(HANG_TIMEOUT_S)) and directory.get_path(digest) in list_hanging_paths(SLOW_READ_S)

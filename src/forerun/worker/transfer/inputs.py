@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
@@ -224,21 +224,37 @@ class InputFetcher:
     async def _fetch_outputs(
         self, plan: InputPlan, digests: list[bytes], sources: Sequence[str]
     ) -> tuple[BlobUnavailableError, ...]:
-        """Fetch digests from sources and then from the stores. If some stay missing, return each step's error."""
+        """Fetch digests from sources and then from the stores. If some stay missing, return each step's error.
+
+        A peer whose disk is slow is waited for only after the stores have failed.
+        """
         peers = [address for address in sources if address != self._own_address]
         errors = []
-        for addresses, client in ((peers, self._worker_client), (self._store_addresses, self._store_client)):
+        steps = deque([(peers, self._worker_client, False), (self._store_addresses, self._store_client, False)])
+        while steps:
+            addresses, client, wait_for_slow_disks = steps.popleft()
             if addresses:
+                copy_blobs = partial(self._copy_blobs, plan, addresses, client, wait_for_slow_disks=wait_for_slow_disks)
                 try:
-                    await self._cache.fetch_blobs(digests, partial(self._copy_blobs, plan, addresses, client))
+                    await self._cache.fetch_blobs(digests, copy_blobs)
                     return ()
                 except BlobUnavailableError as error:
-                    errors.append(error)
+                    if error.slow_sources and not wait_for_slow_disks:
+                        steps.append((addresses, client, True))
+                    else:
+                        errors.append(error)
         if self._own_address in sources:
             errors.insert(0, BlobUnavailableError(f"worker {self._own_address} (local copy): missing or corrupt"))
         return tuple(errors)
 
-    async def _copy_blobs(self, plan: InputPlan, sources: list[str], client: BlobClient, digests: list[bytes]) -> None:
+    async def _copy_blobs(
+        self,
+        plan: InputPlan,
+        sources: list[str],
+        client: BlobClient,
+        digests: list[bytes],
+        wait_for_slow_disks: bool = True,
+    ) -> None:
         target = self._cache.directory if plan.packable_digests.isdisjoint(digests) else self._cache.blobs
 
         def count_bytes(byte_count: int) -> None:
@@ -256,7 +272,7 @@ class InputFetcher:
             # A large blob that is still missing is read from one source at a time, which names each one's failure.
             digests = target.select_missing(digests)
             try:
-                await client.copy_blobs(digests, sources, target)
+                await client.copy_blobs(digests, sources, target, wait_for_slow_disks)
             except BlobUnavailableError as error:  # A sender may have deleted its corrupt copy since.
                 message = "; ".join(
                     [str(error), *(f"{each}: sent pieces of a corrupt copy" for each in corrupt_senders)]
