@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import os
+import shlex
 import subprocess
 import sys
 from pathlib import Path
@@ -14,6 +15,7 @@ from forerun.worker.command import share_lock
 from forerun.worker.request import ExecutionError
 from tests.images import create_base_layer, create_image
 from tests.unit.executor.harness import create_command
+from tests.unit.executor.test_ignored_signals import I386_PROGRAM
 
 NAMESPACE_VARIABLE = "FORERUN_TEST_NAMESPACE"
 FILL_BLOCKS = "cat /dev/zero > filler 2> /dev/null || :"
@@ -254,11 +256,16 @@ def test_unconfined_command_that_hides_a_refused_preallocation_yields_no_result(
     check_no_result(harness, "fallocate -l 100M filler || :; touch out", confined=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a tracer sees the result of fallocate")
 @use_small_disk
 def test_untraced_command_that_hides_a_refused_preallocation_yields_no_result(harness, monkeypatch):
     patch_launcher(monkeypatch, DISABLE_TRACING)
     check_no_result(harness, "fallocate -l 100M filler || :; touch out")
+
+
+def test_preallocation_of_an_untraced_command_has_its_result(harness, monkeypatch):
+    patch_launcher(monkeypatch, DISABLE_TRACING)
+    command = "fallocate -o 5 -l 1000 a; wc -c < a; perl -e 'syscall 285, 0, 0, 0, 1; print $!' < a"
+    assert harness.start_worker().read_stdout(command) == "1005\nBad file descriptor"
 
 
 @use_small_disk
@@ -278,6 +285,18 @@ def test_short_write_of_an_unconfined_command_to_another_full_filesystem_yields_
         command = f"""perl -e '$data = q(x) x (SIZE << 20); {call}' > "$OTHER/filler"; rm "$OTHER/filler"; touch out"""
         assert "No space left in " in str(worker.get_error(command.replace("SIZE", "70"), **options))
         worker.run_command(command.replace("SIZE", "64"), **options)
+
+
+@use_small_disk
+def test_short_pwritev2_and_32_bit_writes_to_another_full_filesystem_yield_no_result(harness):
+    worker, path = harness.start_worker(), mount_disk(harness) / "filler"
+    i386_calls = ("4, 0, BUFFER, size", "181, 0, BUFFER, size, 9", "334, 0, WORDS, 1, 9")
+    calls = [f"os.pwritev(local.fileno(), [data], 9, os.{flag})" for flag in ("RWF_DSYNC", "RWF_APPEND")]
+    for call in *calls, *(f"run_i386_call([{each}], [BUFFER, size], data, int)" for each in i386_calls):
+        code = f"import os; data, local = bytes(SIZE << 20), open('{path}', 'wb'){I386_PROGRAM}{call}"
+        command = f"python3 -c {shlex.quote(code)}; rm {path}; touch out"
+        assert "No space left in " in str(worker.get_error(command.replace("SIZE", "70"), confined=False))
+        worker.run_command(command.replace("SIZE", "1"), confined=False)
 
 
 @use_small_disk
@@ -306,6 +325,29 @@ def test_command_that_fits_only_without_copies_of_its_inputs_succeeds(harness):
     worker, files = start_worker(harness), [harness.store_file("a", bytes(15 << 20))]
     worker.run_command(ALLOCATE.format(40), files=files)
     assert worker.get_error(ALLOCATE.format(60), files=files, task=1).kind == ErrorKind.OUT_OF_SPACE
+
+
+@use_small_disk
+def test_files_are_shared_if_their_copies_exceed_a_quota(harness, monkeypatch):
+    patch_launcher(monkeypatch, HIDE_DISK_SIZE)
+    monkeypatch.setattr("forerun.worker.cache.disk.Disk.get_free_bytes", lambda _: 1 << 40)
+    files = [harness.store_file("a", bytes(40 << 20))]
+    assert start_worker(harness).read_stdout("wc -c < a", files=files) == f"{40 << 20}\n"
+
+
+def test_shared_files_need_no_inotify_watches(harness, monkeypatch, share_large_files):
+    code = """
+def call_libc(name, *arguments, call=linux._call_libc):
+    if name == "inotify_add_watch":
+        raise OSError(28, "No space left on device")
+    return call(name, *arguments)
+linux._call_libc = call_libc"""
+    patch_launcher(monkeypatch, code)
+    monkeypatch.setenv("FORERUN_STAGING", "overlay")
+    code = "import mmap; view = mmap.mmap(0, 0, prot=1); open('a', 'r+b', 0).write(b'x'); print(view[:1])"
+    worker, files = harness.start_worker(), [harness.store_file("a", bytes(5_000_000))]
+    for ending in "true", "rm a":
+        assert worker.read_stdout(f'python3 -c "{code}" < a; {ending}', files=files) == "b'x'\n"
 
 
 @use_small_disk

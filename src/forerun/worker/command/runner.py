@@ -16,6 +16,7 @@ from forerun.blocking import raise_if_cancelled, run_blocking
 from forerun.errors import ForerunError
 from forerun.job.format.paths import INPUTS_DIRECTORY
 from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec, JobSettings, list_output_rules
+from forerun.lru import LruCache
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet, OutputFile
 from forerun.sink.records import CommandRecord
@@ -48,12 +49,17 @@ logger = logging.getLogger(__name__)
 IDLE_TIMEOUT_S = 10.0  # For the processes that outlive a script.
 
 _KEY_POLL_INTERVAL_S = 0.5
+_MAX_SHARING_JOB_COUNT = 1000
 _SCRIPT_NAME = f"{TASK_DIRECTORY}/command.sh"
 _INPUT_LIST_NAME = f"{TASK_DIRECTORY}/inputs.txt"
 
 
 class _SharedWriteError(Exception):
     """The command wrote to a shared file, which an earlier descriptor or mapping of it may have missed."""
+
+
+class _CopyRefusedError(Exception):
+    """The disk refused optional copies for which it had reported free space, as it does under a quota."""
 
 
 class CommandRunner:
@@ -73,6 +79,7 @@ class CommandRunner:
         self._trees = SharedTrees(cache.directory, root)
         self._stager = Stager(cache, self._trees)
         self._disk_shares = DiskShares(cache)
+        self._sharing_jobs = LruCache[int, bool](_MAX_SHARING_JOB_COUNT)  # Those that had a _CopyRefusedError.
         self._host_programs = host_programs
         self._host_scan: asyncio.Future[bytes] | None = None
         self._sandbox = Sandbox(private_paths, root, cluster_id)
@@ -125,13 +132,15 @@ class CommandRunner:
         while True:
             if self._disk_shares.is_blamed(claim := DiskClaim(request.job_key, request.spec.id)):
                 policy.disable_optional_copies()  # A task that has filled the disk may fit without copies.
+            if self._sharing_jobs.get(request.job_key):  # Each refusal stops the other commands on the disk.
+                policy.disable_optional_copies()
             policy.set_disk_share(self._disk_shares.get_share(claim))
             try:
                 async with AsyncExitStack() as holds:
                     yield await self._run_command(request, layouts, method, dating, policy, claim, holds)
                 self._disk_shares.record_success(claim)
                 return
-            except _SharedWriteError:
+            except (_SharedWriteError, _CopyRefusedError):
                 pass
             except ExecutionError as error:
                 if error.kind is not ErrorKind.OUT_OF_SPACE:
@@ -191,6 +200,13 @@ class CommandRunner:
             launch = await self._build_launch(request, method, directory, staging, jvm_options, holds)
             result = await supervisor.prepare_command(replace_script(launch, shell_fds[0]) if shell_fds else launch)
             preparation.close()
+            if (
+                result
+                and policy.has_optional_copies
+                and classify_failure(result, launch).kind is ErrorKind.OUT_OF_SPACE
+            ):
+                self._sharing_jobs[request.job_key] = True
+                raise _CopyRefusedError
             if result is None:
                 await request.slot.acquire()
                 with request.slot.report_blocked():

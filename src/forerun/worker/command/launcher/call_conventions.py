@@ -12,10 +12,11 @@ _NATIVE_REGISTERS = (RDI, RSI, RDX, R10, R8, _R9)
 _I386_REGISTERS = (_RBX, _RCX, RDX, RSI, RDI, _RBP)
 # By the number on x86-64, that on i386.
 _I386_NUMBERS = {0: 3, 1: 4, 17: 180, 19: 145, 20: 146, 40: 187, 44: 369, 45: 371, 46: 370, 47: 372, 275: 313}
-_I386_NUMBERS |= {295: 333, 299: 337, 307: 345, 318: 355, 326: 377, 327: 378, 328: 379}
+_I386_NUMBERS |= {18: 181, 295: 333, 296: 334, 299: 337, 307: 345, 318: 355, 326: 377, 327: 378, 328: 379}
 # The reverse, with sendfile64 and recvmmsg_time64.
 _NATIVE_NUMBERS = {i386: native for native, i386 in _I386_NUMBERS.items()} | {239: 40, 417: 299}
-_I386_SOCKETCALL, _I386_PWRITEV2, _I386_RECVMMSG_TIME64 = 102, 379, 417
+_I386_SOCKETCALL, _I386_RECVMMSG_TIME64 = 102, 417
+_I386_POSITIONAL_WRITES = (181, 334, 379)  # Their offset takes the fourth and the fifth argument.
 _SOCKETCALL_NUMBERS = {9: 44, 10: 45, 11: 44, 12: 45, 16: 46, 17: 47, 19: 299, 20: 307}  # By its first argument.
 _SOCKETCALL_ARGUMENTS = struct.Struct("6I")
 _ELF32_SIGNATURE = b"\x7fELF\x01"
@@ -45,6 +46,8 @@ def prepare_call(registers: list[int], call: Call) -> list[int]:
     if not linux.is_native_call(registers):
         is_same_call = _NATIVE_NUMBERS.get(registers[ORIG_RAX]) == number
         number, indices = registers[ORIG_RAX] if is_same_call else _I386_NUMBERS[number], _I386_REGISTERS
+        if number in _I386_POSITIONAL_WRITES:
+            call = call._replace(arguments=[*call.arguments[:3], *reversed(divmod(call.arguments[3], 1 << 32)), 0])
     changes = {ORIG_RAX: number, **dict(zip(indices, call.arguments, strict=True))}
     return postpone_call([changes.get(index, value) for index, value in enumerate(registers)])
 
@@ -68,6 +71,6 @@ def _convert_i386_call(pid: int, number: int, arguments: list[int]) -> Call:
     if number == _I386_SOCKETCALL:
         data = linux.read_memory(pid, arguments[1], _SOCKETCALL_ARGUMENTS.size)
         return Call(_SOCKETCALL_NUMBERS.get(arguments[0], -1), list(_SOCKETCALL_ARGUMENTS.unpack(data)), *sizes)
-    if number == _I386_PWRITEV2:
+    if number in _I386_POSITIONAL_WRITES:
         arguments[3] = ctypes.c_long(arguments[4] << 32 | arguments[3]).value
     return Call(_NATIVE_NUMBERS.get(number, -1), arguments, *sizes)

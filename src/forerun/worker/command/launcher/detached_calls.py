@@ -83,10 +83,7 @@ class DetachedCalls:
             else:
                 arguments = [ctypes.c_long(each).value for each in arguments]
                 self._record_call(pid, build_registers(number, arguments, is_native))
-        while True:
-            with suppress(InterruptedError):
-                fcntl.ioctl(fd, interception.SEND, response)
-                return
+        interception.send_response(fd, response)
 
 
 def _has_trace_action(pid: int, header_address: int) -> bool:

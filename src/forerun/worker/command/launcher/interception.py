@@ -1,13 +1,17 @@
-"""Answers the two system calls that report the machine's size. See journal/command-interception.md."""
+"""Answers the calls that report the machine's size, and untraced fallocate. See journal/command-interception.md."""
 
+import ctypes
 import errno
 import fcntl
 import os
 import struct
 from array import array
 from contextlib import suppress
+from functools import cache
 
 from forerun.worker.command.launcher import linux, seccomp
+from forerun.worker.command.launcher.disk_space import SPACE_ERRORS, DiskMonitor
+from forerun.worker.command.launcher.interruptions import read_process_id
 from forerun.worker.command.launcher.protocol import Launch
 
 RECEIVE, SEND, _SET_FLAGS = 0xC050_2100, 0xC018_2101, 0x4008_2104  # SECCOMP_IOCTL_NOTIF_*.
@@ -16,19 +20,23 @@ CONTINUE = 1
 NOTIFICATION = struct.Struct("QI4xi12x6Q")  # Id, thread id, call number, arguments.
 RESPONSE = struct.Struct("QqiI")  # Id, return value, negative errno, flags.
 _SYSTEM_INFORMATION = struct.Struct("32x2Q56xI4x")  # struct sysinfo: totalram, freeram, mem_unit.
-_FILTERS = {has_limit: seccomp.build_filter(has_limit) for has_limit in (False, True) if seccomp.IS_SUPPORTED}
+
+
+@cache
+def _build_filters() -> dict[bool, bytes]:
+    return {has_limit: seccomp.build_filter(has_limit) for has_limit in (False, True)}
 
 
 def can_intercept() -> bool:
     """Return whether this host lets a process install a filter and write the memory of its child."""
     if not seccomp.IS_SUPPORTED:
         return False
-    target = array("B", [0])
+    target, filters = array("B", [0]), _build_filters()
     reader, writer = os.pipe()
     if (pid := os.fork()) == 0:
         try:
             os.close(writer)
-            linux.install_filter(seccomp.SECCOMP_NUMBER, _FILTERS[False])
+            linux.install_filter(seccomp.SECCOMP_NUMBER, filters[False])
             os.read(reader, 1)
             os._exit(0)
         finally:
@@ -55,20 +63,23 @@ class Interceptor:
 
     def __init__(self, launch: Launch) -> None:
         self._launch = launch
-        self.fd = linux.install_filter(seccomp.SECCOMP_NUMBER, _FILTERS[launch.memory_mb > 0])
+        self.fd = linux.install_filter(seccomp.SECCOMP_NUMBER, _build_filters()[launch.memory_mb > 0])
         with suppress(OSError):  # Since Linux 6.6.
             fcntl.ioctl(self.fd, _SET_FLAGS, _SYNCHRONOUS_WAKE_UP)
 
-    def handle_call(self) -> None:
+    def handle_call(self, disk: DiskMonitor) -> None:
         with suppress(FileNotFoundError, ProcessLookupError, InterruptedError):  # A signal has ended the call.
             notification = fcntl.ioctl(self.fd, RECEIVE, bytes(NOTIFICATION.size))
             call_id, pid, number, *arguments = NOTIFICATION.unpack(notification)
             try:
-                result = self._report_resources(number, pid, arguments)
+                if number == seccomp.CALL_NUMBERS["fallocate"]:
+                    result = _allocate_space(pid, arguments, disk)
+                else:
+                    result = self._report_resources(number, pid, arguments)
                 response = RESPONSE.pack(call_id, result, min(result, 0), 0)
             except OSError:
                 response = RESPONSE.pack(call_id, 0, 0, CONTINUE)
-            fcntl.ioctl(self.fd, SEND, response)
+            send_response(self.fd, response)
 
     def _report_resources(self, number: int, pid: int, arguments: list[int]) -> int:
         if number == seccomp.CALL_NUMBERS["sysinfo"]:
@@ -80,3 +91,26 @@ class Interceptor:
             return -errno.EINVAL
         linux.write_memory(pid, arguments[2], ((1 << self._launch.cpus) - 1).to_bytes(size, "little"))
         return size
+
+
+def send_response(fd: int, response: bytes) -> None:
+    while True:
+        with suppress(InterruptedError):
+            fcntl.ioctl(fd, SEND, response)
+            return
+
+
+def _allocate_space(pid: int, arguments: list[int], disk: DiskMonitor) -> int:
+    """Make the fallocate of the thread pid, and return its result. A refusal need not show in the free space."""
+    disk.check_space()
+    fd = linux.copy_descriptor(read_process_id(pid), ctypes.c_int(arguments[0]).value)
+    try:
+        while True:
+            with suppress(InterruptedError):
+                return linux.call_kernel(seccomp.CALL_NUMBERS["fallocate"], fd, *arguments[1:4], seccomp.OWN_CALL_TAG)
+    except OSError as error:
+        if error.errno in SPACE_ERRORS:
+            disk.record_refusal(f"/proc/thread-self/fd/{fd}", arguments[3])
+        return -(error.errno or errno.EIO)
+    finally:
+        os.close(fd)

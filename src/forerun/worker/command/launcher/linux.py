@@ -145,7 +145,15 @@ def may_have_quota(fd: int) -> bool:
 def watch_files(paths: tuple[str, ...], event_mask: int) -> tuple[int, dict[int, str]]:
     """Return a nonblocking inotify descriptor, and the paths by watch descriptor."""
     fd = _call_libc("inotify_init1", os.O_NONBLOCK | os.O_CLOEXEC)
-    return fd, {_call_libc("inotify_add_watch", fd, path, event_mask): path for path in paths}
+    try:
+        return fd, {_call_libc("inotify_add_watch", fd, path, event_mask): path for path in paths}
+    except OSError:
+        os.close(fd)
+        raise
+
+
+def call_kernel(number: int, *arguments: int) -> int:
+    return _call_libc("syscall", number, *arguments)
 
 
 def enable_loopback() -> None:

@@ -16,11 +16,13 @@ _LOAD, _AND, _JUMP_IF_EQUAL, RETURN = 0x20, 0x54, 0x15, 0x06
 _ALLOW, NOTIFY, _ERRNO = 0x7FFF_0000, 0x7FC0_0000, 0x0005_0000
 _REFUSE = _ERRNO | errno.ENOSYS
 _NUMBER_OFFSET, _ARCHITECTURE_OFFSET = 0, 4  # In struct seccomp_data.
+OWN_CALL_TAG, _TAG_OFFSET = 0x666F_7265, 48  # As the fifth argument, it exempts the supervisor's own fallocate.
 
 # By name: the numbers on x86-64, ARM64, i386 and 32-bit ARM, and the filter's action.
 _SYSTEM_CALLS = {
     "sysinfo": (99, 179, None, None, NOTIFY),
     "sched_getaffinity": (204, 123, 242, 242, NOTIFY),
+    "fallocate": (285, 47, None, None, NOTIFY),  # Only without CAN_TRACE.
     "sched_setaffinity": (203, 122, 241, 241, _ERRNO),  # Succeeds. Every command would bind threads to the same cores.
     # The commands of a launcher share a user namespace, and so would share its keyrings.
     "add_key": (248, 217, 286, 309, _REFUSE),
@@ -112,8 +114,12 @@ def build_filter(has_memory_limit: bool, can_notify: bool = True) -> bytes:
         ]
         for name, (*numbers, action) in _SYSTEM_CALLS.items():
             is_needed = (can_notify or action == _REFUSE) and (has_memory_limit or name != "sysinfo")
+            is_needed &= not (CAN_TRACE and name == "fallocate")
             if is_needed and (number := numbers[column]) is not None:
-                instructions += [(_JUMP_IF_EQUAL, 0, 1, number), (RETURN, 0, 0, action)]
+                rule = [(RETURN, 0, 0, action)]
+                if name == "fallocate":
+                    rule[:0] = (_LOAD, 0, 0, _TAG_OFFSET), (_JUMP_IF_EQUAL, 0, 1, OWN_CALL_TAG), (RETURN, 0, 0, _ALLOW)
+                instructions += [(_JUMP_IF_EQUAL, 0, len(rule), number), *rule]
         return [*instructions, (RETURN, 0, 0, _ALLOW)]
 
     native_rules = list_rules(_COLUMN)
@@ -151,6 +157,16 @@ def build_unconfined_filter(calls: Iterable[int], action: int) -> bytes:
         instructions += [(_JUMP_IF_EQUAL, 0, 1, number), act]
     instructions += [(_JUMP_IF_EQUAL, 0, 3, CLONE), (_LOAD, 0, 0, _ARGUMENT_OFFSETS[RDI])]
     return _encode_instructions([*instructions, (_JUMP_IF_SET, 0, 1, CLONE_UNTRACED), act, (RETURN, 0, 0, _ALLOW)])
+
+
+def build_call_filter(calls: Iterable[int]) -> bytes:
+    """It stops the native calls with these numbers."""
+    allow, trace = (RETURN, 0, 0, _ALLOW), (RETURN, 0, 0, TRACE)
+    instructions = [(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, AUDIT_ARCHITECTURES["x86_64"]), allow]
+    instructions.append((_LOAD, 0, 0, _NUMBER_OFFSET))
+    for number in calls:
+        instructions += [(_JUMP_IF_EQUAL, 0, 1, number), trace]
+    return _encode_instructions([*instructions, allow])
 
 
 def _build_dumpable_filter() -> bytes:

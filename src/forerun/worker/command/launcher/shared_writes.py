@@ -17,8 +17,18 @@ class SharedWriteDetector:
 
     def __init__(self, shared_paths: tuple[str, ...]) -> None:
         self.written_paths: set[str] = set()
-        self._fd: int | None
-        self._fd, self._paths = linux.watch_files(shared_paths, _WRITE_EVENTS) if shared_paths else (None, {})
+        self._fd: int | None = None
+        self._unwatched_versions: dict[str, tuple[int, ...]] = {}
+        try:
+            self._fd, self._paths = linux.watch_files(shared_paths, _WRITE_EVENTS) if shared_paths else (None, {})
+        except OSError:  # The user's inotify instances or watches are exhausted.
+            self._unwatched_versions = {path: _read_version(path) for path in shared_paths}
+
+    def check_unwatched_files(self) -> None:
+        """Call this after the command. A file that is gone or has another ctime may have been written."""
+        self.written_paths.update(
+            path for path, each in self._unwatched_versions.items() if _read_version(path) != each
+        )
 
     def has_write(self) -> bool:
         """Update written_paths. A write through a mapping shows only once the file is closed."""
@@ -33,3 +43,9 @@ class SharedWriteDetector:
                 if len(data) < size:
                     break
         return bool(self.written_paths)
+
+
+def _read_version(path: str) -> tuple[int, ...]:
+    with suppress(OSError):
+        return (status := os.lstat(path)).st_ino, status.st_mtime_ns, status.st_ctime_ns
+    return ()

@@ -101,6 +101,7 @@ class Supervisor:
             detail = self._tree.describe_descendants() if outcome in ("idle", "timeout") else self._disk.full_directory
         finally:
             self._kill_descendants()
+        self._shared_writes.check_unwatched_files()
         if outcome in ("exited", "idle", "timeout") and not self._is_shell and self._shared_writes.has_write():
             outcome = "shared-write"
         duration_s = time.monotonic() - self._started_at
@@ -198,7 +199,7 @@ class Supervisor:
         ready_fds = dict(self._poller.poll(1000 * timeout_s))
         for fd in ready_fds.keys() - {self._worker_fd}:
             if self._interceptor is not None and fd == self._interceptor.fd:
-                self._interceptor.handle_call()
+                self._interceptor.handle_call(self._disk)
             elif isinstance(self._tracer, UnconfinedTracer) and fd == self._tracer.detached_calls.poller.fileno():
                 self._tracer.detached_calls.handle_calls()
             elif not ready_fds[fd] & select.POLLIN:

@@ -10,7 +10,8 @@ from typing import NamedTuple
 from forerun.worker.command.launcher import linux
 
 _READ, _WRITE, _SENDTO, _RECVFROM, _SENDMSG, _RECVMSG = 0, 1, 44, 45, 46, 47
-_PWRITE, _SPLICE, _RECVMMSG, _SENDMMSG = 18, 275, 299, 307
+_PWRITE, _SPLICE, _RECVMMSG, _SENDMMSG, _PWRITEV2 = 18, 275, 299, 307, 328
+_RWF_NOWAIT, _RWF_APPEND = 0x8, 0x10
 _MSG_WAITFORONE = 0x1_0000
 _MAX_TRANSFER_BYTES = 0x7FFF_F000  # MAX_RW_COUNT of Linux.
 _MEMORY_DEVICE_MAJOR = 1  # Of /dev/zero and /dev/urandom.
@@ -61,7 +62,7 @@ _SIGNATURES = {
     20: _Signature("vector", 2, _WRITE),  # writev.
     _PWRITE: _Signature("buffer", 2, _PWRITE),
     296: _Signature("vector", 2, _PWRITE),  # pwritev.
-    328: _Signature("vector", 2, _WRITE, lambda _, offset: offset == -1),  # pwritev2.
+    _PWRITEV2: _Signature("vector", 2, _PWRITE),
     _SENDTO: _Signature("buffer", 2, _SENDTO),
     _SENDMSG: _Signature("message", 2, _SENDTO, flags_index=2),
     **dict.fromkeys((_READ, 17), _Signature("buffer", 2, _READ, _is_memory_device)),  # pread64.
@@ -79,6 +80,8 @@ _SIGNATURES = {
 def is_transfer(pid: int, call: Call) -> bool:
     """Return whether call, without a signal, returns a part only if a further call would return at once."""
     if (signature := _SIGNATURES.get(call.number)) is None:
+        return False
+    if call.number == _PWRITEV2 and call.arguments[5] & _RWF_NOWAIT:
         return False
     path = f"/proc/{pid}/fd/{call.arguments[0] & 0xFFFF_FFFF}"
     return signature.is_exhaustive(path, call.arguments[signature.flags_index])
@@ -153,7 +156,15 @@ def _continue_buffers(pid: int, call: Call, byte_count: int) -> Call | None:
         words = _read_words(pid, call, words[0] + _IOV_INDEX * call.word_bytes, 2)
     if layout in ("message", "vector"):
         words = _read_words(pid, call, words[0], 2 * words[1])
-    if number == _PWRITE:
+    if (
+        call.number == _PWRITEV2
+        and arguments[5] & _RWF_APPEND
+        and os.path.isfile(path := f"/proc/{pid}/fd/{get_waited_fd(call)}")
+    ):
+        arguments[3] = os.path.getsize(path)
+    elif call.number == _PWRITEV2 and arguments[3] == -1:
+        number = _WRITE
+    elif number == _PWRITE:
         arguments[3] += byte_count
     if number == _SPLICE:  # After its first byte it waits only for a socket, to which this flag does not apply.
         arguments[5] |= os.SPLICE_F_NONBLOCK

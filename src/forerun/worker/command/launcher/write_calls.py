@@ -3,6 +3,7 @@
 import os
 
 from forerun.worker.command.launcher import linux, seccomp
+from forerun.worker.command.launcher.call_conventions import build_registers, read_call
 from forerun.worker.command.launcher.call_recorder import NAMING_CALLS
 from forerun.worker.command.launcher.linux import ORIG_RAX, R10, RDI, RDX, RSI
 
@@ -20,6 +21,9 @@ _ENTRY_CALLS: dict[int, tuple[int | None, int]] = {
     **NAMING_CALLS,
 }
 ALLOCATING_CALLS = (*_FILE_CALLS, *_ENTRY_CALLS)
+# Those that are no transfers, by their numbers on i386.
+_I386_CALLS = {5: 2, 8: _CREAT, 9: 86, 14: 133, 38: 82, 39: 83, 83: 88, 93: 77, 118: 74, 148: 75, 194: 77, 295: _OPENAT}
+_I386_CALLS |= {296: 258, 297: 259, 302: 264, 303: 265, 304: 266, 324: seccomp.FALLOCATE, 353: 316, 437: 437}
 
 
 def read_written_path(pid: int, registers: list[int]) -> str:
@@ -32,8 +36,12 @@ def read_written_path(pid: int, registers: list[int]) -> str:
 
 def read_allocation(pid: int, registers: list[int]) -> tuple[str, int] | None:
     """Return the file or directory in which the call allocates space, and the length if it is a fallocate."""
-    number = registers[ORIG_RAX] if linux.is_native_call(registers) else -1
-    if number in _ENTRY_CALLS:
+    if not linux.is_native_call(registers):
+        number, arguments, *_ = read_call(pid, registers)
+        if (number := _I386_CALLS.get(registers[ORIG_RAX], number)) == seccomp.FALLOCATE:
+            arguments[3] = arguments[5] << 32 | arguments[4]
+        registers = build_registers(number, arguments, is_native=True)
+    if (number := registers[ORIG_RAX]) in _ENTRY_CALLS:
         fd_register, path_register = _ENTRY_CALLS[number]
         fd = None if fd_register is None else registers[fd_register]
         return os.path.dirname(linux.read_absolute_path(pid, fd, registers[path_register]).rstrip("/")), 0
