@@ -244,11 +244,23 @@ def test_refused_large_write_among_many_deletions_yields_no_result(harness, monk
     check_no_result(harness, f"touch {{1..1000}}; {ALLOCATE.format(59)}; perl -e '{code}'")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe precedes the closing of a deleted file")
 @use_small_disk
 def test_refused_large_write_to_a_deleted_file_yields_no_result(harness, monkeypatch):
     patch_launcher(monkeypatch, HIDE_DISK_SIZE)
     check_no_result(harness, "exec 3> filler; rm filler; head -c 62M /dev/zero >&3; exec 3>&-; touch out")
+
+
+@use_small_disk
+@pytest.mark.parametrize("has_image", [False, True])
+def test_quota_is_checked_however_a_deleted_file_is_closed(harness, monkeypatch, has_image):
+    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; disk_space.DiskMonitor.sample_space = int")
+    worker = start_worker(harness)
+    image = harness.store_file("image", create_image([create_base_layer("perl")])) if has_image else None
+    for ending in "close F", "syscall 33, 0, fileno F", "syscall 436, 3, 9, 0", "exec qw(bash -c :)", "kill 9, $$":
+        code = f"open F, q(>filler); unlink q(filler); syswrite F, q(x) x (1 << 20) for 1..SIZE; {ending}"
+        command = f"perl -e '{code}' || :; : > out"
+        worker.run_command(command.replace("SIZE", "10"), image=image)
+        assert "Disk quota exceeded" in str(worker.get_error(command.replace("SIZE", "70"), image=image)), ending
 
 
 @use_small_disk

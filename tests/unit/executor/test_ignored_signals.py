@@ -245,7 +245,6 @@ print(time.monotonic() - start_time)"""
     assert 2.9 < float(run_python(code)) < 5.9
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the signal may wake one thread and be dequeued by another")
 def test_send_is_complete_beside_other_threads_and_an_ignored_timer(run_python):
     code = """
 import signal
@@ -262,3 +261,28 @@ while time.monotonic() < deadline:
 signal.alarm(0)
 print(sizes == {len(data)})"""
     assert run_python(code) == "True\n"
+
+
+@pytest.mark.parametrize(
+    "start_timer",
+    [
+        "signal.signal(14, signal.SIG_IGN); signal.setitimer(0, 0.003, 0.003)",
+        "signal.signal(14, slice); signal.setitimer(0, 0.003, 0.003); signal.signal(14, signal.SIG_IGN)",
+        # timer_create with SIGWINCH, and timer_settime.
+        "call(222, 1, struct.pack('8xi52x', 28), bytes(4)); call(223, 0, 0, struct.pack('8xq', 3_000_000) * 2, None)",
+    ],
+    ids=["ignored_first", "armed_first", "posix"],
+)
+def test_ignored_timer_shortens_no_send_beside_threads_that_look_up_paths(run_python, start_timer):
+    code = f"""
+import ctypes, struct
+def drain_socket():
+    while remote.recv(1 << 16):
+        os.path.exists("marker")
+for _ in range(3):
+    threading.Thread(target=drain_socket, daemon=True).start()
+call = ctypes.CDLL(None).syscall
+{start_timer}
+print({{local.send(data) for _ in range(30)}}, flush=True)
+os._exit(0)"""
+    assert run_python(code) == "{4000000}\n"

@@ -67,7 +67,7 @@ class DiskMonitor:
         os.makedirs(path := f"{os.path.dirname(scratch_directory)}/{MARKER_NAME}", exist_ok=True)
         self._fd = os.open(path, os.O_RDONLY)
         self._directory_fd = os.open(execution_directory, os.O_PATH)
-        self._may_have_quota = linux.may_have_quota(self._fd)
+        self.may_have_quota = linux.may_have_quota(self._fd)
         self._memory_gauge: _SpaceGauge | None = None
         self.restart()
 
@@ -137,7 +137,7 @@ class DiskMonitor:
     def _is_write_refused(self, is_sample: bool) -> bool:
         """Write and delete a file, because statvfs shows neither most quotas nor exhausted Btrfs metadata."""
         now = time.monotonic()
-        if not self._may_have_quota or (is_sample and now - self._probed_at < _PROBE_INTERVAL_S):
+        if not self.may_have_quota or (is_sample and now - self._probed_at < _PROBE_INTERVAL_S):
             return False
         size = 0 if is_sample else min(int(self._disk_gauge.free_space[0] * _MAX_PROBE_FRACTION), _MAX_PROBE_BYTES)
         try:

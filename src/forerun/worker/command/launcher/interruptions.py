@@ -66,7 +66,7 @@ class InterruptedCalls:
         is_transfer = result > 0 and transfers.is_transfer(pid, call)
         if not (is_transfer or (registers[ORIG_RAX] >= 0 and result == -errno.EINTR)):
             return False
-        if signal_number and not _is_ignored(linux.read_process_file(pid, "status"), signal_number):
+        if signal_number and not is_signal_ignored(pid, signal_number):
             return False
         if is_transfer and not transfers.is_peek(call):
             return signal_number not in _RAISED_BY_WRITES and self._start_transfer(pid, registers)
@@ -139,6 +139,12 @@ def trap_writers_of_parent(pid: int) -> None:
             _trap_transfers(parent, signal.SIGCHLD)
 
 
+def trap_other_threads(pid: int) -> None:
+    for thread_id in set(map(int, os.listdir(f"/proc/{pid}/task"))) - {pid}:
+        with suppress(OSError):
+            linux.call_ptrace(PTRACE_INTERRUPT, thread_id, 0, 0)
+
+
 def _trap_transfers(process_id: int, signal_number: int) -> int:
     """A signal may wake one thread and be taken by another. A trap makes the first stop nevertheless.
 
@@ -147,7 +153,7 @@ def _trap_transfers(process_id: int, signal_number: int) -> int:
     trap_count = 0
     with suppress(OSError):
         thread_ids = os.listdir(f"/proc/{process_id}/task")
-        if len(thread_ids) > 1 and _is_ignored(linux.read_process_file(process_id, "status"), signal_number):
+        if len(thread_ids) > 1 and is_signal_ignored(process_id, signal_number):
             states = {thread_id: _read_thread_state(thread_id) for thread_id in map(int, thread_ids)}
             # An idle thread may begin a transfer before the signal arrives. But Linux gives the signal to a thread
             # that is not trapped, and would thereby restart a timeout.
@@ -199,6 +205,7 @@ def _has_signal(status: str, name: str, signal_number: int) -> bool:
     return bool(int(_read_field(status, name), 16) >> (signal_number - 1) & 1)
 
 
-def _is_ignored(status: str, signal_number: int) -> bool:
+def is_signal_ignored(pid: int, signal_number: int) -> bool:
+    status = linux.read_process_file(pid, "status")
     is_ignored, is_caught = (_has_signal(status, name, signal_number) for name in ("SigIgn", "SigCgt"))
     return is_ignored or (signal_number in _IGNORED_BY_DEFAULT and not is_caught)

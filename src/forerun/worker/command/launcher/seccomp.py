@@ -2,6 +2,7 @@
 
 import errno
 import os
+import signal
 import struct
 from collections.abc import Iterable
 
@@ -94,6 +95,9 @@ STATX = 332
 STATUS_REGISTERS = {4: RSI, 5: RSI, 6: RSI, 262: RDX, STATX: R8}  # The results of stat, fstat, lstat and newfstatat.
 PIDFD_SEND_SIGNAL = 424
 SIGNALLING_CALLS = (62, 129, PIDFD_SEND_SIGNAL)  # kill, rt_sigqueueinfo. Any thread of the target may take the signal.
+SIGACTION, ALARM, SETITIMER, TIMER_CREATE = 13, 37, 38, 222
+TIMER_CALLS = (ALARM, SETITIMER, TIMER_CREATE)
+TIMER_SIGNALS = (signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF)  # By the first argument of setitimer.
 WRITING_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 OPEN_FLAGS_REGISTERS = {2: RSI, 257: RDX}
 _JUMP_IF_AT_LEAST, _JUMP_IF_SET, TRACE, _X32_CALL_BIT = 0x35, 0x45, 0x7FF0_0000, 0x4000_0000
@@ -127,6 +131,15 @@ def build_filter(has_memory_limit: bool, can_notify: bool = True) -> bytes:
     return _encode_instructions([(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), test, *native_rules, *list_rules(_COLUMN + 2)])
 
 
+def _list_timer_rules(action: int) -> list[_Instruction]:
+    """action applies to TIMER_CALLS, and to a sigaction of one of TIMER_SIGNALS."""
+    act = (RETURN, 0, 0, action)
+    signal_rules = [each for number in TIMER_SIGNALS for each in ((_JUMP_IF_EQUAL, 0, 1, number), act)]
+    signal_rules = [(_LOAD, 0, 0, _ARGUMENT_OFFSETS[RDI]), *signal_rules, (RETURN, 0, 0, _ALLOW)]
+    call_rules = [each for number in TIMER_CALLS for each in ((_JUMP_IF_EQUAL, 0, 1, number), act)]
+    return [*call_rules, (_JUMP_IF_EQUAL, 0, len(signal_rules), SIGACTION), *signal_rules]
+
+
 def _build_trace_filter(records_paths: bool) -> bytes:
     """With records_paths it also stops every call of another ABI."""
     calls = (
@@ -142,6 +155,7 @@ def _build_trace_filter(records_paths: bool) -> bytes:
     ]
     for number in calls:
         instructions += [(_JUMP_IF_EQUAL, 0, 1, number), trace]
+    instructions += _list_timer_rules(TRACE)
     for number, register in OPEN_FLAGS_REGISTERS.items():
         instructions += [(_JUMP_IF_EQUAL, 0, 4, number), (_LOAD, 0, 0, _ARGUMENT_OFFSETS[register])]
         instructions += [(_JUMP_IF_SET, 0, 1, os.O_TRUNC), trace, allow]
@@ -155,6 +169,7 @@ def build_unconfined_filter(calls: Iterable[int], action: int) -> bytes:
     instructions.append((_LOAD, 0, 0, _NUMBER_OFFSET))
     for number in calls:
         instructions += [(_JUMP_IF_EQUAL, 0, 1, number), act]
+    instructions += _list_timer_rules(action)
     instructions += [(_JUMP_IF_EQUAL, 0, 3, CLONE), (_LOAD, 0, 0, _ARGUMENT_OFFSETS[RDI])]
     return _encode_instructions([*instructions, (_JUMP_IF_SET, 0, 1, CLONE_UNTRACED), act, (RETURN, 0, 0, _ALLOW)])
 

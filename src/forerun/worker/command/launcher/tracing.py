@@ -3,6 +3,7 @@
 import errno
 import os
 import signal
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -10,17 +11,31 @@ from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.call_recorder import CallRecorder
 from forerun.worker.command.launcher.clock import ShiftedClock
 from forerun.worker.command.launcher.disk_space import SPACE_ERRORS, DiskMonitor
-from forerun.worker.command.launcher.interruptions import InterruptedCalls, prepare_signal
+from forerun.worker.command.launcher.ignored_timers import IgnoredTimers
+from forerun.worker.command.launcher.interruptions import (
+    PTRACE_INTERRUPT,
+    InterruptedCalls,
+    may_be_interrupted,
+    prepare_signal,
+    read_process_id,
+)
 from forerun.worker.command.launcher.mask_guard import MaskGuard
 from forerun.worker.command.launcher.path_recorder import Trace
 from forerun.worker.command.launcher.program_recorder import ProgramTrace
 from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.renames import DirectoryRenames
-from forerun.worker.command.launcher.write_calls import may_free_space, read_allocation
+from forerun.worker.command.launcher.write_calls import (
+    CLOSING_CALLS,
+    may_close_deleted_file,
+    may_free_space,
+    may_hold_deleted_file,
+    read_allocation,
+)
 
 _CONTINUE, _SYSCALL, _SEIZE, _LISTEN = 7, 24, 0x4206, 0x4208
 _OPTIONS = 0x9F  # PTRACE_O_TRACE: SYSGOOD, FORK, VFORK, CLONE, EXEC and SECCOMP.
-_EVENT_EXEC, _EVENT_SECCOMP, _EVENT_STOP = 4, 7, 128
+_TRACE_EXIT = 0x40
+_EVENT_EXEC, _EVENT_EXIT, _EVENT_SECCOMP, _EVENT_STOP = 4, 6, 7, 128
 _SYSCALL_STOP = signal.SIGTRAP | 0x80
 _MAX_ERROR_BYTES = 4096
 
@@ -33,6 +48,7 @@ class Tracer:
         self.can_shift_clock = bool(launch.mounts) and seccomp.CAN_TRACE  # As in ProcessResult.
         self._records_paths = bool(launch.traced_roots)
         self._disk = disk
+        self._traces_closing = bool(launch.mounts) and disk.may_have_quota  # Samples can miss an exhausted quota.
         self._start_time = launch.start_time if launch.mounts else 0
         self._clock: ShiftedClock | None = None
         self._masks = MaskGuard(launch.mounts)
@@ -40,6 +56,8 @@ class Tracer:
         self._recorder = CallRecorder(launch)
         self._renames = DirectoryRenames(launch.working_directory, disk.check_space)
         self._interrupted_calls = InterruptedCalls()
+        self._ignored_timers = IgnoredTimers()
+        self._call_start_times: dict[int, float] = {}  # By thread.
         self._senders: set[int] = set()  # The threads that are sending a signal for which others were trapped.
         self._deferred_stops: dict[int, int] = {}  # By thread, the wait status of a stop during those calls.
         self._error_fd: int | None = None  # Receives the reason for which the child could not execute its program.
@@ -65,7 +83,7 @@ class Tracer:
         os.close(status_writer)
         with suppress(OSError):
             if os.read(status_reader, 1):
-                linux.call_ptrace(_SEIZE, pid, 0, _OPTIONS)
+                linux.call_ptrace(_SEIZE, pid, 0, _OPTIONS | _TRACE_EXIT * self._traces_closing)
                 os.write(start_writer, b"x")
                 self._error_fd = status_reader
         if self._error_fd is None:
@@ -91,6 +109,8 @@ class Tracer:
 
     def forget_tracee(self, pid: int) -> None:
         self._forget_calls(pid)
+        self._ignored_timers.forget_process(pid)
+        self._call_start_times.pop(pid, None)
 
     def _forget_calls(self, pid: int) -> None:
         self._recorder.forget_thread(pid)
@@ -106,7 +126,7 @@ class Tracer:
     def resume_tracee(self, pid: int, wait_status: int) -> None:
         event, signal_number = wait_status >> 16, os.WSTOPSIG(wait_status)
         request, delivered_signal = _CONTINUE, 0
-        if self._senders and pid not in self._senders:
+        if self._senders and pid not in self._senders and event != _EVENT_EXIT:  # A killed sender awaits that exit.
             self._deferred_stops[pid] = wait_status
             return
         try:
@@ -122,16 +142,22 @@ class Tracer:
                 self._finish_allocation(pid)
             elif signal_number == _SYSCALL_STOP and self._clock and pid in self._clock:
                 self._clock.finish_call(pid)
-            elif signal_number == _SYSCALL_STOP:
+            elif signal_number == _SYSCALL_STOP and pid in self._interrupted_calls:
                 request = _SYSCALL if self._interrupted_calls.continue_transfer(pid) else _CONTINUE
+            elif signal_number == _SYSCALL_STOP:
+                self._trap_if_interrupted(pid, linux.read_registers(pid))
+            elif event == _EVENT_EXIT:
+                if read_process_id(pid) == pid and may_hold_deleted_file(pid):
+                    self._disk.check_space()
             elif event == _EVENT_SECCOMP and pid in self._interrupted_calls:
                 request = _SYSCALL
             elif event == _EVENT_SECCOMP and self._clock and self._clock.answer_call(pid):
                 pass
             elif event == _EVENT_SECCOMP:
                 registers = linux.read_registers(pid)
-                if (not linux.is_native_call(registers) or may_free_space(pid, registers)) and self._disk.check_space():
+                if self._may_free_space(pid, registers) and self._disk.check_space():
                     return
+                self._ignored_timers.record_call(pid, registers)
                 if linux.is_native_call(registers) and registers[linux.ORIG_RAX] == seccomp.FALLOCATE:
                     self._allocating_threads.add(pid)
                     request = _SYSCALL
@@ -166,6 +192,19 @@ class Tracer:
                 self._recorder.mark_incomplete()
         self._resume_thread(pid, request, delivered_signal)
 
+    def _may_free_space(self, pid: int, registers: list[int]) -> bool:
+        if not linux.is_native_call(registers) or may_free_space(pid, registers):
+            return True
+        return self._traces_closing and may_close_deleted_file(pid, registers)
+
+    def _trap_if_interrupted(self, pid: int, registers: list[int]) -> None:
+        """Call this at the entry and at the exit of a call. That stop has replaced any trap that was pending."""
+        now = time.monotonic()
+        if registers[linux.RAX] == -errno.ENOSYS:
+            self._call_start_times[pid] = now
+        elif may_be_interrupted(pid, registers, now - self._call_start_times.get(pid, now)):
+            linux.call_ptrace(PTRACE_INTERRUPT, pid, 0, 0)
+
     def _prepare_signal(self, pid: int, registers: list[int]) -> bool:
         """Return whether other threads were trapped for the signal that pid is about to send."""
         if has_trapped_threads := prepare_signal(pid, registers):
@@ -176,10 +215,14 @@ class Tracer:
         needs_paths = self._records_paths or bool(self._masks.masked_paths)
         for program in seccomp.TRACE_FILTERS[needs_paths], seccomp.DUMPABLE_FILTER:
             linux.install_trace_filter(seccomp.SECCOMP_NUMBER, program)
+        if self._traces_closing:
+            linux.install_trace_filter(seccomp.SECCOMP_NUMBER, seccomp.build_call_filter(CLOSING_CALLS))
         if self._clock:
             linux.install_trace_filter(seccomp.SECCOMP_NUMBER, seccomp.build_clock_filter())
 
     def _resume_thread(self, pid: int, request: int, delivered_signal: int) -> None:
+        if request == _CONTINUE and pid in self._ignored_timers:
+            request = _SYSCALL
         with suppress(ProcessLookupError):
             linux.call_ptrace(request, pid, 0, delivered_signal)
 

@@ -8,7 +8,6 @@ import errno
 import os
 import re
 import signal
-import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -17,7 +16,7 @@ from forerun.worker.command.launcher.call_conventions import postpone_call
 from forerun.worker.command.launcher.call_recorder import NAMING_CALLS, convert_i386_call
 from forerun.worker.command.launcher.detached_calls import DetachedCalls, can_filter_calls
 from forerun.worker.command.launcher.disk_space import SPACE_ERRORS, DiskMonitor
-from forerun.worker.command.launcher.interruptions import PTRACE_INTERRUPT, may_be_interrupted
+from forerun.worker.command.launcher.interruptions import PTRACE_INTERRUPT
 from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
 from forerun.worker.command.launcher.path_recorder import Trace
 from forerun.worker.command.launcher.process_tree import ProcessTree
@@ -50,7 +49,6 @@ class UnconfinedTracer(Tracer):
         self._undetachable_threads: set[int] = set()
         self._has_detached = False
         self._is_abandoned = False  # A lookup of the tracer would deadlock in a FUSE filesystem that a tracee serves.
-        self._call_start_times: dict[int, float] = {}  # By thread.
         # By thread to detach at its next stop: the thread that stays stopped until then.
         self._detaching_threads: dict[int, int] = {}
 
@@ -68,7 +66,6 @@ class UnconfinedTracer(Tracer):
 
     def forget_tracee(self, pid: int) -> None:
         super().forget_tracee(pid)
-        self._call_start_times.pop(pid, None)
         self._events.pop(pid, None)
         self._undetachable_threads.discard(pid)
         self._release_waiter(pid)
@@ -81,15 +78,14 @@ class UnconfinedTracer(Tracer):
                 with suppress(OSError):
                     self._record_refusal(pid, linux.read_registers(pid))
             return super().resume_tracee(pid, wait_status)
-        now = time.monotonic()
         with suppress(OSError):
-            if (registers := linux.read_registers(pid))[RAX] == -errno.ENOSYS:
-                self._call_start_times[pid] = now
+            self._trap_if_interrupted(pid, registers := linux.read_registers(pid))
+            if registers[RAX] == -errno.ENOSYS:
+                if self._has_filter:
+                    self._ignored_timers.record_call(pid, registers)
                 self._enter_call(pid, registers)
             elif -registers[RAX] in SPACE_ERRORS:
                 self._record_refusal(pid, registers)
-            elif may_be_interrupted(pid, registers, now - self._call_start_times.get(pid, now)):
-                linux.call_ptrace(PTRACE_INTERRUPT, pid, 0, 0)  # This stop has replaced any trap that was pending.
         return self._resume_thread(pid, _SYSCALL if pid in self._senders else _CONTINUE, 0)
 
     def _record_refusal(self, pid: int, registers: list[int]) -> None:

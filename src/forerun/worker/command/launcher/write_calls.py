@@ -1,6 +1,9 @@
 """Reads which file a tracee's system call writes."""
 
 import os
+import stat
+from contextlib import suppress
+from itertools import islice
 
 from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.call_conventions import build_registers, read_call
@@ -24,6 +27,9 @@ ALLOCATING_CALLS = (*_FILE_CALLS, *_ENTRY_CALLS)
 # Those that are no transfers, by their numbers on i386.
 _I386_CALLS = {5: 2, 8: _CREAT, 9: 86, 14: 133, 38: 82, 39: 83, 83: 88, 93: 77, 118: 74, 148: 75, 194: 77, 295: _OPENAT}
 _I386_CALLS |= {296: 258, 297: 259, 302: 264, 303: 265, 304: 266, 324: seccomp.FALLOCATE, 353: 316, 437: 437}
+_CLOSED_FD_REGISTERS = {3: RDI, 33: RSI, 292: RSI}  # close, dup2, dup3.
+CLOSING_CALLS = (*_CLOSED_FD_REGISTERS, 436, *seccomp.EXECUTING_CALLS)  # close_range.
+_MAX_EXAMINED_FD_COUNT = 256  # More would take longer than a probe.
 
 
 def read_written_path(pid: int, registers: list[int]) -> str:
@@ -59,6 +65,28 @@ def may_free_space(pid: int, registers: list[int]) -> bool:
     if not registers[register] & os.O_TRUNC or (path := read_written_path(pid, registers)) == os.devnull:
         return False
     return path.startswith(("/dev/fd/", "/proc/")) or os.path.lexists(path)
+
+
+def may_close_deleted_file(pid: int, registers: list[int]) -> bool:
+    """For a native call. That frees the file's space."""
+    if (register := _CLOSED_FD_REGISTERS.get(registers[ORIG_RAX])) is not None:
+        return _writes_deleted_file(f"/proc/{pid}/fd/{registers[register] & 0xFFFF_FFFF}")
+    return registers[ORIG_RAX] in CLOSING_CALLS and may_hold_deleted_file(pid)
+
+
+def may_hold_deleted_file(pid: int) -> bool:
+    with suppress(OSError), os.scandir(f"/proc/{pid}/fd") as entries:
+        paths = [entry.path for entry in islice(entries, _MAX_EXAMINED_FD_COUNT)]
+        return len(paths) == _MAX_EXAMINED_FD_COUNT or any(map(_writes_deleted_file, paths))
+    return True
+
+
+def _writes_deleted_file(fd_path: str) -> bool:
+    with suppress(FileNotFoundError):
+        target = os.readlink(fd_path)
+        is_deleted = (target.endswith(" (deleted)") and not target.startswith("/memfd:")) or "/.nfs" in target
+        return is_deleted and bool(os.lstat(fd_path).st_mode & stat.S_IWUSR)
+    return False
 
 
 def _may_write(registers: list[int]) -> bool:
