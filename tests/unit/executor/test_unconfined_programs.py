@@ -95,6 +95,27 @@ def test_reads_do_not_stop(request, restrict_launcher, allows_filter):
     assert int(request.getfixturevalue("worker").read_stdout(command, confined=False).split()[1]) < 5000
 
 
+MANY_CALLS = "perl -e 'getppid for 1..2_000_000'"
+
+
+def test_stops_at_every_call_do_not_cause_a_timeout(request, restrict_launcher):
+    restrict_launcher(allows_filter=False)
+    worker = request.getfixturevalue("worker")
+    assert worker.read_stdout(f"{MANY_CALLS}; echo finished", confined=False, timeout_s=8) == "finished\n"
+
+
+def test_repetition_after_a_timeout_runs_no_program_without_its_privileges(request, restrict_launcher, tmp_path):
+    restrict_launcher(allows_filter=False)
+    command = f"{MANY_CALLS}; /usr/bin/chage --help || :; touch out {tmp_path}/continued"
+    assert "timeout_s=8" in str(request.getfixturevalue("worker").get_error(command, confined=False, timeout_s=8))
+    assert not (tmp_path / "continued").exists()
+
+
+def test_waiting_command_starts_once_before_its_timeout(either_worker, tmp_path):
+    either_worker.get_error(f"echo x >> {tmp_path}/log; sleep 600", confined=False, timeout_s=5)
+    assert (tmp_path / "log").read_text() == "x\n"
+
+
 def test_detached_process_cannot_install_a_filter_that_would_miss_calls(filtering_worker):
     code = "syscall(157, 38, 1, 0, 0, 0); print syscall(317, 1, 0, $h = pack(q(Sx6P), 1, $f = pack(q(SxxL), 6, $_)))"
     command = f"{TRACER} perl -e '{code} for 0x7ff00000, 0x7fff0000'"

@@ -63,7 +63,7 @@ def classify_failure(result: ProcessResult, launch: Launch) -> ExecutionError:
         case "memory":
             reason = f"out of memory: the command exceeded memory_mb={launch.memory_mb}"
             return ExecutionError(ErrorKind.OUT_OF_MEMORY, reason)
-        case "timeout":
+        case "timeout" | "unfiltered-timeout":
             reason = f"the command exceeded timeout_s={launch.timeout_s:g}; still running: {result.detail}"
             return ExecutionError(ErrorKind.TASK_FAILED, reason)
         case "idle":

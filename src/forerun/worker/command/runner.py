@@ -62,6 +62,10 @@ class _CopyRefusedError(Exception):
     """The disk refused optional copies for which it had reported free space, as it does under a quota."""
 
 
+class _UnfilteredTimeoutError(Exception):
+    """An unconfined command timed out while each of its system calls stopped."""
+
+
 class CommandRunner:
     """The commands of one worker have directories below root, and never see private_paths unless unconfined."""
 
@@ -127,8 +131,8 @@ class CommandRunner:
         method: StagingMethod,
         dating: EarlyDating | None,
     ) -> AsyncIterator[ProducedOutput]:
-        """Repeats the script if it needs other copies of its files."""
-        policy = CopyPolicy(MAX_COPY_FRACTION)
+        """Repeats the script if it needs other copies of its files, or a seccomp filter."""
+        policy, forbids_privileges = CopyPolicy(MAX_COPY_FRACTION), False
         while True:
             if self._disk_shares.is_blamed(claim := DiskClaim(request.job_key, request.spec.id)):
                 policy.disable_optional_copies()  # A task that has filled the disk may fit without copies.
@@ -137,11 +141,15 @@ class CommandRunner:
             policy.set_disk_share(self._disk_shares.get_share(claim))
             try:
                 async with AsyncExitStack() as holds:
-                    yield await self._run_command(request, layouts, method, dating, policy, claim, holds)
+                    yield await self._run_command(
+                        request, layouts, method, dating, policy, claim, forbids_privileges, holds
+                    )
                 self._disk_shares.record_success(claim)
                 return
             except (_SharedWriteError, _CopyRefusedError):
                 pass
+            except _UnfilteredTimeoutError:
+                forbids_privileges = True
             except ExecutionError as error:
                 if error.kind is not ErrorKind.OUT_OF_SPACE:
                     raise
@@ -179,6 +187,7 @@ class CommandRunner:
         dating: EarlyDating | None,
         policy: CopyPolicy,
         claim: DiskClaim,
+        forbids_privileges: bool,
         holds: AsyncExitStack,
     ) -> ProducedOutput:
         """The supervisor deletes the execution's directory when holds closes."""
@@ -198,6 +207,7 @@ class CommandRunner:
             supervisor = await self._take_supervisor(request, directory, holds)
             jvm_options = "" if supervisor.can_intercept else build_jvm_options(request)
             launch = await self._build_launch(request, method, directory, staging, jvm_options, holds)
+            launch = launch._replace(forbids_privileges=forbids_privileges)
             result = await supervisor.prepare_command(replace_script(launch, shell_fds[0]) if shell_fds else launch)
             preparation.close()
             if (
@@ -217,6 +227,8 @@ class CommandRunner:
                 if result.outcome == "shared-write":
                     policy.record_writes(result.written_paths)
                     raise _SharedWriteError
+                if result.outcome == "unfiltered-timeout":
+                    raise _UnfilteredTimeoutError
                 if result.outcome == "unmasked":
                     raise classify_failure(result, launch)
                 may_repeat = dating or (result.outcome == "disk-full" and policy.has_optional_copies)

@@ -21,7 +21,7 @@ from forerun.worker.command.launcher.injection import inject_calls
 from forerun.worker.command.launcher.interruptions import read_process_id
 
 _CLOSE, _MMAP, _MUNMAP, _PRCTL = 3, 9, 11, 157
-_PR_SET_SECCOMP, _PR_SET_NO_NEW_PRIVS = 22, 38
+_PR_SET_SECCOMP = 22
 _FILTER_HEADER = struct.Struct("HP")
 _INSTRUCTION = struct.Struct("H2xI")  # The operation and the operand.
 _ARCHITECTURE = struct.Struct("20xI")  # In a notification.
@@ -57,7 +57,7 @@ class DetachedCalls:
             try:
                 fd = install()
             except PermissionError:  # It has dropped its privileges.
-                run_call(_PRCTL, _PR_SET_NO_NEW_PRIVS, 1)
+                run_call(_PRCTL, linux.PR_SET_NO_NEW_PRIVS, 1)
                 fd = install()
             cleanup.callback(run_call, _CLOSE, fd)
             self.poller.register(linux.copy_descriptor(read_process_id(pid), fd), select.EPOLLIN)

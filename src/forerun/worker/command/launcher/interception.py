@@ -73,7 +73,7 @@ class Interceptor:
             call_id, pid, number, *arguments = NOTIFICATION.unpack(notification)
             try:
                 if number == seccomp.CALL_NUMBERS["fallocate"]:
-                    result = _allocate_space(pid, arguments, disk)
+                    result = _allocate_space(number, pid, arguments, disk)
                 else:
                     result = self._report_resources(number, pid, arguments)
                 response = RESPONSE.pack(call_id, result, min(result, 0), 0)
@@ -100,14 +100,14 @@ def send_response(fd: int, response: bytes) -> None:
             return
 
 
-def _allocate_space(pid: int, arguments: list[int], disk: DiskMonitor) -> int:
+def _allocate_space(number: int, pid: int, arguments: list[int], disk: DiskMonitor) -> int:
     """Make the fallocate of the thread pid, and return its result. A refusal need not show in the free space."""
     disk.check_space()
     fd = linux.copy_descriptor(read_process_id(pid), ctypes.c_int(arguments[0]).value)
     try:
         while True:
             with suppress(InterruptedError):
-                return linux.call_kernel(seccomp.CALL_NUMBERS["fallocate"], fd, *arguments[1:4], seccomp.OWN_CALL_TAG)
+                return linux.call_kernel(number, fd, *arguments[1:4], seccomp.OWN_CALL_TAG)
     except OSError as error:
         if error.errno in SPACE_ERRORS:
             disk.record_refusal(f"/proc/thread-self/fd/{fd}", arguments[3])

@@ -53,6 +53,7 @@ Outcome = Literal[
     "exited",  # The script has exited, and so has every other process unless the script failed.
     "cancelled",
     "timeout",
+    "unfiltered-timeout",  # A timeout to which the stops at every system call have contributed.
     "memory",
     "disk-full",  # The disk was full or nearly so while the command ran, whatever its exit status.
     "directory-full",  # Likewise for the filesystem of the directory in detail, such as /dev/shm.
@@ -84,6 +85,7 @@ class Launch(NamedTuple):
     traced_roots: tuple[str, ...] = ()  # The directories whose use is recorded. If empty, there is no Trace.
     shared_paths: tuple[str, ...] = ()  # In the sandbox: the staged files that lie in layers.
     copied_root: str = ""  # On the host: an image that is no layer. It is copied wherever entries have nothing.
+    forbids_privileges: bool = False  # An unconfined command gets no_new_privs, and thereby a seccomp filter.
     start_time: float = 0  # As in DispatchEntry. It applies only if the command is confined and traced.
 
 

@@ -160,6 +160,7 @@ class Supervisor:
         next_sample_at = self._started_at + _SAMPLE_INTERVAL_S
         limit_kb = launch.memory_mb * 1024 or math.inf
         detector, has_ended_sleeps = None, False
+        tracer = self._tracer if isinstance(self._tracer, UnconfinedTracer) else None
         while self._reap_children():
             now = time.monotonic()
             self._disk.sample_space()
@@ -173,7 +174,9 @@ class Supervisor:
             if ends_task and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
                 return "exited"
             if launch.timeout_s is not None and now - self._started_at >= launch.timeout_s:
-                return "timeout"
+                return "unfiltered-timeout" if tracer and tracer.may_finish_with_filter(launch.timeout_s) else "timeout"
+            if tracer and tracer.has_denied_privileges():
+                break
             if now >= next_sample_at:
                 self._tree.sample_memory(limit_kb)
                 if self._exit_status == 0:  # Samples of usage can keep falling between the programs of a loop.
@@ -192,7 +195,7 @@ class Supervisor:
                         return "idle"
             if not self._handle_events(min(_SAMPLE_INTERVAL_S, self._disk.sample_interval_s)):
                 return "cancelled"
-        return "exited"
+        return "timeout" if tracer and tracer.has_denied_privileges() else "exited"  # That of its first start stands.
 
     def _handle_events(self, timeout_s: float) -> bool:
         """Wait for output, a signal or an intercepted call. Return False if the worker has closed its socket."""

@@ -37,6 +37,8 @@ _RECORDED_CALLS = {*seccomp.PATH_CALLS, *seccomp.REMAPPING_CALLS, *NAMING_CALLS}
 _FILTERED_CALLS = sorted(
     {*_RECORDED_CALLS, *ALLOCATING_CALLS, *seccomp.FREEING_CALLS, *seccomp.SIGNALLING_CALLS, seccomp.PTRACE}
 )
+_STOP_DURATION_S = 20e-6
+_MIN_STOPPED_FRACTION = 1 / 100  # Of a timeout. Below it, the command would most likely time out with a filter too.
 _FUSE_PATH = re.compile(r"^/dev/fuse$|/fusermount\d*$")
 
 
@@ -44,6 +46,11 @@ class UnconfinedTracer(Tracer):
     def __init__(self, launch: Launch, disk: DiskMonitor) -> None:
         super().__init__(launch, disk)
         self.detached_calls = DetachedCalls(_FILTERED_CALLS, self._record_detached_call)
+        self._forbids_privileges = launch.forbids_privileges
+        self._needs_privileges = False
+        self._stop_count = 0
+        if launch.forbids_privileges:
+            linux.set_process_option(linux.PR_SET_NO_NEW_PRIVS, 1)
         self._has_filter = can_filter_calls()
         self._events: dict[int, int] = {}  # By thread, that of its last stop.
         self._undetachable_threads: set[int] = set()
@@ -64,6 +71,14 @@ class UnconfinedTracer(Tracer):
         trace, error = super().finish_trace()
         return trace and trace._replace(is_complete=self._has_filter or not self._has_detached), error
 
+    def may_finish_with_filter(self, timeout_s: float) -> bool:
+        """Return whether a command that has timed out is worth a repetition with Launch.forbids_privileges."""
+        is_slowed = self._stop_count * _STOP_DURATION_S > _MIN_STOPPED_FRACTION * timeout_s
+        return is_slowed and not (self._has_filter or self._needs_privileges or self._forbids_privileges)
+
+    def has_denied_privileges(self) -> bool:
+        return self._forbids_privileges and self._needs_privileges
+
     def forget_tracee(self, pid: int) -> None:
         super().forget_tracee(pid)
         self._events.pop(pid, None)
@@ -72,6 +87,7 @@ class UnconfinedTracer(Tracer):
 
     def resume_tracee(self, pid: int, wait_status: int) -> None:
         self._events[pid] = wait_status >> 16
+        self._stop_count += 1
         is_call = os.WSTOPSIG(wait_status) == _SYSCALL_STOP or self._events[pid] == _EVENT_SECCOMP
         if not is_call or self._senders or pid in self._interrupted_calls:
             if is_call:  # Only the continuation of a short write gets the error.
@@ -96,6 +112,8 @@ class UnconfinedTracer(Tracer):
         """The filter would fail the child's writes until the tracer has attached."""
 
     def _resume_thread(self, pid: int, request: int, delivered_signal: int) -> None:
+        if self.has_denied_privileges():  # The script must not go on as if its program had failed.
+            return
         if any(waiter == pid != thread for thread, waiter in self._detaching_threads.items()):
             return
         if request != _SYSCALL and self._must_detach(pid) and self._prepare_detachment(pid):
@@ -146,6 +164,7 @@ class UnconfinedTracer(Tracer):
             program = self._record_call(pid, registers)
             # With a filter, the tracer is privileged, or no program grants privileges anyway.
             if program and not self._has_filter and grants_privileges(f"/proc/{pid}/root{program}"):
+                self._needs_privileges = True
                 self._detach_threads([pid], pid)
 
     def _record_detached_call(self, pid: int, registers: list[int]) -> None:
@@ -165,6 +184,8 @@ class UnconfinedTracer(Tracer):
         if is_execution or number in seccomp.OPEN_FLAGS_REGISTERS:
             fd, address = (call[RDI], call[RSI]) if seccomp.PATH_CALLS[number][0] else (None, call[RDI])
             self._is_abandoned = bool(_FUSE_PATH.search(path := linux.read_absolute_path(pid, fd, address)))
+        if is_execution and self._forbids_privileges:
+            self._needs_privileges |= grants_privileges(f"/proc/{pid}/root{path}")
         if number in _RECORDED_CALLS:
             with suppress(OSError):
                 self._recorder.record_call(pid, registers)
