@@ -33,8 +33,15 @@ another NFS client, so the descriptor is checked before the call returns. If it 
 
 With such a mount each `open` stops twice, also in an image. That was not measured.
 
+**Without a tracer** no further mechanism was found. The supervisor looks at the masks once more after the last process has ended, so what a command has read reaches no output or log.
+
+| Rejected on paper | Reason |
+| --- | --- |
+| Landlock, only on such hosts | A rule covers everything below its directory, so no ancestor of the key can have one. A command could not read the files that it creates in `/`. |
+| Seccomp notifications for `open` | A handled signal then fails an `open` with `EINTR`, and a host that forbids ptrace does not let the supervisor read the path. |
+
 **A worse variant** turned up in writing this. After `mv keys previous` or `mv worker.json worker.json.old`, every later command could read the old key, which is still valid, and commit it.
-The worker now holds a descriptor of each private path, and also masks wherever that leads. It forgets this when it restarts, and cannot know of a copy.
+The worker now holds a descriptor of each private path, and also masks wherever that leads. Older keys and copies are [found by their content](renamed-key-masks-are-wrong.md).
 
 **Tests.** In `tests/unit/executor/test_confinement.py`: the four `test_key_whose_directory_is_replaced_*`, of which the one without tracing is expected to fail,
 `test_command_that_opens_a_replaced_key_is_killed` and `test_key_that_is_renamed_in_a_mount_stays_masked_for_later_commands`. The first versions looked for the key in the output and in the report.

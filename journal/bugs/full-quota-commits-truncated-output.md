@@ -19,8 +19,17 @@ At first large probes had a budget of 0.1 s plus 5% of the command's time, so a 
 (`test_refused_large_write_among_many_deletions_yields_no_result`). In return, a redirection to a new file or to `/dev/null`, which frees nothing, causes no probe.
 The tracer of an unconfined command [reads the error itself](refused-preallocation-commits-truncated-output.md).
 
-**Still open.** No probe precedes the closing of a deleted file, or any deletion by an untraced command. Probing at each `close` and exit, or stopping at each `write`, would slow every
-command on NFS and Btrfs many times, and was not built. `test_refused_large_write_to_a_deleted_file_yields_no_result` is expected to fail.
+**Deleted files.** Closing one frees its space too. That was first left open, on the wrong assumption that each `close` would need a probe. Only a writable descriptor of a deleted file does.
+Where a quota is possible, the tracer now also stops `close`, `dup2`, `dup3`, `close_range`, `execve` and exits, and looks for one in `/proc`. Those stops were not measured.
+`test_quota_is_checked_however_a_deleted_file_is_closed` shows it.
+
+**Still open.** No probe precedes a deletion by an untraced command (`test_untraced_command_that_hides_a_briefly_full_disk_yields_no_result`).
+
+| Option, rejected on paper | Problem |
+| --- | --- |
+| Seccomp notifications for the calls that free space | A handled signal then fails `unlink`, `rename` and a redirection with `EINTR`, on a disk with plenty of space. |
+| inotify | Its event follows the deletion. |
+| Keep each new file open in the supervisor | That also races with the deletion, and holds space that the command has freed. |
 
 The quota's size is unknown, so blame cannot follow shares of the free space: an oversized task would have been repeated for ever. A command that ran alone on its worker is blamed, and
 the others double their share until they do run alone.

@@ -10,7 +10,11 @@ Comparing the length with the free space at the call's entry was rejected, becau
 That left out unconfined commands. Their tracer stops at every call anyway, so it now reads `ENOSPC` and `EDQUOT` from each call that allocates space. This also covers their files on other filesystems,
 such as the host's `/tmp`, where it is an ordinary failure that names the directory. Taking those errors from any call was rejected: `/dev/full` and `inotify_add_watch` return them too.
 
-**Still open** for untraced commands: `test_untraced_command_that_hides_a_refused_preallocation_yields_no_result` is expected to fail. Having seccomp answer `EOPNOTSUPP` was rejected on paper, since a script can hide that as well.
+On ARM64, which has no tracer, the supervisor gets a seccomp notification and makes the call itself, on a copy of the descriptor. The first version deadlocked, because the supervisor's thread has the same filter.
+Its call now carries a tag in an unused argument. Having seccomp answer `EOPNOTSUPP` was rejected on paper, since a script can hide that as well.
+`test_untraced_command_that_hides_a_refused_preallocation_yields_no_result` runs this on x86-64; ARM64 was not run. There a handled signal can now fail `fallocate` with `EINTR`.
+
+**Still open** for untraced commands that are unconfined, or whose host forbids ptrace and with it the copying of descriptors.
 
 **Cost.** One more stop for each `fallocate`; not measured. A program that asks for more than the disk has, and then makes do with less, now fails.
 

@@ -14,3 +14,12 @@ A model-run check of [the change to private copies](overlay-mapping-misses-later
 
 **Tests.** In `tests/unit/executor/test_full_disk.py`: `test_command_that_fits_only_without_copies_of_its_inputs_succeeds`,
 `test_write_to_a_shared_file_needs_no_space_for_the_other_inputs` and `test_execution_waits_for_the_space_that_copies_of_other_executions_use`.
+
+## Quotas and inotify limits
+
+A model-run reading of the code gave two more leads, and a test reproduced each.
+
+| Symptom | Fix | Test |
+| --- | --- | --- |
+| Copies that fitted the free space, but not a quota, failed the task. | After a refused copy, the worker shares the large files of that job. It remembers the job, because each refusal stops the other commands on the disk. | `test_files_are_shared_if_their_copies_exceed_a_quota` |
+| Without a free inotify watch or instance, a command with shared files did not start. | The supervisor then compares their stat data after the command. A deleted or renamed file counts as written, so that script is repeated with a copy. | `test_shared_files_need_no_inotify_watches` |

@@ -28,7 +28,12 @@ Three kinds of transfer were left out at first.
 | `sendmmsg`, `recvmmsg` | The result counts messages, and the last may be partial. | The tracer completes that message, corrects its `msg_len`, and then continues the vector. |
 | Of a 32-bit program | It has other numbers, registers and structures, and `socketcall`. | `launcher/call_conventions.py` converts them. The first version hung in the sandbox, whose filter also stops the continuation. |
 
-Each `kill` costs one more stop, which was not measured. Not covered, by reading: a program with several threads that ignores a signal
-of its own timer or of a 32-bit sender, or the SIGCHLD of a child that stops.
+Each `kill` costs one more stop, which was not measured.
+
+No call announces the signal of a program's own timer, so no thread can be trapped in time. Trapping when another thread reports the signal was rejected on paper: the woken one has returned by then.
+The tracer now stops `alarm`, `setitimer`, `timer_create` and the `sigaction` of the three timer signals. While a process has a timer whose signal it ignores, its threads stop at the exit of every call,
+where a short transfer is completed. The cost was not measured.
+
+Not covered, by reading: a program with several threads that ignores a signal of a 32-bit sender or timer, another signal than those three only after its `timer_create`, or the SIGCHLD of a child that stops.
 
 Tests: `tests/unit/executor/test_ignored_signals.py`.

@@ -6,6 +6,7 @@ A model-run check wrote 40 MB with one `write` to a filesystem of 16 MiB. The un
 did get `ENOSPC`, but its result was not examined.
 
 **Fix.** It now counts as a refusal. `pwrite` and `pwritev` are continued too. Comparing the remainder with the free space was rejected on paper: it misses quotas.
-By reading, `pwritev2` with an offset and 32-bit calls are not covered. The cost was not measured.
+`pwritev2` with an offset and 32-bit calls were left out at first. `test_short_pwritev2_and_32_bit_writes_to_another_full_filesystem_yield_no_result` reproduced that,
+and they are now continued and examined too. With `RWF_APPEND` the continuation starts at the end of the file. The cost was not measured.
 
 **Test.** `test_short_write_of_an_unconfined_command_to_another_full_filesystem_yields_no_result` in `tests/unit/executor/test_full_disk.py`.

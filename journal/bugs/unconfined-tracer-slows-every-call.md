@@ -24,7 +24,14 @@ handshake, whose write then failed, so every command ran untraced.
 | Syscall user dispatch, which needs no privileges and can be turned off | It exempts one range of addresses, not call numbers. |
 | Set `no_new_privs`, and start privileged programs from the supervisor | They would have another parent, session and limits. |
 
-So an unprivileged worker that must allow `sudo` still stops at every call. A detached process's own filter with `SECCOMP_RET_TRACE` would silently lose to the
+So an unprivileged worker that must allow `sudo` still stops at every call. That no longer fails a task that needs no privileges: after a timeout with at least 500 stops a second, the worker repeats the script
+once with `no_new_privs` and a filter. Starting that way would repeat the side effects of each script with `sudo`, but one that has timed out starts again anyway. If the repetition is about to execute a privileged
+program, it is killed and the timeout stands. This costs one timeout for each such execution, and a command without `timeout_s` stays slow (`test_stops_at_every_call_do_not_cause_a_timeout`).
+
+The `EINTR` of a detached process stays open. Linux waits interruptibly until the supervisor has received a notification, and only a tracer can restart the call, but a debugged process has another tracer.
+Adding `SA_RESTART` to its handlers would keep signals from ending its reads. The supervisor is not told of a withdrawn notification, so it cannot discard the execution either.
+
+A detached process's own filter with `SECCOMP_RET_TRACE` would silently lose to the
 notifications, so it is refused, and `strace --seccomp-bpf` fails. Plain `strace`, `gdb` and LeakSanitizer ran.
 
 Tests: `test_reads_do_not_stop` and `test_command_that_uses_ptrace_starts_once` in `tests/unit/executor/test_unconfined_programs.py`.
