@@ -16,7 +16,7 @@ The scan now notes the small files that contain `PRIVATE KEY`, and saves the lis
 Masking every private key was rejected, because a job may mount its own, for example to decrypt its reads.
 
 The first scan reads each file of up to 64 KiB a second time, from the page cache, and the first scan after the upgrade hashes each mount again. Neither was measured.
-A copy in an archive, in `.git` or `.snapshot`, or below `/usr` outside any mount, is not recognized.
+If the key lies below `/usr`, a starting worker searches its directory too. A copy elsewhere in `/usr`, in an archive, or in `.git` or `.snapshot` is not recognized.
 
 **Tests.** In `tests/unit/executor/test_confinement.py`: `test_former_path_of_a_key_is_not_masked`, `test_key_that_is_installed_and_renamed_between_commands_stays_masked`,
 `test_key_that_is_renamed_before_the_worker_starts_is_masked` and `test_copies_of_earlier_keys_of_the_cluster_are_masked_and_other_keys_are_not`.

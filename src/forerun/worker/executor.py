@@ -29,6 +29,8 @@ from forerun.worker.cache.holds import HoldTable
 from forerun.worker.command.directory import create_scratch_root
 from forerun.worker.command.runner import CommandRunner
 from forerun.worker.difference import DIFFERENCE_REMEDY, describe_file_difference, list_differing_files
+from forerun.worker.mounts.keys import select_cluster_keys
+from forerun.worker.mounts.layout import SYSTEM_DIRECTORIES, is_inside
 from forerun.worker.mounts.tree import CACHE_MARKER
 from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionResult, ProducedOutput
 from forerun.worker.synthetic.large import SyntheticTaskRunner
@@ -262,4 +264,7 @@ def _list_key_paths(config: ClusterConfig) -> list[Path]:
     directory = config.path.parent
     if any(get_config_path(directory, role).exists() for role in (Role.STORE, Role.SCHEDULER)):
         return [config.path, directory]
-    return [config.path, get_config_path(directory, Role.CLIENT)]
+    paths = [config.path, get_config_path(directory, Role.CLIENT)]
+    if is_inside(str(directory.resolve()), *SYSTEM_DIRECTORIES):  # No scan of a mount finds the earlier keys there.
+        paths += select_cluster_keys(sorted(set(directory.glob("*")) - set(paths)), config.cluster_id, paths)
+    return paths

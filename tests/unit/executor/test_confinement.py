@@ -340,6 +340,13 @@ def test_copies_of_earlier_keys_of_the_cluster_are_masked_and_other_keys_are_not
         assert set(harness.start_worker().read_stdout(command, mounts=[str(mount)]).splitlines()) == expected
 
 
+def test_renamed_key_in_a_system_directory_is_masked_after_a_restart(harness, system_root, monkeypatch):
+    monkeypatch.setattr("forerun.worker.executor.SYSTEM_DIRECTORIES", sandbox.SYSTEM_DIRECTORIES)
+    install_key(harness, system_root).rename(system_root / "keys/worker.json.old")
+    install_key(harness, system_root)
+    assert harness.start_worker().read_stdout(f"grep -rhs . {quote(str(system_root))} || :") == ""
+
+
 def create_large_mount(tmp_path):
     (tmp_path / "mount").mkdir()
     for index in range(2100):

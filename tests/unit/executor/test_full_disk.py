@@ -390,3 +390,10 @@ def test_untraced_command_that_hides_a_briefly_full_disk_yields_no_result(harnes
     """Sampling is turned off, as if the supervisor got no CPU time."""
     patch_launcher(monkeypatch, f"{DISABLE_TRACING}; disk_space.DiskMonitor.sample_space = int")
     check_no_result(harness, f"{FILL_BLOCKS}; rm filler; touch out")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither a tracer nor a filter sees its fallocate")
+@use_small_disk
+def test_untraced_command_that_hides_a_refused_preallocation_yields_no_result_if_unconfined(harness, monkeypatch):
+    patch_launcher(monkeypatch, DISABLE_TRACING)
+    check_no_result(harness, "fallocate -l 100M filler || :; touch out", confined=False)

@@ -39,7 +39,7 @@ def _is_small_file(status: os.stat_result) -> bool:
 
 def _read_small_file(path: Path | bytes) -> bytes:
     with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
-        if _is_small_file(os.stat(path)):
+        if os.path.isfile(path) and _is_small_file(os.stat(path)):
             with open(path, "rb", buffering=0) as file:
                 return file.readall()
     return b""
