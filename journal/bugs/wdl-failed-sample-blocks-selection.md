@@ -18,6 +18,6 @@ Rejected on paper:
 **Wrong guess.** The first tests put the samples' values into an array literal, and stayed blocked. A literal depends on all of its operands, as the specification says; only a gathered array keeps them apart.
 
 **Cost and limits.** After a failure, one further job and expansion for each such scatter or lookup; not measured. Successful runs submit the same jobs. `length`, an index and `zip` of a partial array
-stay blocked. A named group without a known item is not released, because the missing item could be its own.
+stay blocked. If the scatter continues named groups, one without a known item is not released, because the missing item could be its own.
 
 **Tests.** `tests/wdl/test_partial_collections.py`, and `test_failed_sample_does_not_block_a_scatter_over_select_all_of_read_values` in `tests/wdl/test_groups.py`.

@@ -14,3 +14,7 @@ of each further function, which would miss manifests and strings.
 **Cost.** A failed run may publish a file that the function would have left out, as `keys` does with a map's values. Not measured.
 
 **Test.** `test_good_sample_is_released_with_its_part_of_an_output_that_has_no_value` in `tests/wdl/test_groups.py`.
+
+**A member or an index lost the operands.** A further model-run check found the same result for `unzip(pairs).right` and `transpose(rows)[0]`. Those now keep the operands of
+their unknown container, as does an unexpanded scatter without calls. After a failure that also publishes the container's other files. An index into `select_all`,
+`flatten` or a glob remains a choice, and publishes nothing.

@@ -393,6 +393,8 @@ def test_condition_or_known_member_of_a_failed_call_releases_no_sample(list_rele
     [
         ("Map[String, File] reports = as_map(zip(samples, t.f))", {"good/t"}),
         ("Array[Array[File]] reports = flatten([transpose([t.f])])", {"good/t"}),
+        ("Array[File] reports = unzip(zip(samples, t.f)).right", {"good/t"}),
+        ("Array[File] reports = transpose(transpose([t.f]))[0]", {"good/t"}),
         ("File manifest = write_lines(t.f)", {"good/t"}),
         ('String text = "files: ~{sep(",", t.f)}"', {"good/t"}),
         ("Array[File] reports = if size(t.f) > 0 then t.f else []", set()),
@@ -480,3 +482,15 @@ def test_failed_sample_does_not_block_a_scatter_over_select_all_of_read_values(l
         scatter (item in select_all(result)) { call echo as report { s = item.name } } }""")
 
     assert any("report" in task_id for task_ids in releases[-1].values() for task_id in task_ids)
+
+
+@pytest.mark.parametrize("names", ['["good", "bad"]', '["good", "bad", "failed"]'])
+def test_scatter_over_globbed_files_continues_their_groups(list_releases, names):
+    releases = list_releases(f"""task t {{ input {{ String s }} command <<< touch ~{{s}}.bam; [ ~{{s}} != failed ] >>>
+        output {{ File f = glob("*.bam")[0] }} }}
+      workflow w {{ scatter (s in {names}) {{ call t {{ s }} }}
+        scatter (f in t.f) {{ call echo {{ s = basename(f, ".bam") }} }}
+        scatter (i in range(length(echo.f))) {{ call echo as last {{ s = read_string(echo.f[i]) }} }} }}""")
+
+    assert releases[-1] == {"good": {"good/t+publish", "good/echo"}, "i-0": {"i-0/last"}}
+    assert not any("bad" in each for each in releases)

@@ -373,7 +373,9 @@ class Evaluator:
         if container.items is None:
             is_match = container.is_glob and isinstance(expression.type, Type.File)
             matches = select_match(container.outputs, key.value) if is_match else []
-            return Unknown(matches, is_listed=container.is_listed and len(matches) == len(container.outputs))
+            is_listed = container.is_listed and len(matches) == len(container.outputs)
+            is_choice = container.outputs or container.list_partial_items  # A result decides on the items' positions.
+            return Unknown(matches, is_listed=is_listed, list_operands=tuple if is_choice else container.list_operands)
         if not 0 <= (index := int(key.value)) < len(container.items):
             raise Error.OutOfBounds(expression.arguments[1], "Array index out of bounds")
         return container.items[index]
@@ -421,7 +423,7 @@ def _get_member(value: PartialValue, member: str | None) -> PartialValue:
     if isinstance(value, Unknown):
         if member in value.members:
             return value.members[member]
-        return Unknown(is_listed=not can_contain_outputs(value))
+        return Unknown(is_listed=not can_contain_outputs(value), list_operands=lambda: [value])
     if isinstance(value, Value.Null):
         raise Error.RuntimeError(f"cannot take the member {member!r} of an undefined value")
     result: Value.Base = value.value[member == "right"] if isinstance(value, Value.Pair) else value.value[member]

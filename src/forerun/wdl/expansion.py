@@ -392,6 +392,8 @@ class _WorkflowScope(Scope):
             return Unknown() if value is None else value
         assert isinstance(node, Tree.WorkflowSection)
         if (iterations := self._get_iterations(node)) is None:
+            if isinstance(node, Tree.Scatter) and not _has_call(node):  # It only rearranges the items of its array.
+                return Unknown(list_operands=lambda: [self._expansion.evaluator.evaluate_operand(node.expr, self)])
             return _index_pending_outputs(node).get(name, Unknown())
         if id(node) in self._pending_sections:
             return Unknown()
@@ -543,11 +545,18 @@ class _WorkflowScope(Scope):
         """Return the group of each iteration of an outermost scatter."""
         if not _has_call(scatter) and (names := find_names(list(items.values()))):
             return names  # A failed declaration fails that group, but the name stays free for a scatter with calls.
-        table = self._expansion.labels
-        labels = table.get_labels(self._position.step, scatter.workflow_node_id, scatter.variable, items)
-        self._expansion.named_groups.update(filter(table.is_shareable, labels))
-        if id(scatter) in self._partial_scatters:  # No two iterations of a scatter get one name.
-            self._record_unexpanded_node(scatter, {*labels, *find_names(list(items.values()))})
+        expansion, table, step = self._expansion, self._expansion.labels, self._position.step
+        known_items = [item for item in items.values() if not isinstance(item, Unknown)]
+        # An unknown item may name an existing group, which must not be released without that iteration.
+        awaits_names = len(known_items) < len(items) and bool(expansion.named_groups) and _has_named_scatter(scatter)
+        awaits_names = awaits_names and not table.is_indexed(step, scatter.workflow_node_id, len(items))
+        if awaits_names and not expansion.evaluator.partial_uses.request_use((step, id(scatter))):
+            raise PendingError
+        labels = table.get_labels(step, scatter.workflow_node_id, scatter.variable, items, are_final=awaits_names)
+        may_share_groups = not (known_items and expansion.named_groups.isdisjoint(labels))
+        if may_share_groups and (awaits_names or id(scatter) in self._partial_scatters):
+            self._record_unexpanded_node(scatter, set(labels))  # No two iterations of a scatter get one name.
+        expansion.named_groups.update(filter(table.is_shareable, labels))
         return labels
 
     def _index_items(self, scatter: Tree.Scatter, array: PartialValue) -> dict[int, PartialValue]:

@@ -21,14 +21,24 @@ class LabelTable:
         self._indexed_scatters: set[tuple[str, str, int]] = set()  # Expanded while some items were Unknown.
         self._owners: dict[str, tuple[str, str, PartialValue | None]] = {}  # Step, scatter id and item, by segment.
 
-    def get_labels(self, step: str, scatter_id: str, variable: str, items: Mapping[int, PartialValue]) -> list[str]:
-        """items are those of the scatter's iterations, by index."""
-        key, values = (step, scatter_id, len(items)), list(items.values())
-        if any(isinstance(item, Unknown) for item in values):
-            self._indexed_scatters.add(key)
-        if key in self._indexed_scatters or not (names := find_names(values)):
-            return [self._claim_label(f"{variable}-{index}", step, scatter_id, None) for index in items]
-        return [self._claim_label(name, step, scatter_id, item) for name, item in zip(names, values, strict=True)]
+    def get_labels(
+        self, step: str, scatter_id: str, variable: str, items: Mapping[int, PartialValue], are_final: bool
+    ) -> list[str]:
+        """items are those of the scatter's iterations, by index. are_final says that no Unknown will get a value."""
+        known_items = {index: item for index, item in items.items() if not isinstance(item, Unknown)}
+        if len(known_items) < len(items) and not are_final:
+            self._indexed_scatters.add((step, scatter_id, len(items)))
+        texts = [] if self.is_indexed(step, scatter_id, len(items)) else find_names(list(known_items.values()))
+        names = dict(zip(known_items, texts, strict=False))
+        return [
+            self._claim_label(
+                names.get(index, f"{variable}-{index}"), step, scatter_id, item if index in names else None
+            )
+            for index, item in items.items()
+        ]
+
+    def is_indexed(self, step: str, scatter_id: str, item_count: int) -> bool:
+        return (step, scatter_id, item_count) in self._indexed_scatters
 
     def is_shareable(self, label: str) -> bool:
         """Return whether another scatter can add calls to the group."""
