@@ -12,7 +12,8 @@ from forerun.errors import InvalidInputError
 from forerun.job.format.paths import find_path_violation
 from forerun.job.format.schema import LineError, quote_value
 from forerun.job.samples.resemblance import describe_shape, is_single_word
-from forerun.job.samples.table import Row, is_formula_error, normalize_column, read_table, remove_comment_marker
+from forerun.job.samples.rows import Row, is_formula_error, normalize_column, remove_comment_marker
+from forerun.job.samples.table import read_table
 
 MAX_SHEET_LENGTH = 256 << 20
 DEFAULT_LANE_COLUMN = "lane"
