@@ -35,14 +35,20 @@ def disable_checkpoints(cluster):
         (cluster.get_data_dir(name) / "checkpoints").touch()
 
 
+def add_replayable_workers(cluster):
+    """Otherwise the stores would retain the outputs."""
+    cluster.add_workers(2, module=["tests.faults.replayable_worker"])
+
+
 def replace_workers(cluster):
     cluster.kill_nodes(*cluster.workers)
-    cluster.add_workers(2)
+    add_replayable_workers(cluster)
 
 
 @pytest.mark.parametrize(("change", "restarts_schedulers"), [("advanced", False), ("removed", True)])
 def test_lost_published_output_is_read_from_the_sink(open_cluster, change, restarts_schedulers):
-    with open_cluster(worker_count=2) as cluster:
+    with open_cluster(worker_count=0) as cluster:
+        add_replayable_workers(cluster)
         disable_checkpoints(cluster)
         job, clock = submit_stamp_job(cluster, BARRIER, publish=True)
         job.wait_for_commits(2)
@@ -55,7 +61,8 @@ def test_lost_published_output_is_read_from_the_sink(open_cluster, change, resta
 
 @pytest.mark.parametrize("restarts_nodes", [False, True])
 def test_failed_job_keeps_its_committed_outputs_for_retry(open_cluster, tmp_path, restarts_nodes):
-    with open_cluster(worker_count=2) as cluster:
+    with open_cluster(worker_count=0) as cluster:
+        add_replayable_workers(cluster)
         disable_checkpoints(cluster)
         job, clock = submit_stamp_job(cluster, f"test -e '{tmp_path}/license'")
         assert job.run_to_end("failed").committed_count == 2
@@ -71,7 +78,8 @@ def test_failed_job_keeps_its_committed_outputs_for_retry(open_cluster, tmp_path
 
 @pytest.mark.parametrize("change", ["advanced", "removed"])
 def test_lost_output_that_cannot_be_rebuilt_is_named(open_cluster, change):
-    with open_cluster(worker_count=2) as cluster:
+    with open_cluster(worker_count=0) as cluster:
+        add_replayable_workers(cluster)
         disable_checkpoints(cluster)
         job, clock = submit_stamp_job(cluster, BARRIER)
         job.wait_for_commits(2)
@@ -81,3 +89,15 @@ def test_lost_output_that_cannot_be_rebuilt_is_named(open_cluster, change):
         assert "time-stamp" in failure.message
         assert job.read_outputs() == {}
         assert list_suspected_workers(cluster) == []
+
+
+def test_output_of_an_unconfined_command_survives_both_its_workers(open_cluster):
+    with open_cluster(worker_count=2) as cluster:
+        disable_checkpoints(cluster)
+        job, clock = submit_stamp_job(cluster, BARRIER)
+        job.wait_for_commits(2)
+        change_clock(clock, "advanced")
+        cluster.kill_nodes(*cluster.workers)
+        cluster.add_workers(2)
+        assert job.run_to_end().recomputed_count == 0
+        assert job.read_outputs() == {"consumer": STAMP}
