@@ -1,12 +1,16 @@
 """The clock of a recomputation that has a start_time."""
 
 import shlex
+import struct
 import time
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from forerun.worker.command import runner
 from tests.unit.executor.harness import create_command
+from tests.unit.executor.test_full_disk import DISABLE_TRACING, patch_launcher
 
 START_TIME = 1_500_000_000
 # These call clock_gettime, gettimeofday and time.
@@ -79,3 +83,40 @@ def test_only_new_files_are_dated_by_an_earlier_clock(worker, command):
     new_time, explicit_time = map(int, worker.read_file(result.output.files[0]).split())
     assert START_TIME <= new_time < START_TIME + 60
     assert explicit_time == 1_600_000_000
+
+
+def run_at_times(worker, monkeypatch, command, start_time=START_TIME, end_time=START_TIME):
+    times = iter([start_time])
+    monkeypatch.setattr(runner, "time", SimpleNamespace(**vars(time) | {"time": lambda: next(times, end_time)}))
+    return worker.run(command).command
+
+
+@pytest.mark.parametrize("confined", [False, True])
+def test_only_a_confined_command_is_replayable(worker, monkeypatch, confined):
+    assert (
+        run_at_times(worker, monkeypatch, create_command("date > out", confined=confined)).is_unreplayable != confined
+    )
+
+
+def test_untraced_command_is_unreplayable(harness, monkeypatch):
+    patch_launcher(monkeypatch, DISABLE_TRACING)
+    assert run_at_times(harness.start_worker(), monkeypatch, create_command("date > out")).is_unreplayable
+
+
+def test_command_that_spans_midnight_is_unreplayable(worker, monkeypatch):
+    assert run_at_times(worker, monkeypatch, create_command("date > out"), 86_399, 86_401).is_unreplayable
+
+
+def test_command_with_a_32_bit_program_is_unreplayable(worker, monkeypatch):
+    base, code = 0x1000_0000, bytes.fromhex("b801000000 31db cd80")  # exit(0)
+    header = struct.pack("<16s2H5I6H", b"\x7fELF\1\1\1", 2, 3, 1, base + 84, 52, 0, 0, 52, 32, 1, 0, 0, 0)
+    program = header + struct.pack("<8I", 1, 0, base, base, 93, 93, 5, 4096) + code
+    escaped = "".join(f"\\x{byte:02x}" for byte in program)
+    command = create_command(f"printf '{escaped}' > program; chmod +x program; ./program > out")
+    assert run_at_times(worker, monkeypatch, command).is_unreplayable
+
+
+def test_stops_for_an_earlier_clock_do_not_count_toward_the_timeout(worker):
+    script = "import time\nend = time.monotonic() + 6\nwhile time.monotonic() < end: time.time()"
+    command = create_command(f"python3 -c '{script}'; echo done > out", timeout_s=5)
+    assert worker.read_file(worker.run(replace(command, start_time=START_TIME)).output.files[0]) == b"done\n"

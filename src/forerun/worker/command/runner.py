@@ -357,6 +357,7 @@ class CommandRunner:
             tools if isinstance(tools, bytes) else await self._host_programs.confirm_fingerprint(tools),
             SANDBOX_VERSION,
             started_at=started_at,
+            is_unreplayable=not result.can_shift_clock or time.gmtime(started_at)[:3] != time.gmtime(time.time())[:3],
         )
 
     async def _try_methods(self) -> StagingMethod:

@@ -14,6 +14,7 @@ _R9, _RSP = 8, 19
 _WORD_BYTES = 8
 _AT_NULL, _AT_IGNORE, _AT_SYSINFO_EHDR = 0, 1, 33
 _CLOCK_REALTIME_COARSE = 5  # Linux dates files by it.
+_MAX_STOP_S = 0.005  # On a busy host, the tracer and then the thread may each wait for a time slice.
 _PTRACE_POKEDATA = 5
 _TIMER_ABSTIME = 1
 _FUTEX_ABSOLUTE_WAITS = (9, 11, 13)  # FUTEX_WAIT_BITSET, FUTEX_WAIT_REQUEUE_PI, FUTEX_LOCK_PI2.
@@ -26,6 +27,7 @@ class ShiftedClock:
     """Runs from start_time on. It also applies to absolute deadlines and new files, but not to monotonic clocks."""
 
     def __init__(self, start_time: float) -> None:
+        self.max_delay_s = 0.0  # What the stops for this clock may have cost the command. Its timeout excludes that.
         self._offset_ns = int(start_time * 1e9) - time.time_ns()
         self._real_start_ns = time.clock_gettime_ns(_CLOCK_REALTIME_COARSE)
         self._entry_registers: dict[int, list[int]] = {}  # By thread, between start_call and finish_call.
@@ -51,6 +53,7 @@ class ShiftedClock:
         registers = linux.read_registers(pid)
         if not linux.is_native_call(registers) or registers[ORIG_RAX] not in (CLOCK_GETTIME, GETTIMEOFDAY, TIME):
             return False
+        self.max_delay_s += _MAX_STOP_S
         seconds, nanoseconds = divmod(time.time_ns() + self._offset_ns, 10**9)
         result, fields_by_register = {
             CLOCK_GETTIME: (0, {RSI: [seconds, nanoseconds]}),
@@ -74,6 +77,7 @@ class ShiftedClock:
             self._replace_deadline(pid, registers.copy())
         elif number not in seccomp.STATUS_REGISTERS:
             return False
+        self.max_delay_s += 2 * _MAX_STOP_S
         self._entry_registers[pid] = registers
         return True
 

@@ -139,7 +139,7 @@ class Supervisor:
         """
         self._stalled_check_count += 1
         duration_s = time.monotonic() - self._started_at
-        is_due = is_cancelled or duration_s >= (self._launch.timeout_s or math.inf)
+        is_due = is_cancelled or duration_s >= (self._launch.timeout_s or math.inf) + self._tracer.clock_delay_s
         if not is_due or self._stalled_check_count < _MIN_STALLED_CHECK_COUNT:
             return None
         _signal_descendants()
@@ -173,7 +173,7 @@ class Supervisor:
             ends_task = self._exit_status is not None and (self._exit_status != 0 or self._is_shell)
             if ends_task and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
                 return "exited"
-            if launch.timeout_s is not None and now - self._started_at >= launch.timeout_s:
+            if launch.timeout_s is not None and now - self._started_at >= launch.timeout_s + self._tracer.clock_delay_s:
                 return "unfiltered-timeout" if tracer and tracer.may_finish_with_filter(launch.timeout_s) else "timeout"
             if tracer and tracer.has_denied_privileges():
                 break

@@ -62,6 +62,10 @@ class Tracer:
         self._deferred_stops: dict[int, int] = {}  # By thread, the wait status of a stop during those calls.
         self._error_fd: int | None = None  # Receives the reason for which the child could not execute its program.
 
+    @property
+    def clock_delay_s(self) -> float:
+        return self._clock.max_delay_s if self._clock else 0
+
     def start_process(self, execute: Callable[[], object]) -> int | None:
         """Call execute in a traced child. Returns its id, or None if the host does not allow tracing."""
         if not seccomp.CAN_TRACE:
