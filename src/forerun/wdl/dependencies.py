@@ -33,6 +33,7 @@ class Dependencies(NamedTuple):
     common: Prerequisites = SATISFIED  # Those of total on which every item or member depends.
     get_part: PartGetter | None = None  # Returns the others of one part. May raise PendingError.
     get_partial_item: PartGetter | None = None  # Likewise, by an index among the partial items or by a _MapKey.
+    has_literal_items: bool = False  # The items are the operands of an array literal, and not samples.
 
     def select_item(self, collection: PartialValue, key: object) -> "Dependencies":
         """Return those of one item of collection, which is the value. key selects among its partial items, if any."""
@@ -68,6 +69,7 @@ def merge_dependencies(operands: Sequence[Dependencies]) -> Dependencies:
         merge_prerequisites(each.common for each in operands),
         getters[0] if len(getters) == 1 else lambda key: merge_dependencies([get_part(key) for get_part in getters]),
         lambda key: merge_dependencies([each.select_partial_item(key) for each in separable]),
+        any(each.has_literal_items for each in separable),
     )
 
 
@@ -97,7 +99,7 @@ def find_dependencies(
         case Expr.Get(member=member):
             return merged.select_part(member) if member else merged
         case Expr.Array():
-            return _combine_parts(dict(enumerate(operands)))
+            return _combine_parts(dict(enumerate(operands)))._replace(has_literal_items=True)
         case Expr.Pair():
             return _combine_pair(*operands)
         case Expr.Struct(members=members):
@@ -122,7 +124,8 @@ def find_dependencies(
             evaluate_argument = cache(lambda index: evaluate(children[index]))
             if get_part := _rearrange_parts(name, operands, evaluate_argument):
                 get_partial_item = _rearrange_partial_items(name, operands[0], evaluate_argument)
-                return merged._replace(get_part=get_part, get_partial_item=get_partial_item)
+                has_literal_items = name == "select_all" and merged.has_literal_items
+                return Dependencies(merged.total, merged.common, get_part, get_partial_item, has_literal_items)
     return create_dependencies(merged.total)
 
 
@@ -198,6 +201,8 @@ def _rearrange_parts(
             return get_cross_item
         case "select_all" | "flatten" | "as_map" | "as_pairs" | "keys" | "values":
             return lambda key: merge_dependencies(list_sources(key))
+        case "transpose" if first.has_literal_items:  # Like zip: the cells of a row belong to one sample.
+            return cache(lambda key: _combine_parts(dict(enumerate(list_sources(key)))))
         case "collect_by_key" | "transpose" | "unzip":
             return cache(lambda key: gather_dependencies(list_sources(key), first.total.sample_count > 0))
     return None
