@@ -4,11 +4,13 @@ A model-run check of the operator's tools found this. With `File sheet = "sheet.
 
 **Cause.** A run's identity covered only the files given with `-i`.
 
-**Fix.** Before each submission, the run's state records the digest of every file that an expression has read, and of each staged file of up to 64 MiB that a string of the
-workflow or its inputs names. Other content starts a new run. The state has version 3; an older one has no such digests until its next invocation.
+**Fix.** Before each submission, the run's state records the digest of every file that an expression has read, and of every staged file or directory, compared as
+those of `-i` are. Other content starts a new run. The state has version 4; an older one has no such digests until its next invocation.
 
-Rejected on paper: evaluating the defaults in advance, which misses computed paths; and covering every staged file, which would hash all reads once more and start a new run for one repaired FASTQ file.
+The first attempt covered only the staged files that a string literal names, to spare the reads. It missed `root + "/sheet"` and a sheet in a staged directory.
+Rejected on paper: evaluating the defaults in advance, which misses computed paths too.
 
-**Cost.** Those files are hashed at each repetition. Not measured.
+**Cost.** Staged files of up to 64 MiB are hashed once more in each invocation. Not measured. One repaired FASTQ file starts a new run, which reuses the
+other results but exports them again.
 
-**Test.** `test_other_sheet_that_the_workflow_names_starts_a_new_run` in `tests/wdl/test_continuation.py`.
+**Test.** `test_other_sheet_that_the_workflow_names_starts_a_new_run` and `test_other_staged_file_with_a_computed_path_starts_a_new_run` in `tests/wdl/test_continuation.py`.

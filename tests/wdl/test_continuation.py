@@ -253,3 +253,19 @@ def test_repetition_that_only_adds_results_keeps_the_exported_files(run_night, t
 
     assert [each.read_text() for each in tmp_path.glob("runs/*/previous/**/_work/*")] == ["annotated"] * is_edited
     assert verify_ledger(result.directory / "ledger.jsonl", result.directory / "calls").passed
+
+
+@pytest.mark.parametrize("declaration", ['File f = root + "/sheet"', "Directory f = root"])
+def test_other_staged_file_with_a_computed_path_starts_a_new_run(run_source, tmp_path, declaration):
+    (root := tmp_path / "data").mkdir()
+    text = f"""task fail {{ input {{ {declaration.split()[0]} f }} command <<< false >>> }}
+      workflow w {{ input {{ String root }} {declaration} call fail {{ f }} }}"""
+    run_counts = []
+    for content in "alice", None, "bobby":
+        if content:
+            (root / "sheet").write_text(content)
+        with pytest.raises(ForerunError, match="fail"):
+            run_source(text, {"root": str(root)}, allowed_paths=[root])
+        run_counts.append(len(list(tmp_path.glob("runs/*/job.jsonl"))))
+
+    assert run_counts == [1, 1, 2]

@@ -46,12 +46,7 @@ class Invocation:
             self.input_data = {name: value.json for name, value in self.inputs.items()}
         except Error.RuntimeError as error:
             raise InvalidInputError(f"invalid inputs of {self.target.name!r}: {error}") from None
-        strings, directory = (
-            chain(_iterate_strings(document), *map(_iterate_strings, self.inputs.values())),
-            os.getcwd(),
-        )
-        self.literal_paths = {resolve_host_path(directory, each) for each in strings}  # Most name no file.
-        self.host_paths.add_strings(self.literal_paths)
+        self.host_paths.add_strings(chain(_iterate_strings(document), *map(_iterate_strings, self.inputs.values())))
 
     def _add_host_path(self, value: PathValue) -> str:
         path = resolve_host_path(os.getcwd(), os.path.expanduser(value.value))

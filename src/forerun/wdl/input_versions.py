@@ -1,10 +1,10 @@
 """Lets the expressions and jobs of an invocation use only one version of each file of the client's host."""
 
 import os
-from collections.abc import Mapping, Set
+from collections.abc import Mapping
 
 from forerun.errors import InvalidInputError
-from forerun.wdl.host_paths import MAX_SAMPLE_SHEET_BYTES, HostPaths
+from forerun.wdl.host_paths import HostPaths
 
 
 class InputVersions:
@@ -29,13 +29,9 @@ class InputVersions:
         for path in filter(self._differs_from_snapshot, self._snapshot_paths.keys() & self._digests.keys()):
             raise _create_change_error(path)
 
-    def list_sheet_digests(self, literal_paths: Set[str]) -> dict[str, str]:
-        """Return the SHA-256 of each file that an expression has read, and of the small staged literal_paths."""
-        return {
-            path: self._digests[path].hex()
-            for path in self._digests.keys() & literal_paths
-            if self._host_paths.measure_size(path) <= MAX_SAMPLE_SHEET_BYTES
-        } | {path: os.path.basename(copy_path) for path, copy_path in self._snapshot_paths.items()}
+    def list_sheet_digests(self) -> dict[str, str]:
+        """Return the SHA-256 of each file that an expression has read."""
+        return {path: os.path.basename(copy_path) for path, copy_path in self._snapshot_paths.items()}
 
     def _differs_from_snapshot(self, path: str) -> bool:
         snapshot_path = self._snapshot_paths.get(path)

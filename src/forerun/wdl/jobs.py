@@ -253,6 +253,8 @@ class JobSeries:
         job_id = self._find_interrupted_job(client, suffix) or self._directory.create_job_id(suffix)
         self.job_ids.append(job_id)
         if not _has_job(client, job_id):
+            sheet_digests = self._input_versions.list_sheet_digests()
+            self._directory.record_jobs(self.job_ids, sheet_digests, _list_source_paths(lines))
             earlier_ids = self._supersede_earlier_jobs(client)
             previous_ids = self.job_ids[-2:-1]
 
@@ -277,8 +279,6 @@ class JobSeries:
 
     def _supersede_earlier_jobs(self, client: Client) -> list[str]:
         """Return the jobs of earlier invocations. Cancel those of this run or a local cluster, to free the slots."""
-        sheet_digests = self._input_versions.list_sheet_digests(self._invocation.literal_paths)
-        self._directory.record_jobs(self.job_ids, sheet_digests)
         earlier_ids = self._list_other_jobs(client, self._directory.earlier_job_ids)
         for job_id in earlier_ids:
             if self._is_local or job_id.startswith(self._directory.run_id):

@@ -18,7 +18,7 @@ from forerun.errors import InvalidInputError
 from forerun.locks import hold_lock_file
 from forerun.wdl.host_paths import MAX_SAMPLE_SHEET_BYTES
 
-STATE_VERSION = 3
+STATE_VERSION = 4
 
 
 class RunState(Struct):
@@ -30,7 +30,8 @@ class RunState(Struct):
     job_count: int = 0
     input_digest: str = ""
     cluster_run_id: str = ""  # Of the run whose directory holds the local cluster, if that is an earlier one.
-    sheet_digests: dict[str, str] = {}  # By path, also of those that input_digest omits. Since version 3.
+    sheet_digests: dict[str, str] = {}  # Of each file that an expression has read. Since version 3.
+    source_digests: dict[str, str] = {}  # Like input_digest, for each staged path. Since version 4.
 
 
 class RunDirectory:
@@ -41,7 +42,7 @@ class RunDirectory:
         state = _read_state(state_file)
         if not state or (self._locate_run(state.run_id) / "outputs.json").exists():
             state = RunState(generate_job_id())
-        elif state.input_digest not in ("", input_digest) or _has_changed_sheet(state):
+        elif state.input_digest not in ("", input_digest) or _has_changed_file(state):
             own_ids = [each for each in state.job_ids if each.startswith(state.run_id)]
             state = RunState(
                 generate_job_id(),
@@ -68,9 +69,12 @@ class RunDirectory:
         """Return the directory of the run that submitted a job."""
         return self._locate_run(job_id.rsplit("-", 2)[0])
 
-    def record_jobs(self, job_ids: list[str], sheet_digests: Mapping[str, str]) -> None:
+    def record_jobs(self, job_ids: list[str], sheet_digests: Mapping[str, str], source_paths: Iterable[str]) -> None:
         """job_ids are those of this invocation. The last one may not be submitted yet."""
         self._state.sheet_digests |= sheet_digests
+        for path in set(source_paths) - self._state.source_digests.keys():
+            if not Path(path).is_relative_to(self.path) and (digest := _compute_source_digest(path)):
+                self._state.source_digests[path] = digest
         self._state.interrupted_job_ids = list(job_ids)
         latest_ids = job_ids[:-3:-1]  # The last may end before it has committed what it reuses from the one before.
         self._state.job_ids = list(dict.fromkeys([*latest_ids, *self.earlier_job_ids]))
@@ -101,8 +105,19 @@ class RunDirectory:
             file.write(msgspec.json.encode(self._state))
 
 
-def _has_changed_sheet(state: RunState) -> bool:
-    return any(Path(path).is_file() and not has_digest(Path(path), each) for path, each in state.sheet_digests.items())
+def _has_changed_file(state: RunState) -> bool:
+    sheets, sources = state.sheet_digests.items(), state.source_digests.items()
+    return any(Path(path).is_file() and not has_digest(Path(path), digest) for path, digest in sheets) or any(
+        _compute_source_digest(path) not in (None, digest) for path, digest in sources
+    )
+
+
+def _compute_source_digest(path: str) -> str | None:
+    """Returns None for a missing or unreadable path, which fails only the calls that stage it."""
+    try:
+        return _compute_input_digest([path]) if Path(path).exists() else None
+    except OSError:
+        return None
 
 
 def _read_state(state_file: Path) -> RunState | None:
