@@ -30,8 +30,12 @@ Without a filter, commands pay for two stops per call. On a loaded machine, dele
 in two runs, and `cat | gzip -1` of 200 MB from 6 s to 9.6 s in one.
 
 The tracer at first also detached from a process that mounts or changes its root, whose programs then went unpinned. It now resolves their paths in that root, and
-finds the host's file through the two mount tables. With a filter, the other detached processes report their calls by notification. After a FUSE mount their paths are
-looked up only at the end, so a change during that command is missed.
+finds the host's file through the two mount tables. With a filter, the other detached processes report their calls by notification.
+
+After a command had opened `/dev/fuse`, all paths were at first looked up only at its end, so a change in between was missed. Now `launcher/fuse_mounts.py` resolves each path name by name and
+stops before the command's own mounts; only those paths, and paths in `/proc`, are deferred. It takes a mount point from the `mount` call before that proceeds. The mount table alone was rejected on paper: a script that polls
+for its mount could make the supervisor enter it just after the test. So was a thread for each lookup, which would block for as long as the server does. Each call now also reads the mount table; that was not measured.
+A program inside such a mount is still read only at the end, and so is every program once a mount's target is given by a descriptor.
 
 Without a filter nothing observes a detached process, nor any on a host that cannot trace. Such an execution reports every program that schedulers have asked its
 worker about for that job, so it is compared with the pins of earlier steps. A program that an unobserved process uses first stays unpinned, and a worker that starts
@@ -40,6 +44,9 @@ after a failover is not asked about the earlier pins. That stays open.
 | Option, rejected on paper | Problem |
 | --- | --- |
 | Trace `sudo`, or use fanotify | Both need privileges, and with those the worker has a filter. |
+| Sample `/proc` for executables and mappings | It misses short processes and sourced scripts, and the mappings of a process under `sudo` are unreadable. |
+| Report through `LD_AUDIT` or `LD_PRELOAD` | The loader ignores both for `sudo`, which also removes them from the environment. |
+| Watch opens with inotify | It needs the directories in advance, and does not name the process. |
 | Fingerprint every program on the host | That includes home directories and network filesystems, in which no two moments agree. |
 | Refuse to pin a program that is newer than an unobserved execution | It fails a job that builds a program, and misses one that runs only under `sudo`. |
 

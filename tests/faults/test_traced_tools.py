@@ -220,3 +220,25 @@ def test_result_from_the_time_of_an_undone_edit_is_not_reused(cluster, can_trace
     for path in paths:
         path.with_suffix(".orig").rename(path)
     assert [each.reason for each in cluster.observer.preview_reuse(job_file, "trial").reasons] == ["host_programs"]
+
+
+def test_nested_mounts_of_two_steps_have_one_version(cluster, tmp_path_factory):
+    (root := tmp_path_factory.mktemp("software")).chmod(0o755)
+    add_hosts(cluster, "ab", {"caller/version": "v1"}, target=root)
+    for host in "cde":
+        add_hosts(cluster, host, {"caller/version": "v2", "other": host}, target=root)
+    command = f"cat {root}/caller/version > output"
+    mounts = {"inner": f"{root}/caller", "outer": str(root)}
+    tasks = [create_command(name, command, mounts=[path]) for name, path in mounts.items()]
+    assert collect_outputs(cluster, SubmittedJob(cluster, tasks)) == {"v1"}
+
+
+def test_restored_job_compares_its_pinned_files_with_an_installation(cluster):
+    add_hosts(cluster, "ab", {"data/version": "v1"}, slot_count=2)
+    job = start_two_steps(cluster, ["traced", "untraced"])
+    job.run_command("backup", cluster.directory / "backup")
+    job.run_command("cancel", job.id)
+    cluster.observer.delete(job.id)
+    add_hosts(cluster, "cde", {"data/version": "v2"}, slot_count=8)
+    job.run_command("restore", cluster.directory / "backup")
+    assert collect_outputs(cluster, job) == {"v1"}

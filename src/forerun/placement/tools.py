@@ -98,6 +98,7 @@ class ToolRegistry:
     def _query_workers(self, entry: _JobTools, workers: Iterable[str], asks_again: bool) -> None:
         table = entry.table
         open_tools, joint_tools = table.list_open_tools(), table.list_joint_tools()
+        open_tools += table.list_nested_mounts(open_tools)
         for name in workers:
             if name in entry.awaited_workers:
                 continue

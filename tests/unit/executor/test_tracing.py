@@ -54,6 +54,9 @@ def mount_before(command, source, filesystem_type="none", options=""):
         "ln -s {root} x; cat x/tool.awk",
         "ln -s {root}/tool.awk x; stat -Lc %s x",
         "cat {mount}/link",
+        "(cd {root}; cat /proc/self/cwd/tool.awk)",
+        "cat /proc/$$/root{root}/tool.awk",
+        "cat /dev/fd/5/tool.awk 5< {root}",
         "ln -s {root} /dev/shm/x; cat /dev/shm/x/tool.awk",
         "python3 -c 'import threading; threading.Thread(target=open, args=[\"{root}/tool.awk\"]).start()'",
         "(setsid sh -c 'sleep 0.1; cat {root}/tool.awk' &)",
@@ -150,6 +153,24 @@ def test_listed_names_are_reported(worker, system_root, command):
     after = read_tools(worker, command.format(directory))
     assert list_conflicts(before, after) == [tool := f"{DIRECTORY}{directory}"]
     assert read_version(worker, tool) == after.versions[tool]
+
+
+def test_listing_covers_the_types_of_its_entries(worker, system_root):
+    write_file(path := system_root / "panels/a.bed")
+    before = read_tools(worker, command := f"find {path.parent} -type f")
+    path.symlink_to(path.rename(system_root / "a.bed"))
+    assert f"{DIRECTORY}{path.parent}" in list_conflicts(before, read_tools(worker, command))
+
+
+def test_target_of_a_dangling_link_is_reported(worker, system_root):
+    (link := system_root / "current").symlink_to("release-1")
+    before = read_tools(worker, command := f"readlink {link}")
+    replace_link(link, "release-2")
+    assert list_conflicts(before, read_tools(worker, command)) == [f"{FILE}{link}"]
+
+
+def test_refused_lookup_in_the_root_of_another_process_leaves_the_trace_complete(worker):
+    assert INSTALLATION not in read_tools(worker, "[ -e /proc/1/root/usr ] || true").versions
 
 
 def test_module_that_shadows_a_used_one_conflicts_but_another_only_shows_in_its_directory(worker, system_root):

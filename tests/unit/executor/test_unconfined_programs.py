@@ -176,7 +176,23 @@ def test_upgrade_that_is_used_and_rolled_back_replaces_the_result(harness, worke
     assert str(task.exception()) == f"the program file {link} changed while the task ran"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="paths are looked up only after the command")
+# Mounts FUSE at the directory `mount`, but serves no request. So any lookup in it blocks until the descriptor is closed.
+UNSERVED_FUSE_MOUNT = """perl -e '
+    open F, "+<", "/dev/fuse" or die $!; mkdir "mount"; symlink "mount/file", "link";
+    @a = ("test", "mount", "fuse", "fd=" . fileno(F) . ",rootmode=40000,user_id=0,group_id=0");
+    syscall(165, @a[0..2], 0, $a[3]) and die $!;
+    fork or do { close F; stat "link"; exit };
+    select undef, undef, undef, 0.3; stat "/"; close F; wait; syscall(166, $a[1], 2) and die $!'"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_change_of_a_program_beside_a_blocked_fuse_mount_replaces_the_result(harness, filtering_worker, tmp_path):
+    install_program(path := tmp_path / "tool", "#!/bin/sh")
+    request = create_command(f"{UNSERVED_FUSE_MOUNT}; {path} > out; {WAIT_FOR_TEST}", confined=False)
+    error = run_during_change(harness, filtering_worker, request, lambda: path.write_text("#!/bin/bash")).exception()
+    assert str(error) == f"the program file {path} changed while the task ran"
+
+
 def test_deletion_of_a_program_after_a_fuse_mount_replaces_the_result(harness, filtering_worker, tmp_path):
     install_program(path := tmp_path / "tool", "#!/bin/sh")
     request = create_command(f"(: < /dev/fuse) || true; {path} > out; {WAIT_FOR_TEST}", confined=False)

@@ -9,8 +9,10 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from math import inf
 from operator import itemgetter
+from pathlib import PurePath
 from typing import NamedTuple
 
+from forerun.job.format.paths import normalize_mount
 from forerun.job.format.spec import JobSettings
 from forerun.messages.fingerprints import EMPTY_FINGERPRINT
 from forerun.text import join_names
@@ -81,9 +83,10 @@ class ToolTable:
         self._ballots: dict[tuple[str, ...], _Ballot] = {}
         self._proposals: list[dict[str, bytes | None]] = []
         self._proposed_worker_pins: set[str] = set()
+        self._nested_mounts = _map_nested_mounts(settings.task_mounts)
         self._page_count = 0  # See tools/installation.py.
         self._paged_tools: list[str] = []  # Those of the first _page_count pages.
-        for mounts in (settings.mounts, *([path] for path in settings.task_mounts)):
+        for mounts in (settings.mounts, *([path] for path in sorted(settings.task_mounts, key=normalize_mount))):
             self.open_ballot(mounts, mounts)
 
     # Pins
@@ -165,6 +168,10 @@ class ToolTable:
     def list_open_tools(self) -> list[str]:
         return self.list_unpinned(dict.fromkeys(tool for tools in self._ballots for tool in tools))
 
+    def list_nested_mounts(self, tools: Iterable[str]) -> list[str]:
+        """Return the tasks' mounts that contain one of tools or lie in one. The outermost is pinned first."""
+        return [other for tool in tools for other in self._nested_mounts.get(tool, ())]
+
     def list_joint_tools(self) -> set[str]:
         """Return the tools that a worker must report in one answer in order to vote."""
         return {tool for tools in self._ballots for tool in self._list_joint_tools(tools)}
@@ -192,10 +199,14 @@ class ToolTable:
 
     def count_votes(self, domains: Mapping[str, str], can_fit: SizePredicate, now: float) -> None:
         """Propose the winner of each ballot that is decided. domains has the responsive workers."""
+        undecided_tools = set[str]()
         for tools, ballot in self._ballots.items():
             votes: defaultdict[tuple[bytes, ...], dict[str, WorkerTools]] = defaultdict(dict)
             silent_domains, joint_tools = set(), self._list_joint_tools(tools)
-            requirements = [*self.settings.mounts, *map(get_requirement, tools), *joint_tools]
+            nested_mounts = self.list_nested_mounts(tools)
+            requirements = [*self.settings.mounts, *map(get_requirement, tools), *joint_tools, *nested_mounts]
+            if not undecided_tools.isdisjoint(nested_mounts):
+                continue
             for name, domain in domains.items():
                 if (worker := self.workers.get(name)) is None or not worker.has_answered(tools, joint_tools):
                     silent_domains.add(domain)
@@ -204,6 +215,7 @@ class ToolTable:
             ranks = {key: _rank_votes(key, voters, ballot.sizes, can_fit) for key, voters in votes.items()}
             winner, rank = max(ranks.items(), key=itemgetter(1), default=((), _Rank()))
             ballot.is_deadlocked = rank.domain_count < 2 and not silent_domains
+            undecided_tools.update(() if ballot.is_deadlocked else tools)
             if rank.domain_count > 1:
                 ballot.agreed_at = min(ballot.agreed_at, now)
                 has_majority = 2 * rank.domain_count > len(set(domains.values()))
@@ -320,6 +332,15 @@ class ToolTable:
             yield f"Tasks wait until two failure domains agree on the content of the mount {path}."
             if lacking := [name for name, each in self.workers.items() if each.versions.get(path) == ABSENT]:
                 yield f"The mount {path} is missing on {join_names(lacking)}, so its tasks do not run there."
+
+
+def _map_nested_mounts(mounts: Iterable[str]) -> dict[str, list[str]]:
+    names, nested_mounts = {PurePath(normalize_mount(each)): each for each in mounts}, defaultdict(list)
+    for path, name in names.items():
+        for parent in filter(None, map(names.get, path.parents)):
+            nested_mounts[name].append(parent)
+            nested_mounts[parent].append(name)
+    return nested_mounts
 
 
 def _rank_votes(

@@ -2,16 +2,19 @@
 
 import ctypes
 import os
-from collections.abc import Callable
+import re
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.path_recorder import PathRecorder, Trace
+from forerun.worker.command.launcher.fuse_mounts import FuseMounts
+from forerun.worker.command.launcher.path_recorder import PathRecorder, Trace, list_executed_files
 from forerun.worker.command.launcher.program_recorder import ProgramRecorder, ProgramTrace
 from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.remapped_paths import RemappedPaths, list_unconfined_paths
 
 _AT_SYMLINK_NOFOLLOW = 0x100
+_PROCESS_LINK = re.compile(r"/(?:dev(?=/fd/)|proc/(?:self|thread-self|(\d+)))/(cwd|root|fd/\d+)/+([^/].*)", re.DOTALL)
 _RBX, _RCX = 5, 11
 _I386_ARGUMENTS = {linux.RDI: _RBX, linux.RSI: _RCX, linux.R10: linux.RSI}
 # The variants of rename, link and symlink, with the registers of the new name's directory descriptor and path.
@@ -66,18 +69,26 @@ class CallRecorder:
                 if self._recorder.is_plugin_directory(os.path.normpath(path)):
                     self._scanned_directories.setdefault(pid, set()).add(os.path.normpath(path))
 
-    def defer_call(self, pid: int, registers: list[int]) -> None:
-        """Like record_call for an unconfined command, but its path is not looked up before build_trace."""
+    def record_or_defer_call(self, pid: int, registers: list[int], mounts: FuseMounts) -> None:
+        """Like record_call for an unconfined command, but a path in mounts is not looked up before build_trace."""
         recorder, number = self._program_recorder, registers[linux.ORIG_RAX] if linux.is_native_call(registers) else -1
+
+        def record_or_defer(paths: Iterable[str], method: Callable[..., None], *arguments: object) -> None:
+            if all(map(mounts.resolve_path, paths)):
+                method(*arguments)
+            else:
+                self._deferred_calls.add((method, arguments))
+
+        mounts.record_call(pid, number, registers)
         if number in NAMING_CALLS:
-            self._deferred_calls.add((recorder.record_new_name, (_read_new_name(pid, registers),)))
+            record_or_defer([path := _read_new_name(pid, registers)], recorder.record_new_name, path)
         elif number in seccomp.PATH_CALLS:
             fd = registers[linux.RDI] if seccomp.PATH_CALLS[number][0] else None
             path = linux.read_absolute_path(pid, fd, registers[linux.RDI if fd is None else linux.RSI])
-            if number in seccomp.EXECUTING_CALLS:
-                self._deferred_calls.add((recorder.record_program, (path,)))
+            if number in seccomp.EXECUTING_CALLS:  # The iterator yields each file before it reads its interpreter.
+                record_or_defer(list_executed_files(path), recorder.record_program, path)
             else:
-                self._deferred_calls.add((recorder.record_lookup, (path, _read_open_flags(pid, registers))))
+                record_or_defer([path], recorder.record_lookup, path, _read_open_flags(pid, registers))
 
     def _record_path_call(self, pid: int, fd: int, registers: list[int]) -> None:
         has_directory, flags_register, follows_link = seccomp.PATH_CALLS[number := registers[linux.ORIG_RAX]]
@@ -106,6 +117,10 @@ class CallRecorder:
 
     def _list_host_paths(self, pid: int, directory: str, path: str) -> list[str]:
         """Return the absolute paths that stand for path in this process. directory is a link in /proc."""
+        if match := _PROCESS_LINK.fullmatch(path):
+            directory, path = f"/proc/{match[1] or pid}/{match[2]}", match[3]
+            if not os.path.isdir(directory):
+                return []
         if self._is_remapped and _read_view(pid) != _read_view("thread-self"):
             list_paths = self._remapped_paths.list_host_paths if self._is_confined else list_unconfined_paths
             return list(list_paths(pid, directory, path))
