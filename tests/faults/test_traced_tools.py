@@ -222,14 +222,20 @@ def test_result_from_the_time_of_an_undone_edit_is_not_reused(cluster, can_trace
     assert [each.reason for each in cluster.observer.preview_reuse(job_file, "trial").reasons] == ["host_programs"]
 
 
-def test_nested_mounts_of_two_steps_have_one_version(cluster, tmp_path_factory):
+@pytest.mark.parametrize(
+    "name", ["caller", pytest.param("link", marks=pytest.mark.xfail(raises=AssertionError, reason="separate ballots"))]
+)
+def test_nested_mounts_of_two_steps_have_one_version(cluster, tmp_path_factory, name):
     (root := tmp_path_factory.mktemp("software")).chmod(0o755)
     add_hosts(cluster, "ab", {"caller/version": "v1"}, target=root)
     for host in "cde":
         add_hosts(cluster, host, {"caller/version": "v2", "other": host}, target=root)
-    command = f"cat {root}/caller/version > output"
-    mounts = {"inner": f"{root}/caller", "outer": str(root)}
-    tasks = [create_command(name, command, mounts=[path]) for name, path in mounts.items()]
+    (link := tmp_path_factory.mktemp("links") / "current").symlink_to(root / "caller")
+    inner_path = link if name == "link" else root / name
+    tasks = [
+        create_command("inner", f"cat {inner_path}/version > output", mounts=[str(inner_path)]),
+        create_command("outer", f"cat {root}/caller/version > output", mounts=[str(root)]),
+    ]
     assert collect_outputs(cluster, SubmittedJob(cluster, tasks)) == {"v1"}
 
 

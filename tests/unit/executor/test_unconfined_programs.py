@@ -206,6 +206,13 @@ def test_handled_signal_does_not_fail_a_lookup_of_a_detached_process(filtering_w
     assert filtering_worker.read_stdout(f"(: < /dev/fuse) || true; perl -e '{code}'", confined=False) == "0"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that path is looked up only after the command")
+def test_deletion_of_a_program_with_a_deferred_path_replaces_the_result(harness, filtering_worker, tmp_path):
+    install_program(path := tmp_path / "tool", "#!/bin/sh")
+    request = create_command(f"(: < /dev/fuse) || true; /proc/self/root{path} > out; {WAIT_FOR_TEST}", confined=False)
+    assert run_during_change(harness, filtering_worker, request, path.unlink).exception()
+
+
 def test_change_of_a_used_program_replaces_the_result(harness, worker, tmp_path):
     install_program(path := tmp_path / "tool", "#!/bin/sh")
     worker.run_command("touch out", confined=False)
