@@ -176,7 +176,7 @@ def test_upgrade_that_is_used_and_rolled_back_replaces_the_result(harness, worke
     assert str(task.exception()) == f"the program file {link} changed while the task ran"
 
 
-# Mounts FUSE at the directory `mount`, but serves no request. So any lookup in it blocks until the descriptor is closed.
+# Mounts FUSE at the directory `mount`, but serves no request. A lookup in it blocks until the descriptor is closed.
 UNSERVED_FUSE_MOUNT = """perl -e '
     open F, "+<", "/dev/fuse" or die $!; mkdir "mount"; symlink "mount/file", "link";
     @a = ("test", "mount", "fuse", "fd=" . fileno(F) . ",rootmode=40000,user_id=0,group_id=0");
