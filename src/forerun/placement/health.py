@@ -197,6 +197,10 @@ class WorkerHealth:
         if stored_records != self._stored_records:
             self._apply_stored_records(stored_records)
         changes: dict[str, bytes | None] = dict.fromkeys(self._expire_quarantines(now))
+        for worker, quarantine in self._quarantines.items():
+            if quarantine.started_at > now:  # The clock of the scheduler that started it was ahead.
+                self._quarantines[worker] = quarantine._replace(started_at=now)
+                changes[worker] = QUARANTINE_FORMAT.encode(self._quarantines[worker])
         if now >= self._next_sweep_at:
             self._next_sweep_at = now + SWEEP_INTERVAL_S
             absent = self._evidence.keys() - live_workers - self._quarantines.keys()

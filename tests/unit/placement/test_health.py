@@ -212,3 +212,20 @@ def test_record_of_a_departed_worker_is_kept_for_a_whole_sweep_interval():
     for now, expected_counts in (1, (1, 1)), (SWEEP_INTERVAL_S, (1, 1)), (SWEEP_INTERVAL_S + 1, (0, 1)):
         health.update_quarantines(now, {"live"}, {})
         assert (health.get_blame_count("departed"), health.get_blame_count("live")) == expected_counts
+
+
+@pytest.mark.parametrize("first_time", [-86_400, 0], ids=["restart", "clock step"])
+def test_quarantine_that_starts_in_the_future_keeps_its_duration(first_time):
+    health, records, now = WorkerHealth(), make_records("faulty"), -86_400
+    for time, expected_state in (
+        (first_time, "quarantined"),
+        (now, "quarantined"),
+        (now + FIRST_QUARANTINE_S - 1, "quarantined"),
+        (now + FIRST_QUARANTINE_S, "probation"),
+    ):
+        records = records | health.update_quarantines(time, {"faulty"}, records)
+        assert health.get_state("faulty") == expected_state
+
+    restarted = WorkerHealth()
+    restarted.update_quarantines(now + FIRST_QUARANTINE_S, {"faulty"}, records)
+    assert restarted.get_state("faulty") == "probation"
