@@ -2,6 +2,7 @@
 
 import pytest
 
+from forerun.partition.checkpoints.policy import SECONDS_PER_DAY
 from tests.simulation.jobs import BLOB_BYTES, Program, make_command, make_synthetic
 from tests.simulation.scenarios import finish_job, make_workers, start_cluster
 from tests.simulation.worker import WorkerOptions
@@ -99,4 +100,33 @@ def test_audits_run_on_a_disk_that_their_inputs_have_filled_beside_full_stores()
     cluster = start_small_cluster(workers, 0, scheduler_count=2)
     job = cluster.submit_job(make_cohort(48, chain_length=2), partitions=[0] * 193)
     cluster.run_for(300)
+    assert job.record.state == "succeeded"
+
+
+def test_mismatched_recomputations_do_not_fill_the_disks():
+    cluster = start_small_cluster(make_workers(3, **SMALL_DISK | {"max_blob_count": 6, "disk_blob_count": 8}), 0)
+    cluster.dated_task_ids.update(f"align-{index}" for index in range(36))
+    job = cluster.submit_job(make_cohort(36))
+    cluster.run_until(lambda: len(cluster.written_days) == 36)
+    cluster.command_clock_offset_s += SECONDS_PER_DAY
+
+    cluster.run_for(300)
+
+    assert job.record.state == "succeeded"
+
+
+@pytest.mark.parametrize("task_id", ["committed", "waiting"])
+def test_stale_outputs_leave_full_disks(task_id):
+    cluster = start_small_cluster(make_workers(2, **SMALL_DISK), 0)
+    program = Program(duration_s=5, output_bytes=BLOB_BYTES)
+    job = cluster.submit_job([make_command("committed", [], program), make_command("waiting", ["committed"], program)])
+    cluster.run_for(1)
+    for worker in cluster.list_workers():
+        for index in range(SMALL_DISK["disk_blob_count"] - 1):
+            worker.executor.blobs.add(digest := bytes([index + 1]) * 32)
+            worker.executor.holds[job.record.key, 0, job[task_id].index, digest] = {digest}
+    cluster.restart_node("scheduler-0")
+
+    cluster.run_for(60)
+
     assert job.record.state == "succeeded"

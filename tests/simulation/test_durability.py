@@ -178,6 +178,21 @@ def test_step_that_faulty_machines_marked_finishes_beyond_the_space_of_the_store
     assert job.summaries[0].counters.unreproducible_steps == ["align"]
 
 
+def test_running_retry_outlasts_the_failure_of_tasks_that_do_not_fit():
+    workers = make_workers(2, slots=3, max_blob_count=6, disk_blob_count=8)
+    cluster = start_cluster(workers, tick_interval_s=0.1, checkpoint_capacities=(0, 0, 0))
+    set_available_bytes(cluster, 4 * BLOB_BYTES)
+    lines = [make_dated(f"s{index}/qc", ["s0/qc"]) for index in range(1, 80)]
+    lines += [make_command(f"wide-{each['id']}", [each["id"]], Program(), cpus=WIDE_CPUS) for each in lines]
+    retried = make_command("long", [], Program(duration_s=200, differing_attempt_count=1))
+    job = cluster.submit_job([retried, make_revealing(1), *lines])
+
+    cluster.run_for(600)
+
+    assert job.record.state == "failed"
+    assert job["long"].committed_attempt
+
+
 def submit_preallocating_task(cluster, blob_count):
     for worker in cluster.list_workers():
         worker.executor.preallocated_counts["sort"] = blob_count

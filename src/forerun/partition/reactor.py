@@ -249,19 +249,21 @@ class PartitionReactor:
                 parts.outputs.store_output(attempt.vertex, self._name_output(attempt, output))
             parts.recovery.resume_if_available(attempt.vertex)
         else:
+            if digest != parts.outputs.get_digest(attempt.vertex) and isinstance(output, FileSet):
+                parts.replicas.release_worker_holds(site.worker, [(attempt.id & TASK_MASK, digest)])
             parts.failures.handle_wrong_recomputation(attempt, site, digest)
 
     def accept_error(self, site: Site, execution: EndedExecution, failure: Failure) -> None:
         if any(self.parts.tools.remove_void_executions(site, [execution], [failure])):
             self.parts.failures.handle_error(execution.attempt, execution.role, site, failure)
 
-    def fail_remaining_tasks(self, full_site: Site, now: float) -> None:
+    def fail_remaining_tasks(self, full_site: Site, is_running: Callable[[Attempt], bool], now: float) -> None:
         """End a partition that a full disk has stalled. Each task would otherwise fail only after its own retries."""
-        self.parts.failures.fail_waiting_attempts(full_site)
+        self.parts.failures.fail_waiting_attempts(full_site, is_running)
         counts = self.count_launchable_by_size()
         launched = [attempt for size, count in counts.items() for attempt in self.launch_attempts(count, now, size)]
         self._instructions.request_executions(launched, PRIMARY)
-        self.parts.failures.fail_waiting_attempts(full_site)
+        self.parts.failures.fail_waiting_attempts(full_site, is_running)
 
     def count_executions(self, started_count: int, stale_count: int) -> None:
         self.parts.statistics.add_counts(execution_count=started_count, stale_result_count=stale_count)

@@ -60,6 +60,8 @@ class DiskPressure:
             if load.disk_usage > SURPLUS_USAGE or load.has_disk_shortage:
                 holds = [(each, self._find_unused_outputs(each, load)) for each in self._partitions.values()]
                 outcomes = [_free_space(*each, load) for each in holds]
+                if load.is_disk_full or load.has_disk_shortage:
+                    outcomes += [self._release_unusable_outputs(each, load) for each in self._partitions.values()]
                 is_freeing_space = any(outcomes)
                 if load.has_disk_shortage and any(_list_committed(*each) for each in holds):
                     blocked_count = 0 if has_commits else load.blocked_check_count
@@ -103,6 +105,27 @@ class DiskPressure:
         return all(each.attempt.requirements.avoided for each in executions) and not any(
             self._partitions[key].reactor.parts.commits.uncommitted_count for key in keys
         )
+
+    def _release_unusable_outputs(self, partition: Partition, load: WorkerLoad) -> bool:
+        """Release the worker's outputs of stale, void and unadopted executions. Returns whether it had any."""
+        parts, name = partition.reactor.parts, load.worker.name
+        attempts = [each.attempt for each in self._tables.executions.by_worker.get(name, {}).values()]
+        running = {each.vertex for each in attempts if each.partition_key == partition.reactor.key}
+
+        def is_usable(task: int, digest: bytes) -> bool:
+            vertex = parts.tasks.get_vertex(task)
+            blob, attempt = parts.outputs.find_blob(vertex), parts.attempts.live.get(vertex)
+            if vertex >= parts.tasks.task_count:  # The producer's partition may yet announce this digest.
+                return not blob or blob.digest == digest or parts.tasks.states[vertex] != COMMITTED
+            return (
+                vertex in running
+                or digest in (blob and blob.digest, parts.outputs.get_digest(vertex))
+                or (attempt is not None and digest in (attempt.digest, attempt.audit_digest))
+            )
+
+        unusable = [hold for hold in partition.replicas.list_holds(name) if not is_usable(*hold)]
+        partition.replicas.release_worker_holds(name, unusable)
+        return bool(unusable)
 
     def _find_unused_outputs(self, partition: Partition, load: WorkerLoad) -> dict[int, BlobOutput]:
         """Return, by vertex, the worker's outputs that none of its unreported executions reads or writes.

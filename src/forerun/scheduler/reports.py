@@ -51,7 +51,7 @@ def apply_report(
             is_blocked = load.blocked_check_count >= MAX_BLOCKED_CHECKS
             has_failed = is_blocked and reactor.parts.failures.fail_for_space(execution.attempt, worker.site, failure)
             if has_failed and load.is_disk_full:
-                reactor.fail_remaining_tasks(worker.site, now)
+                reactor.fail_remaining_tasks(worker.site, executions.has_execution, now)
     reactor.count_executions(report.started_count, stale_count)
     reactor.short_executions.record_executions(report.ended_count, report.busy_s, now)
     if report.transferred_bytes:

@@ -1,6 +1,6 @@
 """Responds to failed audits and to executions that end without an output."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from hashlib import sha256
 from heapq import heappop, heappush
 from itertools import count
@@ -331,10 +331,10 @@ class FailureHandler:
         self.fail_attempt(attempt, f"{_describe_space_failure(site)}\n{failure.message}")
         return True
 
-    def fail_waiting_attempts(self, site: Site) -> None:
-        """Give up every attempt on verified inputs that lacks a result, because site's disk is full."""
+    def fail_waiting_attempts(self, site: Site, is_running: Callable[[Attempt], bool]) -> None:
+        """Give up every attempt on verified inputs that waits for a worker, because site's disk is full."""
         for attempt in list(self._attempts.live.values()):
-            if attempt.phase not in (REPORTED, CLOSED) and not self._is_speculative(attempt):
+            if attempt.phase not in (REPORTED, CLOSED) and not (self._is_speculative(attempt) or is_running(attempt)):
                 self.fail_attempt(attempt, _describe_space_failure(site))
 
     def _abandon_recomputation(self, vertex: int, cause: str) -> None:
