@@ -314,3 +314,14 @@ async def test_files_of_a_disk_that_is_mounted_late_are_never_reported_missing(t
             assert await storage.find_missing_digests(None, BLOBS) == []
         await storage.check_disk()
         assert await read_blobs(storage) == BLOBS
+
+
+@run_async
+async def test_disk_has_a_problem_while_every_read_fails(tmp_path, monkeypatch):
+    async with open_storage(tmp_path) as storage:
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "pread", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+            await storage.check_disk()
+            assert "input/output error" in storage.describe_problem().lower()
+        await storage.check_disk()
+        assert not storage.describe_problem()

@@ -112,12 +112,15 @@ class BlobWriter:
             (shutil.rmtree if path.is_dir() else os.unlink)(path)
 
     def probe_disk(self, bucket: str) -> None:
-        """Raise OSError unless a file can be written to bucket."""
+        """Raise OSError unless a file can be written to bucket and read back."""
         self.create_directories()
         directory = self._layout.buckets_directory if bucket == ROOT_BUCKET else self.create_bucket(bucket)
         with PartialFile(self._layout.temporary_directory) as file:
             file.path.write_bytes(bytes(_PROBE_BYTES))
             sync_path(file.path)
+            with open(file.path, "rb") as written:
+                os.posix_fadvise(written.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                os.pread(written.fileno(), _PROBE_BYTES, 0)
             file.path.replace(directory / "probe").unlink()
 
     def delete_bucket(self, bucket: str) -> None:
