@@ -3,6 +3,7 @@
 import os
 from contextlib import contextmanager, suppress
 from hashlib import sha256
+from unittest.mock import patch
 
 from forerun.store.disk.layout import NO_PACK, Layout
 from forerun.store.disk.packs import parse_entries
@@ -51,6 +52,24 @@ def make_reads_fail(path):
     """Replace path with a file whose reads return EIO: the unmapped start of its reader's own memory."""
     path.unlink()
     path.symlink_to("/proc/self/mem")
+
+
+@contextmanager
+def make_reads_fail_temporarily(path):
+    """Apply make_reads_fail until the context ends, and assert that path still exists then."""
+    content = path.read_bytes()
+    make_reads_fail(path)
+    pread = os.pread
+
+    def read_range(descriptor, size, offset):
+        pread(descriptor, 1, offset)  # The failing file has size 0, and a read of 0 bytes would succeed.
+        return pread(descriptor, size, offset)
+
+    with patch.object(os, "pread", read_range):
+        yield
+    assert path.is_symlink(), f"{path} was deleted"
+    path.unlink()
+    path.write_bytes(content)
 
 
 @contextmanager

@@ -24,8 +24,8 @@ _BLOB_NAME_PATTERN = re.compile("[0-9a-f]{64}")
 class BlobDirectory:
     """Blobs appear atomically. Reads are unchecked: the receiver compares the digest. One process owns the directory.
 
-    A blob found corrupt or unreadable is deleted and reported as missing. A write to a full disk raises DiskFullError.
-    Nothing is flushed, so a power loss may corrupt blobs.
+    A corrupt blob is deleted. An unreadable one is reported as missing too, but kept, as the error may be transient.
+    A write to a full disk raises DiskFullError. Nothing is flushed, so a power loss may corrupt blobs.
     """
 
     def __init__(self, root: Path) -> None:
@@ -40,6 +40,14 @@ class BlobDirectory:
 
     def list_digests(self) -> list[bytes]:
         return [bytes.fromhex(name) for name in os.listdir(self.root) if _BLOB_NAME_PATTERN.fullmatch(name)]
+
+    def is_deleted(self, digest: bytes) -> bool:
+        """Return whether the blob's file is known not to exist. Blocks."""
+        try:
+            self.get_path(digest).stat()
+        except OSError as error:
+            return isinstance(error, FileNotFoundError)
+        return False
 
     def delete_blob(self, digest: bytes) -> None:
         self.get_path(digest).unlink(missing_ok=True)
@@ -98,6 +106,8 @@ class BlobDirectory:
         except OSError as error:
             if error.errno != errno.EIO:
                 raise
-            logger.error("deleting unreadable blob %s: %s", digest.hex(), error)
-            self.delete_blob(digest)
+            self._record_read_error(digest, error)
             return None
+
+    def _record_read_error(self, digest: bytes, error: OSError) -> None:
+        logger.error("cannot read blob %s: %s", digest.hex(), error)

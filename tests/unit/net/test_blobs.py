@@ -19,7 +19,7 @@ from forerun.blobs.uploads import register_upload_handlers
 from forerun.errors import BlobUnavailableError
 from forerun.net.rpc import MAX_BULK_REPLIES, AccessDeniedError, PeerUnreachableError, RpcServer
 from forerun.net.tls import Role
-from tests.harness.blob_files import make_reads_fail, make_reads_hang, write_blob
+from tests.harness.blob_files import make_reads_fail_temporarily, make_reads_hang, write_blob
 from tests.harness.coroutines import wait_until
 from tests.harness.slow_link import run_slow_link
 from tests.harness.support import find_paths
@@ -300,13 +300,13 @@ async def test_slow_disk_is_waited_for_if_no_other_source_has_the_blob(network, 
     assert await create_client(network).read_blobs([digest], [slow_address, empty_address]) == {digest: b"data"}
 
 
-async def test_unreadable_blob_is_deleted_and_reported_as_missing(network, tmp_path):
+async def test_unreadable_blob_is_kept_and_reported_as_missing(network, tmp_path):
     directory, address = start_server(network, tmp_path)
     digest = await write_blob(directory, b"data")
-    make_reads_fail(directory.get_path(digest))
-    assert not await directory.verify_blob(digest)
-    with pytest.raises(BlobUnavailableError, match=f"{address}: missing"):
-        await create_client(network).read_blobs([digest], [address])
+    with make_reads_fail_temporarily(directory.get_path(digest)):
+        assert not await directory.verify_blob(digest)
+        with pytest.raises(BlobUnavailableError, match=f"{address}: missing"):
+            await create_client(network).read_blobs([digest], [address])
 
 
 async def test_blob_that_cannot_fit_is_not_streamed(network, tmp_path):

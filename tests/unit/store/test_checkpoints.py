@@ -20,7 +20,7 @@ from forerun.sink.blob_protocol import StoreFullError
 from forerun.store.checkpoints import service
 from forerun.store.checkpoints.service import CheckpointService
 from forerun.store.space import DiskSpace
-from tests.harness.blob_files import make_reads_hang
+from tests.harness.blob_files import make_reads_fail_temporarily, make_reads_hang
 from tests.harness.coroutines import run_async
 from tests.harness.support import find_paths
 
@@ -272,3 +272,28 @@ async def test_reply_with_checkpoints_is_bounded(tmp_path):
     store = Store(tmp_path, contents)
     await store.sync_tasks({1: contents})
     assert await store.read_blobs(contents) == contents[:2]
+
+
+@run_async
+async def test_read_error_deletes_no_checkpoint(tmp_path):
+    store = Store(tmp_path)
+    await store.sync_tasks({1: [FIRST, SECOND]})
+
+    with make_reads_fail_temporarily(store.cache.directory.get_path(get_digest(FIRST))):
+        assert await store.read_blobs() == [None, SECOND, None]
+        assert not await store.service.verify_blob(get_digest(FIRST))
+        assert await store.sync_tasks() == [1]
+
+    assert await store.read_blobs() == [FIRST, SECOND, None]
+
+
+@run_async
+async def test_manifest_that_is_unreadable_at_a_restart_is_read_again(tmp_path):
+    await Store(tmp_path).sync_tasks({1: [FIRST]})
+    store = Store(tmp_path)
+
+    with make_reads_fail_temporarily(next(store.root.glob("*.manifest"))):
+        assert await store.sync_tasks({2: [SECOND]}) == [2]
+
+    assert await store.sync_tasks() == [1, 2]
+    assert await store.read_blobs() == [FIRST, SECOND, None]

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from forerun.worker.cache.packs import PackStore
+from tests.harness.blob_files import make_reads_fail_temporarily
 from tests.harness.coroutines import run_async
 
 
@@ -38,3 +39,23 @@ async def test_replacement_is_flushed_before_a_pack_is_deleted(tmp_path, monkeyp
     (new_path,) = tmp_path.iterdir()
     assert new_path != old_path and flushed_paths == {new_path, tmp_path}
     assert store.read_blob(kept) == contents[0]
+
+
+@pytest.mark.parametrize("is_restart", [False, True], ids=["check", "restart"])
+@run_async
+async def test_read_error_deletes_no_pack(tmp_path, is_restart):
+    store, digest = PackStore(tmp_path), sha256(b"data").digest()
+    store.add_blob(digest, b"data")
+    (path,) = await store.take_unflushed_paths()
+
+    with make_reads_fail_temporarily(path):
+        if is_restart:
+            (store := PackStore(tmp_path)).restore_packs()
+        await store.check_blobs([digest])
+        assert digest not in store
+        await store.close()
+
+    if is_restart:
+        (store := PackStore(tmp_path)).restore_packs()
+    await store.check_blobs([digest])
+    assert digest in store and store.read_blob(digest) == b"data"

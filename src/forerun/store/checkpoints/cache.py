@@ -4,7 +4,6 @@ import asyncio
 import os
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -39,23 +38,25 @@ class CheckpointCache:
         self._ended_keys: set[int] = set()  # Any other job may be running.
         self._ended_entry_counts: dict[int, int] = {}
         self._ended_bytes = 0
+        self._unread_manifests: list[Path] = []  # Those of the previous process that had a read error.
         self._is_redundant: dict[int, bool] = {}  # By job key.
         self._lock = asyncio.Lock()  # A file gains no reference while it is being deleted.
 
     async def open_directory(self) -> BlobDirectory:
-        """The first call restores the checkpoints of the previous process."""
+        """The first call restores the checkpoints of the previous process. Later ones retry unreadable manifests."""
         async with self._lock:
-            if self.directory is None:
-                directory, manifests, file_digests = await run_disk_io(self._read_files)
+            if self.directory is None or self._unread_manifests:
+                directory, manifests, file_digests, unread = await run_disk_io(self._read_files)
                 for path, (job_key, checkpoints) in manifests.items():
                     complete = [each for each in checkpoints if file_digests.issuperset(each.sizes)]
                     self._add_entries(job_key, complete, path, await _measure_files(directory, complete, path))
-                self.directory = directory
-                await self._delete_unreferenced([*manifests, *file_digests])
+                self.directory, self._unread_manifests = directory, unread
+                # An unread manifest may list any of the blobs.
+                await self._delete_unreferenced([*manifests, *(() if unread else file_digests)])
             return self.directory
 
     async def restore_checkpoints(self) -> None:
-        if self.directory is None and await run_disk_io(self._root.exists):
+        if self._unread_manifests or (self.directory is None and await run_disk_io(self._root.exists)):
             await self.open_directory()
 
     async def add_checkpoints(self, job_key: int, checkpoints: list[Checkpoint], fetch_blobs: BlobFetcher) -> None:
@@ -137,14 +138,17 @@ class CheckpointCache:
                     break
             await self.drop_checkpoints(job_key, tasks)
 
-    def _read_files(self) -> tuple[BlobDirectory, dict[Path, tuple[int, list[Checkpoint]]], set[bytes]]:
-        directory = BlobDirectory(self._root / "blobs")
+    def _read_files(self) -> tuple[BlobDirectory, dict[Path, tuple[int, list[Checkpoint]]], set[bytes], list[Path]]:
+        directory, unread = self.directory or BlobDirectory(self._root / "blobs"), []
         manifests: dict[Path, tuple[int, list[Checkpoint]]] = {}
-        for path in self._root.glob("*.manifest"):
-            manifests[path] = 0, []
-            with suppress(ForerunError, OSError):
+        for path in self._unread_manifests or self._root.glob("*.manifest"):
+            try:
                 manifests[path] = MANIFEST_FORMAT.decode(path.read_bytes())
-        return directory, manifests, set(directory.list_digests())
+            except (ForerunError, FileNotFoundError):
+                manifests[path] = 0, []
+            except OSError:
+                unread.append(path)
+        return directory, manifests, set(directory.list_digests() if manifests or not unread else ()), unread
 
     def _add_entries(
         self, job_key: int, checkpoints: list[Checkpoint], manifest: Path, sizes: dict[bytes | Path, int]

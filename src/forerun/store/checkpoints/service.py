@@ -11,7 +11,7 @@ from typing import NoReturn
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.directory import BlobDirectory
-from forerun.blobs.files import DiskFullError
+from forerun.blobs.files import DiskFullError, run_disk_io
 from forerun.blobs.protocol import CHUNK_BYTES, SLOW_READ_S, BlobEntry
 from forerun.blobs.reads import list_hanging_paths
 from forerun.blobs.server import BlobSource
@@ -87,7 +87,7 @@ class CheckpointService:
         for index, digest in enumerate(digests[: len(entries)]):
             if entries[index] is None and digest in self.cache.sizes and not _is_hanging(directory, digest):
                 (entries[index],) = directory.read_entries([digest])
-                if entries[index] is None:
+                if entries[index] is None and directory.is_deleted(digest):
                     self._lost_digests.add(digest)
             if isinstance(entry := entries[index], bytes) and (byte_count := byte_count + len(entry)) >= CHUNK_BYTES:
                 return entries[: index + 1]
@@ -105,7 +105,8 @@ class CheckpointService:
         if self.cache.directory and digest in self.cache.sizes:
             if await self.cache.directory.verify_blob(digest):
                 return True
-            self._lost_digests.add(digest)
+            if await run_disk_io(self.cache.directory.is_deleted, digest):
+                self._lost_digests.add(digest)
         return False
 
     def _count_free_entries(self, job_key: int) -> int:

@@ -27,6 +27,7 @@ class BlobCopy:
     mtime_ns: int
     hashed_at: float  # When the last hash started.
     suspected_at: float = -math.inf  # No execution uses the file until a hash has started after this time.
+    is_unreadable: bool = False  # Its last hash had a read error. It counts as missing, so that a fetch replaces it.
 
     @property
     def disk_bytes(self) -> int:
@@ -52,10 +53,10 @@ class BlobFiles(BlobDirectory):
                     os.replace(root / os.readlink(entry), entry)
 
     def contains_blobs(self, digests: Iterable[bytes]) -> bool:
-        return all(map(self._copies.__contains__, digests))
+        return not self.select_missing(digests)
 
     def select_missing(self, digests: Iterable[bytes]) -> list[bytes]:
-        return [digest for digest in digests if digest not in self._copies]
+        return [digest for digest in digests if (copy := self._copies.get(digest)) is None or copy.is_unreadable]
 
     def get_copies(self, digests: Iterable[bytes]) -> dict[bytes, BlobCopy]:
         """Return the current copy of each of digests that is present."""
@@ -71,7 +72,8 @@ class BlobFiles(BlobDirectory):
             try:
                 status = self._register_file(digest, -math.inf, time.monotonic())
             except OSError:
-                self.delete_blob(digest)
+                if self.is_deleted(digest):  # A dangling link to a lent file.
+                    self.delete_blob(digest)
                 continue
             change_times[digest] = status.st_ctime_ns
             if status.st_size != sizes.get(digest, status.st_size):  # Probably truncated by a power loss.
@@ -84,22 +86,26 @@ class BlobFiles(BlobDirectory):
             copy.suspected_at = time.monotonic()
 
     def hash_files(self, digests: Iterable[bytes]) -> None:
-        """Hash the files of digests, and delete the damaged ones."""
+        """Hash the files of digests, and delete the corrupt ones."""
         for digest, copy in self.get_copies(digests).items():
             started_at = time.monotonic()
             try:
                 if not self._is_intact(digest):
-                    self.delete_blob(digest)
+                    copy.is_unreadable = True
                 elif self.is_unchanged(digest, copy):
                     copy.hashed_at = started_at
                 else:  # An execution that has the old copy may have read other content.
                     self._register_file(digest, time.monotonic())
             except OSError as error:
-                logger.error("deleting unreadable blob %s: %s", digest.hex(), error)
+                self._record_read_error(digest, error)
+                copy.is_unreadable = True
+            if copy.is_unreadable and self.is_deleted(digest):
                 self.delete_blob(digest)
 
     def is_unchanged(self, digest: bytes, copy: BlobCopy) -> bool:
-        """Return whether copy is current, and its file still has its size and mtime."""
+        """Return whether copy is current and readable, and its file still has its size and mtime."""
+        if copy.is_unreadable:
+            return False
         if self._has_metadata(digest, copy):
             return True
         with self._lending_lock:  # The file may just have been moving.
@@ -155,6 +161,11 @@ class BlobFiles(BlobDirectory):
         status = self._read_status(digest)
         self._replace_copy(digest, BlobCopy(status.st_ino, status.st_size, status.st_mtime_ns, hashed_at, suspected_at))
         return status
+
+    def _record_read_error(self, digest: bytes, error: OSError) -> None:
+        super()._record_read_error(digest, error)
+        if copy := self._copies.get(digest):  # The next use or scrub hashes it.
+            copy.hashed_at, copy.suspected_at = -math.inf, time.monotonic()
 
     def _read_status(self, digest: bytes) -> os.stat_result:
         return os.stat(f"{self.root}/{digest.hex()}")  # Building a Path takes longer than the call.

@@ -231,6 +231,7 @@ class BlobCache:
     async def scrub_blobs(self) -> None:
         """Hash the blobs that survived a restart or were last hashed CACHE_SCRUB_INTERVAL_S ago, until cancelled."""
         while True:
+            await self.packs.discard_damaged(list(self.packs.unreadable_digests))
             cutoff = time.monotonic() - CACHE_SCRUB_INTERVAL_S
             for digest in self.directory.list_hashed_before(cutoff):
                 if digest not in self._reference_counts:

@@ -63,6 +63,7 @@ class PackStore:
     """Only the event loop changes the store. read_blob, read_blobs and locate_blob may also run in other threads."""
 
     def __init__(self, directory: Path) -> None:
+        self.unreadable_digests: set[bytes] = set()  # They stay, but count as missing so that a fetch replaces them.
         self._directory = directory
         self._unwritten: dict[bytes, bytes] = {}
         self._unwritten_bytes = 0
@@ -89,7 +90,7 @@ class PackStore:
         return self._unwritten_bytes >= MAX_UNWRITTEN_BYTES
 
     def __contains__(self, digest: object) -> bool:
-        return digest in self._unwritten or digest in self._extents
+        return digest in self._unwritten or (digest in self._extents and digest not in self.unreadable_digests)
 
     def get_size(self, digest: bytes) -> int:
         extent = self._extents.get(digest)
@@ -103,18 +104,23 @@ class PackStore:
         """Index the packs of a previous process, and return their digests. Blocks."""
         for path in self._directory.glob(f"{_NAME_PREFIX}*"):
             pack = _Pack(path)
-            with suppress(OSError, struct.error), open(path, "rb") as file:
-                (count,) = _COUNT.unpack(file.read(_COUNT.size))
-                sizes = dict(_ENTRY.iter_unpack(file.read(count * _ENTRY.size)))
-                if file.tell() + sum(sizes.values()) == os.fstat(file.fileno()).st_size:
-                    pack.sizes = sizes
-            self._add_pack(pack, pack.sizes)
+            try:
+                with suppress(struct.error), open(path, "rb") as file:
+                    (count,) = _COUNT.unpack(file.read(_COUNT.size))
+                    sizes = dict(_ENTRY.iter_unpack(file.read(count * _ENTRY.size)))
+                    if file.tell() + sum(sizes.values()) == os.fstat(file.fileno()).st_size:
+                        pack.sizes = sizes
+            except OSError as error:
+                logger.error("cannot read %s, which is kept for the next start: %s", path, error)
+            else:
+                self._add_pack(pack, pack.sizes)
         return list(self._extents)
 
     def add_blob(self, digest: bytes, data: bytes) -> None:
         """Replaces an existing copy, which may be damaged. That stays on the disk until this one is flushed."""
         self._unwritten_bytes -= len(self._unwritten.get(digest, b""))
         self._unwritten[digest] = data
+        self.unreadable_digests.discard(digest)
         self._unwritten_bytes += len(data)
         self._has_changes.set()
         if self._unwritten_bytes >= _PACK_BYTES:
@@ -123,6 +129,7 @@ class PackStore:
     def discard_blob(self, digest: bytes) -> None:
         self._unwritten_bytes -= len(self._unwritten.pop(digest, b""))
         if extent := self._extents.pop(digest, None):
+            self.unreadable_digests.discard(digest)
             self._remove_extent(extent)
             self._has_changes.set()
 
@@ -155,8 +162,11 @@ class PackStore:
         (data,) = self.read_blobs([digest])
         return data
 
-    def read_blobs(self, digests: Iterable[bytes]) -> Iterator[bytes | None]:
-        """Like read_blob for each of digests. A pack stays open while consecutive blobs are in it."""
+    def read_blobs(self, digests: Iterable[bytes], unreadable: set[bytes] | None = None) -> Iterator[bytes | None]:
+        """Like read_blob for each of digests. A pack stays open while consecutive blobs are in it.
+
+        The digests that have a read error are added to unreadable.
+        """
         open_path, descriptor = None, -1
 
         def read_content(digest: bytes) -> bytes | None:
@@ -164,14 +174,17 @@ class PackStore:
             if not isinstance(location := self.locate_blob(digest), tuple):
                 return location
             path, offset, size = location
-            with suppress(OSError):
+            try:
                 if path is not open_path:
                     open_path = None
                     stack.close()
                     descriptor, open_path = os.open(path, os.O_RDONLY | os.O_NONBLOCK), path
                     stack.callback(os.close, descriptor)
                 return os.pread(descriptor, size, offset)
-            return None
+            except OSError as error:
+                if unreadable is not None and not isinstance(error, FileNotFoundError):
+                    unreadable.add(digest)
+                return None
 
         with ExitStack() as stack:
             for digest in digests:
@@ -198,20 +211,31 @@ class PackStore:
         now = time.monotonic()
         checked_until, unchecked = now + _CHECK_VALIDITY_S, []
         for digest in digests:
-            if (extent := self._extents.get(digest)) is None or extent.checked_until <= now:
+            if (extent := self._extents.get(digest)) is None or extent.checked_until <= now or digest not in self:
                 unchecked.append(digest)
                 if extent:
                     extent.checked_until = checked_until
         await self.discard_damaged(unchecked)
 
     async def discard_damaged(self, digests: Iterable[bytes]) -> None:
-        def list_damaged() -> list[bytes]:
-            return [digest for digest, data in zip(present, self.read_blobs(present), strict=True) if data is None]
+        """Discard the corrupt ones of digests, and update unreadable_digests."""
+        unreadable: set[bytes] = set()
 
-        if present := [digest for digest in digests if digest in self]:
-            for digest in await run_blocking(list_damaged):
-                if digest in self and sha256(self.read_cached_blob(digest) or b"").digest() != digest:
-                    logger.error("deleting corrupt or unreadable blob %s", digest.hex())
+        def list_damaged() -> list[bytes]:
+            contents = self.read_blobs(present, unreadable)
+            return [digest for digest, data in zip(present, contents, strict=True) if data is None]
+
+        if present := [digest for digest in digests if digest in self or digest in self.unreadable_digests]:
+            damaged = await run_blocking(list_damaged)
+            self.unreadable_digests.difference_update(present)
+            for digest in damaged:
+                if digest not in self or sha256(self.read_cached_blob(digest) or b"").digest() == digest:
+                    continue
+                if digest in unreadable:
+                    logger.error("cannot read blob %s", digest.hex())
+                    self.unreadable_digests.add(digest)
+                else:
+                    logger.error("deleting corrupt blob %s", digest.hex())
                     self.discard_blob(digest)
 
     async def maintain_packs(self) -> None:
