@@ -1,6 +1,8 @@
 """Which writes may evict a checkpoint that is an only copy, on stores with small file systems."""
 
+import asyncio
 import os
+import time
 from array import array
 from contextlib import ExitStack, asynccontextmanager
 from hashlib import sha256
@@ -17,9 +19,11 @@ from forerun.sink.blob_protocol import (
     StoreBlobs,
     StoreFullError,
     get_result_bucket,
+    get_retained_bucket,
     get_staging_bucket,
 )
 from forerun.sink.restore import restore_sink
+from forerun.store.space import EVICTION_DELAY_S
 from tests.cluster.test_full_disks import MEGABYTE, mount_small_disk
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores, serve_worker_blobs
@@ -108,3 +112,18 @@ async def test_restore_is_refused_before_it_uploads_retained_outputs_that_do_not
         assert await store.cluster.call_store(Role.STORE, FindMissingBlobs(digests), list[bytes]) == digests
         assert await client.list_jobs() == jobs
         assert await store.count_checkpoints() == CHECKPOINT_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only retained blobs that a log lists are evicted")
+@run_async
+async def test_result_evicts_a_retained_blob_that_was_never_logged(tmp_path):
+    async with run_nearly_full_store(tmp_path) as store:
+        bucket = get_result_bucket(store.job)
+        await store.store_blobs(get_retained_bucket(bucket), create_blobs(3))
+        await store.cluster.claim_partition(store.job)  # The new owner does not know of the blob.
+        deadline = time.monotonic() + EVICTION_DELAY_S + 10
+        async with serve_worker_blobs(store.cluster, [os.urandom(MEGABYTE) for _ in range(11)]) as (sources, digests):
+            for digest in digests:
+                while not await store.store_blobs(bucket, BlobSet(published={digest: sources})):
+                    assert time.monotonic() < deadline
+                    await asyncio.sleep(0.5)
