@@ -12,3 +12,8 @@ split a sample that passes through two scatters.
 **Cost.** Not measured.
 
 **Test.** `test_indexed_scatters_share_no_group` in `tests/wdl/test_groups.py`.
+
+**Sample `1` and chromosome `1`** still shared a group, as a later model-run check suspected, so that sample's export held a joint call. A letter or a number of up to two digits,
+which exports already treat as generic, is now shared only if both arrays derive from a common node or have the same text. Rejected on paper: requiring that for every name.
+A second input that lists the samples to check would split each sample, which would be released without its check. Chromosomes that are read from a sample's own output
+have a common node, and still share. The test is `test_number_shares_a_group_only_if_both_scatters_have_one_source`, and its last case is the expected failure.

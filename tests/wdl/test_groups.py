@@ -494,3 +494,25 @@ def test_scatter_over_globbed_files_continues_their_groups(list_releases, names)
 
     assert releases[-1] == {"good": {"good/t+publish", "good/echo"}, "i-0": {"i-0/last"}}
     assert not any("bad" in each for each in releases)
+
+
+@pytest.mark.parametrize(
+    ("array", "added_groups"),
+    [
+        ("chromosomes", {"1+2", "X"}),
+        ("[samples[0]]", set()),
+        ('["S2"]', set()),
+        pytest.param(
+            "read_lines(echo.f[0])",
+            {"1+2"},
+            id="chromosomes_of_a_sample",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="they could be samples' names"),
+        ),
+    ],
+)
+def test_number_shares_a_group_only_if_both_scatters_have_one_source(run_source, array, added_groups):
+    result = run_source(f"""{ECHO} workflow w {{
+      Array[String] samples = ["1", "S2"] Array[String] chromosomes = ["1", "X"]
+      scatter (s in samples) {{ call echo {{ s }} }} scatter (c in {array}) {{ call echo as joint {{ s = c }} }} }}""")
+
+    assert {line["group"] for line in read_ledger(result.directory).values()} == {"1", "S2"} | added_groups

@@ -247,11 +247,26 @@ def _has_scatter(node: Error.SourceNode) -> bool:
 def _sort_nodes(workflow: Tree.Workflow) -> list[NodePath]:
     """Return each node after its dependencies, so that the depth of recursion does not grow with a chain of calls."""
     paths = {path[-1].workflow_node_id: path for path in _iterate_node_paths(workflow)}
-    sorter = TopologicalSorter[str]()
-    for node_id, (*sections, node) in paths.items():
-        dependencies = sorted(re.sub("^(gather-)+", "", each) for each in node.workflow_node_dependencies)
-        sorter.add(node_id, *dependencies, *(section.workflow_node_id for section in sections))
-    return [paths[node_id] for node_id in sorter.static_order() if node_id in paths]
+    order = TopologicalSorter(_index_node_dependencies(workflow)).static_order()
+    return [paths[node_id] for node_id in order if node_id in paths]
+
+
+@cache_by_identity
+def _index_node_dependencies(workflow: Tree.Workflow) -> dict[str, list[str]]:
+    """Return the ids of the nodes that each node references, and of the sections around it."""
+    return {
+        node.workflow_node_id: sorted(re.sub("^(gather-)+", "", each) for each in node.workflow_node_dependencies)
+        + [section.workflow_node_id for section in sections]
+        for *sections, node in _iterate_node_paths(workflow)
+    }
+
+
+def _list_sources(workflow: Tree.Workflow, scatter: Tree.Scatter) -> set[str]:
+    """Return the text of the scatter's array, and the ids of the scatter and of its transitive dependencies."""
+    dependencies, node_ids = _index_node_dependencies(workflow), {scatter.workflow_node_id}
+    while added := {each for node_id in node_ids for each in dependencies.get(node_id, ())} - node_ids:
+        node_ids |= added
+    return node_ids | {str(scatter.expr)}
 
 
 @cache_by_identity
@@ -552,6 +567,7 @@ class _WorkflowScope(Scope):
         awaits_names = awaits_names and not table.is_indexed(step, scatter.workflow_node_id, len(items))
         if awaits_names and not expansion.evaluator.partial_uses.request_use((step, id(scatter))):
             raise PendingError
+        table.sources[step, scatter.workflow_node_id] = _list_sources(self._workflow, scatter)
         labels = table.get_labels(step, scatter.workflow_node_id, scatter.variable, items, are_final=awaits_names)
         may_share_groups = not (known_items and expansion.named_groups.isdisjoint(labels))
         if may_share_groups and (awaits_names or id(scatter) in self._partial_scatters):

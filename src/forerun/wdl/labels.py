@@ -2,10 +2,11 @@
 
 import posixpath
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Set
 
 from WDL import Type, Value
 
+from forerun.client.groups.names import GENERIC_NAME
 from forerun.wdl.values import PartialValue, PathValue, Unknown, has_type, iterate_outputs
 
 MAX_SEGMENT_LENGTH = 100
@@ -20,6 +21,7 @@ class LabelTable:
     def __init__(self) -> None:
         self._indexed_scatters: set[tuple[str, str, int]] = set()  # Expanded while some items were Unknown.
         self._owners: dict[str, tuple[str, str, PartialValue | None]] = {}  # Step, scatter id and item, by segment.
+        self.sources: dict[tuple[str, str], Set[str]] = {}  # By step and scatter id: what its array derives from.
 
     def get_labels(
         self, step: str, scatter_id: str, variable: str, items: Mapping[int, PartialValue], are_final: bool
@@ -61,7 +63,12 @@ class LabelTable:
                 return label
             if isinstance(item, Value.Base) and isinstance(owner_item, Value.Base):
                 sources = {output.task_id.rpartition("/")[0] for output in iterate_outputs(item)}
-                if sources == {segment} or (owner_step == step and owner_item.json == item.json):
+                is_equal = owner_step == step and owner_item.json == item.json
+                if is_equal and GENERIC_NAME.fullmatch(name):  # "1" can be both a sample and a chromosome.
+                    is_equal = not self.sources[step, owner_id.partition(" ")[0]].isdisjoint(
+                        self.sources[step, scatter_id]
+                    )
+                if sources == {segment} or is_equal:
                     return label
             number += 1
             label = f"{name}+{number}"

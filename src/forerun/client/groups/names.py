@@ -16,7 +16,7 @@ MASK = "<other>"
 
 _WORD = re.compile(r"[^\W_]+")
 _NORMAL_FORMS: Final = ("NFC", "NFD")
-_GENERIC_NAME = re.compile(r"[a-zA-Z]|\d{1,2}")
+GENERIC_NAME = re.compile(r"[a-zA-Z]|\d{1,2}")
 _ESCAPE = re.compile(r"\\(?:x[0-9a-fA-F]{2}|u[0-9a-fA-F]{4}|[0-7]{1,3}|[a-zA-Z])|%(?:[0-7][0-9A-F]|[a-z])")
 
 
@@ -87,7 +87,7 @@ def _decode_escapes(text: str) -> str:
 def _is_separable(text: str, start: int, end: int) -> bool:
     """Part of a number is no name. Nor is a letter or a short number inside a word, since every word has those."""
     before, name, after = text[max(0, start - 1) : start], text[start:end], text[end : end + 1]
-    if _GENERIC_NAME.fullmatch(name):
+    if GENERIC_NAME.fullmatch(name):
         return not (before + after).strip()
     return not (before.isdigit() and name[0].isdigit()) and not (after.isdigit() and name[-1].isdigit())
 
