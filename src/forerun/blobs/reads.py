@@ -20,6 +20,7 @@ _UNTRACKED_DELAY_S = 2.0
 HANG_CHECK_INTERVAL_S = 0.1
 _reads: dict[int, tuple[Path, float]] = {}  # Thread id -> the file that it reads, and since when.
 _abandoned_threads: dict[int, threading.Event] = {}  # Set once nobody waits for the thread's result.
+_last_start_time = 0.0  # Of any call or tracked read. If it stops advancing while calls are queued, all threads hang.
 
 
 async def run_reads(function: Callable[[], T], timeout_s: float) -> T:
@@ -77,12 +78,13 @@ def iterate_chunks(path: Path, offset: int = 0) -> Iterator[bytes]:
 
 
 async def _run_reads_once(function: Callable[[], T], timeout_s: float) -> T:
-    thread_id = 0
+    thread_id, queued_at = 0, time.monotonic()
     abandoned = threading.Event()
 
     def call_function() -> T:
+        global _last_start_time
         nonlocal thread_id
-        thread_id = threading.get_ident()
+        thread_id, _last_start_time = threading.get_ident(), time.monotonic()
         _abandoned_threads[thread_id] = abandoned
         return function()
 
@@ -91,6 +93,8 @@ async def _run_reads_once(function: Callable[[], T], timeout_s: float) -> T:
         while not (await asyncio.wait([future], timeout=HANG_CHECK_INTERVAL_S))[0]:
             if (read := _reads.get(thread_id)) and time.monotonic() - read[1] > timeout_s:
                 raise _create_timeout_error(read[0])
+            if not thread_id and time.monotonic() - max(queued_at, _last_start_time) > timeout_s:
+                raise SlowReadError(f"every reader thread has been blocked for timeout_s={timeout_s:g}")
         return future.result()
     finally:
         abandoned.set()
@@ -99,10 +103,12 @@ async def _run_reads_once(function: Callable[[], T], timeout_s: float) -> T:
 
 @contextmanager
 def _open_tracked(path: Path) -> Iterator[int]:
+    global _last_start_time
     thread_id = threading.get_ident()
     if _abandoned_threads[thread_id].is_set() or path in list_hanging_paths(SLOW_READ_S):
         raise _create_timeout_error(path)
-    _reads[thread_id] = path, time.monotonic()
+    _last_start_time = time.monotonic()
+    _reads[thread_id] = path, _last_start_time
     try:
         descriptor = os.open(path, os.O_RDONLY)
         try:
