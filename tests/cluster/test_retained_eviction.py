@@ -7,12 +7,13 @@ from contextlib import ExitStack, asynccontextmanager
 
 import pytest
 
-from forerun.errors import BlobUnavailableError
+from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
 from forerun.sink.backup import back_up_sink
 from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.blob_protocol import CheckSpace, StoreFullError
 from forerun.sink.restore import restore_sink
+from forerun.store.recovery.salvage import SalvagedSink
 from forerun.store.space import EVICTION_DELAY_S
 from tests.cluster.test_full_disks import MEGABYTE, mount_small_disk
 from tests.harness.coroutines import run_async, wait_until
@@ -178,3 +179,46 @@ async def test_other_unpinned_blobs_are_repaired_after_an_eviction(tmp_path):
 
         await wait_until(lambda: count_copies(kept) == 3)
         assert count_copies(evicted) == 2
+
+
+@pytest.mark.parametrize("is_pinned_later", [False, True])
+@run_async
+async def test_job_with_an_evicted_blob_is_backed_up_and_salvaged(tmp_path, is_pinned_later):
+    async with run_small_stores(tmp_path, 40) as (cluster, disks):
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        evicted, kept = await append_blobs(cluster, writer, [20 * MEGABYTE, MEGABYTE], 1)
+        await wait_until(lambda: all(list(disk.root.rglob(evicted.hex())) for disk in disks))
+        (result,) = await append_blobs(cluster, writer, [25 * MEGABYTE])
+        await wait_until(lambda: all(list(disk.root.rglob(result.hex())) for disk in disks), APPEND_TIMEOUT_S)
+        await writer.append_batch(pinned_digests=[evicted] * is_pinned_later)
+
+        await cluster.restart_stores(*cluster.stores)
+        assert not any("blobs:" in store.detail for store in await cluster.client.get_store_statuses())
+        await back_up_sink(cluster.client, tmp_path / "backup")
+        await cluster.kill_stores(*cluster.stores)
+        await back_up_sink(SalvagedSink(disks[0].root, ["job"], []), tmp_path / "salvaged")
+
+    for directory in BackupDirectory(tmp_path / "backup"), BackupDirectory(tmp_path / "salvaged"):
+        ((_, saved_digest),) = directory.read_index(1)
+        assert directory.load_job(saved_digest)[1].keys() & {evicted, kept, result} == {kept, result}
+
+
+@run_async
+async def test_refusal_of_a_full_store_is_neither_an_answer_in_an_outage_nor_a_loss(tmp_path):
+    async with run_small_stores(tmp_path, 60) as (cluster, disks):
+        job = await cluster.submit_job("job")
+        writer = await cluster.claim_partition(job)
+        disks[2].fill_space((RESERVE_MB + 2) * MEGABYTE)
+        (digest,) = await append_blobs(cluster, writer, [10 * MEGABYTE], 1)
+        await cluster.kill_stores("store-0")
+        assert not await cluster.scheduler.reserve_retained_space({digest: 10 * MEGABYTE})
+        assert await cluster.scheduler.blobs.find_missing_digests([digest, bytes(32)]) == {bytes(32)}
+
+        async def time_out_call(*_):
+            await asyncio.sleep(0.5)
+            raise ClusterUnavailableError("the store is paused")
+
+        for name in "store-0", "store-1":
+            cluster.scheduler._pool.links[name].call = time_out_call
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(cluster.scheduler.reserve_retained_space({digest: 10 * MEGABYTE}), 3)

@@ -33,6 +33,7 @@ from forerun.net.reader_set import ReaderSet
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.outputs import Output
+from forerun.partition.failures.sink_checks import CHECK_BATCH_ID
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 from forerun.placement.tables import Partition
 from forerun.scheduler.connections import NamedConnections
@@ -337,6 +338,8 @@ class SchedulerServer:
         refused_digests = frozenset[bytes]() if has_space else retained_digests
         admitted = {digest: each for digest, each in blobs.items() if digest not in refused_digests}
         unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, admitted, retained_digests)
+        if batch_id == CHECK_BATCH_ID:  # A lack of space for another copy does not show that a blob is lost.
+            refused_digests = await self._sink.blobs.find_missing_digests(refused_digests)
         self._deliver_event(self._core.end_publication, claim, batch_id, unavailable_digests, refused_digests)
 
     async def _read_logged_outputs(self, claim: Claim, tasks_by_entry: dict[int, set[int]]) -> None:

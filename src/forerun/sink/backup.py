@@ -114,8 +114,7 @@ class _BackupWriter:
             await self._copy_blobs(list_direct_digests(job, entries))
             retained = await asyncio.to_thread(directory.load_retained_blobs, image.assignment.job, logs)
             if failure and retained.partitions.keys() >= set(failure.digests):
-                are_evictable = all(map(retained.is_evictable, failure.digests))
-                if not (are_evictable and await self._copy_eviction_markers(job, failure.digests)):
+                if not await self._copy_eviction_markers(job, failure.digests):
                     raise failure
                 evicted.update(failure.digests)
             try:

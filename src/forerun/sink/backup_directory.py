@@ -150,7 +150,7 @@ class BackupDirectory:
         entries = [entry for log in logs for entry in log]
         digests |= list_direct_digests(job, entries) | self.list_indirect_digests(job, entries)
         retained = self.load_retained_blobs(job, logs)
-        absent = (each for each in retained.list_evictable() if not self.get_path(each).exists())
+        absent = (each for each in retained.partitions if not self.get_path(each).exists())
         evicted = {key: each for key, each in map_eviction_markers(job, absent).items() if self.get_path(key).exists()}
         digests |= evicted.keys() | (retained.partitions.keys() - evicted.values())
         return saved, {each: self.check_blob(each) for each in digests}

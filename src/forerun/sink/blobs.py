@@ -23,6 +23,7 @@ from forerun.sink.blob_protocol import (
     BlobSet,
     CheckSpace,
     CopyBlobs,
+    FindMissingBlobs,
     PrepareUpload,
     PublishBlobs,
     VerifyBlobs,
@@ -173,6 +174,19 @@ class SinkBlobs:
         published = {digest: each for digest, each in blobs.items() if digest not in retained}
         unavailable = await self._pull_into_bucket(bucket, published)
         return unavailable + await self._pull_into_bucket(get_retained_bucket(bucket), retained)
+
+    async def find_missing_digests(self, digests: Iterable[bytes]) -> frozenset[bytes]:
+        """Return those of digests that every store of a majority lacks. Outlasts outages."""
+
+        async def find_in_batch(batch: list[bytes]) -> set[bytes]:
+            request = FindMissingBlobs(batch)
+            replies = await self._pool.run_on_majority(lambda link: link.call(request, list[bytes]))
+            return set(batch).intersection(*replies.values())
+
+        missing: set[bytes] = set()
+        for batch in split_batches(digests, MAX_BATCH_BLOBS):
+            missing |= await retry_write(math.inf, partial(find_in_batch, batch))
+        return frozenset(missing)
 
     async def _pull_into_bucket(self, bucket: str, blobs: Publication) -> list[bytes]:
         unavailable: list[bytes] = []

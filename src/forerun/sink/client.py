@@ -323,20 +323,19 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
 
     async def reserve_retained_space(self, sizes: dict[bytes, int]) -> bool:
         """Return whether a majority of stores has the space to retain blobs of these sizes. Outlasts outages."""
-        refusing_stores = []
+        request = ReserveRetainedSpace(sizes)
 
         async def reserve_on_store(link: StoreLink) -> None:
-            if not await link.call(ReserveRetainedSpace(sizes), bool):
-                refusing_stores.append(link.name)
+            if not await link.call(request, bool):
                 raise StoreFullError("retained outputs have reached their limit")
 
         async def reserve_once() -> bool:
             try:
                 await self._pool.run_on_all(reserve_on_store)
-            except ClusterUnavailableError:
-                if not refusing_stores:
-                    raise
+            except StoreFullError:
                 return False
+            except ClusterUnavailableError:  # A minority's refusal counts only while a majority answers.
+                return all((await self._pool.run_on_majority(lambda link: link.call(request, bool))).values())
             return True
 
         return not sizes or await retry_write(math.inf, reserve_once)

@@ -339,10 +339,10 @@ class Maintenance:
         if not missing:
             return set()
         lost = await self._replica.pull_blobs(bucket, dict.fromkeys(missing, ()), is_repair=True)
-        if lost and bucket != get_owning_bucket(bucket):  # The other stores may have evicted them.
-            markers = map_eviction_markers(job, filter(cursor.retained.is_evictable, lost))
-            await self._replica.pull_blobs(bucket, dict.fromkeys(markers, ()), is_repair=True)
-            lost = await self._exclude_evicted(job, cursor, bucket, lost)
+        if lost and bucket != get_owning_bucket(bucket):  # The other stores may have evicted them, before any pin.
+            markers = map_eviction_markers(job, lost)
+            absent_markers = await self._replica.pull_blobs(bucket, dict.fromkeys(markers, ()), is_repair=True)
+            lost = [markers[key] for key in absent_markers]
         if lost and await self._rescan_if_due(job, bucket):
             lost = list(await self._storage.verify_blobs(bucket, lost))
         if lost:

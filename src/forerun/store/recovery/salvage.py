@@ -6,7 +6,7 @@ from contextlib import suppress
 from hashlib import file_digest, sha256
 from pathlib import Path
 
-from forerun.errors import InvalidInputError
+from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.sink.blob_protocol import get_parent_bucket, get_result_bucket, get_retained_bucket, get_staging_bucket
 from forerun.sink.protocol import JobImage, LogEntry
 from forerun.sink.records import JobRecord
@@ -40,11 +40,18 @@ class _BlobFiles:
         return [blob if isinstance(blob, bytes) else blob.read_bytes() for blob in map(self._find_blob, digests)]
 
     async def download_blobs(self, digests: Mapping[Path, bytes]) -> None:
+        """Copy every intact blob. A BlobUnavailableError lists the others, which may have been evicted."""
+        errors = {}
         for path, digest in digests.items():
-            if isinstance(blob := self._find_blob(digest), bytes):
-                path.write_bytes(blob)
-            else:
-                shutil.copyfile(blob, path)
+            try:
+                if isinstance(blob := self._find_blob(digest), bytes):
+                    path.write_bytes(blob)
+                else:
+                    shutil.copyfile(blob, path)
+            except InvalidInputError as error:
+                errors[digest] = str(error)
+        if errors:
+            raise BlobUnavailableError(min(errors.values()), digests=errors)
 
     def _list_directories(self) -> Iterator[Path]:
         return (layout.get_directory(bucket) for layout in self._layouts for bucket in self._buckets)
