@@ -129,4 +129,27 @@ def test_stale_outputs_leave_full_disks(task_id):
 
     cluster.run_for(60)
 
+
+
+def start_unequal_cluster(max_blob_count, slot_counts, capacity_bytes, scheduler_count):
+    disk = SMALL_DISK | {"max_blob_count": max_blob_count, "disk_blob_count": max_blob_count + 4}
+    workers = [WorkerOptions(f"host-{index}", count, **disk) for index, count in enumerate(slot_counts)]
+    return start_small_cluster(workers, capacity_bytes, scheduler_count=scheduler_count)
+
+
+def test_attempt_whose_audit_awaits_an_evicted_input_is_not_rolled_back():
+    cluster = start_unequal_cluster(8, (4, 2), 0, 2)
+    run_cohort(cluster, 16, [0] * 16 + [1] * 65, timeout_s=3000, chain_length=3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="retries that start together fill the disk with inputs")
+@pytest.mark.parametrize(
+    ("layout", "sample_count", "chain_length"),
+    [((10, (4, 4), 8 * BLOB_BYTES, 1), 48, 2), ((6, (4, 1), 1 << 40, 2), 16, 3)],
+    ids=["fails", "never ends"],
+)
+def test_short_tasks_that_each_fit_a_small_disk_finish(layout, sample_count, chain_length):
+    cluster = start_unequal_cluster(*layout)
+    job = cluster.submit_job(make_cohort(sample_count, 0.01, chain_length))
+    cluster.run_until(lambda: not job.is_running or cluster.loop.now > 600, timeout_s=700)
     assert job.record.state == "succeeded"

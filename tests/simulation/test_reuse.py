@@ -416,3 +416,29 @@ def test_nothing_is_reused_if_a_mount_changes_after_the_submission():
     finish_job(cluster, job)
 
     assert (preview.reused_count, sum_counter(job, "reused_count")) == (5, 0)
+
+
+@pytest.mark.parametrize(
+    "has_holders",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the only copies"))],
+)
+def test_result_does_not_wait_for_a_reused_output_whose_consumer_waits_for_it(has_holders, monkeypatch):
+    monkeypatch.setattr("tests.simulation.sink.check_freed_outputs", lambda *_: None)  # The consumer is uncommitted.
+    graph = {"align": [], "call": ["align"], "report": ["align", "call"]}
+    cluster, first = run_first_night(make_lines(graph))
+    for store in cluster.checkpoint_stores:
+        store.available_bytes = 4 * BLOB_BYTES
+    lines = make_lines(graph, call={"version": 1, "duration_s": 10, "output_bytes": 5 * BLOB_BYTES})
+    lines[1]["publish"] = True
+    submit_with_reuse(cluster, job := Job(lines, day=1), [first], 1.0)
+    cluster.run_until(lambda: job["align"].committed_attempt)
+    for scheduler in cluster.list_schedulers():
+        scheduler.publish_blobs = lambda *_: None
+    cluster.run_for(15)
+    if not has_holders:
+        for worker in cluster.list_workers()[1:]:
+            cluster.kill_node(worker.name)
+
+    cluster.run_for(60)
+
+    assert list_freed(job) == ["align"] or not job.is_running

@@ -206,3 +206,20 @@ def test_draining_workers_do_not_outvote_those_that_run_the_job():
     job = cluster.submit_job(make_chains(3))
     finish_job(cluster, job)
     assert job.pins == {PROGRAM_TOOL: b"v1"}
+
+
+def test_worker_without_a_sandbox_does_not_supply_a_pinned_tool():
+    cluster = start_hosts([b"v1"] * 3, tick_interval_s=0.1)
+    for scheduler in cluster.list_schedulers():
+        registry = scheduler.core.tables.registry
+        registry.record_confinement(registry.workers["worker-2"], "user namespaces are disabled")
+    job = cluster.submit_job(make_chains(10, 1))
+    cluster.run_until(lambda: job.pins)
+    install_versions(cluster, [b"v1", b"v2", b"v1"])
+    for scheduler in cluster.list_schedulers():
+        scheduler.lacks_tools = lambda _: True  # The simulator does not model the sandbox of worker-2.
+
+    cluster.run_for(10 * MIN_REDO_S)
+
+    assert job.record.state == "failed"
+    assert all("Fewer than two failure domains" in message for message in job.get_failures().values())

@@ -37,7 +37,7 @@ class ToolShortages:
         self, reactor: PartitionReactor, earlier: dict[Size | Attempt, float], now: float
     ) -> dict[Size | Attempt, float]:
         """Return when each of the partition's shortages began."""
-        if self._count_domains(None, _ANY_SIZE) < 2:
+        if self._count_domains(reactor.key.job_key, _ANY_SIZE, requires_tools=False) < 2:
             return {}
         parts, waiting = reactor.parts, self._tables.executions.waiting
         keys = [key for key in waiting.list_keys() if key.partition_key == reactor.key]
@@ -69,14 +69,16 @@ class ToolShortages:
 
     def _lacks_tools(self, reactor: PartitionReactor, size: Size) -> bool:
         """A task that lacks large enough workers, or a mount that was never pinned, waits for new workers instead."""
-        is_short = self._count_domains(reactor.key.job_key, size) < 2 <= self._count_domains(None, size)
+        job_key = reactor.key.job_key
+        is_short = self._count_domains(job_key, size) < 2 <= self._count_domains(job_key, size, requires_tools=False)
         return is_short and bool(_describe_shortage(reactor, size.mounts))
 
-    def _count_domains(self, job_key: int | None, size: Size) -> int:
+    def _count_domains(self, job_key: int, size: Size, requires_tools: bool = True) -> int:
         """A worker that has not answered yet, or is in a backoff, counts as matching."""
-        table = self._tables.registry.tools.get_table(job_key)
-        workers = [each for each in self._tables.registry.workers.values() if each.is_responsive]
-        workers = [each for each in workers if each.size.can_fit(size.slots, size.memory_mb)]
+        registry = self._tables.registry
+        table = registry.tools.get_table(job_key) if requires_tools else None
+        workers = [each for each in registry.workers.values() if each.is_responsive]
+        workers = [each for each in workers if registry.can_fit(job_key, each.name, size.slots, size.memory_mb)]
         return len({each.site.domain for each in workers if not table or table.may_be_usable(each.name, size.mounts)})
 
     def _compute_max_wait_s(self, reactor: PartitionReactor) -> float:

@@ -202,7 +202,7 @@ class OutputRetention:
         sizes: dict[int, int] = {}
         for vertex, blob in self._retained.blobs.items():
             is_consumed = reader_counts[vertex] == outputs.reference_counts[vertex]
-            is_held = len(self._replicas.list_holders(blob.task, blob.digest)) >= 2 and vertex not in self._reused
+            is_held = len(self._replicas.list_holders(blob.task, blob.digest)) >= 2
             if (is_consumed or is_held) and not self._steps.get_step(vertex).is_irreplaceable:
                 sizes[vertex] = blob.size
 
@@ -212,7 +212,9 @@ class OutputRetention:
 
         shortages = outputs.unpublished_bytes[results] - (available_bytes or 0)
         unblocks_result = ((shortages > 0) & (shortages <= sum(sizes.values()))).any()
-        for vertex in sorted(sizes, key=lambda each: (not is_recomputable(each), each not in reader_counts)):
+        for vertex in sorted(
+            sizes, key=lambda each: (not is_recomputable(each), each not in reader_counts, each in self._reused)
+        ):
             if shortage_bytes > 0 and (unblocks_result or is_recomputable(vertex)):
                 self._retained.request_freeing(vertex)
                 shortage_bytes -= sizes[vertex]

@@ -98,7 +98,9 @@ class Recovery:
             if vertex >= self._tasks.task_count:
                 self._requesters.setdefault(vertex, []).append(attempt)
         self.missing[unavailable_vertices[-1]].append((attempt, role))
-        if role == AUDIT:
+        # A new attempt would wait for a verified input as well, so only an unverified one justifies a rollback.
+        states = self._tasks.states
+        if role == AUDIT and any(states[each] not in (VERIFIED, COMMITTED) for each in unavailable_vertices):
             self._suspended_audits.add(attempt)
 
     def record_failed_fetches(self, vertex: int, site: Site, failure: Failure) -> bool:
