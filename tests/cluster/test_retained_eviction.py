@@ -189,7 +189,9 @@ async def test_job_with_an_evicted_blob_is_backed_up_and_salvaged(tmp_path, is_p
         evicted, kept = await append_blobs(cluster, writer, [20 * MEGABYTE, MEGABYTE], 1)
         await wait_until(lambda: all(list(disk.root.rglob(evicted.hex())) for disk in disks))
         (result,) = await append_blobs(cluster, writer, [25 * MEGABYTE])
-        await wait_until(lambda: all(list(disk.root.rglob(result.hex())) for disk in disks), APPEND_TIMEOUT_S)
+        async with asyncio.timeout(APPEND_TIMEOUT_S):
+            while not all(list(disk.root.rglob(result.hex())) for disk in disks):
+                await asyncio.sleep(0.1)
         await writer.append_batch(pinned_digests=[evicted] * is_pinned_later)
 
         await cluster.restart_stores(*cluster.stores)

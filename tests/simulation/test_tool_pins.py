@@ -217,7 +217,7 @@ def test_worker_without_a_sandbox_does_not_supply_a_pinned_tool():
     cluster.run_until(lambda: job.pins)
     install_versions(cluster, [b"v1", b"v2", b"v1"])
     for scheduler in cluster.list_schedulers():
-        scheduler.lacks_tools = lambda _: True  # The simulator does not model the sandbox of worker-2.
+        scheduler.checker.lacks_tools = lambda _: True  # The checker does not model the sandbox of worker-2.
 
     cluster.run_for(10 * MIN_REDO_S)
 
