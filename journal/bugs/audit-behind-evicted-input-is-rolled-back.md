@@ -12,3 +12,5 @@ Every suspended audit counted as unable to supply its output, so the attempt was
 **Still open.** Nine of those cohorts, all of 10 ms tasks, failed for space or never ended although each task fits. In the one trace that was read, retries started together,
 failed for space and had their inputs released, repeatedly. It was not tried on real workers, which admit executions by the size of their inputs.
 `test_short_tasks_that_each_fit_a_small_disk_finish` is expected to fail.
+
+Of seven cohorts with the rollback that were run again, five finish, one fails for space, and one still has a needless rollback whose cause is unknown (`test_evictions_roll_back_no_attempt`).

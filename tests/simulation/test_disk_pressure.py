@@ -5,6 +5,7 @@ import pytest
 from forerun.partition.checkpoints.policy import SECONDS_PER_DAY
 from tests.simulation.jobs import BLOB_BYTES, Program, make_command, make_synthetic
 from tests.simulation.scenarios import finish_job, make_workers, start_cluster
+from tests.simulation.violations import ViolationError
 from tests.simulation.worker import WorkerOptions
 
 SMALL_DISK = {"max_blob_count": 12, "disk_blob_count": 16, "memory_mb": 4000}
@@ -130,7 +131,6 @@ def test_stale_outputs_leave_full_disks(task_id):
     cluster.run_for(60)
 
 
-
 def start_unequal_cluster(max_blob_count, slot_counts, capacity_bytes, scheduler_count):
     disk = SMALL_DISK | {"max_blob_count": max_blob_count, "disk_blob_count": max_blob_count + 4}
     workers = [WorkerOptions(f"host-{index}", count, **disk) for index, count in enumerate(slot_counts)]
@@ -153,3 +153,8 @@ def test_short_tasks_that_each_fit_a_small_disk_finish(layout, sample_count, cha
     job = cluster.submit_job(make_cohort(sample_count, 0.01, chain_length))
     cluster.run_until(lambda: not job.is_running or cluster.loop.now > 600, timeout_s=700)
     assert job.record.state == "succeeded"
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="needless rollback")
+def test_evictions_roll_back_no_attempt():
+    run_cohort(start_unequal_cluster(12, (4, 4), 0, 1), 24, [0] * 24 + [1] * 73, timeout_s=3000, chain_length=2)
