@@ -96,6 +96,9 @@ class StubMonitor(ClusterMonitor):
     async def get_store_statuses(self):
         return [StoreStatus("store-0", "unused:1", "ready")]
 
+    async def read_generation(self):
+        return 1
+
     async def list_jobs(self):
         return [self.job]
 

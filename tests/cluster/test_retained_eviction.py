@@ -224,3 +224,26 @@ async def test_refusal_of_a_full_store_is_neither_an_answer_in_an_outage_nor_a_l
             cluster.scheduler._pool.links[name].call = time_out_call
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(cluster.scheduler.reserve_retained_space({digest: 10 * MEGABYTE}), 3)
+
+
+@pytest.mark.parametrize("evictable_mb", [4, 12], ids=["fits_without_results", "never_fits"])
+@run_async
+async def test_restore_omits_unpinned_blobs_and_skips_a_job_that_does_not_fit(tmp_path, evictable_mb):
+    async with run_stores(tmp_path / "source") as source:
+        large, small = [await source.claim_partition(await source.submit_job(each)) for each in ("large", "small")]
+        await append_blobs(source, large, [30 * MEGABYTE], 1)
+        *unpinned, pinned = await append_blobs(source, small, [evictable_mb * MEGABYTE] * 2 + [2 * MEGABYTE], 1)
+        (published,) = await append_blobs(source, small, [13 * MEGABYTE])
+        await back_up_sink(source.client, tmp_path / "backup")
+    async with run_small_stores(tmp_path / "target", 20) as (cluster, disks):
+        with pytest.raises(StoreFullError, match=r"restored 1 of 2 jobs\njob 'large'"):
+            await restore_sink(cluster.client, tmp_path / "backup")
+        assert (await restore_sink(cluster.client, tmp_path / "backup", job_ids=["small"])).evicted_count == 2
+        await cluster.restart_stores(*cluster.stores)
+        assert not any("blobs:" in store.detail for store in await cluster.client.get_store_statuses())
+        assert len(await cluster.client.blobs.read_blobs([pinned, published])) == 2
+
+        for disk in disks:
+            disk.free_space()
+        assert (await restore_sink(cluster.client, tmp_path / "backup", job_ids=["small"])).evicted_count == 0
+        assert len(await cluster.client.blobs.read_blobs(unpinned)) == 2

@@ -394,7 +394,8 @@ class Client:
         job = self._get_job(job_id)
         index = self._index
         if index is None or (index.catalog.job.key, index.catalog.job.submitted_at) != (job.key, job.submitted_at):
-            index = self._index = JobIndex(self._sink, self._loop.run(JobCatalog.load(self._sink, job)))
+            index = JobIndex(self._sink, self._loop.run(JobCatalog.load(self._sink, job)))
+        index = self._index = self._loop.run(index.revalidate_cache())
         return index
 
 

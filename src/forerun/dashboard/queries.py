@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine
+from functools import partial
 from typing import Annotated, Any
 
 from msgspec import Meta, Struct, json
@@ -67,7 +68,8 @@ class DashboardQueries:
             for job in reversed(await self._cache.run_query("jobs", self._monitor.sink.list_jobs_by_submission))
             if job.state != "running" and _is_selected(job, parameters)
         ]
-        reports = await asyncio.gather(*map(self._monitor.read_ended_report, jobs[: parameters.limit]))
+        read_report = partial(self._monitor.read_ended_report, generation=await self._monitor.sink.read_generation())
+        reports = await asyncio.gather(*map(read_report, jobs[: parameters.limit]))
         return EndedJobs(len(jobs), list(filter(None, reports)))
 
     async def _read_details(self, parameters: Parameters) -> JobDetails:
@@ -88,7 +90,9 @@ class DashboardQueries:
 
     async def _load_index(self, job: JobRecord) -> JobIndex:
         sink, key = self._monitor.sink, (job.key, job.submitted_at)  # A restored cluster can give a key to another job.
-        index = self._indexes.pop(key, None) or JobIndex(sink, await JobCatalog.load(sink, job))
+        index = self._indexes.get(key) or JobIndex(sink, await JobCatalog.load(sink, job))
+        index = await index.revalidate_cache()
+        self._indexes.pop(key, None)
         self._indexes = dict([*self._indexes.items(), (key, index)][-MAX_OPEN_JOBS:])
         return index
 

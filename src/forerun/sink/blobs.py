@@ -106,7 +106,7 @@ class SinkBlobs:
         bucket_key: bytes,
         blobs: Mapping[bytes, bytes | Path],
         reused_digests: Sequence[bytes] = (),
-        retained: Mapping[bytes, Path] | None = None,
+        retained: Mapping[bytes, bytes | Path] | None = None,
     ) -> BlobSet:
         """reused_digests are blobs of other jobs that this one refers to as well. Only a restored job has retained."""
         bucket = get_submission_bucket(job_id, bucket_key)
@@ -135,6 +135,14 @@ class SinkBlobs:
         """Make each of a job's blobs intact on a majority, and return whether a majority lacked one."""
         bucket = get_submission_bucket(job.id, job.bucket_key)
         bucket = get_staging_bucket(bucket) if are_retained else bucket
+        incomplete, is_any_lost = await self.find_incomplete_blobs(job, blobs)
+        if incomplete:
+            upload = partial(self._upload_blobs, bucket, incomplete, get_result_bucket(job))
+            await retry_write(self._outage_timeout_s, upload)
+        return is_any_lost
+
+    async def find_incomplete_blobs(self, job: JobRecord, blobs: Mapping[bytes, T]) -> tuple[dict[bytes, T], bool]:
+        """Return those of a job's blobs that a store of a majority lacks, and whether all of those stores lack one."""
 
         async def verify_batch(digests: list[bytes]) -> dict[str, set[bytes]]:
             request = VerifyBlobs(get_result_bucket(job), digests)
@@ -145,10 +153,7 @@ class SinkBlobs:
             missing_sets = (await retry_write(self._outage_timeout_s, partial(verify_batch, batch))).values()
             incomplete.update({digest: blobs[digest] for digest in set.union(*missing_sets)})
             is_any_lost |= bool(set.intersection(*missing_sets))
-        if incomplete:
-            upload = partial(self._upload_blobs, bucket, incomplete, get_result_bucket(job))
-            await retry_write(self._outage_timeout_s, upload)
-        return is_any_lost
+        return incomplete, is_any_lost
 
     async def stage_commit(
         self,

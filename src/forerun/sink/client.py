@@ -95,7 +95,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         segments: list[list[Segment]],
         blobs: Mapping[bytes, bytes | Path],
         replaced: protocol.JobVersion | None = None,
-        retained: Mapping[bytes, Path] | None = None,
+        retained: Mapping[bytes, bytes | Path] | None = None,
     ) -> JobRecord:
         """Create a job with existing logs, unless a job other than replaced has its id. Return the job with that id.
 
@@ -125,6 +125,11 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         """Remove a job that has ended. The stores free its space in the background."""
         if await self._change_job(protocol.DeleteJob, job_id) is not None:
             raise InvalidInputError(f"job {job_id!r} was retried meanwhile, and was not deleted")
+
+    async def read_generation(self) -> int:
+        """Return the stores' generation. What was read in another one may be lost."""
+        generation: int = await self._pool.call_any(protocol.GetGeneration(), int)
+        return generation
 
     async def list_jobs_by_submission(self) -> list[JobRecord]:
         """Return every job in the order that users expect, in which a restored job keeps its age."""
@@ -361,7 +366,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         build_request: Callable[[BlobSet, int], protocol.SubmitJob | protocol.RestoreJob],
         reused_digests: Sequence[bytes] = (),
         replaced_key: int = 0,
-        retained: Mapping[bytes, Path] | None = None,
+        retained: Mapping[bytes, bytes | Path] | None = None,
     ) -> JobRecord:
         """Return the job that has job_id, which is the new one unless the id was taken."""
         check_job_id(job_id)

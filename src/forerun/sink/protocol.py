@@ -42,6 +42,10 @@ class ListJobs(Struct, tag=True):
     deleted: bool = False  # Selects the tombstones instead.
 
 
+class GetGeneration(Struct, tag=True):
+    """Answered by Assignments.generation. Within one generation, logs only grow."""
+
+
 class GetJob(Struct, tag=True):
     """Answered by JobProgress, once the job has ended or wait_s has passed."""
 

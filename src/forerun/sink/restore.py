@@ -11,11 +11,12 @@ from msgspec.structs import replace
 
 from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.sink.backup_directory import BackupDirectory, DamagedBackupError, Index, identify_job, list_direct_digests
+from forerun.sink.blob_protocol import StoreFullError
 from forerun.sink.client import SinkClient
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.protocol import JobVersion, LogEntry, Segment
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import RetainedBlobFollower
+from forerun.sink.retained import RetainedBlobFollower, build_eviction_markers
 
 _JobWithLogs = tuple[JobRecord, list[list[LogEntry]]]
 
@@ -25,6 +26,7 @@ class RestoreSummary:
     numbers: list[int]  # Of the backups that the jobs came from.
     job_count: int = 0
     unchanged_count: int = 0  # Of those jobs, the ones of which the cluster already had everything.
+    evicted_count: int = 0  # Of the evictable retained blobs that did not fit.
     skipped_numbers: list[int] = field(default_factory=list)  # Of the searched backups whose index is damaged.
 
 
@@ -48,15 +50,17 @@ async def restore_sink(
         indexes = {candidates[0]: directory.read_index(candidates[0])}
         _refuse_other_jobs(directory, await sink.list_jobs())
     summary, errors = RestoreSummary(sorted(indexes), skipped_numbers=skipped_numbers), []
+    error_type: type[Exception] = InvalidInputError
     for job, digest in (item for each in summary.numbers for item in indexes[each]):
         try:
-            summary.unchanged_count += not await _restore_job(sink, directory, digest)
+            summary.unchanged_count += not await _restore_job(sink, directory, digest, summary)
             summary.job_count += 1
-        except (InvalidInputError, BlobUnavailableError) as error:
+        except (InvalidInputError, BlobUnavailableError, StoreFullError) as error:
+            error_type = StoreFullError if isinstance(error, StoreFullError) else error_type
             errors.append(f"job {job.id!r}: {error}")
     if errors:
         heading = f"restored {summary.job_count} of {summary.job_count + len(errors)} jobs"
-        raise InvalidInputError("\n".join([heading, *errors]))
+        raise error_type("\n".join([heading, *errors]))
     return summary
 
 
@@ -99,7 +103,7 @@ def _iterate_intact_indexes(directory: BackupDirectory) -> Iterator[Index]:
             yield directory.read_index(number)
 
 
-async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: bytes) -> bool:
+async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: bytes, summary: RestoreSummary) -> bool:
     """Make the cluster's job extend the saved one, and return whether that needed a write."""
     saved, logs = await asyncio.to_thread(directory.load_logs, digest)
     job, is_written = saved.image.assignment.job, False
@@ -111,6 +115,8 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
     blobs = {
         each: retained.pop(each) for each in entry_digests.union(each.digest for log in saved.segments for each in log)
     }
+    listed = await asyncio.to_thread(directory.load_retained_blobs, job, logs)
+    evictable = {each: retained.pop(each) for each in listed.list_evictable() if each in retained}
     while True:  # The write has no effect if the cluster's job changes meanwhile.
         replaced: JobVersion | None = None
         if existing := await sink.find_job(job.id):
@@ -121,12 +127,12 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
             start_indices = dict.fromkeys(range(job.partition_count), 0)
             existing_logs = list((await sink.read_log_entries(existing, start_indices)).values())
             if _is_extension((existing, existing_logs), (job, logs)):
-                if existing.state != "succeeded":
-                    retained = {each: retained[each] for each in await _select_unfreed(sink, existing, list(retained))}
-                    is_written |= await sink.blobs.restore_lost_blobs(existing, retained, are_retained=True)
                 # Its log is readable, so it needs none of the saved segments.
                 referenced = {each: blobs[each] for each in entry_digests}
-                return await sink.blobs.restore_lost_blobs(existing, referenced) or is_written
+                is_written |= await sink.blobs.restore_lost_blobs(existing, referenced)
+                if existing.state != "succeeded" and (retained or evictable):
+                    is_written |= await _restore_unfreed_blobs(sink, existing, retained | evictable, summary)
+                return is_written
             if not _is_extension((job, logs), (existing, existing_logs)):
                 raise InvalidInputError(
                     f"it has continued differently in this cluster, where its state is {existing.state!r}; "
@@ -139,15 +145,41 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
         with sink.blobs.hold_uploads(job.id, job.bucket_key):
             # Unlike restore_job, this hashes what the stores kept of an earlier attempt.
             await sink.blobs.restore_lost_blobs(replace(job, key=0), retained, are_retained=True)
-            await sink.restore_job(image, saved.segments, blobs, replaced, retained)
+            if evictable:  # They must not take the space of blobs.
+                await sink.blobs.restore_lost_blobs(replace(job, key=0), blobs)
+            _, uploaded = await _restore_evictable_blobs(sink, replace(job, key=0), evictable)
+            await sink.restore_job(image, saved.segments, blobs, replaced, {**retained, **uploaded})
         is_written = True
 
 
-async def _select_unfreed(sink: SinkClient, job: JobRecord, digests: list[bytes]) -> list[bytes]:
+async def _restore_unfreed_blobs(
+    sink: SinkClient, job: JobRecord, blobs: Mapping[bytes, Path], summary: RestoreSummary
+) -> bool:
+    """Upload those of blobs that job may still retain, and return whether that needed a write."""
+
     async def read_blobs(listed: list[bytes]) -> list[bytes]:
         return list(map((await sink.blobs.read_blobs(listed)).__getitem__, listed))
 
-    return digests and await RetainedBlobFollower(sink.read_log_entries, read_blobs).select_unfreed(job, digests)
+    follower = RetainedBlobFollower(sink.read_log_entries, read_blobs)
+    required = {each: blobs[each] for each in await follower.select_unfreed(job, list(blobs))}
+    evictable = {each: required.pop(each) for each in follower.list_evictable() if each in required}
+    is_written = await sink.blobs.restore_lost_blobs(job, required, are_retained=True)
+    is_evictable_written, uploaded = await _restore_evictable_blobs(sink, job, evictable)
+    summary.evicted_count += len(evictable.keys() - uploaded.keys())
+    return is_written or is_evictable_written
+
+
+async def _restore_evictable_blobs(
+    sink: SinkClient, job: JobRecord, blobs: Mapping[bytes, Path]
+) -> tuple[bool, Mapping[bytes, bytes | Path]]:
+    """Return whether a write was needed, and blobs. Eviction markers replace the missing ones if those do not fit."""
+    try:
+        return await sink.blobs.restore_lost_blobs(job, blobs, are_retained=True), blobs
+    except StoreFullError:
+        incomplete, _ = await sink.blobs.find_incomplete_blobs(job, blobs)
+        markers = build_eviction_markers(job, incomplete)
+        is_written = await sink.blobs.restore_lost_blobs(job, markers, are_retained=True)
+        return is_written, {**markers, **{each: blobs[each] for each in blobs.keys() - incomplete}}
 
 
 def _encode_segments(

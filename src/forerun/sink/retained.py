@@ -28,6 +28,11 @@ def map_eviction_markers(job: JobRecord, digests: Iterable[bytes]) -> dict[bytes
     return {sha256(build_eviction_marker(job, digest)).digest(): digest for digest in digests}
 
 
+def build_eviction_markers(job: JobRecord, digests: Iterable[bytes]) -> dict[bytes, bytes]:
+    """Return the eviction markers of digests, by their own digest."""
+    return {key: build_eviction_marker(job, digest) for key, digest in map_eviction_markers(job, digests).items()}
+
+
 class RetainedBlobs:
     """Several partitions can retain an equal blob. It is freed once all of them have freed it."""
 

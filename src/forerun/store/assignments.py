@@ -30,6 +30,11 @@ async def wait_for_assignments(records: ReplicatedRecords, request: WatchAssignm
     return Assignments(_get_revision(reader), jobs, worker_records, resumable_keys, generation), is_last
 
 
+async def read_generation(records: ReplicatedRecords) -> int:
+    await records.read_records()  # This store may be in a generation that the others have left.
+    return records.get_start_revision()
+
+
 async def wait_for_job_end(records: ReplicatedRecords, job: JobRecord, timeout_s: float) -> None:
     """Return when the run of job, which this store has read as running, has ended, or after timeout_s."""
     checked_revision = 0

@@ -25,7 +25,7 @@ from forerun.sink.blob_protocol import (
 )
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import RetainedBlobFollower, build_eviction_marker, map_eviction_markers
+from forerun.sink.retained import RetainedBlobFollower, build_eviction_markers, map_eviction_markers
 from forerun.store.catalog import Catalog, RetainedJob
 from forerun.store.collection import Collector
 from forerun.store.disk.layout import ROOT_BUCKET
@@ -174,9 +174,7 @@ class Maintenance:
             if not (await retained.apply_new_entries(job) and (evicted := set(filter(retained.is_evictable, digests)))):
                 return
             for batch in split_batches(evicted, _MAX_EVICTION_BATCH_BLOBS):
-                markers = {
-                    key: build_eviction_marker(job, digest) for key, digest in map_eviction_markers(job, batch).items()
-                }
+                markers = build_eviction_markers(job, batch)
                 await self._storage.write_into_reserve(get_retained_bucket(bucket), markers)
                 for name in (get_retained_bucket(bucket), get_staging_bucket(bucket)):
                     await self._storage.delete_blobs(name, set(batch))

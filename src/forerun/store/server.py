@@ -27,7 +27,7 @@ from forerun.sink.heartbeats import AgedHeartbeats, HeartbeatTable
 from forerun.sink.pool import StorePool
 from forerun.sink.records import StoreState, StoreStatus
 from forerun.store import commands, tables
-from forerun.store.assignments import follow_deletions, wait_for_assignments, wait_for_job_end
+from forerun.store.assignments import follow_deletions, read_generation, wait_for_assignments, wait_for_job_end
 from forerun.store.blob_service import BlobService
 from forerun.store.coordinator import Coordinator
 from forerun.store.etcd.credentials import read_expiry_time
@@ -144,6 +144,7 @@ class _Store:
         register(protocol.GetJob, self._get_job, _SINK_USERS)
         register(protocol.ReadLogs, lambda page: metadata.read_log_page(page.job, page.start_indices), _SINK_USERS)
         register(protocol.FindPreviousJob, metadata.find_previous_job, _SINK_USERS)
+        register(protocol.GetGeneration, lambda _: read_generation(self._records), _CLIENTS)
         register(protocol.GetJobImage, lambda request: metadata.get_job_image(request.job_id, True), _CLIENTS)
         register(protocol.ListSegments, lambda request: metadata.list_segments(request.job), _CLIENTS)
         register(protocol.GetHistory, self.histories.get_history, _CLIENTS)

@@ -77,6 +77,7 @@ async def wait_for_group(monitor: ClusterMonitor, index: JobIndex, group: str, t
             async with asyncio.timeout(
                 None if timeout_s is None else deadline - time.monotonic() + GROUP_POLL_INTERVAL_S
             ):
+                index = await retry_during_outage(index.revalidate_cache)
                 status = await retry_during_outage(get_group_status, monitor, index, group)
         except TimeoutError:
             break

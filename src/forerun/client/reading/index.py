@@ -31,11 +31,17 @@ class CommittedTask(NamedTuple):
 class JobIndex:
     """Maps tasks to log entries. It reads only the batches that the logs' indexes name or leave out, each once."""
 
-    def __init__(self, sink: SinkClient, catalog: JobCatalog) -> None:
+    def __init__(self, sink: SinkClient, catalog: JobCatalog, generation: int | None = None) -> None:
         self.catalog = catalog
         self.sink = sink
+        self._generation = generation  # Of the stores, before the first read.
         self._lock = asyncio.Lock()
         self._reset_tables()
+
+    async def revalidate_cache(self) -> "JobIndex":
+        """Return this index, or an empty one if the stores have started a generation, which may have other logs."""
+        generation = await self.sink.read_generation()
+        return self if generation == self._generation else JobIndex(self.sink, self.catalog, generation)
 
     def _reset_tables(self) -> None:
         catalog = self.catalog

@@ -63,7 +63,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
         }
         self._config = config
         self._timeout_times: dict[RpcClient, float] = {}
-        self._ended_reports: dict[JobRecord, Report] = {}
+        self._ended_reports: dict[tuple[JobRecord, int], Report] = {}  # By job and the stores' generation.
 
     async def __aexit__(self, *exception_info: object) -> None:
         await self.close()
@@ -141,9 +141,9 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
         forgotten_query = asyncio.create_task(self.sink.call_stores(GetForgottenWorkers(), list[Incident]))
         incidents: list[Incident] = []
 
-        async def read_report(job: JobRecord) -> Report | None:
+        async def read_report(job: JobRecord, generation: int) -> Report | None:
             if job.state != "running":
-                return await self.read_ended_report(job)
+                return await self.read_ended_report(job, generation)
             with suppress(InvalidInputError):  # The job was deleted after it was listed.
                 job, summaries = await self.sink.get_job(job.id)
                 nodes = await asyncio.shield(querying)
@@ -153,11 +153,11 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
             return None
 
         async def read_reports() -> tuple[list[Report], list[Report]]:
-            jobs = await self.sink.list_jobs_by_submission()
+            generation, jobs = await self.sink.read_generation(), await self.sink.list_jobs_by_submission()
             listed = select_jobs(jobs, ended_job_limit)
             keys = {job.key for job in listed}
             failed = [job for job in jobs if job.state == "failed" and job.key not in keys][-MAX_OLDER_FAILED_JOBS:]
-            reports = await asyncio.gather(*map(read_report, [*listed, *failed]))
+            reports = await asyncio.gather(*(read_report(job, generation) for job in [*listed, *failed]))
             return list(filter(None, reports[: len(listed)])), list(filter(None, reports[len(listed) :]))
 
         try:
@@ -173,17 +173,17 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
 
     # Jobs
 
-    async def read_ended_report(self, job: JobRecord) -> Report | None:
+    async def read_ended_report(self, job: JobRecord, generation: int) -> Report | None:
         """Return the counts of a job that has ended, or None if it was deleted."""
-        if job not in self._ended_reports:
+        if (job, generation) not in self._ended_reports:
             try:
                 report = build_report(*await self.sink.get_job(job.id), [])
             except InvalidInputError:
                 return None
             if len(self._ended_reports) >= MAX_CACHED_REPORTS:
                 self._ended_reports.clear()
-            self._ended_reports[job] = report
-        return replace(self._ended_reports[job])
+            self._ended_reports[job, generation] = report
+        return replace(self._ended_reports[job, generation])
 
     async def create_count_report(self, job: JobRecord, summaries: Sequence[PartitionSummary]) -> Report:
         """Return a report with only the counts and wait_reasons."""
