@@ -3,14 +3,15 @@
 import asyncio
 import os
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from hashlib import sha256
 
 import pytest
 from msgspec.structs import replace
 
+from forerun.blobs import reads
 from forerun.blobs.directory import BlobDirectory
-from forerun.blobs.protocol import MAX_READ_S
+from forerun.blobs.protocol import MAX_READ_S, SLOW_READ_S
 from forerun.job.format.spec import SyntheticSpec
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet, OutputFile, compute_output_digest
@@ -72,6 +73,20 @@ def test_store_is_asked_before_a_hanging_peer_is_awaited(harness, worker, peer, 
         started_at = time.monotonic()
         assert worker.read_stdout(CONSUMER, inputs=[output]) == f"{line_count}\n"
         assert time.monotonic() - started_at < MAX_READ_S / 2
+
+
+def test_slow_peer_is_awaited_if_no_store_has_the_input(worker, peer, monkeypatch):
+    output = peer.run_command(PRODUCER)
+    open_tracked, slow_path = reads._open_tracked, peer.get_blob_path(output.files[0].digest)
+
+    @contextmanager
+    def open_slowly(path):
+        with open_tracked(path) as descriptor:
+            time.sleep(2 * SLOW_READ_S * (path == slow_path))
+            yield descriptor
+
+    monkeypatch.setattr(reads, "_open_tracked", open_slowly)
+    assert worker.read_stdout(CONSUMER, inputs=[output]) == "400000\n"
 
 
 def test_every_input_without_an_intact_copy_is_reported(harness, worker, peer):

@@ -277,7 +277,9 @@ class InputFetcher:
                 message = "; ".join(
                     [str(error), *(f"{each}: sent pieces of a corrupt copy" for each in corrupt_senders)]
                 )
-                raise BlobUnavailableError(message, error.unreachable_sources, error.digests) from None
+                raise BlobUnavailableError(
+                    message, error.unreachable_sources, error.digests, error.slow_sources
+                ) from None
             finally:
                 count_bytes(sum(map(self._cache.blobs.get_size, digests)))
 
