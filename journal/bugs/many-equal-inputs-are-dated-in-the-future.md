@@ -1,26 +1,30 @@
-# Many inputs of one size were dated in the future
+# Many inputs of one size are dated in the future
 
-It is what remained of [a model-run check's find](sandbox-differs-from-plain-bash.md): `find -newer` listed the inputs of a large join, and an index that the command built was older than its source.
+**Open. No dating can fix it, and a fix that compared several was undone.**
 
-**Cause.** rsync needs n different inputs of one size to have n distinct seconds. They must be newer than the task's newest external file, which keeps its real time. If that file was just saved,
-the last input lies about n seconds ahead. A command waited for at most 60 s, and otherwise started at once.
+It is what remains of [a model-run check's find](sandbox-differs-from-plain-bash.md). rsync needs n different inputs of one size to have n distinct seconds. They must be newer than the task's newest
+external file, which keeps its real time. If that file was just saved, the last input therefore lies about n seconds ahead.
 
 | Way out | Problem |
 | --- | --- |
-| Share seconds | rsync skips a different file. |
-| Date the external files back too | They lose their real times, also in a join that starts hours later. |
-| Wait | Always right, but after a script is saved, a join of 1,000 checksums stalls for 17 minutes, and one of 40,000 for 11 hours. |
+| Share seconds beyond the 60th input | rsync and `filecmp` skip a different file, which is worse than a needless rebuild. |
+| Date the external files back too | They lose their real times. |
+| Wait | Right in every case, but after a script is saved, a join of 1,000 checksums would stall for 17 minutes, and one of 40,000 for 11 hours. That was judged worse than the bug, and not built. |
 | Advance the command's clock | A time namespace cannot shift the real-time clock or the times of new files. |
 | Wait only if the command reads a time | Nearly every program calls `fstat` on its inputs. |
 
-The first conclusion was that no fix exists. That holds for a single dating, but few outputs depend on the property that a dating lacks, and a second run shows whether one does.
+All executions of a task must see the same times, so a dating cannot depend on when the command starts. Shared seconds or earlier external files would therefore also affect the usual join,
+which starts after its inputs' times have passed and is right as it is.
 
-**Fix.** The command waits for the whole time. Meanwhile the worker runs the script with all times moved back by one offset, which keeps every order and distance. If a run with real external times,
-and shared seconds or future times, gives the same bytes, that is the result. A run that lasts until the end of the wait is cancelled, so the result is never later than after a plain wait.
+## Failed attempt: compare three datings
 
-**Failed attempt.** The first version accepted any two equal outputs. A script that prints one word if seconds tie or a time lies ahead would have committed that word. Such a coincidence now needs
-an output that depends on a file's absolute time too, and changes in exactly the same way.
+The command waited for the whole time. Meanwhile the worker ran the script with all times moved back by one offset, then with shared seconds, then with future times. If a later run repeated
+the first's output, or all three failed, the wait ended. The wrong guess was that nearly every command would end it. A model-run check of the fix found otherwise:
 
-**Cost.** While its inputs lie over 60 s ahead, a script runs two or three times in each execution, also if it is unconfined. One that archives its inputs with their times waits in full.
+- A join of 3,000 inputs that exits with 65 or writes a time stamp was still waiting after 120 s, in spite of a `timeout_s` of 20. By the code it would have held two slots for 50 minutes, and one of 40,000 inputs for 11 hours. So would a plain `tar`.
+- `forerun debug` opened four shells, was silent for 117 s and returned the last one's exit status.
+- No record said which dating had produced an output, so a recomputation used another and got another digest.
 
-**Tests.** In `tests/unit/executor/test_staging.py`: `test_many_inputs_of_one_size_are_not_dated_in_the_future` and the three tests after it.
+Hours of silent waiting in plain use are worse than the bug, so the change was reverted.
+
+**Tests.** In `tests/unit/executor/test_staging.py`, `test_many_inputs_of_one_size_are_not_dated_in_the_future` is expected to fail. The two tests after it show that a large join does not wait.

@@ -4,7 +4,6 @@ import asyncio
 import stat
 import time
 from collections.abc import Iterable, Mapping, Sequence
-from enum import Enum, auto
 from typing import NamedTuple
 
 from forerun.job.format.directories import resolve_directory
@@ -19,26 +18,11 @@ from forerun.worker.request import ExecutionError, ExecutionRequest
 DIRECTORY_MODE = stat.S_IFDIR | 0o755
 FILE_MODES = {False: stat.S_IFREG | 0o644, True: stat.S_IFREG | 0o755}  # By whether the file is executable.
 
-_NS_PER_S, _NS_PER_MICROSECOND = 10**9, 10**3
+_NS_PER_S = 10**9
 _LEVEL_INTERVAL_NS = 10**6  # Less than any command takes, so that no input is dated in the future.
 _MAX_LEAD_S = 60  # Of one clock over another.
 _CLOCK_TICK_S = 0.02  # The kernel dates files by a clock that lags by less than this.
 _INDEX_SUFFIXES = ("bai", "crai", "csi", "tbi", "fai", "gzi", "idx", "dict")
-
-
-class EarlyDating(Enum):
-    """Times for a command that starts before those of its inputs have passed. Each lacks one property of these."""
-
-    BACKDATED = auto()  # All times are earlier by one offset, those of external files too.
-    SHARED_SECONDS = auto()  # Inputs of one size are a microsecond apart instead of a second.
-    FUTURE = auto()  # The times are unchanged, so some lie ahead.
-
-
-class FutureInputsError(Exception):
-    """The newest input of a command is dated lead_s ahead, which is more than wait_until_past waits."""
-
-    def __init__(self, lead_s: float) -> None:
-        self.lead_s = lead_s
 
 
 class StagedFile(NamedTuple):
@@ -81,9 +65,7 @@ def list_external_files(files: Iterable[ExternalFile], mtimes_ns: Mapping[str, i
     return list(staged.values())
 
 
-def list_input_files(
-    inputs: Sequence[FileSet], request: ExecutionRequest, latest_external_ns: int, dating: EarlyDating | None
-) -> list[StagedFile]:
+def list_input_files(inputs: Sequence[FileSet], request: ExecutionRequest, latest_external_ns: int) -> list[StagedFile]:
     """Date each input's files by the submission and its level, after latest_external_ns unless it is far later."""
     submission_ns = round(request.submitted_at * _NS_PER_S)
     if latest_external_ns > submission_ns + _MAX_LEAD_S * _NS_PER_S:
@@ -100,24 +82,17 @@ def list_input_files(
             mode = DIRECTORY_MODE if file.is_directory else FILE_MODES[file.executable]
             size = file.size if file.data is None else len(file.data)
             files.append(StagedFile(name, mode, mtime_ns, file.data, b"" if file.is_directory else file.digest, size))
-    step_ns = _NS_PER_MICROSECOND if dating is EarlyDating.SHARED_SECONDS else _NS_PER_S
-    return _separate_equal_sizes(files, submission_ns - latest_external_ns, step_ns)
+    return _separate_equal_sizes(files, submission_ns - latest_external_ns)
 
 
-def backdate_files(files: list[StagedFile], offset_s: int) -> list[StagedFile]:
-    return [file._replace(mtime_ns=file.mtime_ns - offset_s * _NS_PER_S) for file in files] if offset_s else files
-
-
-async def wait_until_past(mtime_ns: int, submitted_at: float) -> None:
-    """Keep a command from writing files that are older than its inputs, or raise FutureInputsError."""
+async def wait_until_past(mtime_ns: int) -> None:
+    """Keep a command from writing files that are older than its inputs. A longer lead is a wrong clock of this host."""
     if 0 < (lead_s := mtime_ns / _NS_PER_S + _CLOCK_TICK_S - time.time()) <= _MAX_LEAD_S:
         await asyncio.sleep(lead_s)
-    elif lead_s > 0 and submitted_at <= time.time() + _MAX_LEAD_S:  # Otherwise the clock of this host is wrong.
-        raise FutureInputsError(lead_s)
 
 
-def _separate_equal_sizes(files: list[StagedFile], available_ns: int, step_ns: int) -> list[StagedFile]:
-    """Date different files of one size step_ns apart, or rsync and Python's filecmp would take them for equal.
+def _separate_equal_sizes(files: list[StagedFile], available_ns: int) -> list[StagedFile]:
+    """Date different files of one size a second apart, or rsync and Python's filecmp would take them for equal.
 
     Levels keep their order, and times move into the past by less than available_ns. If that is too little, all times
     move forward.
@@ -130,9 +105,9 @@ def _separate_equal_sizes(files: list[StagedFile], available_ns: int, step_ns: i
         if file.digest and digests_by_size.setdefault(file.size, file.digest) != file.digest:
             step_count, digests_by_size = step_count + 1, {file.size: file.digest}
         step_counts.append(step_count)
-    shift_ns = max((step_count + 1) * step_ns - available_ns, 0)
+    shift_ns = max((step_count + 1) * _NS_PER_S - available_ns, 0)
     return [
-        file._replace(mtime_ns=file.mtime_ns + shift_ns - count * step_ns)
+        file._replace(mtime_ns=file.mtime_ns + shift_ns - count * _NS_PER_S)
         for file, count in zip(files, step_counts, strict=True)
     ]
 

@@ -7,7 +7,6 @@ import os
 import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, suppress
-from functools import partial
 from pathlib import Path
 
 from msgspec.structs import astuple
@@ -25,14 +24,13 @@ from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.command.corruption import corrupt_files
 from forerun.worker.command.directory import measure_tree, remove_tree
 from forerun.worker.command.disk_shares import DiskClaim, DiskShares
-from forerun.worker.command.early_dating import run_early
 from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_success, list_entrypoint_arguments
 from forerun.worker.command.environment import build_environment, build_jvm_options, check_no_jvm_announcement
 from forerun.worker.command.failure import classify_failure, format_failure
 from forerun.worker.command.images import hold_image, list_image_entries
 from forerun.worker.command.launcher.protocol import ROOT_NAME, SHELL, Entry, Launch, Mount, ProcessResult
 from forerun.worker.command.launcher.trees import MAX_COPY_FRACTION, create_tree
-from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout, EarlyDating, FutureInputsError
+from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
 from forerun.worker.command.process import Launcher, SupervisorConnection, build_launcher_command
 from forerun.worker.command.redirected_log import append_redirected_log
 from forerun.worker.command.sandbox import Sandbox, build_unavailable_error, list_traced_roots
@@ -113,25 +111,6 @@ class CommandRunner:
         self, request: ExecutionRequest, layouts: list[DirectoryLayout], method: StagingMethod
     ) -> AsyncIterator[ProducedOutput]:
         """The caller holds what Stager.stage_files needs. After a success, leaving the context does not suspend."""
-        run_script, produced = partial(self._run_script, request, layouts, method), None
-        async with AsyncExitStack() as holds:
-            while produced is None:
-                try:
-                    produced = await holds.enter_async_context(run_script(None))
-                except FutureInputsError as error:
-                    logger.info("the inputs of task %s are dated up to %.0f s ahead", request.spec.id, error.lead_s)
-                    produced = await run_early(run_script, error.lead_s, holds)
-            yield produced
-
-    @asynccontextmanager
-    async def _run_script(
-        self,
-        request: ExecutionRequest,
-        layouts: list[DirectoryLayout],
-        method: StagingMethod,
-        dating: EarlyDating | None,
-    ) -> AsyncIterator[ProducedOutput]:
-        """Repeats the script if it needs other copies of its files, or a seccomp filter."""
         policy, forbids_privileges = CopyPolicy(MAX_COPY_FRACTION), False
         while True:
             if self._disk_shares.is_blamed(claim := DiskClaim(request.job_key, request.spec.id)):
@@ -141,9 +120,7 @@ class CommandRunner:
             policy.set_disk_share(self._disk_shares.get_share(claim))
             try:
                 async with AsyncExitStack() as holds:
-                    yield await self._run_command(
-                        request, layouts, method, dating, policy, claim, forbids_privileges, holds
-                    )
+                    yield await self._run_command(request, layouts, method, policy, claim, forbids_privileges, holds)
                 self._disk_shares.record_success(claim)
                 return
             except (_SharedWriteError, _CopyRefusedError):
@@ -184,7 +161,6 @@ class CommandRunner:
         request: ExecutionRequest,
         layouts: list[DirectoryLayout],
         method: StagingMethod,
-        dating: EarlyDating | None,
         policy: CopyPolicy,
         claim: DiskClaim,
         forbids_privileges: bool,
@@ -203,7 +179,7 @@ class CommandRunner:
         result, started_at = None, 0.0
         try:
             preparation = holds.enter_context(ExitStack())
-            staging = await self._stager.stage_files(request, layouts, method, dating, policy, holds, preparation)
+            staging = await self._stager.stage_files(request, layouts, method, policy, holds, preparation)
             supervisor = await self._take_supervisor(request, directory, holds)
             jvm_options = "" if supervisor.can_intercept else build_jvm_options(request)
             launch = await self._build_launch(request, method, directory, staging, jvm_options, holds)
@@ -231,8 +207,7 @@ class CommandRunner:
                     raise _UnfilteredTimeoutError
                 if result.outcome == "unmasked":
                     raise classify_failure(result, launch)
-                may_repeat = dating or (result.outcome == "disk-full" and policy.has_optional_copies)
-                if not may_repeat:
+                if not (result.outcome == "disk-full" and policy.has_optional_copies):  # Otherwise it may be repeated.
                     request.slot.release()
                 if result.outcome not in ("lost", "not-started") and not shell_fds:
                     request.set_trace(result.trace)

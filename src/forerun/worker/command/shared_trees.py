@@ -99,13 +99,6 @@ class SharedTrees:
             self._retired_trees = [tree for tree in self._retired_trees if tree.user_count]
             await run_blocking(self._delete_trees, unused_trees)
 
-    async def remove_lending_trees(self) -> None:
-        """Delete the trees without a user that hold the cache's own files."""
-        for key, tree in list(self._trees.items()):
-            if tree.lent_paths and not tree.user_count:
-                self._retired_trees.append(self._trees.pop(key))
-        await self.remove_unused_trees()
-
     async def close(self) -> None:
         await cancel_tasks([self._expiry_task] if self._expiry_task else [])
         await self.remove_unused_trees(is_forced=True)

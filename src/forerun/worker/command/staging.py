@@ -4,11 +4,10 @@ Whatever the method, the command sees private regular files with one link each, 
 """
 
 import asyncio
-import math
 import os
 import stat
 from collections.abc import Hashable, Iterable
-from contextlib import AsyncExitStack, ExitStack, suppress
+from contextlib import AsyncExitStack, ExitStack
 from dataclasses import dataclass, field
 from enum import StrEnum
 from itertools import chain
@@ -29,11 +28,8 @@ from forerun.worker.command.launcher.trees import MIN_LAYER_BYTES, create_tree, 
 from forerun.worker.command.layout import (
     DIRECTORY_MODE,
     DirectoryLayout,
-    EarlyDating,
-    FutureInputsError,
     StagedFile,
     add_parents,
-    backdate_files,
     list_external_files,
     list_input_files,
     wait_until_past,
@@ -115,14 +111,13 @@ class Stager:
         request: ExecutionRequest,
         layouts: list[DirectoryLayout],
         method: StagingMethod,
-        dating: EarlyDating | None,
         policy: CopyPolicy,
         holds: AsyncExitStack,
         preparation: ExitStack,
     ) -> Staging:
         """The caller holds the blobs of request and layouts, and keeps holds open during the execution.
 
-        It closes preparation once the entries are written. Without dating, this may raise FutureInputsError.
+        It closes preparation once the entries are written.
         """
         spec = request.spec
         assert isinstance(spec, CommandSpec)
@@ -132,25 +127,17 @@ class Stager:
         def list_files() -> tuple[list[StagedFile], list[_Layer], int]:
             files = list_external_files(spec.files, resolve_mtimes(spec))
             latest_ns = max([*(each.mtime_ns for each in files), *(each.latest_mtime_ns for each in layouts), 0])
-            input_files = list_input_files(list(map(self._correct_sizes, inputs)), request, latest_ns, dating)
-            files += input_files
+            files += (input_files := list_input_files(list(map(self._correct_sizes, inputs)), request, latest_ns))
             if request.omits_all_inputs:
                 files.append(StagedFile(INPUTS_DIRECTORY, DIRECTORY_MODE, round(request.submitted_at * 1e9)))
-            latest_ns = max((each.mtime_ns for each in input_files), default=0)
-            offset_s = math.ceil(latest_ns / 1e9 - request.submitted_at) if dating is EarlyDating.BACKDATED else 0
             layers = _list_layers(files, layouts) if method is StagingMethod.OVERLAY else []
-            layers = [_Layer((each.key, offset_s), backdate_files(each.files, offset_s)) for each in layers]
             files = add_parents(chain(files, *(each.files for each in layouts)))
-            return backdate_files(files, offset_s), layers, latest_ns - offset_s * 10**9
+            return files, layers, max((each.mtime_ns for each in input_files), default=0)
 
         file_count = len(spec.files) + sum(len(each.files) + 1 for each in inputs)
         is_small = file_count + sum(len(each.files) for each in layouts) <= MAX_FILES_ON_LOOP
         files, layers, latest_input_ns = list_files() if is_small else await run_blocking(list_files)
-        if dating is None:
-            await wait_until_past(latest_input_ns, request.submitted_at)
-        elif dating is not EarlyDating.FUTURE:
-            with suppress(FutureInputsError):  # The submitter's clock is ahead by nearly the limit.
-                await wait_until_past(latest_input_ns, request.submitted_at)
+        await wait_until_past(latest_input_ns)
         written_names = {path.removeprefix(f"/{WORKING_DIRECTORY}/") for path in policy.written_paths}
         sharable_names = {file.name for layer in layers for file in layer.files} - written_names
         layers = [layer for layer in layers if any(file.name in sharable_names for file in layer.files)]
@@ -167,13 +154,7 @@ class Stager:
         if size >= MIN_LAYER_BYTES:
             await self._make_room(size, policy.disk_share, request.slot, holds, preparation)
         shared_paths = tuple(f"/{WORKING_DIRECTORY}/{name}" for name in shared_names)
-        if dating and layers:  # The layers of the next dating must be able to borrow the same blobs.
-            holds.push_async_exit(self._remove_layers_after_error)
         return Staging(entries, [await self._hold_layer(layer, holds) for layer in layers], shared_paths)
-
-    async def _remove_layers_after_error(self, error_type: object, *_: object) -> None:
-        if error_type:
-            await self._trees.remove_lending_trees()
 
     def _select_shared_layers(self, layers: list[_Layer], copy_fraction: float, holds: AsyncExitStack) -> list[_Layer]:
         """Return the layers whose copies do not fit. The others count in _copied_bytes until holds closes."""
