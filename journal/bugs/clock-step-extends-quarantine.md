@@ -10,6 +10,6 @@ each restart of a scheduler during that day.
 
 **Cost.** A scheduler whose clock is behind shortens the quarantine for schedulers that start later. The worker is then on probation.
 
-**Not fixed.** By reading, a running job's history records nothing until the time that a store with a wrong clock gave its last point.
+A running job's history had [the same mistake](clock-step-stops-history.md).
 
 **Test.** `test_quarantine_that_starts_in_the_future_keeps_its_duration`.

@@ -7,6 +7,7 @@ from itertools import groupby
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from forerun.formats import StoredFormat
 from forerun.messages.status import PartitionStatus, SchedulerStatus
@@ -17,6 +18,7 @@ MAX_POINTS = 240
 RECENT_POINT_COUNT = 30  # Not downsampled, because the estimate of the remaining time depends on them.
 MAX_INCIDENTS = 2000
 MAX_GAP_S = 10.0  # A running job that no store has observed for this long had an outage.
+TIME_RESOLUTION_S = 0.1
 
 
 class Point(Struct, frozen=True):
@@ -51,6 +53,7 @@ class Observation(NamedTuple):
     health: ClusterHealth
     observing_since: float  # The observer has run without interruption since this time.
     clock_lead_s: float = 0  # Of the observer over the slowest store, whose clock may have dated the previous point.
+    max_store_time: float = math.inf  # The latest of the stores' clocks. Infinite unless a majority has answered.
 
 
 HISTORY_FORMAT = StoredFormat("job-history", 2, JobHistory, oldest_version=1)
@@ -133,6 +136,17 @@ def extend_history(history: JobHistory, observation: Observation) -> JobHistory:
         run=observation.run,
         input_mismatch_count=max(history.input_mismatch_count, observation.input_mismatch_count),
     )
+
+
+def rewind_history(history: JobHistory, now: float) -> JobHistory:
+    """Return history with every time before now. Of the later points, only the last one and the submission stay."""
+    limit = now - TIME_RESOLUTION_S
+    earlier = [point for point in history.points if point.time < limit] or [Point(limit - TIME_RESOLUTION_S)]
+    incidents = [
+        replace(each, started_at=min(each.started_at, limit), ended_at=each.ended_at and min(each.ended_at, limit))
+        for each in history.incidents
+    ]
+    return replace(history, points=[*earlier, replace(history.points[-1], time=limit)], incidents=incidents)
 
 
 def _downsample_points(points: list[Point]) -> list[Point]:

@@ -54,7 +54,7 @@ class NodeObserver:
 
     def assess_health(self, stores: Sequence[StoreStatus], now: float) -> ClusterHealth | None:
         """Call this each STATUS_INTERVAL_S. Returns None if a pause of this store can explain a node's silence."""
-        if now - self._observed_at > PAUSE_THRESHOLD_S:
+        if abs(now - self._observed_at) > PAUSE_THRESHOLD_S:
             self.observing_since, self._store_faults = now, set()
         self._observed_at = now
         schedulers = self.list_schedulers(now)

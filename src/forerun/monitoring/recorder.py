@@ -9,7 +9,14 @@ from collections.abc import Iterable
 from functools import reduce
 from itertools import dropwhile, pairwise
 
-from forerun.monitoring.history import MAX_GAP_S, JobHistory, Observation, decode_history, extend_history
+from forerun.monitoring.history import (
+    MAX_GAP_S,
+    JobHistory,
+    Observation,
+    decode_history,
+    extend_history,
+    rewind_history,
+)
 from forerun.monitoring.incidents import update_incidents
 from forerun.monitoring.observer import PAUSE_THRESHOLD_S
 from forerun.sink.records import JobRecord
@@ -37,8 +44,12 @@ class JobRecorder:
         return self._stored.recorded_at
 
     def add_observation(self, job: JobRecord, observation: Observation) -> None:
-        self.job = job
-        if observation.point.time > self.recorded_at:  # Another store's clock may be ahead.
+        self.job, now = job, observation.point.time
+        while self._pending and self._pending[-1].point.time > now:  # This store's clock was set back.
+            self._pending.pop()
+        if self.recorded_at > max(now, observation.max_store_time) + MAX_GAP_S:
+            self._stored, self._pending = rewind_history(self._stored, now), []
+        if now > self.recorded_at:  # Another store's clock may be ahead.
             self._pending.append(observation)
         if len(self._pending) > MAX_PENDING_OBSERVATIONS:
             # Drop the observation that follows its predecessor soonest, preferably one with as many faults.
@@ -75,7 +86,8 @@ class JobRecorder:
         elif outage_ends:
             due_at = outage_ends[0] + OUTAGE_DELAY_S
         else:
-            due_at = first.point.time + min((first.point.time - self.job.submitted_at) / 10, MAX_WRITE_INTERVAL_S)
+            age_s = max(first.point.time - self.job.submitted_at, 0)
+            due_at = first.point.time + min(age_s / 10, MAX_WRITE_INTERVAL_S)
             changes = (each for each in self._pending if update_incidents(incidents, each.health) != incidents)
             if urgent := next(changes, None if self.job.state == "running" else last):
                 due_at = min(due_at, urgent.point.time)

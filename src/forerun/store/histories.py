@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
 from contextlib import suppress
 from itertools import islice
+from math import inf
 from operator import attrgetter
 from typing import NoReturn
 
@@ -21,6 +22,7 @@ from forerun.monitoring.observer import NodeObserver
 from forerun.monitoring.recorder import JobRecorder
 from forerun.sink.client import SinkClient
 from forerun.sink.protocol import STATUS_INTERVAL_S, GetHistory, GetStoreTime, JobProgress, ReportStatus
+from forerun.sink.quorum import compute_majority
 from forerun.sink.records import StoreStatus
 from forerun.store import tables
 from forerun.store.commands import PutHistory
@@ -62,7 +64,9 @@ class HistoryService:
                     stores, times = await asyncio.gather(
                         sink.get_store_statuses(), sink.call_stores(GetStoreTime(), float)
                     )
-                    await self._observe_jobs(stores, sent_at - min([sent_at, *times]))
+                    has_majority = len(times) >= compute_majority(len(stores))
+                    max_store_time = max(times) if has_majority else inf
+                    await self._observe_jobs(stores, sent_at - min([sent_at, *times]), max_store_time)
 
     async def write_continuously(self) -> NoReturn:
         while True:
@@ -105,14 +109,15 @@ class HistoryService:
                     progress[key] = job, [log.summary for log in tables.list_log_states(reader, job)]
         self._recorders, self._progress = recorders, progress
 
-    async def _observe_jobs(self, stores: list[StoreStatus], clock_lead_s: float) -> None:
+    async def _observe_jobs(self, stores: list[StoreStatus], clock_lead_s: float, max_store_time: float) -> None:
         now, observer = round(time.time(), 1), self._observer
         if health := observer.assess_health(stores, now):
             statuses = _split_statuses_by_job(observer.list_schedulers(now))
             async for key in _iterate_cooperatively(self._progress):
                 job, summaries = self._progress[key]
                 observation = observe_job(job, summaries, statuses[key], health, observer.observing_since)
-                self._recorders[key].add_observation(job, observation._replace(clock_lead_s=clock_lead_s))
+                observation = observation._replace(clock_lead_s=clock_lead_s, max_store_time=max_store_time)
+                self._recorders[key].add_observation(job, observation)
 
 
 def _split_statuses_by_job(schedulers: list[SchedulerStatus]) -> defaultdict[int, list[SchedulerStatus]]:
