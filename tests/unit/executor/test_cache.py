@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from forerun.blobs.files import hash_file
+from forerun.errors import ForerunError
 from forerun.job.format.spec import SyntheticSpec
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import compute_output_digest
@@ -18,6 +19,7 @@ from forerun.worker.cache import hold_log, holds
 from forerun.worker.cache.hold_log import HoldEntry, HoldKey, HoldLog
 from forerun.worker.request import ExecutionError
 from forerun.worker.synthetic import large as large_synthetic
+from tests.harness.blob_files import make_reads_fail_temporarily
 from tests.unit.executor.harness import FIRST_INPUT_TASK, JOB_KEY, WAIT_FOR_TEST, create_command, create_request
 
 PRODUCER = "seq 400000 > out"
@@ -163,6 +165,17 @@ def test_cache_of_another_cluster_is_discarded(harness, worker):
     harness.config = replace(harness.config, cluster_id="another")
     worker = restart_worker(harness, worker)
     assert worker.executor.holds.list_job_keys() == worker.list_files() == []
+
+
+def test_read_error_in_the_log_fails_the_start_and_releases_no_hold(harness, worker):
+    output = worker.run(create_request(SyntheticSpec("task", output_bytes=5000))).output
+    data_dir = shutil.copytree(worker.data_dir, harness.directory / "killed")
+    with (
+        make_reads_fail_temporarily(data_dir / "executor" / "pins.log"),
+        pytest.raises(ForerunError, match=r"cannot read .*pins\.log.*Input/output error"),
+    ):
+        harness.start_worker(data_dir)
+    assert list_replicas(harness.start_worker(data_dir)) == [(0, compute_output_digest(output), True)]
 
 
 def test_damage_at_any_offset_of_the_log_loses_only_adjacent_lines(tmp_path):

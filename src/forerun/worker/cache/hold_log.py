@@ -16,6 +16,7 @@ from msgspec import DecodeError, Struct, json
 
 from forerun.atomic import open_atomically
 from forerun.concurrency import split_batches
+from forerun.errors import ForerunError
 
 logger = logging.getLogger(__name__)
 
@@ -41,7 +42,7 @@ _DECODER = json.Decoder(list[HoldEntry])
 
 
 class HoldLog:
-    """append_entry and replace_entries only queue. The other methods block, and log an I/O error."""
+    """append_entry and replace_entries only queue. The other methods block. write_entries logs an I/O error."""
 
     def __init__(self, path: Path, cluster_id: str) -> None:
         self.path = path
@@ -79,12 +80,19 @@ class HoldLog:
                 self._unwritten.extendleft(reversed(appended))
 
     def read_entries(self) -> Iterator[HoldEntry]:
-        with suppress(OSError), open(self.path, "rb") as file:
-            for line in file:
-                checksum, _, body = line.rstrip(b"\n\0").partition(b" ")
-                if checksum == self._compute_checksum(body):
-                    with suppress(DecodeError):
-                        yield from _DECODER.decode(body)
+        """Raises ForerunError after an I/O error, because an unread entry may hold the last copy of an output."""
+        try:
+            with suppress(FileNotFoundError), open(self.path, "rb") as file:
+                for line in file:
+                    checksum, _, body = line.rstrip(b"\n\0").partition(b" ")
+                    if checksum == self._compute_checksum(body):
+                        with suppress(DecodeError):
+                            yield from _DECODER.decode(body)
+        except OSError as error:
+            raise ForerunError(
+                f"cannot read {self.path}, which lists this worker's outputs: {error.strerror}. Start the worker "
+                "when the file is readable, or delete the file to discard those outputs."
+            ) from error
 
     def _rewrite_file(self, items: list[HoldEntry | list[HoldEntry]]) -> bool:
         """Returns whether it succeeded."""
