@@ -124,3 +124,18 @@ A second model's reading found three of the simulator's checks weaker after [thi
 
 `test_audit_on_two_faulty_machines_is_outweighed_by_audits_on_one` allowed at most two retained outputs after a wrong mark, and now [expects all five](bugs/corrupt-audits-end-retention.md).
 `test_job_whose_irreplaceable_outputs_fit_nowhere_fails_soon_and_loses_none` had unlimited space for checkpoints, with which its job [now finishes](bugs/unreproducible-outputs-never-spill.md). It has four blobs on each store.
+
+## A hub that is verified and consumed within one step
+
+Seed 7101040 failed the `tag` check. In one step of one scheduler, partition 2 verified a hub and sent its output to partition 0, which launched a consumer.
+The tag rightly omitted the hub, since a tag names unverified ones. But the checker reads the partitions after the step, and read partition 0 first.
+
+Excusing every hub that is verified by the end of the step would also excuse one that is verified after the launch. Instead the checker now reads the other
+partitions' states at the moment when a tag is built. A hub that is unverified then is required as before, and an excused hub's release must pass the P1 checks.
+Rollback does not depend on these hubs: the consumer's partition treats the input as unverified until it is committed, which the unchanged `record` and `rollback missed` checks cover.
+
+## A synthetic result that is published again
+
+Seed 7100040 failed `unverified bytes`. After a consumer had failed to fetch a committed, published output, the scheduler published it again to learn whether the stores
+still had it. Those were the verified bytes, which the same check had accepted before the commit. It allowed the repetition only for commands.
+It now also allows it for a synthetic task's committed attempt, if the task is published and a fetch of that output has failed. That one case is new; the digests must still be the correct ones.

@@ -28,6 +28,12 @@ MUTATIONS = {
         "lineage/tasks", "get_inputs(vertex), repeat", "get_inputs(vertex)[-1:], repeat"
     ),
     "tag-keeps-verified-hubs": edit_source("lineage/tasks", "self.hub_table.mark_verified(hubs)", "pass"),
+    "export-omits-hubs": edit_source("partition/edges/exports", 'tasks.hubs.get(vertex, b"")', 'b""'),
+    "republish-any-unavailable-output": edit_source(
+        "partition/failures/recovery",
+        "if not self._outputs.is_published(vertex):\n            return\n        if vertex <",
+        "if vertex <",
+    ),
     "unbounded-tag": edit_source("lineage/tags", "if len(unverified) > MAX_HUBS:", "if False:"),
     "alias-omits-a-hub": edit_source("lineage/tags", "sorted(unverified[MAX_HUBS - 1 :])", "unverified[MAX_HUBS:]"),
     "pass-every-audit": edit_source("partition/reactor", "attempt.digest == attempt.audit_digest and ", ""),

@@ -92,6 +92,21 @@ class PartitionProbe:
             if state != previous_states[vertex] or numbers[vertex] != previous_numbers[vertex]
         ]
 
+    def observe_launches(self, callback):
+        """Call callback with the ids of new attempts as soon as they have their tags."""
+        table, open_attempts = self._table, self._table.open_attempts
+
+        def open_and_report(vertices):
+            open_attempts(vertices)
+            callback(list(map(table.get_attempt_id, vertices)))
+
+        table.open_attempts = open_and_report
+
+    def is_verified(self, attempt_id):
+        """Return whether an attempt of this partition is verified and not yet committed."""
+        vertex = self._table.get_vertex(attempt_id & TASK_MASK)
+        return self._table.states[vertex] == tasks.VERIFIED and self._table.get_attempt_id(vertex) == attempt_id
+
     @property
     def log_length(self):
         """The entries that the owner has read or had confirmed. A replaced owner may have read later ones."""

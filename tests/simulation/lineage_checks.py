@@ -166,6 +166,8 @@ class LineageChecker:
         self._scheduler = scheduler_checker
         self._counts = scheduler_checker.counts
         self._probe = PartitionProbe(partition)
+        self._probe.observe_launches(self._record_launches)
+        self._hubs_verified_at_launch = {}  # By attempt id: what list_newly_verified_hubs returned at its launch.
         self._live = {}
         self._released = {}
         self._left_by_drain = set()
@@ -181,6 +183,18 @@ class LineageChecker:
     @property
     def known_pins(self):
         return self._probe.known_pins
+
+    def list_newly_verified_hubs(self):
+        """Return the ids of the own hubs that the present event has verified so far. check_changes checks them."""
+        hubs = (each for each in self._live.values() if each.task.is_hub and self._is_own(each.task))
+        return [hub.id for hub in hubs if self._probe.is_verified(hub.id)]
+
+    def _record_launches(self, attempt_ids):
+        """A scheduler's partitions exchange messages within one event, and are checked in another order."""
+        others = (each for each in self._scheduler.lineages.values() if each.job is self.job and each is not self)
+        active = (each for each in others if internals.is_partition_active(self._scheduler.core, each.partition))
+        if hub_ids := {hub_id for each in active for hub_id in each.list_newly_verified_hubs()}:
+            self._hubs_verified_at_launch |= dict.fromkeys(attempt_ids, hub_ids)
 
     def _awaits_pins(self, attempt):
         return any(tool not in self.known_pins for tool, _ in self.get_progress(attempt).tool_versions)
@@ -498,6 +512,7 @@ class LineageChecker:
         has_inputs = all(parent and parent.primary_digests for parent in parents)
         require(has_inputs, "launch", "{} launches before its inputs exist", task)
         attempt = ObservedAttempt(task, attempt_id, epoch, parents, self._scheduler.loop.now, origin)
+        attempt.required_hubs -= self._hubs_verified_at_launch.pop(attempt_id, set())
         is_replaced_owner = self.job.owners[task.partition].epoch > epoch
         can_run = origin or is_replaced_owner or not any(parent.is_irrecoverable for parent in parents)
         require(can_run, "dead end", "{} needs a reused result that committed without its bytes", attempt)

@@ -194,9 +194,12 @@ class SchedulerChecker:
         return _record_result(lineage, execution, outcome)
 
     def _may_store_after_commit(self, attempt):
-        """Return whether a command's output is published, or a full or draining worker has held it."""
+        """Return whether a command's output is published, or a full or draining worker has held it.
+
+        A synthetic output may only be published again, after a worker has failed to fetch it.
+        """
         if not attempt.task.program.is_command:
-            return False
+            return attempt.task.is_published and attempt.is_unavailable
         names = self._cluster.drained_workers | self._cluster.workers_without_space
         digests = list_blobs(attempt.expected_output)
         may_leave = any((name, digest) in self._cluster.written_blobs for name in names for digest in digests)

@@ -1,5 +1,7 @@
 """Source tasks that start before their job is acknowledged."""
 
+from math import inf
+
 import pytest
 
 from forerun.messages.early_start import LEASE_S
@@ -86,6 +88,18 @@ def test_a_restart_during_the_submission_costs_only_time(node):
     submit_after(cluster, job, 4)
     assert finish_job(cluster, job) < SOURCE_S + 1
     assert count_attempts(job) == {"source": 1, "consumer": 1}
+
+
+def test_offer_of_a_hung_worker_does_not_prevent_a_later_early_start():
+    cluster, job = start_cluster(), make_job(SOURCES["command"])
+    start_sources(cluster, make_job(SOURCES["command"]), "night", 1)
+    cluster.run_for(1)
+    busy_worker = next(each for each in cluster.list_workers() if not each.slots.is_idle)
+    cluster.kill_node(busy_worker.name, peer_delay_s=inf)
+    cluster.run_for(20)
+    submit_after(cluster, job, 2)
+    assert count_running_executions(cluster) == 2
+    finish_job(cluster, job)
 
 
 def test_only_free_pairs_of_failure_domains_are_used():

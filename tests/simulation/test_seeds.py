@@ -10,6 +10,12 @@ import pytest
 from tests.simulation.seeds import run_seed
 
 SEEDS_PER_TEST = 100
+REGRESSION_SEEDS = [
+    7101040,  # A hub is verified and consumed within one step.
+    7100040,  # A synthetic result is published again.
+    *(7100129, 7100180, 7100571, 7101241, 7101252, 7101371, 7102255),  # A hung worker has early offers.
+    *(7100863, 7102070, 7102586),  # An audit fails with the correct digest and a misreported size.
+]
 
 
 @pytest.mark.parametrize("first_seed", range(0, 600, SEEDS_PER_TEST))
@@ -24,6 +30,11 @@ def test_random_runs_keep_every_promise(first_seed):
     assert counts.keys() >= {"commits", "rolled back descendants", "stale results", "takeovers", "recomputations"}
     assert counts.keys() >= {"omitted inputs", "reused results", "reused results that were gone"}
     assert counts.keys() >= {"replaced workers", "checkpoints"}
+
+
+@pytest.mark.parametrize("seed", REGRESSION_SEEDS)
+def test_seed_that_once_failed_passes(seed):
+    assert run_seed(seed).counts["commits"]
 
 
 def test_run_is_independent_of_hash_seed_and_addresses(pytestconfig):

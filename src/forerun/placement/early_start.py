@@ -4,7 +4,7 @@ Both steps are hints. A claim is an ordinary Dispatch, which the worker runs ane
 """
 
 from forerun.job.format.spec import SourceTask
-from forerun.messages.early_start import StartSources
+from forerun.messages.early_start import LEASE_S, StartSources
 from forerun.messages.worker import (
     AUDIT,
     PRIMARY,
@@ -31,13 +31,23 @@ _LAST_RANK = Rank(1 << 62, NEW, 0)
 class EarlyStarter:
     def __init__(self, tables: PlacementTables) -> None:
         self.offers: dict[str, list[EarlyOffer]] = {}  # The unclaimed early executions, by worker name.
+        self._expiry_times: dict[str, float] = {}  # Has the keys of offers.
         self._tables = tables
 
-    def record_offers(self, worker: str, offers: list[EarlyOffer]) -> None:
+    def record_offers(self, worker: str, offers: list[EarlyOffer], now: float) -> None:
         if offers:
-            self.offers[worker] = offers
+            self.offers[worker], self._expiry_times[worker] = offers, now + LEASE_S
         else:
-            self.offers.pop(worker, None)
+            self.remove_offers(worker)
+
+    def remove_offers(self, worker: str) -> None:
+        self.offers.pop(worker, None)
+        self._expiry_times.pop(worker, None)
+
+    def expire_offers(self, now: float) -> None:
+        """A worker repeats its offers at each renewal. A hung one can neither repeat nor withdraw them."""
+        for worker in [name for name, expires_at in self._expiry_times.items() if expires_at <= now]:
+            self.remove_offers(worker)
 
     def renew_leases(self, job_id: str) -> bool:
         """Returns whether the job has early executions."""

@@ -131,7 +131,7 @@ class Scheduler:
         self.tables.executions.mark_unconfirmed(name)
         self.tables.speeds.forget_worker(name)
         self.tables.demands.forget_worker(self.tables.loads.by_name[name])
-        self._early_starter.record_offers(name, [])
+        self._early_starter.remove_offers(name)
         self._replicator.reset_worker(name)
         for takeover in self.partitions.takeovers.values():
             takeover.remove_worker(name)
@@ -169,7 +169,7 @@ class Scheduler:
                 case RetainedJobs(job_keys) if self.reaches_stores:
                     self.tables.outbox.queue_message(name, _find_ended_jobs(self.partitions.assignments, job_keys))
                 case EarlyOffers(offers):
-                    self._early_starter.record_offers(name, offers)
+                    self._early_starter.record_offers(name, offers, now)
                 case Confinement(error):
                     registry.record_confinement(worker, error)
                 case Draining():
@@ -457,6 +457,7 @@ class Scheduler:
         self._duplicator.restart_if_stalled(now)
         tables.executions.compact_tables()
         tables.speeds.update_slow_workers()
+        self._early_starter.expire_offers(now)
         for worker in tables.registry.expire_workers():
             tables.executions.remove_worker(worker.name)
             tables.loads.remove_worker(worker.name)

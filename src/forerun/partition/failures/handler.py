@@ -88,8 +88,8 @@ class FailureHandler:
         vertex, worker, auditor = attempt.vertex, attempt.worker, attempt.auditor
         assert worker and auditor
         observations = [
-            Observation(worker, attempt.input_digest, _compute_signature(attempt.digest, primary_output)),
-            Observation(auditor, attempt.input_digest, _compute_signature(attempt.audit_digest, attempt.audit_files)),
+            _build_observation(worker, attempt.input_digest, attempt.digest, primary_output),
+            _build_observation(auditor, attempt.input_digest, attempt.audit_digest, attempt.audit_files),
         ]
         history = self._attempts.get_history(vertex)
         history.add_note(attempt.id, [worker, auditor], "failed its audit")
@@ -135,10 +135,10 @@ class FailureHandler:
         vertex = attempt.vertex
         history = self._attempts.get_history(vertex)
         history.add_note(attempt.id, [site], "was recomputed with another digest")
-        history.record_mismatch([Observation(site, b"", digest)], inputs_verified=True)
+        history.record_mismatch([_build_observation(site, b"", digest)], inputs_verified=True)
         self._recheck_inputs(vertex, [site])
         if history.mismatch_count >= self._get_mismatch_limit(vertex):
-            if not history.is_explained_by_one_domain(Observation(site, b"", self._outputs.get_digest(vertex))):
+            if not history.is_explained_by_one_domain(_build_observation(site, b"", self._outputs.get_digest(vertex))):
                 return self._abandon_recomputation(vertex, "its digest differs from the committed digest")
             history.record_stall(f"{site.worker} does not reproduce its committed output, and no other domain can try")
         self._reissue_execution(attempt, RECOMPUTE)
@@ -160,8 +160,8 @@ class FailureHandler:
         """Count toward a command's step whether an execution of each of its failed audits had the verified output."""
         assert verified.worker
         if self._tasks.flags[vertex := verified.vertex] & COMMAND_FLAG and not verified.reused_from:
-            signature = _compute_signature(verified.digest, self._outputs.get_output(vertex))
-            observation = Observation(verified.worker, verified.input_digest, signature)
+            output = self._outputs.get_output(vertex)
+            observation = _build_observation(verified.worker, verified.input_digest, verified.digest, output)
             history = self._attempts.histories[vertex]
             if history.take_unjudged_mismatches(observation):
                 self._steps.record_failed_audits(
@@ -179,7 +179,7 @@ class FailureHandler:
             if site not in (verified.worker, verified.auditor):
                 self._instructions.record_blame(site, verified.auditor if role == PRIMARY else verified.worker, None)
         signature = _compute_signature(verified.digest, self._outputs.get_output(verified.vertex))
-        observation = Observation(verified.worker, verified.input_digest, signature)
+        observation = Observation(verified.worker, verified.input_digest, verified.digest, signature)
         if history.is_explained_by_one_domain(observation):
             for index, each in enumerate(history.observations):
                 if each.input_digest == verified.input_digest and each.signature != signature:
@@ -367,6 +367,10 @@ def _describe_space_failure(site: Site) -> str:
 
 def _build_failure(attempt: Attempt, worker: str, message: str, command: CommandRecord | None) -> TaskFailure:
     return TaskFailure(attempt.id & TASK_MASK, attempt.id >> TASK_BITS, worker, message, command=command)
+
+
+def _build_observation(site: Site, input_digest: bytes, digest: bytes, output: Output | None = None) -> Observation:
+    return Observation(site, input_digest, digest, _compute_signature(digest, output))
 
 
 def _compute_signature(digest: bytes, output: Output | None) -> bytes:

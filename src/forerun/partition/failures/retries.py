@@ -96,6 +96,7 @@ class Observation(NamedTuple):
 
     site: Site
     input_digest: bytes
+    output_digest: bytes
     signature: bytes  # Covers everything that the audit compares.
 
 
@@ -170,9 +171,15 @@ class TaskHistory:
         )
 
     def has_audit_without(self, verified: Observation) -> bool:
-        """Return whether neither execution of some failed audit on the same inputs computed the verified output."""
+        """Return whether neither execution of some failed audit on the same inputs computed the verified output.
+
+        One with the verified output_digest did, even if its worker misreported a size.
+        """
         return any(
-            all(each.input_digest == verified.input_digest and each.signature != verified.signature for each in pair)
+            all(
+                each.input_digest == verified.input_digest and each.output_digest != verified.output_digest
+                for each in pair
+            )
             for pair in zip(self.observations[::2], self.observations[1::2], strict=False)
         )
 
@@ -202,7 +209,7 @@ class TaskHistory:
     def list_avoided(self) -> tuple[Site, ...]:
         """Return the sites of failures, unless another domain has reproduced their result."""
         # Two executions that report different inputs confirm nothing, even if their outputs are equal.
-        results = {(site.domain, signature) for site, input_digest, signature in self.observations if input_digest}
+        results = {(each.site.domain, each.signature) for each in self.observations if each.input_digest}
         domain_counts = Counter(signature for _, signature in results)
         confirmed = {each.site: each.input_digest and domain_counts[each.signature] > 1 for each in self.observations}
         return tuple(site for site in self._failed_sites if not confirmed.get(site))[-MAX_HISTORY_LENGTH:]

@@ -69,6 +69,7 @@ class EarlyExecutions:
         for entry in self._entries.values():
             if entry.job_id == job_id:
                 entry.expires_at = max(entry.expires_at, self._effects.get_time() + LEASE_S)
+                self.check_at = -inf  # The schedulers keep an offer for LEASE_S.
 
     def claim_execution(self, dispatched: AcceptedExecution) -> bool:
         """Give dispatched's identity to the early execution that it names. Returns False if it must run itself."""
