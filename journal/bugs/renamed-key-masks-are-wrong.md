@@ -16,7 +16,11 @@ The scan now notes the small files that contain `PRIVATE KEY`, and saves the lis
 Masking every private key was rejected, because a job may mount its own, for example to decrypt its reads.
 
 The first scan reads each file of up to 64 KiB a second time, from the page cache, and the first scan after the upgrade hashes each mount again. Neither was measured.
-If the key lies below `/usr`, a starting worker searches its directory too. A copy elsewhere in `/usr`, in an archive, or in `.git` or `.snapshot` is not recognized.
+If the key lies below `/usr`, a starting worker searches its directory too. A copy elsewhere in `/usr` outside any mount, in an archive, or in `.git` or `.snapshot` is not recognized.
+
+A model-run check of that fix read a copy in a mount below `/usr`. The sandbox shows such a directory anyway, so it got no mount of its own, and with that no masks. The system directories now get them too.
+That alone made the command fail with "changed while the task ran", because the check of the host's tools compared the mask with the file. It now skips masked copies, which the mount's fingerprint covers.
+`test_copy_of_a_key_in_a_mount_below_a_system_directory_is_masked` shows both.
 
 **Tests.** In `tests/unit/executor/test_confinement.py`: `test_former_path_of_a_key_is_not_masked`, `test_key_that_is_installed_and_renamed_between_commands_stays_masked`,
 `test_key_that_is_renamed_before_the_worker_starts_is_masked` and `test_copies_of_earlier_keys_of_the_cluster_are_masked_and_other_keys_are_not`.

@@ -347,6 +347,14 @@ def test_renamed_key_in_a_system_directory_is_masked_after_a_restart(harness, sy
     assert harness.start_worker().read_stdout(f"grep -rhs . {quote(str(system_root))} || :") == ""
 
 
+def test_copy_of_a_key_in_a_mount_below_a_system_directory_is_masked(harness, tmp_path, system_root, monkeypatch):
+    monkeypatch.setattr("forerun.worker.mounts.layout.SYSTEM_DIRECTORIES", sandbox.SYSTEM_DIRECTORIES)
+    (mount := system_root / "pipeline").mkdir(parents=True)
+    shutil.copyfile(tmp_path / "cluster/worker.json", mount / "worker.json.old")
+    (mount / "notes").write_text("public")
+    assert read_mount(harness.start_worker(), mount) == "public\n"
+
+
 def create_large_mount(tmp_path):
     (tmp_path / "mount").mkdir()
     for index in range(2100):

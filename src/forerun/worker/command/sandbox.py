@@ -77,12 +77,11 @@ class Sandbox:
     def list_mounts(self, request: ExecutionRequest, image: Image | None) -> list[Mount]:
         mounts = [mount for mount in self.system_mounts if image is None or mount[2] == TOPOLOGY_DIRECTORY]
         key_paths = self._list_key_copies(request)
+        for _, source, destination in [mount for mount in mounts if mount[0] == "read-only"]:
+            mounts += _list_key_masks(key_paths, source, destination)
         for source, destination in plan_mounts(request, image.root if image else None):
             mounts += self._list_host_mounts(Path(source), Path(destination))
-            # A copy may lie among data, whose directory must keep its device and may be too large to rebuild.
-            mounts += (
-                ("mask", "", destination + path.removeprefix(source)) for path in key_paths if is_inside(path, source)
-            )
+            mounts += _list_key_masks(key_paths, source, destination)
         return mounts
 
     def close(self) -> None:
@@ -167,6 +166,11 @@ def list_traced_roots(mounts: list[Mount]) -> tuple[str, ...]:
     roots = list_host_roots()
     aliases = (path for kind, source, path in mounts if kind == "read-only" and is_inside(source, *roots))
     return *roots, *GENERATED_ROOTS, *(path for path in aliases if not is_inside(path, *roots))
+
+
+def _list_key_masks(key_paths: list[str], source: str, destination: str) -> list[Mount]:
+    """A copy may lie among data, whose directory must keep its device and may be too large to rebuild."""
+    return [("mask", "", destination + path.removeprefix(source)) for path in key_paths if is_inside(path, source)]
 
 
 def _is_root_link(path: str) -> bool:
