@@ -20,7 +20,7 @@ At first large probes had a budget of 0.1 s plus 5% of the command's time, so a 
 The tracer of an unconfined command [reads the error itself](refused-preallocation-commits-truncated-output.md).
 
 **Deleted files.** Closing one frees its space too. That was first left open, on the wrong assumption that each `close` would need a probe. Only a writable descriptor of a deleted file does.
-Where a quota is possible, the tracer now also stops `close`, `dup2`, `dup3`, `close_range`, `execve` and exits, and looks for one in `/proc`. Those stops were not measured.
+Where a quota is possible, the tracer now also stops `close`, `dup2`, `dup3`, `close_range`, `execve` and exits, and looks for one in `/proc`. [Their cost](quota-and-timer-stops-fail-commands.md) later excluded a `close` of a descriptor above 1,023.
 `test_quota_is_checked_however_a_deleted_file_is_closed` shows it.
 
 **Still open.** No probe precedes a deletion by an untraced command (`test_untraced_command_that_hides_a_briefly_full_disk_yields_no_result`).

@@ -31,8 +31,8 @@ Three kinds of transfer were left out at first.
 Each `kill` costs one more stop, which was not measured.
 
 No call announces the signal of a program's own timer, so no thread can be trapped in time. Trapping when another thread reports the signal was rejected on paper: the woken one has returned by then.
-The tracer now stops `alarm`, `setitimer`, `timer_create` and the `sigaction` of the three timer signals. While a process has a timer whose signal it ignores, its threads stop at the exit of every call,
-where a short transfer is completed. The cost was not measured.
+The tracer now stops `alarm`, `setitimer`, `timer_create` and the `sigaction` of the three timer signals. While a process with several threads has a timer whose signal it ignores, its threads stop at the exit of every call,
+where a short transfer is completed. At first that [slowed other programs too](quota-and-timer-stops-fail-commands.md).
 
 Not covered, by reading: a program with several threads that ignores a signal of a 32-bit sender or timer, another signal than those three only after its `timer_create`, or the SIGCHLD of a child that stops.
 

@@ -263,6 +263,57 @@ def test_quota_is_checked_however_a_deleted_file_is_closed(harness, monkeypatch,
         assert "Disk quota exceeded" in str(worker.get_error(command.replace("SIZE", "70"), image=image)), ending
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a close of a descriptor above 1,023 does not stop")
+@use_small_disk
+def test_refused_write_to_a_deleted_file_with_a_high_descriptor_yields_no_result(harness, monkeypatch):
+    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; disk_space.DiskMonitor.sample_space = int")
+    code = "open F, q(>filler); unlink q(filler); syscall 33, fileno F, 1024; close F; $data = q(x) x (1 << 20);"
+    check_no_result(harness, f"perl -e '{code} syscall 1, 1024, $data, 1 << 20 for 1..70; syscall 3, 1024'; : > out")
+
+
+@use_small_disk
+def test_closing_of_every_possible_descriptor_causes_few_stops(harness):
+    code = "syscall 3, $_ for 3..99999; exec qw(grep ^voluntary_ctxt_switches /proc/self/status)"
+    assert int(start_worker(harness).read_stdout(f"perl -e '{code}'").split()[1]) < 10_000
+
+
+@use_small_disk
+def test_small_temporary_files_cause_few_large_probes(harness, monkeypatch):
+    """The 50th large probe fails."""
+    code = """
+def write_probe(name, data, dir_fd, sizes=[]):
+    sizes.append(len(data))
+    if sum(size >= 4 << 20 for size in sizes) >= 50:
+        raise OSError(disk_space.errno.EDQUOT, "too many probes")
+disk_space.write_file = write_probe"""
+    patch_launcher(monkeypatch, HIDE_DISK_SIZE + code)
+    code = "import tempfile\nfor _ in range(500):\n with tempfile.TemporaryFile() as file: print(file.write(b'x'))"
+    assert start_worker(harness).read_stdout(f"python3 -c {shlex.quote(code)}") == "1\n" * 500
+
+
+@use_small_disk
+def test_closing_of_a_small_deleted_file_hides_no_shortage_of_quota(harness, monkeypatch):
+    """Under 4 MiB remain before the closing, and over 4 MiB after it."""
+    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; disk_space.DiskMonitor.sample_space = int")
+    code = "open F, q(>filler); open S, q(>small); unlink q(small); syswrite S, q(x) x (480 << 10);"
+    check_no_result(harness, f"perl -e '{code} syswrite F, q(x) x (61000 << 10); close S'; touch out")
+
+
+@use_small_disk
+def test_child_that_is_killed_in_a_group_stop_fails_no_command(harness, monkeypatch):
+    """The SIGKILL arrives between wait4 and PTRACE_LISTEN, and the child reaches its exit stop."""
+    code = """
+def call_ptrace(request, pid, *arguments, call=linux.call_ptrace, os=tracing.os):
+    if request == tracing._LISTEN:
+        os.kill(pid, 9)
+        os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+    return call(request, pid, *arguments)
+linux.call_ptrace = call_ptrace"""
+    patch_launcher(monkeypatch, code)
+    command = "perl -e 'fork or kill STOP => $$; wait; print $?'"
+    assert start_worker(harness).read_stdout(command) == "9"
+
+
 @use_small_disk
 def test_unconfined_command_that_hides_a_refused_preallocation_yields_no_result(harness):
     check_no_result(harness, "fallocate -l 100M filler || :; touch out", confined=False)

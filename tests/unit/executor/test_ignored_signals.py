@@ -286,3 +286,30 @@ call = ctypes.CDLL(None).syscall
 print({{local.send(data) for _ in range(30)}}, flush=True)
 os._exit(0)"""
     assert run_python(code) == "{4000000}\n"
+
+
+@pytest.mark.parametrize(
+    "start_timer",
+    [
+        "signal.alarm(600)",
+        "start_thread(); signal.alarm(1); wait_for_signal()",
+        "start_thread(); signal.setitimer(0, 0.1); wait_for_signal()",
+    ],
+    ids=["single_thread", "expired_alarm", "expired_setitimer"],
+)
+def test_ignored_timer_that_can_shorten_no_transfer_causes_no_stops(worker, start_timer):
+    code = f"""
+import resource
+def start_thread():
+    threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+def wait_for_signal():
+    while not signals:
+        time.sleep(0.01)
+signals = []
+signal.signal(14, lambda number, _: signals.append(number))
+{start_timer}
+signal.signal(14, signal.SIG_IGN)
+for _ in range(20_000):
+    os.getppid()
+print(resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw)"""
+    assert int(worker.read_stdout(f"python3 -c {shlex.quote(PRELUDE + code)}")) < 10_000

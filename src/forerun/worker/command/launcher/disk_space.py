@@ -25,6 +25,7 @@ _MIN_PROBE_BYTES = 128 << 10
 _MAX_PROBE_BYTES = 4 << 20  # A filesystem may refuse this much of a write at once, and leave that quota unused.
 _MAX_PROBE_FRACTION = 1 / 256  # Of the free space, which the probes of all commands must not fill.
 _PROBE_INTERVAL_S = 0.1
+_MAX_RELEASED_BYTES = 512 << 10  # Between two large probes.
 
 
 def measure_free_space(path: int | str | os.PathLike[str]) -> tuple[int, int]:
@@ -88,16 +89,17 @@ class DiskMonitor:
         self.is_over_quota = False
         self.refused_bytes = 0
         self._is_marked = False
+        self._released_bytes = 0  # Since the last large probe.
         self.sample_interval_s = _MIN_SAMPLE_INTERVAL_S
         self._marked_at_ns = os.stat(self._fd).st_mtime_ns
         self._started_at = self._probed_at = time.monotonic()
         self._disk_gauge = _SpaceGauge(self._fd)
 
-    def check_space(self, is_sample: bool = False) -> bool:
+    def check_space(self, is_sample: bool = False, is_small: bool = False) -> bool:
         """Return is_full. The marker is read last, because another supervisor sets it before it frees space."""
         if not self._is_marked:  # Other commands rely on the marker even if this one has already failed.
             remaining_s = self._disk_gauge.measure_remaining_s()
-            if is_disk_full := remaining_s < 0 or self._is_write_refused(is_sample):
+            if is_disk_full := remaining_s < 0 or self._is_write_refused(is_sample, is_small):
                 self.is_over_quota = remaining_s >= 0
                 with suppress(OSError):  # A copy-on-write filesystem may lack the space even for this.
                     os.utime(self._fd, ns=(time.time_ns(),) * 2)
@@ -108,6 +110,17 @@ class DiskMonitor:
             self._is_marked = is_disk_full or os.stat(self._fd).st_mtime_ns != self._marked_at_ns
             self.is_full |= bool(self.full_directory) or self._is_marked
         return self.is_full
+
+    def check_release(self, byte_count: int) -> bool:
+        """Like check_space, before a call that frees at most byte_count bytes. Returns False if that is 0.
+
+        A small release gets a small probe. The next large one grows by byte_count, so it fails as it would have now.
+        """
+        if not byte_count:
+            return False
+        if is_small := self._released_bytes + byte_count <= _MAX_RELEASED_BYTES:
+            self._released_bytes += byte_count
+        return self.check_space(is_small=is_small)
 
     def record_refusal(self, path: str, byte_count: int) -> None:
         """Call this when the file at path could not get byte_count bytes, which need not have used any space."""
@@ -134,12 +147,15 @@ class DiskMonitor:
         """Return how much more is free than when the disk was found full."""
         return max(measure_free_space(self._fd)[0] - self._disk_gauge.free_space[0], 0)
 
-    def _is_write_refused(self, is_sample: bool) -> bool:
+    def _is_write_refused(self, is_sample: bool, is_small: bool) -> bool:
         """Write and delete a file, because statvfs shows neither most quotas nor exhausted Btrfs metadata."""
         now = time.monotonic()
         if not self.may_have_quota or (is_sample and now - self._probed_at < _PROBE_INTERVAL_S):
             return False
-        size = 0 if is_sample else min(int(self._disk_gauge.free_space[0] * _MAX_PROBE_FRACTION), _MAX_PROBE_BYTES)
+        size = 0
+        if not (is_sample or is_small):
+            size = min(int(self._disk_gauge.free_space[0] * _MAX_PROBE_FRACTION), _MAX_PROBE_BYTES)
+            size, self._released_bytes = size + self._released_bytes, 0
         try:
             write_file(_PROBE_NAME, bytes(max(size, _MIN_PROBE_BYTES)), dir_fd=self._directory_fd)
         except OSError as error:

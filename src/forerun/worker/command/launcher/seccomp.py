@@ -98,6 +98,10 @@ SIGNALLING_CALLS = (62, 129, PIDFD_SEND_SIGNAL)  # kill, rt_sigqueueinfo. Any th
 SIGACTION, ALARM, SETITIMER, TIMER_CREATE = 13, 37, 38, 222
 TIMER_CALLS = (ALARM, SETITIMER, TIMER_CREATE)
 TIMER_SIGNALS = (signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF)  # By the first argument of setitimer.
+_CLOSE = 3
+CLOSED_FD_REGISTERS = {_CLOSE: RDI, 33: RSI, 292: RSI}  # dup2, dup3.
+CLOSING_CALLS = (*CLOSED_FD_REGISTERS, 436, *EXECUTING_CALLS)  # close_range.
+_TRACED_FD_LIMIT = 1024  # Some programs close every descriptor below RLIMIT_NOFILE, which may be over a million.
 WRITING_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 OPEN_FLAGS_REGISTERS = {2: RSI, 257: RDX}
 _JUMP_IF_AT_LEAST, _JUMP_IF_SET, TRACE, _X32_CALL_BIT = 0x35, 0x45, 0x7FF0_0000, 0x4000_0000
@@ -174,12 +178,14 @@ def build_unconfined_filter(calls: Iterable[int], action: int) -> bytes:
     return _encode_instructions([*instructions, (_JUMP_IF_SET, 0, 1, CLONE_UNTRACED), act, (RETURN, 0, 0, _ALLOW)])
 
 
-def build_call_filter(calls: Iterable[int]) -> bytes:
-    """It stops the native calls with these numbers."""
+def build_closing_filter() -> bytes:
+    """It stops the native CLOSING_CALLS, except a close of a descriptor of at least _TRACED_FD_LIMIT."""
     allow, trace = (RETURN, 0, 0, _ALLOW), (RETURN, 0, 0, TRACE)
     instructions = [(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, AUDIT_ARCHITECTURES["x86_64"]), allow]
     instructions.append((_LOAD, 0, 0, _NUMBER_OFFSET))
-    for number in calls:
+    instructions += [(_JUMP_IF_EQUAL, 0, 4, _CLOSE), (_LOAD, 0, 0, _ARGUMENT_OFFSETS[RDI])]
+    instructions += [(_JUMP_IF_AT_LEAST, 0, 1, _TRACED_FD_LIMIT), allow, trace]
+    for number in CLOSING_CALLS:
         instructions += [(_JUMP_IF_EQUAL, 0, 1, number), trace]
     return _encode_instructions([*instructions, allow])
 

@@ -25,10 +25,9 @@ from forerun.worker.command.launcher.program_recorder import ProgramTrace
 from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.renames import DirectoryRenames
 from forerun.worker.command.launcher.write_calls import (
-    CLOSING_CALLS,
-    may_close_deleted_file,
     may_free_space,
-    may_hold_deleted_file,
+    measure_closed_bytes,
+    measure_deleted_files,
     read_allocation,
 )
 
@@ -151,15 +150,15 @@ class Tracer:
             elif signal_number == _SYSCALL_STOP:
                 self._trap_if_interrupted(pid, linux.read_registers(pid))
             elif event == _EVENT_EXIT:
-                if read_process_id(pid) == pid and may_hold_deleted_file(pid):
-                    self._disk.check_space()
+                if read_process_id(pid) == pid:
+                    self._disk.check_release(measure_deleted_files(pid))
             elif event == _EVENT_SECCOMP and pid in self._interrupted_calls:
                 request = _SYSCALL
             elif event == _EVENT_SECCOMP and self._clock and self._clock.answer_call(pid):
                 pass
             elif event == _EVENT_SECCOMP:
                 registers = linux.read_registers(pid)
-                if self._may_free_space(pid, registers) and self._disk.check_space():
+                if self._check_call_space(pid, registers):
                     return
                 self._ignored_timers.record_call(pid, registers)
                 if linux.is_native_call(registers) and registers[linux.ORIG_RAX] == seccomp.FALLOCATE:
@@ -189,6 +188,7 @@ class Tracer:
                 self._interrupted_calls.cancel_transfer(pid)
             elif not event:
                 delivered_signal = signal_number
+                self._ignored_timers.record_signal(pid, signal_number)
                 if self._interrupted_calls.handle_signal(pid, signal_number):
                     request, delivered_signal = _SYSCALL, 0
         except OSError as error:
@@ -196,10 +196,11 @@ class Tracer:
                 self._recorder.mark_incomplete()
         self._resume_thread(pid, request, delivered_signal)
 
-    def _may_free_space(self, pid: int, registers: list[int]) -> bool:
+    def _check_call_space(self, pid: int, registers: list[int]) -> bool:
+        """Return whether the call may free space on a full disk."""
         if not linux.is_native_call(registers) or may_free_space(pid, registers):
-            return True
-        return self._traces_closing and may_close_deleted_file(pid, registers)
+            return self._disk.check_space()
+        return self._traces_closing and self._disk.check_release(measure_closed_bytes(pid, registers))
 
     def _trap_if_interrupted(self, pid: int, registers: list[int]) -> None:
         """Call this at the entry and at the exit of a call. That stop has replaced any trap that was pending."""
@@ -220,15 +221,19 @@ class Tracer:
         for program in seccomp.TRACE_FILTERS[needs_paths], seccomp.DUMPABLE_FILTER:
             linux.install_trace_filter(seccomp.SECCOMP_NUMBER, program)
         if self._traces_closing:
-            linux.install_trace_filter(seccomp.SECCOMP_NUMBER, seccomp.build_call_filter(CLOSING_CALLS))
+            linux.install_trace_filter(seccomp.SECCOMP_NUMBER, seccomp.build_closing_filter())
         if self._clock:
             linux.install_trace_filter(seccomp.SECCOMP_NUMBER, seccomp.build_clock_filter())
 
     def _resume_thread(self, pid: int, request: int, delivered_signal: int) -> None:
         if request == _CONTINUE and pid in self._ignored_timers:
             request = _SYSCALL
-        with suppress(ProcessLookupError):
+        try:
             linux.call_ptrace(request, pid, 0, delivered_signal)
+        except OSError as error:
+            # A killed thread has left its stop. _LISTEN gives EIO if it is at its exit stop, which wait4 reports next.
+            if error.errno != errno.ESRCH and (request, error.errno) != (_LISTEN, errno.EIO):
+                raise
 
     def _finish_allocation(self, pid: int) -> None:
         """XFS and tmpfs refuse a fallocate as a whole, so the free space does not show that it failed."""

@@ -2,6 +2,7 @@
 
 import os
 import stat
+import sys
 from contextlib import suppress
 from itertools import islice
 
@@ -27,8 +28,7 @@ ALLOCATING_CALLS = (*_FILE_CALLS, *_ENTRY_CALLS)
 # Those that are no transfers, by their numbers on i386.
 _I386_CALLS = {5: 2, 8: _CREAT, 9: 86, 14: 133, 38: 82, 39: 83, 83: 88, 93: 77, 118: 74, 148: 75, 194: 77, 295: _OPENAT}
 _I386_CALLS |= {296: 258, 297: 259, 302: 264, 303: 265, 304: 266, 324: seccomp.FALLOCATE, 353: 316, 437: 437}
-_CLOSED_FD_REGISTERS = {3: RDI, 33: RSI, 292: RSI}  # close, dup2, dup3.
-CLOSING_CALLS = (*_CLOSED_FD_REGISTERS, 436, *seccomp.EXECUTING_CALLS)  # close_range.
+_METADATA_BYTES, _STAT_BLOCK_BYTES = 4096, 512
 _MAX_EXAMINED_FD_COUNT = 256  # More would take longer than a probe.
 
 
@@ -67,26 +67,33 @@ def may_free_space(pid: int, registers: list[int]) -> bool:
     return path.startswith(("/dev/fd/", "/proc/")) or os.path.lexists(path)
 
 
-def may_close_deleted_file(pid: int, registers: list[int]) -> bool:
-    """For a native call. That frees the file's space."""
-    if (register := _CLOSED_FD_REGISTERS.get(registers[ORIG_RAX])) is not None:
-        return _writes_deleted_file(f"/proc/{pid}/fd/{registers[register] & 0xFFFF_FFFF}")
-    return registers[ORIG_RAX] in CLOSING_CALLS and may_hold_deleted_file(pid)
+def measure_closed_bytes(pid: int, registers: list[int]) -> int:
+    """Return the most bytes that a native call frees by closing deleted files."""
+    if (register := seccomp.CLOSED_FD_REGISTERS.get(registers[ORIG_RAX])) is not None:
+        return _measure_deleted_file(f"/proc/{pid}/fd/{registers[register] & 0xFFFF_FFFF}")
+    return measure_deleted_files(pid) if registers[ORIG_RAX] in seccomp.CLOSING_CALLS else 0
 
 
-def may_hold_deleted_file(pid: int) -> bool:
+def measure_deleted_files(pid: int) -> int:
+    """Return the bytes of the deleted files that pid has open for writing, or sys.maxsize if they are unknown."""
     with suppress(OSError), os.scandir(f"/proc/{pid}/fd") as entries:
         paths = [entry.path for entry in islice(entries, _MAX_EXAMINED_FD_COUNT)]
-        return len(paths) == _MAX_EXAMINED_FD_COUNT or any(map(_writes_deleted_file, paths))
-    return True
+        if len(paths) < _MAX_EXAMINED_FD_COUNT:
+            return sum(map(_measure_deleted_file, paths))
+    return sys.maxsize
 
 
-def _writes_deleted_file(fd_path: str) -> bool:
+def _measure_deleted_file(fd_path: str) -> int:
+    """Return 0 unless fd_path is a writable descriptor of a deleted file."""
     with suppress(FileNotFoundError):
         target = os.readlink(fd_path)
         is_deleted = (target.endswith(" (deleted)") and not target.startswith("/memfd:")) or "/.nfs" in target
-        return is_deleted and bool(os.lstat(fd_path).st_mode & stat.S_IWUSR)
-    return False
+        if is_deleted and os.lstat(fd_path).st_mode & stat.S_IWUSR:
+            with suppress(OSError):
+                status = os.stat(fd_path)
+                return max(status.st_size, status.st_blocks * _STAT_BLOCK_BYTES) + _METADATA_BYTES
+            return sys.maxsize
+    return 0
 
 
 def _may_write(registers: list[int]) -> bool:
