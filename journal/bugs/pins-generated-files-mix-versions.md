@@ -42,14 +42,14 @@ none of the five cases returns. With real formats of pdfTeX on four hosts, a new
 | Trap | Answer |
 | --- | --- |
 | All hosts change, and two that have not yet run the step agree with each other. | Every connected worker is asked and pinned at the file's first use. |
-| An operator then installs TeX on an idle host, or repairs its version. | An answer pins neither an absence nor the file of a worker that differs in another tool. |
+| An operator then installs TeX on an idle host, or repairs its version. | A worker is not pinned while it differs in another tool of the commands that use these files. [A wider exemption mixed versions](generated-file-mixes-after-fleet-update.md). |
 | Any package update rewrites `/var/lib/dpkg/status`, and root's programs fill font caches. | Those stay unpinned. The programs and fonts that a command opens are pinned. |
 | Ballots required every file that an execution had found, but no longer asked for these. | The first version therefore gave no verdict. Ballots now leave them out. |
 
 A reused result needs a worker that still has its generated files, and passes none of these pins on.
 
 The cost: an update that regenerates a used format or `ls-R` on all hosts stops the job until `retry --accept-changed-mounts`, even if only dates have changed. So does reinstalling the hosts under their old worker names.
-Each used file takes one pin per worker. Times were not measured.
+Each used file takes one pin per worker, which [at first overflowed backups](worker-pins-overflow-backup.md). Times were not measured.
 
 ## What remains
 

@@ -6,7 +6,7 @@
 
 **Cause.** The pins covered less than the calls return. A listing's version had the names but not their types, which `find` takes from the listing. A dangling link counted as absent. A path in `/proc` or `/dev` was discarded, although it can lead back to the host's files.
 
-**Fix.** A listing's version covers the types, and a dangling link's covers its target. A path below a process's `cwd`, `root` or `fd/N` is resolved from that directory. One that the tracer may not enter is skipped: programs test `/proc/1/root`, and that must not make a trace incomplete. Nothing else was tried.
+**Fix.** A listing's version covers the types, and a dangling link's target is pinned. A path below a process's `cwd`, `root` or `fd/N` is resolved from that directory. One that the tracer may not enter is skipped: programs test `/proc/1/root`, and that must not make a trace incomplete. The first version [excluded harmless hosts](stale-link-on-path-excludes-hosts.md) and [missed changes during a task](link-or-type-change-during-task.md).
 
 The same check saw `ls -t` differ. Times stay unpinned, as in mounts, because equal installations differ in them.
 

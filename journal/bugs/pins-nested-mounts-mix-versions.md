@@ -6,7 +6,7 @@
 
 **Cause.** Each of the tasks' mounts had an independent ballot, and different hosts won them.
 
-**Fix.** Only workers that match the pins of the enclosing and the enclosed mounts vote. A ballot waits for the enclosing one, unless that is deadlocked. While one is open, workers are asked again for the others too, so that an upgrade in between shows.
+**Fix.** Only workers that match the pins of the enclosing and the enclosed mounts vote, [unless they lack the inner one](nested-mount-waits-forever.md). A ballot waits for the enclosing one, unless that is deadlocked. While one is open, workers are asked again for the others too, so that an upgrade in between shows.
 One ballot for both was rejected on paper: the inner mount's tasks would wait for hosts that only the outer one needs.
 
 Nesting is decided by the paths' text. Two mounts that overlap only through a link on the hosts still have independent ballots.

@@ -32,10 +32,7 @@ in two runs, and `cat | gzip -1` of 200 MB from 6 s to 9.6 s in one.
 The tracer at first also detached from a process that mounts or changes its root, whose programs then went unpinned. It now resolves their paths in that root, and
 finds the host's file through the two mount tables. With a filter, the other detached processes report their calls by notification.
 
-After a command had opened `/dev/fuse`, all paths were at first looked up only at its end, so a change in between was missed. Now `launcher/fuse_mounts.py` resolves each path name by name and
-stops before the command's own mounts; only those paths, and paths in `/proc`, are deferred. It takes a mount point from the `mount` call before that proceeds. The mount table alone was rejected on paper: a script that polls
-for its mount could make the supervisor enter it just after the test. So was a thread for each lookup, which would block for as long as the server does. Each call now also reads the mount table; that was not measured.
-A program inside such a mount is still read only at the end, and so is every program once a mount's target is given by a descriptor.
+After a command has opened `/dev/fuse`, all paths are looked up only at its end, so a change in between is missed. That stays open: [an attempt deadlocked](fuse-bind-mount-deadlocks.md).
 
 Without a filter nothing observes a detached process, nor any on a host that cannot trace. Such an execution reports every program that schedulers have asked its
 worker about for that job, so it is compared with the pins of earlier steps. A program that an unobserved process uses first stays unpinned, and a worker that starts

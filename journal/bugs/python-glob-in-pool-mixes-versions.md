@@ -19,7 +19,7 @@ An import of a sibling after `invalidate_caches()` passed for a glob. Equal call
 Python's versions. The wrong guess was its size: five offsets in six layouts cover 2.7 and 3.6 to 3.14. Neither symbols nor the version are needed. The thread's state is the pointer in a register or on the
 native stack whose target holds the thread's own id, and the right layout is the one that leads to objects whose types are named `code` and `str`.
 
-A listing is a search if its innermost frame is in the importer, `site` or `importlib.metadata`. So is one whose call stack also lists the standard library, which covers `pkgutil`, `pkg_resources`
+A listing is a search if its innermost frame is in the importer, `site` or `importlib.metadata`. So is one whose call stack also lists the standard library [other than in a walk](python-walk-is-taken-for-search.md), which covers `pkgutil`, `pkg_resources`
 and other loops over `sys.path` without naming them. Any other is pinned whole. Five searches and two globs were classified correctly on conda-forge's 2.7, 3.6, 3.8, 3.9, 3.10, 3.12, 3.13 and 3.14; the tests
 use the system's interpreter. MultiQC, cutadapt and `pip --version` pin no listing of a search directory.
 

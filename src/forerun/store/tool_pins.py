@@ -1,9 +1,11 @@
 """The records of each job's table of pins (journal/tool-pins.md). Performs no I/O.
 
 The pins of mounts lie in the job's Assignment. The others may be many, so they lie in the buckets of *pin sets*. A job
-adds to its own set. One from an earlier release has a set for each mount too, which it may share with other jobs.
+adds to its own two sets. One from an earlier release has a set for each mount too, which it may share with other jobs.
 """
 
+from collections import defaultdict
+from collections.abc import Collection
 from itertools import chain, islice
 
 from msgspec.structs import replace
@@ -12,11 +14,12 @@ from forerun.sink.records import MAX_PIN_SET_SIZE, Assignment, PinSet
 from forerun.store.ordering.table import RecordReader, Table, Transaction
 from forerun.store.tables import format_job_key
 from forerun.tools.installation import encode_page, fit_pages, is_installed, name_page
-from forerun.tools.names import INSTALLATION, PIN_KEY_BYTES, compute_pin_key, is_mount
+from forerun.tools.names import INSTALLATION, PIN_KEY_BYTES, compute_pin_key, is_generated, is_mount
 from forerun.tools.sets import count_packed_entries, pack_pins, unpack_pins
 
 _PIN_BUCKET_COUNT = 256  # A pin's bucket is the first byte of its key.
 _OWN_SET_NAME = ""
+_WORKER_SET_NAME = "workers"  # Each worker's pins of generated files. Their number grows with the cluster.
 _LOST = b"lost"  # The id of a set that a backup lacks. Also the version that it gives every tool, and no worker has.
 
 _JOB_PIN_SETS = Table("job-pin-sets", dict[str, bytes])  # By format_job_key: the id of each pin set.
@@ -32,8 +35,9 @@ class JobPins:
         self._transaction = transaction
         self._job_key = assignment.job.key
         self._buckets: dict[int, dict[bytes, bytes]] = {}
-        self._is_lost = _LOST in _get_set_ids(transaction, self._job_key).values()
-        self._added_pins: dict[bytes, bytes] = {}
+        self._set_ids = list(_get_set_ids(transaction, self._job_key).values())
+        self._is_lost = _LOST in self._set_ids
+        self._added_pins = defaultdict[str, dict[bytes, bytes]](dict)  # By the name of their set.
         self._page_index = 0  # No earlier page is free.
 
     def pin_versions(self, proposals: list[dict[str, bytes | None]]) -> dict[str, bytes]:
@@ -51,7 +55,8 @@ class JobPins:
                     continue
             for tool, version in versions.items():
                 self._add_pin(tool, version)
-        _add_pins(self._transaction, self._job_key, self._added_pins)
+        for set_name, pins in self._added_pins.items():
+            _add_pins(self._transaction, self._job_key, set_name, pins)
         return {tool: pin for tool in answered_tools if (pin := self._get_pin(tool)) is not None}
 
     def _append_page(self, tools: list[str]) -> None:
@@ -68,30 +73,39 @@ class JobPins:
             self.assignment = replace(self.assignment, mount_fingerprints=fingerprints | {tool: version})
         else:
             key = compute_pin_key(tool, fingerprints)
-            self._buckets[key[0]][key] = self._added_pins[key] = version
+            set_name = _WORKER_SET_NAME if is_generated(tool) else _OWN_SET_NAME
+            self._buckets[key[0]][key] = self._added_pins[set_name][key] = version
 
     def _get_pin(self, tool: str) -> bytes | None:
         if is_mount(tool):
             return self.assignment.mount_fingerprints.get(tool)
         if (key := compute_pin_key(tool, self.assignment.mount_fingerprints))[0] not in self._buckets:
-            self._buckets[key[0]] = _read_pins(self._transaction, self._job_key, key[0])
+            self._buckets[key[0]] = _read_pins(self._transaction, self._set_ids, key[0])
         return self._buckets[key[0]].get(key, _LOST if self._is_lost else None)
 
 
 def export_pin_sets(records: RecordReader, job_key: int) -> dict[str, PinSet]:
-    if not (set_ids := _get_set_ids(records, job_key)):
+    """The workers' pins take only the remaining room. A worker without them is pinned again, like a new one."""
+    if not (set_ids := dict(_get_set_ids(records, job_key))):
         return {}
-    buckets = (_read_pins(records, job_key, index).items() for index in range(_PIN_BUCKET_COUNT))
+    worker_set_id = set_ids.pop(_WORKER_SET_NAME, None)
     # Each page names at least one other pin.
-    pins = fit_pages(dict(islice(chain.from_iterable(buckets), 2 * MAX_PIN_SET_SIZE + 2)), MAX_PIN_SET_SIZE)
-    is_complete = count_packed_entries(pins.values()) <= MAX_PIN_SET_SIZE and _LOST not in set_ids.values()
-    return {_OWN_SET_NAME: PinSet(pack_pins(pins) if is_complete else None)}
+    pins = fit_pages(_read_first_pins(records, set_ids.values(), 2 * MAX_PIN_SET_SIZE + 2), MAX_PIN_SET_SIZE)
+    free_entry_count = MAX_PIN_SET_SIZE - count_packed_entries(pins.values())
+    if free_entry_count < 0 or _LOST in set_ids.values():
+        return {_OWN_SET_NAME: PinSet(None)}
+    pin_sets = {_OWN_SET_NAME: PinSet(pack_pins(pins))}
+    if worker_set_id:
+        pin_sets[_WORKER_SET_NAME] = PinSet(pack_pins(_read_first_pins(records, [worker_set_id], free_entry_count)))
+    return pin_sets
 
 
 def import_pin_sets(transaction: Transaction, job_key: int, pin_sets: dict[str, PinSet]) -> None:
     if any(each.pins is None for each in pin_sets.values()):
         transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), {_LOST.decode(): _LOST})
-    _add_pins(transaction, job_key, unpack_pins(each.pins for each in pin_sets.values()))
+    for name, pin_set in pin_sets.items():
+        set_name = name if name == _WORKER_SET_NAME else _OWN_SET_NAME
+        _add_pins(transaction, job_key, set_name, unpack_pins([pin_set.pins]))
 
 
 def delete_pin_sets(transaction: Transaction, job_key: int) -> None:
@@ -104,8 +118,8 @@ def delete_pin_sets(transaction: Transaction, job_key: int) -> None:
     transaction.delete_records(format_job_key(job_key), _JOB_PIN_SETS)
 
 
-def _add_pins(transaction: Transaction, job_key: int, pins: dict[bytes, bytes]) -> None:
-    set_id, buckets = job_key.to_bytes(PIN_KEY_BYTES), {}
+def _add_pins(transaction: Transaction, job_key: int, set_name: str, pins: dict[bytes, bytes]) -> None:
+    set_id, buckets = job_key.to_bytes(PIN_KEY_BYTES) + set_name.encode(), {}
     for key, version in pins.items():
         if (bucket_key := _format_bucket_key(set_id, key[0])) not in buckets:
             buckets[bucket_key] = transaction.get_record(_BUCKETS, bucket_key) or {}
@@ -113,12 +127,17 @@ def _add_pins(transaction: Transaction, job_key: int, pins: dict[bytes, bytes]) 
     for bucket_key, bucket in buckets.items():
         transaction.put_record(_BUCKETS, bucket_key, bucket)
     if pins:
-        set_ids = _get_set_ids(transaction, job_key) | {_OWN_SET_NAME: set_id}
+        set_ids = _get_set_ids(transaction, job_key) | {set_name: set_id}
         transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), set_ids)
 
 
-def _read_pins(records: RecordReader, job_key: int, index: int) -> dict[bytes, bytes]:
-    keys = (_format_bucket_key(set_id, index) for set_id in _get_set_ids(records, job_key).values())
+def _read_first_pins(records: RecordReader, set_ids: Collection[bytes], max_count: int) -> dict[bytes, bytes]:
+    buckets = (_read_pins(records, set_ids, index).items() for index in range(_PIN_BUCKET_COUNT))
+    return dict(islice(chain.from_iterable(buckets), max_count))
+
+
+def _read_pins(records: RecordReader, set_ids: Collection[bytes], index: int) -> dict[bytes, bytes]:
+    keys = (_format_bucket_key(set_id, index) for set_id in set_ids)
     entries = (entry for key in keys for entry in (records.get_record(_BUCKETS, key) or {}).items())
     return {key: version for key, version in entries if isinstance(version, bytes)}
 

@@ -10,15 +10,25 @@ import zlib
 from collections.abc import Iterable
 from itertools import count, takewhile
 
-from forerun.tools.names import DIRECTORY, FILE, LIBRARY_NAME, MODULE_NAME, VERSION_BYTES, compute_pin_key, is_generated
+from forerun.tools.names import (
+    DIRECTORY,
+    FILE,
+    LIBRARY_NAME,
+    LINK,
+    MODULE_NAME,
+    VERSION_BYTES,
+    compute_pin_key,
+    is_generated,
+)
 from forerun.tools.sets import count_packed_entries
 
+_INSTALLED_KINDS = (FILE, LINK, DIRECTORY, MODULE_NAME, LIBRARY_NAME)
 _LOST_NAMES = "list of the job's pinned files"  # No worker has this tool.
 
 
 def is_installed(tool: str) -> bool:
     """Return whether INSTALLATION determines the version of tool, and its pin applies to the whole job."""
-    return tool.startswith((FILE, DIRECTORY, MODULE_NAME, LIBRARY_NAME)) and "\0" not in tool and not is_generated(tool)
+    return tool.startswith(_INSTALLED_KINDS) and "\0" not in tool and not is_generated(tool)
 
 
 def name_page(index: int) -> str:

@@ -17,13 +17,14 @@ LARGE_FILE = "mounted file "
 
 # Each of these precedes a quoted path, or name, on the host.
 FILE = "file "  # What the path leads to. It may be a directory, or nothing.
+LINK = "dangling link "  # Its target. Only for calls that do not follow it; to the others, the FILE is absent.
 DIRECTORY = "listing of "  # The names in a directory.
 SEARCH_DIRECTORY = "modules in "  # The names that Python can import from a directory. See modules.py.
 MODULE_NAME = "module "  # The entries of such a directory that have the base name and any suffix.
 LIBRARY_NAME = "location of "  # The path that ld.so.cache gives for a library's name.
 PROGRAM_DIRECTORY = "content of "  # The files in a directory on the PATH of an unconfined command.
 PROGRAM_FILE = "program file "  # Like FILE, for a program or a library of such a command, anywhere on the host.
-HOST_KINDS = (FILE, DIRECTORY, SEARCH_DIRECTORY, MODULE_NAME, LIBRARY_NAME, PROGRAM_DIRECTORY, PROGRAM_FILE)
+HOST_KINDS = (FILE, LINK, DIRECTORY, SEARCH_DIRECTORY, MODULE_NAME, LIBRARY_NAME, PROGRAM_DIRECTORY, PROGRAM_FILE)
 
 INSTALLATION = "installation in /usr and /etc"  # The host's fingerprint, for an execution without a complete trace.
 # Those two ways to pin a host cannot be compared, so a job uses either the workers that trace or the others.

@@ -95,3 +95,16 @@ def test_only_a_glob_pins_the_listing_of_site_packages(worker, system_root, code
 def test_import_from_a_directory_that_a_script_adds_does_not_pin_the_listing(worker, system_root):
     code = "sys.path.append(os.path.dirname(__file__)); import sibling"
     assert not is_listing_pinned(worker, system_root, code, "python3 -BSI {script}")
+
+
+@pytest.mark.parametrize(
+    ("code", "filename"),
+    [
+        ("list(os.walk(root))", "os.py"),
+        ("import glob; glob.glob(root + '/*/*.bed')", "os.py"),
+        ("[os.listdir(root + each) for each in ('/bin', '/python3.11')]", "dist-packages/caller.py"),
+    ],
+)
+def test_walk_through_a_python_directory_pins_the_listing(worker, system_root, code, filename):
+    write_file(system_root / "python3.11" / filename)
+    assert is_listing_pinned(worker, system_root, f"import sibling; root = os.path.dirname(directory); {code}")

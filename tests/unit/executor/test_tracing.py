@@ -15,6 +15,7 @@ from forerun.tools.names import (
     FILE,
     INSTALLATION,
     LIBRARY_NAME,
+    LINK,
     MODULE_NAME,
     PROGRAM_DIRECTORY,
     PROGRAM_FILE,
@@ -122,7 +123,7 @@ def test_new_cache_of_the_loader_replaces_the_result_only_if_it_moves_a_used_lib
 
     install_library("b/libm.so.6")
     identities = {path: read_identity(path) for path in (cache, f"{tmp_path}/b/libm.so.6")}
-    reader = used_files.TraceReader(Trace(identities, {}, *[set()] * 5, True), [str(tmp_path)], [], [], 0)
+    reader = used_files.TraceReader(Trace(identities, {}, *[set()] * 5, True, {}, {}), [str(tmp_path)], [], [], 0)
     tools = reader.read_tools()
     install_library("a/libc.so.6")
     assert reader.read_tools() == tools
@@ -166,7 +167,24 @@ def test_target_of_a_dangling_link_is_reported(worker, system_root):
     (link := system_root / "current").symlink_to("release-1")
     before = read_tools(worker, command := f"readlink {link}")
     replace_link(link, "release-2")
-    assert list_conflicts(before, read_tools(worker, command)) == [f"{FILE}{link}"]
+    assert list_conflicts(before, read_tools(worker, command)) == [f"{LINK}{link}"]
+    link.unlink()
+    assert list_conflicts(before, read_tools(worker, f"{command} || true")) == [f"{LINK}{link}"]
+
+
+def test_dangling_link_that_a_path_search_skips_is_no_difference(worker, system_root):
+    before = read_tools(worker, command := f"PATH={system_root}:$PATH; cat /dev/null")
+    (system_root / "cat").symlink_to("/removed/cat")
+    assert read_tools(worker, command).versions == before.versions
+
+
+@pytest.mark.parametrize(("command", "name"), [("readlink {}/current", "current"), ("find {} -type f", "a.bed")])
+def test_change_of_a_link_target_or_an_entry_type_replaces_the_result(harness, worker, system_root, command, name):
+    write_file((directory := system_root / "panels") / "a.bed")
+    (directory / "current").symlink_to("release-1")
+    request = create_command(f"{command.format(directory)} > out; {WAIT_FOR_TEST}")
+    error = run_during_change(harness, worker, request, lambda: replace_link(directory / name, "release-2")).exception()
+    assert "changed while the task ran" in str(error)
 
 
 def test_refused_lookup_in_the_root_of_another_process_leaves_the_trace_complete(worker):
@@ -251,7 +269,7 @@ def test_entry_that_a_mount_ignores_is_not_pinned_as_an_installed_file(worker, s
 
 def test_listing_of_the_configuration_is_changed_only_by_its_visible_names(worker):
     def read_trace(names):  # It starts before the last change of /etc.
-        trace = Trace({}, {"/etc": names}, *[set()] * 5, True)
+        trace = Trace({}, {"/etc": names}, *[set()] * 5, True, {}, {})
         return used_files.TraceReader(trace, ["/etc"], [], [], started_ns=0).read_tools()[0]
 
     names = set(worker.read_stdout("ls -A /etc").split())

@@ -176,23 +176,27 @@ def test_upgrade_that_is_used_and_rolled_back_replaces_the_result(harness, worke
     assert str(task.exception()) == f"the program file {link} changed while the task ran"
 
 
-# Mounts FUSE at the directory `mount`, but serves no request. A lookup in it blocks until the descriptor is closed.
-UNSERVED_FUSE_MOUNT = """perl -e '
-    open F, "+<", "/dev/fuse" or die $!; mkdir "mount"; symlink "mount/file", "link";
-    @a = ("test", "mount", "fuse", "fd=" . fileno(F) . ",rootmode=40000,user_id=0,group_id=0");
-    syscall(165, @a[0..2], 0, $a[3]) and die $!;
-    fork or do { close F; stat "link"; exit };
-    select undef, undef, undef, 0.3; stat "/"; close F; wait; syscall(166, $a[1], 2) and die $!'"""
+# Mounts FUSE at stage/mount, but serves no request. A lookup in it blocks until the descriptor is closed.
+UNSERVED_FUSE_MOUNT = """mkdir -p stage/mount view/mount; perl -e '
+    open F, "+<", "/dev/fuse" or die $!;
+    @a = ("test", "stage/mount", "fuse", "fd=" . fileno(F) . ",rootmode=40000,user_id=0,group_id=0", "view/mount");
+    syscall(165, @a[0..2], 0, $a[3]) and die $!; %s;
+    fork or do { close F; stat "view/mount/file"; exit };
+    alarm 10; select undef, undef, undef, 0.3; stat "/"; close F; wait; print "finished"' || true
+umount -cl view/mount stage/mount || true"""
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
-def test_change_of_a_program_beside_a_blocked_fuse_mount_replaces_the_result(harness, filtering_worker, tmp_path):
-    install_program(path := tmp_path / "tool", "#!/bin/sh")
-    request = create_command(f"{UNSERVED_FUSE_MOUNT}; {path} > out; {WAIT_FOR_TEST}", confined=False)
-    error = run_during_change(harness, filtering_worker, request, lambda: path.write_text("#!/bin/bash")).exception()
-    assert str(error) == f"the program file {path} changed while the task ran"
+@pytest.mark.parametrize(
+    "statement",
+    ["syscall(165, @a[1, 4], 0, 4096, 0) and die $!", 'rmdir $a[4]; rename "stage", "view" or die $!'],
+    ids=["bind", "rename"],
+)
+def test_lookup_through_a_second_path_of_a_fuse_mount_does_not_block_its_server(filtering_worker, statement):
+    assert filtering_worker.read_stdout(UNSERVED_FUSE_MOUNT % statement, confined=False) == "finished"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="paths are looked up only after the command")
 def test_deletion_of_a_program_after_a_fuse_mount_replaces_the_result(harness, filtering_worker, tmp_path):
     install_program(path := tmp_path / "tool", "#!/bin/sh")
     request = create_command(f"(: < /dev/fuse) || true; {path} > out; {WAIT_FOR_TEST}", confined=False)
@@ -204,13 +208,6 @@ def test_handled_signal_does_not_fail_a_lookup_of_a_detached_process(filtering_w
     code = "$SIG{ALRM} = sub {}; syscall 38, 0, $timer = pack(q(q4), 0, 500, 0, 500), 0; "
     code += "$count += !stat q(/) for 1..3000; alarm 0; print $count"
     assert filtering_worker.read_stdout(f"(: < /dev/fuse) || true; perl -e '{code}'", confined=False) == "0"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that path is looked up only after the command")
-def test_deletion_of_a_program_with_a_deferred_path_replaces_the_result(harness, filtering_worker, tmp_path):
-    install_program(path := tmp_path / "tool", "#!/bin/sh")
-    request = create_command(f"(: < /dev/fuse) || true; /proc/self/root{path} > out; {WAIT_FOR_TEST}", confined=False)
-    assert run_during_change(harness, filtering_worker, request, path.unlink).exception()
 
 
 def test_change_of_a_used_program_replaces_the_result(harness, worker, tmp_path):

@@ -8,7 +8,7 @@ from forerun.store import commands, tool_pins
 from forerun.store.tables import format_job_key
 from forerun.tools.installation import decode_page, name_page
 from forerun.tools.modules import encode_module_names
-from forerun.tools.names import ABSENT, INSTALLATION, compute_pin_key, name_large_file
+from forerun.tools.names import ABSENT, INSTALLATION, compute_pin_key, name_large_file, name_pin
 from tests.unit.store.job_records import JobRecords
 
 FILE, TOOL, OTHER = name_large_file("/mount", b"/\xff"), "program /usr/bin/tool", "program /usr/bin/other"
@@ -59,6 +59,22 @@ def test_restored_job_has_its_pins_or_matches_no_version(monkeypatch, max_count)
     expected = programs if max_count == 3 else dict.fromkeys(programs, b"lost")
     assert pin_tools(other, restored, dict.fromkeys(programs, V2)) == expected
     assert (tool_pins.export_pin_sets(other.transaction, restored.key) == {"": PinSet(None)}) == (max_count == 2)
+
+
+@pytest.mark.parametrize("worker_count", [7, 30])
+def test_pins_of_workers_take_only_the_remaining_room_of_a_backup(monkeypatch, worker_count):
+    monkeypatch.setattr(tool_pins, "MAX_PIN_SET_SIZE", 10)
+    job = create_pinned_job(records := JobRecords())
+    tools = [name_pin("file /var/lib/texmf/ls-R", f"worker-{index}") for index in range(worker_count)]
+    pin_tools(records, job, dict.fromkeys(tools, V1))
+    for _ in range(2):
+        pin_sets = tool_pins.export_pin_sets(records.transaction, job.key)
+        job = (records := JobRecords()).create_job("first", pin_sets)
+        assert pin_tools(records, job, {TOOL: V2}) == {TOOL: V1}
+        assert list(pin_tools(records, job, dict.fromkeys(tools)).values()) == [V1] * 7
+        assert pin_tools(records, job, dict.fromkeys(tools, V1)) == dict.fromkeys(tools, V1)
+    delete_job(records, job)
+    assert list_pin_records(records) == []
 
 
 def test_restored_job_has_the_module_names_of_a_step():

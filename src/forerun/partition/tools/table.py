@@ -82,7 +82,8 @@ class ToolTable:
         self.pin_version = self.eligibility_version = 0  # They grow when pins, or results of is_usable, change.
         self._ballots: dict[tuple[str, ...], _Ballot] = {}
         self._proposals: list[dict[str, bytes | None]] = []
-        self._proposed_worker_pins: set[str] = set()
+        self._proposed_worker_pins: dict[str, str] = {}  # The worker of each.
+        self._source_tools: set[str] = set()  # The host's other tools in the executions that used generated ones.
         self._nested_mounts = _map_nested_mounts(settings.task_mounts)
         self._page_count = 0  # See tools/installation.py.
         self._paged_tools: list[str] = []  # Those of the first _page_count pages.
@@ -99,9 +100,12 @@ class ToolTable:
                 self.mount_pins = self.mount_pins | mounts
                 self.eligibility_version += 1
             self._read_pages()
-            if any(tool in self.queried_tools or tool == INSTALLATION or is_generated(tool) for tool in new_tools):
+            if any(tool in self.queried_tools or tool == INSTALLATION for tool in new_tools):
                 self._ballots = {tools: each for tools, each in self._ballots.items() if self.list_unpinned(tools)}
                 self._compare_workers(self.workers.values())
+            else:
+                names = dict.fromkeys(filter(None, map(self._proposed_worker_pins.get, new_tools)))
+                self._compare_workers(filter(None, map(self.workers.get, names)))
 
     def _read_pages(self) -> None:
         while INSTALLATION not in self.pins and (page := self.pins.get(name_page(self._page_count))):
@@ -119,13 +123,19 @@ class ToolTable:
         return {tool: each for tool, each in unmatched.items() if pins.get(name_pin(tool, worker), each) != each}
 
     def pin_generated_tools(self, worker: str, versions: Mapping[str, bytes]) -> list[str]:
-        """Propose worker's own pins among versions, and have the other workers asked. Return the awaited pins."""
-        tools = list(filter(is_generated, self.list_unpinned(versions)))
-        self.queried_tools.update(dict.fromkeys(tools))
+        """Propose worker's own pins among an execution's versions, and have the others asked. Return awaited pins."""
+        if tools := list(filter(is_generated, self.list_unpinned(versions))):
+            self.queried_tools.update(dict.fromkeys(tools))
+            self._source_tools.update(
+                tool for tool in versions.keys() - tools if tool.startswith((*HOST_KINDS, INSTALLATION))
+            )
+        return self._propose_worker_pins(worker, tools, versions)
+
+    def _propose_worker_pins(self, worker: str, tools: Iterable[str], versions: Mapping[str, bytes]) -> list[str]:
         pins = {name_pin(tool, worker): versions[tool] for tool in tools}
         for pin in (unpinned := self.list_unpinned(pins)):
             if pin not in self._proposed_worker_pins:
-                self._proposed_worker_pins.add(pin)
+                self._proposed_worker_pins[pin] = worker
                 self.propose_pins({pin: pins[pin]})
         return unpinned
 
@@ -204,10 +214,13 @@ class ToolTable:
             votes: defaultdict[tuple[bytes, ...], dict[str, WorkerTools]] = defaultdict(dict)
             silent_domains, joint_tools = set(), self._list_joint_tools(tools)
             nested_mounts = self.list_nested_mounts(tools)
-            requirements = [*self.settings.mounts, *map(get_requirement, tools), *joint_tools, *nested_mounts]
+            requirements = [*self.settings.mounts, *map(get_requirement, tools), *joint_tools]
             if not undecided_tools.isdisjoint(nested_mounts):
                 continue
+            excluded_workers = set(self._list_nested_conflicts(tools, domains))
             for name, domain in domains.items():
+                if name in excluded_workers:
+                    continue
                 if (worker := self.workers.get(name)) is None or not worker.has_answered(tools, joint_tools):
                     silent_domains.add(domain)
                 elif all(map(worker.versions.get, ballot.present_tools)) and self._matches_pins(name, requirements):
@@ -227,6 +240,24 @@ class ToolTable:
                 self.settings.mounts
             ):  # Their ballot is the first, and decides who votes in the rest.
                 return
+
+    def _list_nested_conflicts(self, tools: Iterable[str], names: Collection[str]) -> Iterator[str]:
+        """Yield those of the workers in names whose vote on tools could pin a second version of an inner mount.
+
+        A missing or empty directory is no version. So an outer pin binds only if a worker with it has the inner mount.
+        """
+        for tool in tools:
+            for mount in filter(self.pins.get, self._nested_mounts.get(tool, ())):
+                inner_mount = max(tool, mount, key=normalize_mount)
+                holders = [
+                    name
+                    for name in names
+                    if name not in self.workers
+                    or self.workers[name].versions.get(inner_mount) not in (ABSENT, EMPTY_FINGERPRINT)
+                ]
+                differing_workers = [name for name in holders if not self._matches_pins(name, [mount])]
+                if mount == inner_mount or len(differing_workers) < len(holders):
+                    yield from differing_workers
 
     # Workers
 
@@ -264,9 +295,13 @@ class ToolTable:
         worker.joint_tools -= worker.joint_tools if INSTALLATION in changed_tools else changed_tools
         worker.joint_tools.update(versions if INSTALLATION in versions else ())
         worker.versions.update(versions)
+        had_source_tools = self._matches_pins(name, self._source_tools)
         self._compare_workers([worker])
-        if not worker.differing_tools:  # A later installation or repair of a tool may generate its files.
-            self.pin_generated_tools(name, {tool: version for tool, version in versions.items() if version})
+        if self._matches_pins(name, self._source_tools):  # Otherwise their installation or repair may generate files.
+            self._propose_worker_pins(name, filter(is_generated, self.list_unpinned(versions)), versions)
+            for tool in () if had_source_tools else filter(is_generated, worker.versions.keys() - versions.keys()):
+                if name_pin(tool, name) not in self._proposed_worker_pins:
+                    del worker.versions[tool]  # It predates the repair, so the worker is asked again.
 
     def set_outcome(self, name: str, domain: str, is_error: bool) -> None:
         if is_error or name in self.workers:

@@ -20,6 +20,7 @@ from forerun.tools.names import (
     DIRECTORY,
     FILE,
     LIBRARY_NAME,
+    LINK,
     MODULE_NAME,
     PROGRAM_DIRECTORY,
     PROGRAM_FILE,
@@ -30,7 +31,7 @@ from forerun.tools.names import (
 )
 from forerun.tools.sets import Program
 from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES
-from forerun.worker.command.launcher.path_recorder import Trace, holds_packages, read_identity
+from forerun.worker.command.launcher.path_recorder import Trace, holds_packages, read_entry_types, read_identity
 from forerun.worker.command.launcher.program_recorder import ProgramTrace
 from forerun.worker.host.programs import describe_program
 from forerun.worker.host.versions import (
@@ -84,6 +85,8 @@ class TraceReader:
             tools.update(name_host_tool(FILE, each) for each in (path, _PROCESSOR_VARIANT.sub("", path)))
             if is_inside(real_path, *self._roots) and self._trace.identities[path]:
                 tools.add(name_host_tool(FILE, real_path))
+            if path in self._trace.link_targets:
+                tools.add(name_host_tool(LINK, path))
             directory, name = os.path.split(path)
             if _LIBRARY_NAME.fullmatch(name) and _LOADER_CACHE in self._trace.identities:
                 tools.add(name_host_tool(LIBRARY_NAME, name))
@@ -100,7 +103,9 @@ class TraceReader:
         changed_paths = chain(
             self._trace.changed_paths & (files.keys() | directories.keys()),
             (path for path, real_path in files.items() if self._has_file_changed(path, real_path)),
+            filter(self._has_link_changed, files.keys() & self._trace.link_targets.keys()),
             filter(self._has_listing_changed, listed_directories),
+            filter(self._has_entry_type_changed, listed_directories & self._trace.entry_types.keys()),
         )
         if changed_path := min(changed_paths, default=""):
             raise build_change_error(name_host_tool(FILE, changed_path))
@@ -178,6 +183,18 @@ class TraceReader:
             is_visible = any(not is_inside(f"{path}/{name}", *self._replaced_paths) for name in entries)
             return is_visible and _was_changed(path, self._started_ns)  # Otherwise they are mount points.
         return self._trace.listings[path] != list_names(path)
+
+    def _has_link_changed(self, path: str) -> bool:
+        is_different = self._trace.link_targets[path] != (read_link(path) or "")
+        return is_different and self._was_directory_changed(os.path.dirname(path))
+
+    def _has_entry_type_changed(self, path: str) -> bool:
+        names = {name for name, _ in self._trace.entry_types[path].items() ^ read_entry_types(path).items()}
+        return bool(names and names & list_visible_names(path)) and self._was_directory_changed(path)
+
+    def _was_directory_changed(self, path: str) -> bool:
+        """If not, an entry that differs from the trace is one that the sandbox hides or replaces."""
+        return _was_changed(os.path.realpath(path), self._started_ns) or _was_lookup_changed(path, self._started_ns)
 
     def _check_missing_paths(self) -> None:
         """Refuse a command that has missed an installed file, a program or a library that its host has."""

@@ -13,7 +13,7 @@ from forerun.tools.generated import is_generated_path
 from forerun.tools.modules import encode_module_names, get_module_name
 from forerun.tools.names import ABSENT, VERSION_BYTES
 from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES, is_public
-from forerun.worker.command.launcher.path_recorder import read_identity
+from forerun.worker.command.launcher.path_recorder import read_entry_types, read_identity
 from forerun.worker.command.sandbox import list_host_roots
 from forerun.worker.host.programs import forget_cached_reads, hash_file, read_cached, run_program
 from forerun.worker.mounts.calls import report_progress
@@ -38,6 +38,8 @@ def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
     kind, path = names.split_host_tool(tool)
     if kind == names.FILE:
         return _read_visible_version(path, is_rehash)
+    if kind == names.LINK:
+        return _read_link_version(path)
     if kind == names.PROGRAM_FILE:
         return _read_file_version(path, is_rehash)
     if kind == names.LIBRARY_NAME:
@@ -52,15 +54,15 @@ def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
         return _hash_values(*((name, _read_file_version(f"{path}/{name}", is_rehash)) for name in files))
     entries = {name for name in list_visible_names(path) if not name.endswith(_GENERATED_SUFFIXES)}
     entries = {name for name in entries if not is_ignored_path(f"{path}/{name}", path)}  # path may be in a mount.
-    types = _read_entry_types(path)
+    types = read_entry_types(path)
     return _hash_values(path, *((name, types.get(name)) for name in sorted(entries))) if os.path.isdir(path) else ABSENT
 
 
-def _read_entry_types(directory: str) -> dict[str, tuple[bool, bool]]:
-    """A listing returns these too, so `find -type` names none of the entries in a system call."""
-    with suppress(NotADirectoryError, FileNotFoundError, PermissionError), os.scandir(directory) as entries:
-        return {each.name: (each.is_symlink(), each.is_dir(follow_symlinks=False)) for each in entries}
-    return {}
+def _read_link_version(path: str) -> bytes:
+    if os.path.exists(path) or not (target := read_link(path)):
+        return ABSENT
+    link = os.path.join(os.path.realpath(os.path.dirname(path)), os.path.basename(path))
+    return ABSENT if _is_hidden(link) else _hash_values(link, target)
 
 
 def list_visible_names(directory: str) -> set[str]:
@@ -95,10 +97,7 @@ def list_names(directory: str) -> set[str]:
 
 def _read_visible_version(path: str, is_rehash: bool) -> bytes:
     """Return the version of what a confined command finds at path. It has no privileges, and only a part of /etc."""
-    if not os.path.exists(path):  # lstat and readlink still find a dangling link.
-        link = os.path.join(os.path.realpath(os.path.dirname(path)), os.path.basename(path)) if read_link(path) else ""
-        return _hash_values(link, read_link(link)) if link and not _is_hidden(link) else ABSENT
-    if _is_hidden(real_path := os.path.realpath(path)):
+    if not os.path.exists(path) or _is_hidden(real_path := os.path.realpath(path)):
         return ABSENT
     if not (is_inside(real_path, *list_host_roots()) or all(map(is_generated_path, (path, real_path)))):
         return _hash_values(real_path)  # A mount or a generated file has its own version.

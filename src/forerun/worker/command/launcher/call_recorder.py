@@ -3,12 +3,11 @@
 import ctypes
 import os
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.fuse_mounts import FuseMounts
-from forerun.worker.command.launcher.path_recorder import PathRecorder, Trace, list_executed_files
+from forerun.worker.command.launcher.path_recorder import PathRecorder, Trace
 from forerun.worker.command.launcher.program_recorder import ProgramRecorder, ProgramTrace
 from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.remapped_paths import RemappedPaths, list_unconfined_paths
@@ -69,26 +68,18 @@ class CallRecorder:
                 if self._recorder.is_plugin_directory(os.path.normpath(path)):
                     self._scanned_directories.setdefault(pid, set()).add(os.path.normpath(path))
 
-    def record_or_defer_call(self, pid: int, registers: list[int], mounts: FuseMounts) -> None:
-        """Like record_call for an unconfined command, but a path in mounts is not looked up before build_trace."""
+    def defer_call(self, pid: int, registers: list[int]) -> None:
+        """Like record_call for an unconfined command, but its path is not looked up before build_trace."""
         recorder, number = self._program_recorder, registers[linux.ORIG_RAX] if linux.is_native_call(registers) else -1
-
-        def record_or_defer(paths: Iterable[str], method: Callable[..., None], *arguments: object) -> None:
-            if all(map(mounts.resolve_path, paths)):
-                method(*arguments)
-            else:
-                self._deferred_calls.add((method, arguments))
-
-        mounts.record_call(pid, number, registers)
         if number in NAMING_CALLS:
-            record_or_defer([path := _read_new_name(pid, registers)], recorder.record_new_name, path)
+            self._deferred_calls.add((recorder.record_new_name, (_read_new_name(pid, registers),)))
         elif number in seccomp.PATH_CALLS:
             fd = registers[linux.RDI] if seccomp.PATH_CALLS[number][0] else None
             path = linux.read_absolute_path(pid, fd, registers[linux.RDI if fd is None else linux.RSI])
-            if number in seccomp.EXECUTING_CALLS:  # The iterator yields each file before it reads its interpreter.
-                record_or_defer(list_executed_files(path), recorder.record_program, path)
+            if number in seccomp.EXECUTING_CALLS:
+                self._deferred_calls.add((recorder.record_program, (path,)))
             else:
-                record_or_defer([path], recorder.record_lookup, path, _read_open_flags(pid, registers))
+                self._deferred_calls.add((recorder.record_lookup, (path, _read_open_flags(pid, registers))))
 
     def _record_path_call(self, pid: int, fd: int, registers: list[int]) -> None:
         has_directory, flags_register, follows_link = seccomp.PATH_CALLS[number := registers[linux.ORIG_RAX]]
@@ -97,15 +88,16 @@ class CallRecorder:
         directory = f"/proc/{pid}/fd/{fd}" if has_directory and fd >= 0 else f"/proc/{pid}/cwd"
         self._last_paths[pid] = argument
         flags = 0 if flags_register is None else registers[flags_register]
+        follows_link = follows_link and not flags & _AT_SYMLINK_NOFOLLOW
         for path in self._list_host_paths(pid, directory, argument):
             if number in seccomp.EXECUTING_CALLS:
                 (self._recorder if self._is_confined else self._program_recorder).record_program(path)
             elif self._is_confined:
                 is_read = _read_open_flags(pid, registers) is not None
                 is_scan = self._track_scan(pid, path) and not is_read
-                self._recorder.record_path(
-                    path, follows_link and not (is_scan or flags & _AT_SYMLINK_NOFOLLOW), is_read
-                )
+                self._recorder.record_path(path, follows_link and not is_scan, is_read)
+                if not follows_link:
+                    self._recorder.record_link(path)
             else:
                 self._program_recorder.record_lookup(path, _read_open_flags(pid, registers))
 

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
+from forerun.images.paths import read_link
 from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.protocol import TEMPORARY_DIRECTORIES
 from forerun.worker.command.launcher.python_listings import STANDARD_LIBRARY, PythonListings
@@ -33,6 +34,9 @@ class Trace(NamedTuple):
     programs: set[str]  # The executed files, also outside the roots.
     missing_paths: set[str]  # Those that were never found, also outside the roots.
     is_complete: bool  # False if the command may have used more.
+    # For the absent paths of identities that a call such as lstat has named: a dangling link's target, or "".
+    link_targets: dict[str, str]
+    entry_types: dict[str, dict[str, int]]  # For each of listings: read_entry_types.
 
 
 class PathRecorder:
@@ -41,7 +45,7 @@ class PathRecorder:
     def __init__(self, roots: tuple[str, ...]) -> None:
         self._prefixes = tuple(f"{root}/" for root in roots)
         self._final_directories = {*roots, *_KERNEL_DIRECTORIES}
-        self._trace = Trace({}, {}, set(), set(), set(), set(), set(), True)
+        self._trace = Trace({}, {}, set(), set(), set(), set(), set(), True, {}, {})
         self._listing_times: dict[str, int] = {}
         self._python_listings = PythonListings()
 
@@ -77,6 +81,14 @@ class PathRecorder:
         if is_recorded and trace.identities.setdefault(path, identity) != identity:
             trace.changed_paths.add(path)
 
+    def record_link(self, path: str) -> None:
+        """Call this after record_path if the call does not follow a link at path, and so finds a dangling one."""
+        trace, path = self._trace, self._resolve_path(path)
+        if trace.identities.get(path) == ():
+            target = read_link(path) or ""
+            if trace.link_targets.setdefault(path, target) != target:
+                trace.changed_paths.add(path)
+
     def record_program(self, path: str) -> None:
         """Also record the `#!` interpreters, which the kernel opens without a system call."""
         trace = self._trace
@@ -98,6 +110,8 @@ class PathRecorder:
                 self._listing_times[path], names = mtime_ns, set(os.listdir(path)) - {"__pycache__"}
                 if trace.listings.setdefault(path, names) != names:
                     trace.changed_paths.add(path)
+                if trace.entry_types.setdefault(path, types := read_entry_types(path)) != types:
+                    trace.changed_paths.add(path)
             if self._python_listings.record_listing(pid, path):
                 trace.import_directories.add(path)
 
@@ -111,7 +125,8 @@ class PathRecorder:
     def _has_room(self, path: str, limit: int) -> bool:
         trace = self._trace
         is_known = path in trace.identities or path in trace.listings
-        if not (has_room := is_known or len(trace.identities) + len(trace.listings) < limit):
+        path_count = len(trace.identities) + len(trace.listings) + len(trace.link_targets)
+        if not (has_room := is_known or path_count < limit):
             self.mark_incomplete()
         return has_room
 
@@ -171,6 +186,17 @@ def read_identity(path: str) -> tuple[int, ...]:
     if not stat.S_ISREG(status.st_mode):
         return (stat.S_IFMT(status.st_mode),)
     return stat.S_IFREG, status.st_size, status.st_mtime_ns, status.st_ino, status.st_ctime_ns
+
+
+def read_entry_types(directory: str) -> dict[str, int]:
+    """Return the types of the links and subdirectories. `find -type` takes them from the listing, without a lookup."""
+    with suppress(NotADirectoryError, FileNotFoundError, PermissionError), os.scandir(directory) as entries:
+        return {
+            each.name: stat.S_IFLNK if each.is_symlink() else stat.S_IFDIR
+            for each in entries
+            if each.name != "__pycache__" and (each.is_symlink() or each.is_dir())
+        }
+    return {}
 
 
 def normalize_path(path: str) -> str:

@@ -1,5 +1,6 @@
 """Classifies directory listings as Python's searches for modules or as globs, by the code that makes them."""
 
+import os
 import re
 from collections import defaultdict
 
@@ -30,9 +31,22 @@ class PythonListings:
 
     def pop_globbed_directories(self, pid: int) -> list[str]:
         """A call stack that also lists the standard library searches sys.path, as pkgutil and pkg_resources do."""
+        directories = self._directories.pop(pid, {})
+        listings = {(addresses[0], path) for addresses, paths in directories.items() if addresses for path in paths}
+
+        def is_search(code_address: int, paths: set[str]) -> bool:
+            """A walk or a glob finds the standard library in its parent, which the same function has listed."""
+            libraries = filter(_is_standard_library, paths)
+            return any((code_address, os.path.dirname(each)) not in listings for each in libraries)
+
         return [
             path
-            for code_addresses, paths in self._directories.pop(pid, {}).items()
-            if not (code_addresses and any(map(STANDARD_LIBRARY.search, paths)))
+            for code_addresses, paths in directories.items()
+            if not (code_addresses and is_search(code_addresses[0], paths))
             for path in paths
         ]
+
+
+def _is_standard_library(path: str) -> bool:
+    """CPython also recognizes it by the module os. Debian's /usr/local/lib/python3.N has only the name."""
+    return bool(STANDARD_LIBRARY.search(path)) and any(os.path.exists(f"{path}/os.{each}") for each in ("py", "pyc"))

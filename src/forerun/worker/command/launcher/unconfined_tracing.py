@@ -16,7 +16,6 @@ from forerun.worker.command.launcher.call_conventions import postpone_call
 from forerun.worker.command.launcher.call_recorder import NAMING_CALLS, convert_i386_call
 from forerun.worker.command.launcher.detached_calls import DetachedCalls, can_filter_calls
 from forerun.worker.command.launcher.disk_space import SPACE_ERRORS, DiskMonitor
-from forerun.worker.command.launcher.fuse_mounts import FuseMounts
 from forerun.worker.command.launcher.interruptions import PTRACE_INTERRUPT
 from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
 from forerun.worker.command.launcher.path_recorder import Trace
@@ -56,7 +55,7 @@ class UnconfinedTracer(Tracer):
         self._events: dict[int, int] = {}  # By thread, that of its last stop.
         self._undetachable_threads: set[int] = set()
         self._has_detached = False
-        self._fuse_mounts: FuseMounts | None = None  # Set once the command may mount. Every thread is then detached.
+        self._is_abandoned = False  # A lookup of the tracer would deadlock in a FUSE filesystem that a tracee serves.
         # By thread to detach at its next stop: the thread that stays stopped until then.
         self._detaching_threads: dict[int, int] = {}
 
@@ -127,7 +126,7 @@ class UnconfinedTracer(Tracer):
             super()._resume_thread(pid, _SYSCALL if needs_stop else request, delivered_signal)
 
     def _must_detach(self, pid: int) -> bool:
-        return bool(self._fuse_mounts or pid in self._detaching_threads) and pid not in self._undetachable_threads
+        return (self._is_abandoned or pid in self._detaching_threads) and pid not in self._undetachable_threads
 
     def _prepare_detachment(self, pid: int) -> bool:
         """Return whether pid can run untraced now. Otherwise it will trap, if that helps."""
@@ -150,7 +149,7 @@ class UnconfinedTracer(Tracer):
             self._resume_thread(waiter, _CONTINUE, 0)
 
     def _enter_call(self, pid: int, registers: list[int]) -> None:
-        if self._fuse_mounts or self._must_detach(pid):
+        if self._is_abandoned or self._must_detach(pid):
             return
         call = registers if linux.is_native_call(registers) else convert_i386_call(registers)
         if (number := call[ORIG_RAX]) == seccomp.PTRACE and call[RDI] == _TRACEME:
@@ -169,8 +168,8 @@ class UnconfinedTracer(Tracer):
                 self._detach_threads([pid], pid)
 
     def _record_detached_call(self, pid: int, registers: list[int]) -> None:
-        if self._fuse_mounts:
-            self._recorder.record_or_defer_call(pid, registers, self._fuse_mounts)
+        if self._is_abandoned:
+            self._recorder.defer_call(pid, registers)
         else:
             self._record_call(pid, registers)
 
@@ -184,8 +183,7 @@ class UnconfinedTracer(Tracer):
         path, is_execution = "", (number := call[ORIG_RAX]) in seccomp.EXECUTING_CALLS
         if is_execution or number in seccomp.OPEN_FLAGS_REGISTERS:
             fd, address = (call[RDI], call[RSI]) if seccomp.PATH_CALLS[number][0] else (None, call[RDI])
-            if _FUSE_PATH.search(path := linux.read_absolute_path(pid, fd, address)):
-                self._fuse_mounts = FuseMounts()
+            self._is_abandoned = bool(_FUSE_PATH.search(path := linux.read_absolute_path(pid, fd, address)))
         if is_execution and self._forbids_privileges:
             self._needs_privileges |= grants_privileges(f"/proc/{pid}/root{path}")
         if number in _RECORDED_CALLS:
