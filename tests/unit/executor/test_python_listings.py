@@ -108,3 +108,13 @@ def test_import_from_a_directory_that_a_script_adds_does_not_pin_the_listing(wor
 def test_walk_through_a_python_directory_pins_the_listing(worker, system_root, code, filename):
     write_file(system_root / "python3.11" / filename)
     assert is_listing_pinned(worker, system_root, f"import sibling; root = os.path.dirname(directory); {code}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its call stack counts as a loop over sys.path")
+def test_walk_that_starts_at_the_standard_library_pins_the_listing(worker, system_root):
+    write_file((library := system_root / "python3.11") / "os.py")
+    write_file(library / "site-packages/a.bed")
+    # Iterative, like os.walk since Python 3.12.
+    code = f"paths = ['{library}']\nfor path in paths: paths += filter(os.path.isdir, os.scandir(path))"
+    versions = read_tools(worker, f'python3 -BS -c "import os; {code}"').versions
+    assert f"{DIRECTORY}{library}/site-packages" in versions

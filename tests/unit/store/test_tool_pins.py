@@ -77,6 +77,15 @@ def test_pins_of_workers_take_only_the_remaining_room_of_a_backup(monkeypatch, w
     assert list_pin_records(records) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup omits the workers' pins that do not fit")
+def test_restored_job_refuses_a_changed_generated_file_whose_pin_did_not_fit(monkeypatch):
+    monkeypatch.setattr(tool_pins, "MAX_PIN_SET_SIZE", 3)
+    job = create_pinned_job(records := JobRecords())
+    pin_tools(records, job, {(tool := name_pin("file /var/lib/texmf/ls-R", "worker")): V1})
+    job = (other := JobRecords()).create_job("first", tool_pins.export_pin_sets(records.transaction, job.key))
+    assert pin_tools(other, job, {tool: V2}) != {tool: V2}
+
+
 def test_restored_job_has_the_module_names_of_a_step():
     pins = PINS | {"modules in /usr/lib": encode_module_names(f"module{index}" for index in range(100))}
     pin_tools(records := JobRecords(), job := records.create_job("first"), pins)
