@@ -8,3 +8,7 @@ A model-run check of the clients found this. A row that started with `#I/T`, `#N
 So is a section that Illumina does not define if its first row resembles a sample. Rejected on paper: refusing every unknown section, because laboratories append their own, such as `[Contact]`.
 
 **Test.** `test_row_that_would_be_doubled_dropped_or_swapped_is_refused` in `tests/unit/job/test_sample_sheet.py`. The cost was not measured.
+
+**The form also matched comments.** A later model-run check found that a row commented out as `#P2?` or `#FAILED!` was read as a sample if the sample column was not the first.
+No form tells `#T/N` from `#N/B`, so such a row is now refused. Only the seven standard English errors remain data.
+The test is `test_row_that_may_be_a_comment_or_start_with_an_error_is_refused`.

@@ -514,7 +514,7 @@ def test_row_that_would_be_doubled_dropped_or_swapped_is_refused(read_sheet, tex
     [
         "sample,lane,fastq\nA,1,a.fq\nA,2,a.fq\nB,1,b.fq\nB,01,c.fq\nB,10,b.fq\n",
         "sample,type\nA,control\n#C,sample\nB,control\n",
-        "ward;sample\nW1;A\n#N/B;B\n",
+        "ward;sample\nW1;A\n#N/A;B\n# FAILED!;C\n",
         "sample,x\nA,1\n########,\n########\nB,2\n",
         "#sample,x,y\nA,1,2\n#sample,x,y\n# the next sample, B, is new\nB,3,4\n",
         "[Data]\nsample,index\nA,AC\nB,GT\n\n[Contact]\nSample_Project,Email\nStudy_1,ann@lab.example\n",
@@ -522,3 +522,10 @@ def test_row_that_would_be_doubled_dropped_or_swapped_is_refused(read_sheet, tex
 )
 def test_similar_rows_with_one_reading_are_accepted(read_sheet, text):
     assert [sample.id for sample in read_sheet(text)] == ["A", "B"]
+
+
+@pytest.mark.parametrize("margin", ["", ","])
+@pytest.mark.parametrize("cell", ["#P2?", "#FAILED!", "#T/N", "#N/B", "#NV"])
+def test_row_that_may_be_a_comment_or_start_with_an_error_is_refused(read_sheet, margin, cell):
+    with pytest.raises(InvalidInputError, match=r"line 3: .* comment or a spreadsheet error"):
+        read_sheet(f"{margin}patient,sample\n{margin}P1,A\n{margin}{cell},B\n")

@@ -5,7 +5,7 @@ from itertools import pairwise, product
 
 from forerun.job.format.schema import LineError, quote_value
 from forerun.job.samples.resemblance import ColumnProfiles, describe_shape
-from forerun.job.samples.rows import Row, is_settings_section, normalize_column
+from forerun.job.samples.rows import STANDARD_FORMULA_ERRORS, Row, is_settings_section, normalize_column
 
 _is_table_caption = re.compile(r"sample(s|_?sheet|_?list)|data|details|values|[\W_]+").fullmatch
 _list_title_separators = re.compile(r"[\s:=/]").findall
@@ -67,6 +67,20 @@ def check_hidden_numbers(body: list[Row], data_rows: list[Row]) -> None:
         if re.fullmatch("#{5,}", row.cells[0]) and len(row.cells) >= min_cell_count and re.search(r"\w", row.cells[-1]):
             reason = f"cannot tell whether {quote_value(row.cells[0])} starts a comment or its column was too narrow"
             raise LineError(row.line_number, f"{reason}; restore the value, or write '#' to skip the row")
+
+
+def check_error_comments(data_rows: list[Row], first_index: int) -> None:
+    """Refuse a row that starts with "#P2?" or "#N/B": a comment and a translated error have the same form.
+
+    first_index is that of the table's first column.
+    """
+    for row in data_rows:
+        for cell in row.cells[: first_index + 1]:
+            if cell.startswith("#") and cell not in STANDARD_FORMULA_ERRORS:
+                reason = f"cannot tell whether {quote_value(cell)} is a comment or a spreadsheet error"
+                raise LineError(
+                    row.line_number, f"{reason}; add a space after '#' to skip the row, or correct the cell"
+                )
 
 
 def check_numbered_comments(body: list[Row], data_rows: list[Row]) -> None:

@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
 
+STANDARD_FORMULA_ERRORS = frozenset({"#NULL!", "#DIV/0!", "#VALUE!", "#REF!", "#NAME?", "#NUM!", "#N/A"})
+
 _match_formula_error = re.compile(r"#([^\W\d]/[^\W\d]|NV|YOK|HIÁNYZIK|NENÍ_K_DISPOZICI|[¡¿]?[\w/.]+[!?])").fullmatch
 _match_section = re.compile(r"\[(.+)\]").fullmatch
 is_settings_section = re.compile(r"header|reads|manifests|\w*settings").fullmatch

@@ -9,6 +9,7 @@ from forerun.job.format.schema import LineError, quote_value
 from forerun.job.samples.row_checks import (
     check_alignment,
     check_commas,
+    check_error_comments,
     check_hidden_numbers,
     check_later_sections,
     check_lone_ids,
@@ -57,6 +58,7 @@ def read_table(text: str, sample_column: str, known_columns: Collection[str]) ->
                 row.line_number, f"{reason}; quote a cell that contains {delimiter!r}, or remove a {delimiter!r}"
             )
     check_numbered_comments(body, data_rows)
+    check_error_comments(data_rows, first_index)
     if data_rows:
         sample_index = header.column_names.index(sample_column)
         check_rows_above_header(rows[:header_index], header, sample_index, data_rows)
