@@ -11,3 +11,7 @@ Two uncompressed files of unknown formats are still linked, as miniwdl also puts
 **Cost.** A call that loses a link has another script, so its earlier result is not reused. The time was not measured.
 
 **Test.** `test_only_its_own_indexes_are_linked_beside_a_data_file` in `tests/wdl/test_task_outputs.py`.
+
+**The fix dropped the dictionary of `hg38.fna`**, as a later model-run check found. Only listed formats could own a stem, so `hg38.bed` in another directory took it.
+A file of any format now attracts the indexes that extend its name or stem; the list only decides which files are never linked, and where else their indexes are not.
+Adding `.fna` would have left the next suffix broken. The same test has the cases.

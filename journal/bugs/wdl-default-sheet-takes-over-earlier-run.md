@@ -14,3 +14,7 @@ Rejected on paper: evaluating the defaults in advance, which misses computed pat
 other results but exports them again.
 
 **Test.** `test_other_sheet_that_the_workflow_names_starts_a_new_run` and `test_other_staged_file_with_a_computed_path_starts_a_new_run` in `tests/wdl/test_continuation.py`.
+
+**Open: a staged directory with a growing log** starts a new run at each invocation, and an interrupted job on a cluster runs on to its end. A model-run check suspected this. The log cannot be told from a new sheet,
+and cancelling the previous night's job is worse than a redundant job, so the rule stays. `test_growing_log_in_a_staged_directory_leaves_one_job_running` is the expected failure.
+An attempt to omit the runs' own files, for a directory that contains `--dir`, was dropped: such a directory changes during the submission, which is refused, or whose job fails at once with `--in-place`.

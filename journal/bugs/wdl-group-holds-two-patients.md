@@ -17,3 +17,7 @@ split a sample that passes through two scatters.
 which exports already treat as generic, is now shared only if both arrays derive from a common node or have the same text. Rejected on paper: requiring that for every name.
 A second input that lists the samples to check would split each sample, which would be released without its check. Chromosomes that are read from a sample's own output
 have a common node, and still share. The test is `test_number_shares_a_group_only_if_both_scatters_have_one_source`, and its last case is the expected failure.
+
+**That split numbered samples**, as the next model-run check suspected: with a second input that lists the samples to check, `1` was released although `1+2` failed. So was any sample whose check lay in
+a subworkflow's own scatter. No rule tells a sample from a chromosome, so the groups keep separate exports, and each counts as incomplete until the other has succeeded. That costs a further job, which only reuses
+results, and such groups are released no earlier; not measured. The test is `test_groups_of_equal_items_wait_for_each_other`.

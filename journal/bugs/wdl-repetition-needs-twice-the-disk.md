@@ -11,3 +11,9 @@ which would make an archived file newer than its index, and an edit of one copy 
 **Cost.** A repetition reads the ledger and the existing files twice, instead of downloading them. Not measured.
 
 **Test.** `test_repetition_that_only_adds_results_keeps_the_exported_files` in `tests/wdl/test_continuation.py`.
+
+**The comparison missed symlinks**, as a later model-run check found. It did not enter a linked sample directory, and the export then overwrote an edited file through the link.
+An export with a symlink is now archived, and that archive is kept. The test is `test_repetition_does_not_write_through_a_symlink`.
+
+**A truncated ledger** ended each repetition with a traceback. A damaged line now counts as a result that the new job lacks, so that export is archived too.
+The test is `test_repetition_replaces_a_truncated_ledger`. Both cases need the space of two exports.

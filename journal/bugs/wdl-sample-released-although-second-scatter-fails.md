@@ -13,3 +13,8 @@ which differs from the documented name once the item is known.
 **Cost.** A further job for the calls of such a scatter that needed only the known part of an item. Their groups and directories get the documented names, so earlier results are not reused. Not measured.
 
 **Test.** `test_scatter_over_globbed_files_continues_their_groups` in `tests/wdl/test_groups.py`.
+
+**The fix withheld unrelated samples.** A later model-run check found that one failed tumor kept every normal of another scatter from being released, because the unknown item could have any name.
+It now withholds only the groups of scatters that share a group with this one, or that yield its array; all groups if there is no such scatter.
+Rejected on paper: all transitive dependencies, which include the normals if the tumors use a panel of them; and the unknown item's prerequisites, which name no task if its call was never expanded.
+The test is `test_unknown_item_withholds_no_group_of_an_unrelated_scatter`.

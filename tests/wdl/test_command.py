@@ -218,3 +218,13 @@ def test_each_run_pins_the_image_that_its_tag_names(shared_cluster, tmp_path, pu
     assert len(image_digests) == 2
     process = run_command(*arguments, json.dumps({"image": f"{reference}-absent"}))
     assert process.returncode == 2 and "show: cannot pull the image" in process.stderr
+
+
+def test_skipped_sample_needs_no_host_program_in_a_run_with_images(client, tmp_path, push_image):
+    text = """workflow main { input { String image }
+        scatter (s in ["alice", "bobby"]) { if (s == "alice") { call show { input: image } } } }"""
+
+    result = run_wdl(write_wdl(tmp_path, f"{IMAGE_TASK} {text}"), {"image": push_image(b"1")}, tmp_path, client=client)
+
+    _, call, placeholder = map(json.loads, (result.directory / "job.jsonl").read_text().splitlines())
+    assert (placeholder["group"], placeholder.get("image")) == ("bobby/incomplete", call["image"])

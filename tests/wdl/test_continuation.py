@@ -269,3 +269,49 @@ def test_other_staged_file_with_a_computed_path_starts_a_new_run(run_source, tmp
         run_counts.append(len(list(tmp_path.glob("runs/*/job.jsonl"))))
 
     assert run_counts == [1, 1, 2]
+
+
+@pytest.mark.parametrize("name", ["alice", "alice/echo/_work/alice"])
+def test_repetition_does_not_write_through_a_symlink(run_night, tmp_path, name):
+    with pytest.raises(ForerunError, match="bad/echo"):
+        run_night("alice\nbad")
+    (calls,) = tmp_path.glob("runs/*/calls")
+    (output := calls / "alice/echo/_work/alice").write_text("annotated")
+    (link := calls / name).rename(tmp_path / "moved")
+    link.symlink_to(os.path.relpath(tmp_path / "moved", link.parent))
+    edited_path = output.resolve()
+
+    with pytest.raises(ForerunError, match="bad/echo"):
+        run_night("alice\nbad")
+
+    assert (edited_path.read_text(), output.read_text()) == ("annotated", "alice\n")
+
+
+@pytest.mark.parametrize("last_line", [b"", b'{"id": "ali', b"\0\0\xff", b"1\n"])
+def test_repetition_replaces_a_truncated_ledger(run_night, tmp_path, last_line):
+    with pytest.raises(ForerunError, match="bad/echo"):
+        run_night("alice\ncarol\nbad")
+    (ledger,) = tmp_path.glob("runs/*/ledger.jsonl")
+    ledger.write_bytes(ledger.read_bytes().splitlines(keepends=True)[0] + last_line)
+
+    run_night("alice\ncarol\nbad", NIGHT.replace("echo { s }", 'echo { s = sub(s, "bad", "bob") }'))
+
+    assert verify_ledger(ledger, ledger.with_name("calls")).passed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log could be a new sample sheet")
+def test_growing_log_in_a_staged_directory_leaves_one_job_running(run_source, client, tmp_path):
+    (root := tmp_path / "data").mkdir()
+    text = """task t { input { Directory d } command <<< sleep 3600 >>> }
+      workflow w { input { String root } call t { d = root } }"""
+    reports = []
+    interrupt = interrupt_when(lambda each: not reports.append(each))
+    for line_count in 1, 2:
+        (root / "log").write_text("line\n" * line_count)
+        with pytest.raises(KeyboardInterrupt):
+            run_source(text, {"root": str(root)}, allowed_paths=[root], on_progress=interrupt)
+    states = [client.get_report(each.job_id).state for each in reports]
+    for report in reports:
+        client.cancel(report.job_id)
+
+    assert states == ["cancelled", "running"]

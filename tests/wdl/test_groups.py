@@ -516,3 +516,57 @@ def test_number_shares_a_group_only_if_both_scatters_have_one_source(run_source,
       scatter (s in samples) {{ call echo {{ s }} }} scatter (c in {array}) {{ call echo as joint {{ s = c }} }} }}""")
 
     assert {line["group"] for line in read_ledger(result.directory).values()} == {"1", "S2"} | added_groups
+
+
+@pytest.mark.parametrize(
+    ("tumors", "array", "expected_groups"),
+    [
+        ('["T1", "bad"]', "tumor.f", {"N1", "N2", "T1"}),
+        ('["bad"]', "tumor.f", {"N1", "N2"}),
+        ('["T1", "bad"]', "flatten(tumor.all)", {"N1", "N2", "T1"}),
+        ('["T1"]', "[tumor.f[0], merge.f]", set()),
+    ],
+)
+def test_unknown_item_withholds_no_group_of_an_unrelated_scatter(list_releases, tumors, array, expected_groups):
+    releases = list_releases(f"""task t {{ input {{ String s Array[File] panel = [] }}
+        command <<< touch ~{{s}}.bam log; [ ~{{s}} != bad ] >>>
+        output {{ File f = glob("*.bam")[0] Array[File] all = glob("*.bam") File log = "log" }} }}
+      workflow w {{ Array[Array[String]] sheet = [["N1", "N2"], {tumors}]
+        scatter (s in sheet[0]) {{ call t as normal {{ s }} }}
+        scatter (s in sheet[1]) {{ call t as tumor {{ s, panel = normal.log }} }}
+        call t as merge {{ s = "bad", panel = normal.log }}
+        scatter (f in {array}) {{ call echo {{ s = basename(f, ".bam") }} }} }}""")
+
+    assert set().union(*releases) == expected_groups
+
+
+@pytest.mark.parametrize("result", ["good", "bad"])
+@pytest.mark.parametrize(
+    "body", ["scatter (c in checked) { call echo as check { s = result } }", "call library.check { checked, result }"]
+)
+def test_groups_of_equal_items_wait_for_each_other(list_releases, tmp_path, body, result):
+    (tmp_path / "library.wdl").write_text(f"""version 1.2
+      {ECHO} workflow check {{ input {{ Array[String] checked String result }}
+        scatter (c in checked) {{ call echo {{ s = result }} }} output {{}} }}""")
+
+    releases = list_releases(f"""import "../library.wdl"
+      workflow w {{ Array[String] samples = ["1", "2"] Array[String] checked = ["1"] String result = "{result}"
+        scatter (s in samples) {{ call echo {{ s }} }} {body} }}""")
+
+    assert set(releases[0]) == {"2"}
+    assert set().union(*releases) == ({"1", "1+2", "2"} if result == "good" else {"2"})
+
+
+@pytest.mark.parametrize("header", ["(s in names) {", "(i in range(length(names))) { String s = names[i]"])
+def test_export_names_no_sample_that_a_scatter_without_calls_filters_out(run_source, client, tmp_path, header):
+    result = run_source(f"""task copy {{ input {{ File f }} command <<< >>> }}
+      task pedigree {{ command <<< echo bobby affected > f >>> output {{ File f = "f" }} }}
+      workflow w {{ Array[String] names = ["alice", "bobby", "../a//", "# none "] call pedigree
+        scatter {header} if (s == "alice") {{ String kept = s }} }}
+        scatter (word in ["pedigree"]) {{ String option = "--" + word }}
+        scatter (name in select_all(kept)) {{ call copy {{ f = pedigree.f }} }} }}""")
+
+    client.export_group(result.job_ids[-1], "alice", ledger=tmp_path / "ledger")
+
+    text = (tmp_path / "ledger").read_text()
+    assert len(result.job_ids) == 1 and "pedigree" in text and "bobby" not in text

@@ -20,24 +20,28 @@ class _DataFiles:
 
     def __init__(self, files: list[tuple[str, str]]) -> None:
         self._directories: set[str] = set()
-        self._directories_by_name: defaultdict[str, set[str]] = defaultdict(set)  # Also by stem.
+        self._data_names: set[str] = set()  # Also their stems.
         self._names = {name for _, name in files if _is_data_file(name)}
         self._names |= {_COMPRESSION_SUFFIX.sub("", name) for name in self._names}
+        self._indexable_names: set[tuple[str, str]] = set()  # The directory and the name or stem of every file.
         for directory, name in files:
+            keys = name, _get_stem(name), _get_stem(_COMPRESSION_SUFFIX.sub("", name))
+            self._indexable_names.update((directory, key) for key in keys)
             if name in self._names:
                 self._directories.add(directory)
-                for key in name, _get_stem(name):
-                    self._directories_by_name[key].add(directory)
+                self._data_names |= {name, _get_stem(name)}
 
     def allows_link(self, directory: str, name: str, other: str) -> bool:
-        """Return whether other has no data file, or has one of which the file name in directory may be an index."""
+        """Return whether other has no data file, or any file of which the file name in directory may be an index."""
         if other not in self._directories:
             return True
         if name in self._names:
             return False
         while name := name.rpartition(".")[0]:
-            if owners := self._directories_by_name.get(name):
-                return other in owners
+            if (other, name) in self._indexable_names:
+                return True
+            if name in self._data_names:
+                return False
         return True
 
 

@@ -79,6 +79,20 @@ class ExpandedCall(NamedTuple):
     output_dependencies: Mapping[str, Dependencies] = {}
 
 
+class ScatterGroups(NamedTuple):
+    """The named groups of an outermost scatter."""
+
+    calls: tuple[str, ...]  # Of its position.
+    node_id: str
+    labels: Set[str]
+
+    def get_node_id(self, calls: tuple[str, ...]) -> str | None:
+        """Return the id of the node that is or calls this scatter in the workflow at calls."""
+        if self.calls[: len(calls)] != calls:
+            return None
+        return self.node_id if self.calls == calls else f"call-{self.calls[len(calls)]}"
+
+
 class Expansion:
     """The constructor evaluates the whole target. What fails is recorded in errors, and is Unknown to the rest."""
 
@@ -103,8 +117,10 @@ class Expansion:
         self.errors: list[str] = []
         self.is_complete = True  # Every call has a line.
         self.gap_count = 0  # The evaluations that failed or are pending.
-        # For each outermost scatter that lacks iterations, the only groups to which those cannot add calls.
-        self.unexpanded_scatters: list[Set[str]] = []
+        self.has_unexpanded_scatter = False  # An outermost one that may add calls to any named group.
+        self.scatters: list[ScatterGroups] = []
+        self.incomplete_scatters: list[tuple[ScatterGroups, Set[str]]] = []  # With the nodes that yield their items.
+        self.name_lists: list[list[str]] = []  # Of the arrays over which outermost scatters without calls iterate.
         self.unverified_groups: set[str] = set()  # With an unknown value whose evaluation can fail.
         self.named_groups: set[str] = set()  # Those that have the name of their item.
         self._incomplete_groups: set[str] = set()
@@ -142,9 +158,28 @@ class Expansion:
         return scope.collect_outputs()
 
     def list_incomplete_groups(self) -> set[str]:
-        """Return the groups that have a failed expression or may lack a call."""
+        """Return the groups that have a failed expression or may lack a call, or whose item has an unfinished group."""
         groups = set(filter(self.labels.is_shareable, {line["group"] for line in self.lines if "group" in line}))
-        return self._incomplete_groups.union(*(groups - each for each in self.unexpanded_scatters))
+        incomplete = self._incomplete_groups | (groups if self.has_unexpanded_scatter else set())
+        for scatter, source_ids in self.incomplete_scatters:  # No two iterations of a scatter get one name.
+            incomplete |= (groups & (self._list_continued_groups(scatter, source_ids) or groups)) - scatter.labels
+        is_committed = self.evaluator.files.is_committed
+        unfinished = {line.get("group") for line in self.lines if not is_committed(line["id"])}
+        unfinished |= incomplete | self.unverified_groups
+        return incomplete | {each for each in groups if unfinished.intersection(self.labels.equal_groups.get(each, ()))}
+
+    def _list_continued_groups(self, scatter: ScatterGroups, source_ids: Set[str]) -> set[str]:
+        """Return the groups of each scatter that shares a group with scatter, or is among source_ids."""
+        return {
+            label
+            for other in self.scatters
+            if other.get_node_id(scatter.calls) in source_ids or not other.labels.isdisjoint(scatter.labels)
+            for label in other.labels
+        }
+
+    def list_sample_names(self) -> set[str]:
+        """Return the named groups, and the names that a scatter without calls has filtered out from among them."""
+        return self.named_groups.union(*(each for each in self.name_lists if not self.named_groups.isdisjoint(each)))
 
     @property
     def has_undecided_outputs(self) -> bool:
@@ -263,10 +298,23 @@ def _index_node_dependencies(workflow: Tree.Workflow) -> dict[str, list[str]]:
 
 def _list_sources(workflow: Tree.Workflow, scatter: Tree.Scatter) -> set[str]:
     """Return the text of the scatter's array, and the ids of the scatter and of its transitive dependencies."""
-    dependencies, node_ids = _index_node_dependencies(workflow), {scatter.workflow_node_id}
+    return _list_reachable_ids(_index_node_dependencies(workflow), scatter.workflow_node_id) | {str(scatter.expr)}
+
+
+def _list_item_sources(workflow: Tree.Workflow, scatter: Tree.Scatter) -> set[str]:
+    """Like _list_sources, but a value from a scatter with calls derives only from that scatter and its array."""
+    dependencies = dict(_index_node_dependencies(workflow))
+    for *sections, node in _iterate_node_paths(workflow):
+        if ids := [each.workflow_node_id for each in sections if isinstance(each, Tree.Scatter) and _has_call(each)]:
+            dependencies[node.workflow_node_id] = ids
+    return _list_reachable_ids(dependencies, scatter.workflow_node_id)
+
+
+def _list_reachable_ids(dependencies: Mapping[str, list[str]], start_id: str) -> set[str]:
+    node_ids = {start_id}
     while added := {each for node_id in node_ids for each in dependencies.get(node_id, ())} - node_ids:
         node_ids |= added
-    return node_ids | {str(scatter.expr)}
+    return node_ids
 
 
 @cache_by_identity
@@ -515,9 +563,9 @@ class _WorkflowScope(Scope):
             raise PendingError
         return [task_id for iteration in iterations for task_id in iteration._list_task_ids(call_name)]
 
-    def _record_unexpanded_node(self, node: Tree.WorkflowNode, unaffected_groups: Set[str] = frozenset()) -> None:
+    def _record_unexpanded_node(self, node: Tree.WorkflowNode) -> None:
         if self._position.group is None and _has_named_scatter(node):
-            self._expansion.unexpanded_scatters.append(unaffected_groups)
+            self._expansion.has_unexpanded_scatter = True
 
     def _get_iterations(self, section: Tree.WorkflowSection) -> "list[_WorkflowScope] | None":
         if id(section) not in self._iterations:
@@ -558,9 +606,13 @@ class _WorkflowScope(Scope):
 
     def _list_labels(self, scatter: Tree.Scatter, items: Mapping[int, PartialValue]) -> list[str]:
         """Return the group of each iteration of an outermost scatter."""
-        if not _has_call(scatter) and (names := find_names(list(items.values()))):
-            return names  # A failed declaration fails that group, but the name stays free for a scatter with calls.
         expansion, table, step = self._expansion, self._expansion.labels, self._position.step
+        if not _has_call(scatter):
+            if names := find_names(list(items.values())):
+                expansion.name_lists.append(names)
+                return names  # A failed declaration fails that group, but the name stays free for a scatter with calls.
+            operands = (self.get_value(each.name) for each in iterate_nodes(scatter.expr) if type(each) is Expr.Ident)
+            expansion.name_lists += [find_names(each.value) for each in operands if isinstance(each, Value.Array)]
         known_items = [item for item in items.values() if not isinstance(item, Unknown)]
         # An unknown item may name an existing group, which must not be released without that iteration.
         awaits_names = len(known_items) < len(items) and bool(expansion.named_groups) and _has_named_scatter(scatter)
@@ -570,9 +622,11 @@ class _WorkflowScope(Scope):
         table.sources[step, scatter.workflow_node_id] = _list_sources(self._workflow, scatter)
         labels = table.get_labels(step, scatter.workflow_node_id, scatter.variable, items, are_final=awaits_names)
         may_share_groups = not (known_items and expansion.named_groups.isdisjoint(labels))
-        if may_share_groups and (awaits_names or id(scatter) in self._partial_scatters):
-            self._record_unexpanded_node(scatter, set(labels))  # No two iterations of a scatter get one name.
-        expansion.named_groups.update(filter(table.is_shareable, labels))
+        groups = ScatterGroups(self._position.calls, scatter.workflow_node_id, set(filter(table.is_shareable, labels)))
+        if may_share_groups and _has_named_scatter(scatter) and (awaits_names or id(scatter) in self._partial_scatters):
+            expansion.incomplete_scatters.append((groups, _list_item_sources(self._workflow, scatter)))
+        expansion.scatters.append(groups)
+        expansion.named_groups |= groups.labels
         return labels
 
     def _index_items(self, scatter: Tree.Scatter, array: PartialValue) -> dict[int, PartialValue]:

@@ -56,6 +56,8 @@ def _extends_export(client: Client, job_id: str, directory: Path) -> bool:
                 empty_directories.update(calls / line["id"] / path for path in line.get("directories", ()))
 
     def is_exported(path: Path) -> bool:
+        if path.is_symlink():  # rglob does not follow it, but an export would.
+            return False
         if path.is_dir():
             return path in empty_directories or any(path.iterdir())
         return path in file_digests and has_digest(path, file_digests[path])
@@ -64,17 +66,26 @@ def _extends_export(client: Client, job_id: str, directory: Path) -> bool:
 
 
 def _delete_redundant_archive(archive: Path, directory: Path) -> None:
-    if _read_digests(archive) <= _read_digests(directory) and all(
-        (copy := directory / path.relative_to(archive)).is_file() and filecmp.cmp(path, copy, shallow=False)
-        for path in (archive / _CALLS_NAME).rglob("*")
-        if not path.is_dir()
-    ):
+    def is_redundant(path: Path) -> bool:
+        copy = directory / path.relative_to(archive)
+        return not path.is_symlink() and (path.is_dir() or (copy.is_file() and filecmp.cmp(path, copy, shallow=False)))
+
+    paths = (archive / _CALLS_NAME).rglob("*")
+    if _read_digests(archive) <= _read_digests(directory) and all(map(is_redundant, paths)):
         shutil.rmtree(archive)
         if not any(archive.parent.iterdir()):
             archive.parent.rmdir()
 
 
-def _read_digests(directory: Path) -> set[tuple[str, str]]:
+def _read_digests(directory: Path) -> set[tuple[str, str] | None]:
     ledger = directory / _LEDGER_NAME
-    lines = map(json.loads, ledger.read_bytes().splitlines() if ledger.exists() else ())
-    return {(line.get("id"), line.get("digest")) for line in lines}
+    return set(map(_parse_result, ledger.read_bytes().splitlines() if ledger.exists() else ()))
+
+
+def _parse_result(line: bytes) -> tuple[str, str] | None:
+    """Return the task id and digest. A damaged line yields None, which no job has, so its export is archived."""
+    try:
+        fields = json.loads(line)
+        return fields["id"], fields["digest"]
+    except (ValueError, TypeError, KeyError):
+        return None

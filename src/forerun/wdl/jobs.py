@@ -164,7 +164,8 @@ class JobSeries:
     def _add_skipped_samples(self, lines: list[TaskLine]) -> list[TaskLine]:
         """Like _rename_groups, give a task to each sample whose calls are all skipped, if another can be exported."""
         segments = {line["id"].partition("/")[0] for line in lines if "group" in line}
-        skipped_groups = {each for each in self.expansion.named_groups if format_segment(each) not in segments}
+        names = {format_segment(each): each for each in sorted(self.expansion.list_sample_names())}
+        skipped_groups = {name for segment, name in names.items() if segment not in segments}
         return self._rename_groups(lines, skipped_groups) if skipped_groups else lines
 
     def _find_failure(self, line: TaskLine) -> FailedCall | None:
@@ -235,7 +236,7 @@ class JobSeries:
         self, client: Client, lines: list[TaskLine], reuse: Sequence[str], priority: int, requires_same_tools: bool
     ) -> str:
         """The id ends in a digest of the job, so an interrupted invocation's jobs are found again."""
-        lines = list(map(self._replace_failed_line, lines))
+        lines = _set_placeholder_images(list(map(self._replace_failed_line, lines)))
         header = {"job": {"name": self._invocation.target.name, "entrypoint": False}}
         with open_atomically(job_file := self._directory.path / "job.jsonl") as file:
             file.writelines([json.encode(header), b"\n", *_encode_lines(lines)])
@@ -374,6 +375,14 @@ def _omit_fields(line: TaskLine, *names: str) -> TaskLine:
 def _create_placeholder(group: str) -> TaskLine:
     task_id = f"{format_segment(group)}/{_UNEXPANDED_STEP}"
     return {"id": task_id, "step": _UNEXPANDED_STEP, "group": group, "publish": False, "command": ":"}
+
+
+def _set_placeholder_images(lines: list[TaskLine]) -> list[TaskLine]:
+    """If every call has an image, the hosts' bash may differ, so placeholders run in the first call's image."""
+    images = [line.get("image") for line in lines if line["step"] != _UNEXPANDED_STEP]
+    if not (images and all(images)):
+        return lines
+    return [line | {"image": images[0]} if line["step"] == _UNEXPANDED_STEP else line for line in lines]
 
 
 def _create_failing_line(line: TaskLine, message: str) -> TaskLine:

@@ -2,6 +2,7 @@
 
 import posixpath
 import re
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence, Set
 
 from WDL import Type, Value
@@ -22,6 +23,7 @@ class LabelTable:
         self._indexed_scatters: set[tuple[str, str, int]] = set()  # Expanded while some items were Unknown.
         self._owners: dict[str, tuple[str, str, PartialValue | None]] = {}  # Step, scatter id and item, by segment.
         self.sources: dict[tuple[str, str], Set[str]] = {}  # By step and scatter id: what its array derives from.
+        self.equal_groups: defaultdict[str, set[str]] = defaultdict(set)  # By label: the others with an equal item.
 
     def get_labels(
         self, step: str, scatter_id: str, variable: str, items: Mapping[int, PartialValue], are_final: bool
@@ -55,12 +57,12 @@ class LabelTable:
 
     def _claim_label(self, name: str, step: str, scatter_id: str, item: PartialValue | None) -> str:
         """Another scatter's label is shared only for an equal item in one workflow, or for that group's outputs."""
-        label, number = name, 1
+        label, number, equal_labels = name, 1, set[str]()
         while True:
             segment = format_segment(label)
             owner_step, owner_id, owner_item = self._owners.setdefault(segment, (step, f"{scatter_id} {name}", item))
             if (owner_step, owner_id) == (step, f"{scatter_id} {name}"):
-                return label
+                break
             if isinstance(item, Value.Base) and isinstance(owner_item, Value.Base):
                 sources = {output.task_id.rpartition("/")[0] for output in iterate_outputs(item)}
                 is_equal = owner_step == step and owner_item.json == item.json
@@ -69,9 +71,15 @@ class LabelTable:
                         self.sources[step, scatter_id]
                     )
                 if sources == {segment} or is_equal:
-                    return label
+                    break
+                if owner_item.json == item.json:
+                    equal_labels.add(label)
             number += 1
             label = f"{name}+{number}"
+        for other in equal_labels:
+            self.equal_groups[label].add(other)
+            self.equal_groups[other].add(label)
+        return label
 
 
 def can_name_group(item_type: Type.Base) -> bool:
