@@ -11,8 +11,9 @@ from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
 from forerun.sink.backup import back_up_sink
 from forerun.sink.backup_directory import BackupDirectory
-from forerun.sink.blob_protocol import CheckSpace, StoreFullError
+from forerun.sink.blob_protocol import CheckSpace, FindMissingBlobs, StoreFullError
 from forerun.sink.restore import restore_sink
+from forerun.sink.retained import map_eviction_markers
 from forerun.store.recovery.salvage import SalvagedSink
 from forerun.store.space import EVICTION_DELAY_S
 from tests.cluster.test_full_disks import MEGABYTE, mount_small_disk
@@ -164,10 +165,7 @@ async def test_other_unpinned_blobs_are_repaired_after_an_eviction(tmp_path):
         (kept,) = await append_blobs(cluster, writer, [9 * MEGABYTE], 0)
         (evicted,) = await append_blobs(cluster, writer, [18 * MEGABYTE], 0)
 
-        def count_copies(digest):
-            return sum(any(disk.root.rglob(digest.hex())) for disk in disks)
-
-        await wait_until(lambda: count_copies(kept) == count_copies(evicted) == 3)
+        await wait_until(lambda: count_copies(disks, kept) == count_copies(disks, evicted) == 3)
         await cluster.client.cancel_job("job")
         await cluster.client._pool.links["store-0"].call(CheckSpace(42 * MEGABYTE), None)
         await cluster.kill_stores("store-0")
@@ -177,8 +175,8 @@ async def test_other_unpinned_blobs_are_repaired_after_an_eviction(tmp_path):
         cluster.start_nodes("store-0")
         await cluster.wait_until_ready()
 
-        await wait_until(lambda: count_copies(kept) == 3)
-        assert count_copies(evicted) == 2
+        await wait_until(lambda: count_copies(disks, kept) == 3)
+        assert count_copies(disks, evicted) == 2
 
 
 @pytest.mark.parametrize("is_pinned_later", [False, True])
@@ -247,3 +245,96 @@ async def test_restore_omits_unpinned_blobs_and_skips_a_job_that_does_not_fit(tm
             disk.free_space()
         assert (await restore_sink(cluster.client, tmp_path / "backup", job_ids=["small"])).evicted_count == 0
         assert len(await cluster.client.blobs.read_blobs(unpinned)) == 2
+
+
+def count_copies(disks, digest):
+    return sum(any(disk.root.rglob(digest.hex())) for disk in disks)
+
+
+@run_async
+async def test_stores_without_space_for_a_marker_evict_for_a_commit(tmp_path):
+    async with run_small_stores(tmp_path, 60) as (cluster, disks):
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        (digest,) = await append_blobs(cluster, writer, [25 * MEGABYTE], 0)
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+        for disk in disks[1:]:
+            disk.fill_space(RESERVE_MB // 3 * MEGABYTE)
+
+        await append_blobs(cluster, writer, [9 * MEGABYTE])
+
+        await cluster.restart_stores(*cluster.stores)
+        assert not any("blobs:" in store.detail for store in await cluster.client.get_store_statuses())
+
+
+@run_async
+async def test_restarted_stores_acknowledge_commits_although_evictable_blobs_do_not_fit(tmp_path):
+    async with run_small_stores(tmp_path, 60) as (cluster, disks):
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        (digest,) = await append_blobs(cluster, writer, [20 * MEGABYTE], 0)
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+        await cluster.kill_stores("store-1", "store-2")
+        for disk in disks[1:]:
+            next(disk.root.rglob(digest.hex())).unlink()
+            disk.fill_space((RESERVE_MB + 10) * MEGABYTE)
+        cluster.start_nodes("store-1", "store-2")
+
+        await append_blobs(cluster, writer, [MEGABYTE])
+
+        for disk in disks[1:]:
+            disk.free_space()
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+
+
+async def evict_blobs(cluster, writer, store_names):
+    """Make the stores evict the unpinned blobs of "job" for a submission, and return the writer of its next run."""
+    await cluster.client.cancel_job("job")
+    for name in store_names:
+        await cluster.client._pool.links[name].call(CheckSpace(50 * MEGABYTE), None)
+    next_writer = await cluster.claim_partition(await cluster.client.retry_job("job"), epoch=writer.ownership.epoch)
+    next_writer.batches = writer.batches
+    return next_writer
+
+
+@run_async
+async def test_pin_repairs_a_blob_that_a_majority_has_evicted(tmp_path):
+    async with run_small_stores(tmp_path, 60) as (cluster, disks):
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        (digest,) = await append_blobs(cluster, writer, [20 * MEGABYTE], 0)
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+        await cluster.restart_stores(*cluster.stores)  # Their repair has then passed the entry.
+        writer = await evict_blobs(cluster, writer, ["store-1", "store-2"])
+        assert count_copies(disks, digest) == 1
+
+        await writer.append_batch(pinned_digests=[digest])
+
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@run_async
+async def test_backup_reports_the_loss_of_a_blob_that_was_retained_again_after_its_eviction(tmp_path, is_restarted):
+    async with (
+        run_small_stores(tmp_path, 60) as (cluster, disks),
+        serve_worker_blobs(cluster, [os.urandom(20 * MEGABYTE)]) as (sources, (digest,)),
+    ):
+        writer = await cluster.claim_partition(job := await cluster.submit_job("job"))
+        await writer.append_batch({digest: sources}, retained_digests=frozenset([digest]), pinned_digests=[])
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+        writer = await evict_blobs(cluster, writer, cluster.stores)
+        if is_restarted:
+            await cluster.restart_stores(*cluster.stores)
+        assert not count_copies(disks, digest)
+        assert not await cluster.scheduler.blobs.publish_blobs(job, {digest: (20 * MEGABYTE, sources)}, [digest])
+        request = FindMissingBlobs(list(map_eviction_markers(job, [digest])))
+        async with asyncio.timeout(APPEND_TIMEOUT_S):
+            for link in cluster.scheduler._pool.links.values():
+                while not await link.call(request, list[bytes]):
+                    await asyncio.sleep(0.1)
+
+        await cluster.kill_stores(*cluster.stores)
+        for disk in disks:
+            next(disk.root.rglob(digest.hex())).unlink()
+        cluster.start_nodes(*cluster.stores)
+
+        with pytest.raises(BlobUnavailableError):
+            await back_up_sink(cluster.client, tmp_path / "backup")

@@ -1,11 +1,12 @@
 """Evicts retained outputs that can be recomputed, as the last resort for a result that does not fit."""
 
 import logging
-from collections.abc import Awaitable, Callable
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Collection, Iterable
 
-from forerun.sink.blob_protocol import get_result_bucket, get_retained_bucket, get_staging_bucket
+from forerun.sink.blob_protocol import StoreFullError, get_result_bucket, get_retained_bucket, get_staging_bucket
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import BlobLoader, RetainedBlobFollower
+from forerun.sink.retained import BlobLoader, RetainedBlobFollower, build_eviction_markers, map_eviction_markers
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Catalog
 from forerun.store.disk.storage import BlobStorage
 
@@ -14,6 +15,53 @@ logger = logging.getLogger(__name__)
 _MAX_OVERHEAD_BYTES = 4096  # A blob's padding to a whole block.
 
 BlobEvictor = Callable[[JobRecord, RetainedBlobFollower, set[bytes]], Awaitable[None]]
+
+
+class EvictionMarkers:
+    """A store has a blob's marker from its eviction until it holds the blob again."""
+
+    def __init__(self, storage: BlobStorage) -> None:
+        self._storage = storage
+        self._marked_digests: defaultdict[str, set[bytes]] = defaultdict(set)  # By result bucket.
+
+    async def find_marked(self, job: JobRecord, digests: Iterable[bytes]) -> set[bytes]:
+        """Return those of digests whose marker this store has."""
+        bucket, markers = get_result_bucket(job), map_eviction_markers(job, digests)
+        absent_markers = await self._storage.find_missing_digests(get_retained_bucket(bucket), markers)
+        if marked := {markers[key] for key in markers.keys() - absent_markers}:
+            self._marked_digests[bucket] |= marked
+        return marked
+
+    async def replace_blobs(self, job: JobRecord, digests: Collection[bytes]) -> None:
+        """Replace blobs by their markers. If those fit only after the deletion, a crash in between reports a loss."""
+        bucket = get_result_bucket(job)
+        markers = build_eviction_markers(job, digests)
+        self._marked_digests[bucket].update(digests)
+        try:
+            await self._storage.write_into_reserve(get_retained_bucket(bucket), markers)
+        except StoreFullError:
+            await self._delete_blobs(bucket, digests)
+            await self._storage.write_into_reserve(get_retained_bucket(bucket), markers, may_exhaust_reserve=True)
+        else:
+            await self._delete_blobs(bucket, digests)
+
+    def has_markers(self, job: JobRecord) -> bool:
+        return bool(self._marked_digests.get(get_result_bucket(job)))
+
+    async def delete_stale_markers(self, job: JobRecord) -> None:
+        """Delete the markers of present blobs, which would hide their loss. replace_blobs must not be in progress."""
+        bucket = get_result_bucket(job)
+        marked = self._marked_digests[bucket].copy()
+        if present := marked.difference(await self._storage.find_missing_digests(get_retained_bucket(bucket), marked)):
+            await self._delete_blobs(bucket, map_eviction_markers(job, present))
+            self._marked_digests[bucket] -= present
+
+    def forget_bucket(self, result_bucket: str) -> None:
+        self._marked_digests.pop(result_bucket, None)
+
+    async def _delete_blobs(self, result_bucket: str, digests: Collection[bytes]) -> None:
+        for bucket in (get_retained_bucket(result_bucket), get_staging_bucket(result_bucket)):
+            await self._storage.delete_blobs(bucket, set(digests))
 
 
 async def evict_retained_blobs(

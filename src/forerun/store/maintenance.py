@@ -25,13 +25,13 @@ from forerun.sink.blob_protocol import (
 )
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import RetainedBlobFollower, build_eviction_markers, map_eviction_markers
+from forerun.sink.retained import RetainedBlobFollower, map_eviction_markers
 from forerun.store.catalog import Catalog, RetainedJob
 from forerun.store.collection import Collector
 from forerun.store.disk.layout import ROOT_BUCKET
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.disk.write_queue import DiskError
-from forerun.store.eviction import evict_retained_blobs
+from forerun.store.eviction import EvictionMarkers, evict_retained_blobs
 from forerun.store.references import ReferenceCursor
 from forerun.store.replica import Replica
 
@@ -49,6 +49,10 @@ _SCRUB_BATCH_BLOBS = 256
 _CATCH_UP_RETRY_INTERVAL_S = 0.25
 
 
+class _EvictableRepairError(StoreFullError):
+    """A job's repair lacks only blobs that do not fit, and that the store may evict or has evicted."""
+
+
 class Maintenance:
     def __init__(
         self, replica: Replica, storage: BlobStorage, catalog: Catalog, pool: StorePool, excluded_stores: set[str]
@@ -61,6 +65,7 @@ class Maintenance:
         self.collector = Collector(replica, storage, catalog, self._renew_incarnation)
         self._replica = replica
         self._storage = storage
+        self._markers = EvictionMarkers(storage)
         self._catalog = catalog
         self._read_job_changes = catalog.follow_jobs()
         self._jobs: dict[int, RetainedJob] = {}  # By key.
@@ -74,9 +79,10 @@ class Maintenance:
         self._stale_buckets: set[str] = set()  # Their jobs must be repaired from the start.
         self._rescan_times: dict[str, float] = {}  # By bucket: the earliest time.monotonic() of its next rescan.
         # By result bucket.
-        self._cursors: dict[str, ReferenceCursor] = {}  # Every blob before the cursor is here.
+        self._cursors: dict[str, ReferenceCursor] = {}  # Every blob before the cursor is here, or deferred.
         self._fingerprints: dict[str, bytes] = {}  # Of the ended jobs whose blobs are all here. Survives a restart.
         self._lost_digests: defaultdict[str, set[bytes]] = defaultdict(set)  # Referenced, but on no store.
+        self._deferred_digests: defaultdict[str, set[bytes]] = defaultdict(set)  # Evictable, so repaired last.
 
     def count_lost_blobs(self) -> int:
         return sum(map(len, self._lost_digests.values()))
@@ -126,7 +132,8 @@ class Maintenance:
                 self._incomplete_keys.update(self._jobs)
                 # In this order: every commit that an earlier incarnation acknowledged is then visible to the repair.
                 incarnation = await self._catalog.register_incarnation(self._replica.name)
-                await self._repair_jobs()
+                with suppress(_EvictableRepairError):  # The continuous repair retries those blobs.
+                    await self._repair_jobs()
                 await self._storage.delete_migrated_files()
                 return incarnation
             is_full = self._storage.space.is_full
@@ -174,10 +181,7 @@ class Maintenance:
             if not (await retained.apply_new_entries(job) and (evicted := set(filter(retained.is_evictable, digests)))):
                 return
             for batch in split_batches(evicted, _MAX_EVICTION_BATCH_BLOBS):
-                markers = build_eviction_markers(job, batch)
-                await self._storage.write_into_reserve(get_retained_bucket(bucket), markers)
-                for name in (get_retained_bucket(bucket), get_staging_bucket(bucket)):
-                    await self._storage.delete_blobs(name, set(batch))
+                await self._markers.replace_blobs(job, batch)
 
     @asynccontextmanager
     async def _fence_retained_bucket(self, result_bucket: str) -> AsyncIterator[None]:
@@ -193,9 +197,7 @@ class Maintenance:
     ) -> list[bytes]:
         if not missing or bucket == get_owning_bucket(bucket):
             return missing
-        markers = map_eviction_markers(job, filter(cursor.retained.is_evictable, missing))
-        absent_markers = await self._storage.find_missing_digests(get_retained_bucket(get_result_bucket(job)), markers)
-        evicted = {markers[key] for key in markers.keys() - absent_markers}
+        evicted = await self._markers.find_marked(job, filter(cursor.retained.is_evictable, missing))
         return [digest for digest in missing if digest not in evicted]
 
     async def _wait_for_collection_request(self, timeout_s: float) -> bool:
@@ -218,7 +220,7 @@ class Maintenance:
             await asyncio.sleep(_CATCH_UP_RETRY_INTERVAL_S)
 
     async def _repair_jobs(self) -> None:
-        """Raises the first error, but only after it has tried every job."""
+        """Tries every job before it raises an error. It raises _EvictableRepairError only if there is no other."""
         report_count, started_at = self._storage.damage.report_count, time.monotonic()
         for bucket, lost in list(self._lost_digests.items()):  # `restore` or a mounted disk may have supplied some.
             if await self._is_any_blob_available(list(lost)):
@@ -240,7 +242,7 @@ class Maintenance:
         await run_for_each(repair_job, sorted(self._incomplete_keys, reverse=True), _CONCURRENT_JOBS)
         self.disk_error = next((str(error) for error in errors if isinstance(error, DiskError)), "")
         if errors:
-            raise errors[0]
+            raise min(errors, key=lambda error: isinstance(error, _EvictableRepairError))
         self.repaired_report_count, self.repaired_until = report_count, started_at
 
     async def _is_any_blob_available(self, digests: list[bytes]) -> bool:
@@ -290,8 +292,9 @@ class Maintenance:
         self._stale_buckets.clear()
 
     def _discard_progress(self, bucket: str) -> None:
-        for table in (self._cursors, self._fingerprints, self._lost_digests):
+        for table in (self._cursors, self._fingerprints, self._lost_digests, self._deferred_digests):
             table.pop(bucket, None)
+        self._markers.forget_bucket(bucket)
 
     async def _repair_job(self, job: JobRecord, sealed_digests: list[bytes]) -> None:
         bucket = get_result_bucket(job)
@@ -304,8 +307,15 @@ class Maintenance:
             self._cursors[bucket] = ReferenceCursor(self._catalog, self._replica.read_blobs)
         await self._delete_freed_blobs(job)  # The repair may need the space.
         is_loss_confirmed = has_ended and self._fingerprints.get(bucket) == fingerprint + _LOSS_MARKER
-        repair_blobs = partial(self._repair_blobs, job, self._cursors[bucket], is_loss_confirmed)
-        await self._cursors[bucket].visit_new_references(job, sealed_digests, repair_blobs)
+        cursor = self._cursors[bucket]
+        repair_blobs = partial(self._repair_unevictable_blobs, job, cursor, is_loss_confirmed)
+        await cursor.visit_new_references(job, sealed_digests, repair_blobs)
+        try:
+            await self._repair_deferred_blobs(job, cursor, is_loss_confirmed)
+        finally:
+            if self._markers.has_markers(job):
+                async with self._fence_lock:
+                    await self._markers.delete_stale_markers(job)
         is_damaged = any(map(self._storage.damage.is_repair_requested, (bucket, get_parent_bucket(bucket))))
         if has_ended and not is_damaged:
             fingerprint += _LOSS_MARKER if bucket in self._lost_digests else b""
@@ -329,6 +339,24 @@ class Maintenance:
         if lost := self._lost_digests.pop(bucket, set()) - freed:
             self._lost_digests[bucket] = lost
 
+    async def _repair_unevictable_blobs(
+        self, job: JobRecord, cursor: ReferenceCursor, is_loss_confirmed: bool, bucket: str, digests: list[bytes]
+    ) -> set[bytes]:
+        if bucket != get_owning_bucket(bucket):
+            deferred = {*await self._markers.find_marked(job, digests), *filter(cursor.retained.is_evictable, digests)}
+            self._deferred_digests[get_result_bucket(job)] |= deferred
+            digests = [digest for digest in digests if digest not in deferred]
+        return await self._repair_blobs(job, cursor, is_loss_confirmed, bucket, digests)
+
+    async def _repair_deferred_blobs(self, job: JobRecord, cursor: ReferenceCursor, is_loss_confirmed: bool) -> None:
+        if deferred := self._deferred_digests.get(bucket := get_result_bucket(job)):
+            digests = await cursor.retained.select_unfreed(job, list(deferred))
+            try:
+                await self._repair_blobs(job, cursor, is_loss_confirmed, get_retained_bucket(bucket), digests)
+            except StoreFullError as error:
+                raise _EvictableRepairError(str(error)) from error
+            deferred.clear()
+
     async def _repair_blobs(
         self, job: JobRecord, cursor: ReferenceCursor, is_loss_confirmed: bool, bucket: str, digests: list[bytes]
     ) -> set[bytes]:
@@ -339,8 +367,9 @@ class Maintenance:
         lost = await self._replica.pull_blobs(bucket, dict.fromkeys(missing, ()), is_repair=True)
         if lost and bucket != get_owning_bucket(bucket):  # The other stores may have evicted them, before any pin.
             markers = map_eviction_markers(job, lost)
-            absent_markers = await self._replica.pull_blobs(bucket, dict.fromkeys(markers, ()), is_repair=True)
-            lost = [markers[key] for key in absent_markers]
+            await self._replica.pull_blobs(bucket, dict.fromkeys(markers, ()), is_repair=True)
+            marked = await self._markers.find_marked(job, lost)
+            lost = [digest for digest in lost if digest not in marked]
         if lost and await self._rescan_if_due(job, bucket):
             lost = list(await self._storage.verify_blobs(bucket, lost))
         if lost:

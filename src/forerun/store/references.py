@@ -62,5 +62,5 @@ class ReferenceCursor:
         for batch in split_batches((digest for digest in list_digests if digest not in lost), LISTS_PER_READ):
             lists = [decode_published_list(data, job) for data in await self._read_blobs(batch)]
             await visit(bucket, [digest for each in lists for digest in each.published])
-            if retained := [digest for each in lists for digest in each.retained]:
+            if retained := list(dict.fromkeys(key for each in lists for key in (*each.retained, *(each.pinned or ())))):
                 await visit(get_retained_bucket(bucket), await self.retained.select_unfreed(job, retained))

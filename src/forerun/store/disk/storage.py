@@ -163,8 +163,11 @@ class BlobStorage:
         if blobs:
             await self._batcher.write_blobs(bucket, blobs)
 
-    async def write_into_reserve(self, bucket: str, blobs: Mapping[bytes, bytes]) -> None:
-        await self.space.check_reserved_write(sum(map(len, blobs.values())))
+    async def write_into_reserve(
+        self, bucket: str, blobs: Mapping[bytes, bytes], may_exhaust_reserve: bool = False
+    ) -> None:
+        if not may_exhaust_reserve:
+            await self.space.check_reserved_write(sum(map(len, blobs.values())))
         await self._run_write(bucket, lambda: self._writer.write_blobs(bucket, blobs))
 
     async def write_file(self, bucket: str, digest: bytes, data: bytes) -> None:
