@@ -61,3 +61,22 @@ def test_unreproducible_output_stays_while_its_consumers_output_is_evictable():
     lose_all_checkpoints(cluster)
 
     finish_on_new_workers(cluster, job)
+
+
+@pytest.mark.parametrize("is_failed_over", [False, True])
+def test_evicted_output_is_copied_again_once_its_step_is_found_unreproducible(is_failed_over):
+    cluster = start_cluster(tick_interval_s=0.1)
+    cluster.can_shift_clock = False  # The stores then retain each output, unpinned, while its workers hold it.
+    job = cluster.submit_job([make_revealing(5), make_dated("s1/qc"), make_wide_consumer("s0/qc", "s1/qc")])
+    cluster.run_until(lambda: count_retained(job))
+    assert cluster.sink.evict_blobs(job) == 1
+    cluster.run_until(lambda: job.logs[0][-1].unreproducible_steps)
+    for name in cluster.scheduler_names if is_failed_over else ():
+        cluster.restart_node(name)
+
+    cluster.run_for(30)
+
+    (digest,) = job["s1/qc"].committed_attempt.expected_output.list_blob_digests()
+    assert (job.record.key, digest) in cluster.sink.blobs
+    lose_all_checkpoints(cluster)
+    finish_on_new_workers(cluster, job)

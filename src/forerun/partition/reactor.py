@@ -400,6 +400,8 @@ class PartitionReactor:
     def start_publications(self) -> None:
         self.parts.publisher.start_batches(self.parts.retention.get_batch_limit_bytes())
         self.parts.retention.start_batch()
+        for vertex in self.parts.retention.take_unchecked_pins():
+            self.parts.recovery.sink_checks.suspect_output(vertex)
         self.parts.recovery.sink_checks.start_batch()
 
     def end_publication(
@@ -411,7 +413,8 @@ class PartitionReactor:
         if batch_id == RETENTION_BATCH_ID:
             return self.parts.retention.end_batch(unavailable_digests, refused_digests)
         if batch_id == CHECK_BATCH_ID:
-            return self.parts.recovery.sink_checks.end_batch([*unavailable_digests, *refused_digests])
+            lost = self.parts.recovery.sink_checks.end_batch([*unavailable_digests, *refused_digests])
+            return self.parts.retention.add_lost_outputs(lost)
         for attempt in self.parts.publisher.take_refused(batch_id, refused_digests):
             self.parts.retention.cancel_admission(attempt.vertex)
             if attempt.phase != CLOSED and self._reuse and attempt.reused_from:

@@ -48,6 +48,7 @@ class RetainedOutputs:
         self._obsolete: set[int] = set()  # Those of blobs that the next entry frees.
         self._pinned: set[int] = set()  # They cannot be recomputed. Some may not be in blobs yet.
         self._unlogged_pins: set[int] = set()  # Those of blobs that the next entry pins.
+        self._unconfirmed_pins: set[int] = set()  # Those that the entry in flight pins.
         self._next_search_at = self._next_review_at = 0.0
         self._add_outputs(stored_vertices)
 
@@ -64,10 +65,14 @@ class RetainedOutputs:
             self._unlogged_pins.add(vertex)
         self._pinned.add(vertex)
 
+    def is_pinned(self, vertex: int) -> bool:
+        """Return whether the log pins the output, if it retains it."""
+        return vertex in self._pinned and vertex not in self._unlogged_pins and vertex not in self._unconfirmed_pins
+
     def take_pinned_digests(self) -> list[bytes]:
         """Return the blob digests that the prepared entry pins."""
-        vertices, self._unlogged_pins = self._unlogged_pins, set()
-        blobs = (self.blobs[vertex] for vertex in vertices if vertex in self.blobs)
+        self._unconfirmed_pins, self._unlogged_pins = self._unlogged_pins, set()
+        blobs = (self.blobs[vertex] for vertex in self._unconfirmed_pins if vertex in self.blobs)
         return sorted({digest for blob in blobs for digest in blob.decode_files().list_blob_digests()})
 
     def request_freeing(self, vertex: int) -> None:
@@ -106,6 +111,7 @@ class RetainedOutputs:
 
     def confirm_entry(self, now: float) -> None:
         self._unconfirmed.clear()
+        self._unconfirmed_pins.clear()
         self.review_outputs(now)
 
     def is_durable(self, vertex: int) -> bool:

@@ -82,6 +82,7 @@ class OutputRetention:
         self._unpinned: set[int] = set()  # Those that became pending only because of an unreplayable execution.
         for batch in batches if self.has_commands else ():
             self._add_unpinned(_list_unreplayable_blobs(batch, tasks))
+        self._unchecked: set[int] = set()  # Retained before their pin, so the stores may have evicted them.
         self._moving: set[int] = set()  # Admitted outputs whose workers are about to give them up.
         self._failed_move_counts = Counter[int]()
         self._has_evictions = False  # A checkpoint may then be an only copy, which a move must not displace.
@@ -260,6 +261,17 @@ class OutputRetention:
         self._unpinned.update(vertex for vertex in vertices if vertex not in self._pending)
         self._pending.update(vertex for vertex in vertices if not self._outputs.is_published(vertex))
 
+    def take_unchecked_pins(self) -> list[int]:
+        """Return the outputs that the stores may have evicted, and can no longer evict."""
+        self._unchecked = {vertex for vertex in self._unchecked if vertex in self._retained.blobs}
+        vertices = sorted(filter(self._retained.is_pinned, self._unchecked))
+        self._unchecked.difference_update(vertices)
+        return vertices
+
+    def add_lost_outputs(self, vertices: list[int]) -> None:
+        """The stores lack these outputs. Retain the pinned ones again, once they are available and fit."""
+        self._pending.update(filter(self._retained.is_pinned, vertices))
+
     def start_batch(self) -> None:
         if new_indices := self._steps.unreproducible_indices[self._visited_step_count :]:
             self._visited_step_count += len(new_indices)
@@ -267,6 +279,7 @@ class OutputRetention:
             is_selected = np.isin(states, (VERIFIED, COMMITTED)) & np.isin(self._steps.indices, new_indices)
             self._pending.update(vertices := np.flatnonzero(is_selected).tolist())
             self._unpinned.difference_update(vertices)
+            self._unchecked.update(self._retained.blobs.keys() & vertices)
             self._queue, self.delays_commits = sorted(self._pending), True
         if self._in_flight or not (self._pending or self._moving or self.delays_commits):
             return
@@ -358,6 +371,7 @@ class OutputRetention:
             self._unpinned.update(new_consumers)
         else:
             self._unpinned -= consumers
+            self._unchecked.update(each for each in consumers if each in self._retained.blobs)
         self._pending.update(new_consumers)
         self._queue += new_consumers
 

@@ -37,8 +37,10 @@ class SinkChecks:
                     CHECK_BATCH_ID, blobs, outputs.select_retained_digests(self._in_flight)
                 )
 
-    def end_batch(self, unavailable_digests: list[bytes]) -> None:
+    def end_batch(self, unavailable_digests: list[bytes]) -> list[int]:
+        """Returns the vertices whose outputs the stores lack."""
         batch, self._in_flight, unavailable = self._in_flight, {}, set(unavailable_digests)
         lost = [vertex for vertex, blobs in batch.items() if not unavailable.isdisjoint(blobs)]
         self._outputs.remove_from_sink(lost)
         self._lost = self._lost.difference(batch).union(lost)
+        return lost
