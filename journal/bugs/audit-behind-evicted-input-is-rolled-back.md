@@ -9,8 +9,7 @@ Every suspended audit counted as unable to supply its output, so the attempt was
 
 **Test.** `test_attempt_whose_audit_awaits_an_evicted_input_is_not_rolled_back`.
 
-**Still open.** Nine of those cohorts, all of 10 ms tasks, failed for space or never ended although each task fits. In the one trace that was read, retries started together,
-failed for space and had their inputs released, repeatedly. It was not tried on real workers, which admit executions by the size of their inputs.
-`test_short_tasks_that_each_fit_a_small_disk_finish` is expected to fail.
-
-Of seven cohorts with the rollback that were run again, five finish, one fails for space, and one still has a needless rollback whose cause is unknown (`test_evictions_roll_back_no_attempt`).
+**The first fix was incomplete.** Rollbacks remained in 6 of 250 cohorts of two partitions beside full stores. Of a chain of unaudited outputs only the last is evicted,
+but a partition does not see that a chain continues in another, so one check evicted an output and its unverified input. An audit that waits for another partition's output now
+still counts as supplying its own. After the loss of a worker, that can cost one audit delay for each partition boundary in a chain, which was not measured.
+`test_evictions_roll_back_no_attempt` shows it. Its first case had begun to pass through [an unrelated change](retries-fill-small-disks-with-inputs.md) of timing alone.

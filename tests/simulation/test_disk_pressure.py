@@ -5,7 +5,6 @@ import pytest
 from forerun.partition.checkpoints.policy import SECONDS_PER_DAY
 from tests.simulation.jobs import BLOB_BYTES, Program, make_command, make_synthetic
 from tests.simulation.scenarios import finish_job, make_workers, start_cluster
-from tests.simulation.violations import ViolationError
 from tests.simulation.worker import WorkerOptions
 
 SMALL_DISK = {"max_blob_count": 12, "disk_blob_count": 16, "memory_mb": 4000}
@@ -142,11 +141,10 @@ def test_attempt_whose_audit_awaits_an_evicted_input_is_not_rolled_back():
     run_cohort(cluster, 16, [0] * 16 + [1] * 65, timeout_s=3000, chain_length=3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="retries that start together fill the disk with inputs")
 @pytest.mark.parametrize(
     ("layout", "sample_count", "chain_length"),
     [((10, (4, 4), 8 * BLOB_BYTES, 1), 48, 2), ((6, (4, 1), 1 << 40, 2), 16, 3)],
-    ids=["fails", "never ends"],
+    ids=["small stores", "empty stores"],
 )
 def test_short_tasks_that_each_fit_a_small_disk_finish(layout, sample_count, chain_length):
     cluster = start_unequal_cluster(*layout)
@@ -155,6 +153,12 @@ def test_short_tasks_that_each_fit_a_small_disk_finish(layout, sample_count, cha
     assert job.record.state == "succeeded"
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="needless rollback")
-def test_evictions_roll_back_no_attempt():
-    run_cohort(start_unequal_cluster(12, (4, 4), 0, 1), 24, [0] * 24 + [1] * 73, timeout_s=3000, chain_length=2)
+def test_recomputation_does_not_fail_for_space_while_another_schedulers_partition_advances():
+    cluster = start_unequal_cluster(8, (2, 1, 1), 0, 2)
+    run_cohort(cluster, 48, [0] * 48 + [1] * 193, timeout_s=3000, duration_s=0.01, chain_length=3)
+
+
+@pytest.mark.parametrize(("max_blob_count", "slot_counts"), [(12, (4, 4)), (10, (4, 4)), (6, (4, 2))])
+def test_evictions_roll_back_no_attempt(max_blob_count, slot_counts):
+    cluster = start_unequal_cluster(max_blob_count, slot_counts, 0, 1)
+    run_cohort(cluster, 24, [0] * 24 + [1] * 73, timeout_s=3000, chain_length=2)

@@ -29,6 +29,7 @@ class DiskPressure:
         self._partitions = partitions
         self._next_eviction_at = 0.0
         self._committed_count = 0
+        self._result_counts: dict[WorkerLoad, int] = {}  # At the last check. They include other schedulers' results.
         self._constrained: dict[SubqueueKey, Subqueue] = {}  # Those that have met a full worker.
         self._irreducible: set[WorkerLoad] = set()  # Full workers with no output to release, move or evict.
 
@@ -44,6 +45,15 @@ class DiskPressure:
             return full
         return [load for load in full if load not in self._irreducible]
 
+    def list_closed_to_retries(self) -> list[WorkerLoad]:
+        """Return the workers with a disk shortage and a retry. The inputs of several would fill the disk again."""
+        list_running = self._tables.executions.list_running
+        return [
+            load
+            for load in self._tables.loads.with_shortage
+            if any(each.attempt.requirements.avoided for each in list_running(load.worker.name))
+        ]
+
     def reduce_usage(self, now: float) -> None:
         loads = [load for load in self._tables.loads.by_name.values() if load.worker.is_responsive]
         if sum([load.disk_usage for load in loads]) > DEPTH_FIRST_USAGE * len(loads):
@@ -55,6 +65,8 @@ class DiskPressure:
         stalled, self._irreducible = self._find_stalled(loads), set()
         committed_count = sum(reactor.parts.commits.committed_count for reactor, _ in self._partitions.values())
         has_commits, self._committed_count = committed_count != self._committed_count, committed_count
+        previous_counts = self._result_counts
+        self._result_counts = {load: load.worker.first_result_count for load in loads}
         for load in loads:
             is_freeing_space, blocked_count = False, 0
             if load.disk_usage > SURPLUS_USAGE or load.has_disk_shortage:
@@ -64,7 +76,8 @@ class DiskPressure:
                     outcomes += [self._release_unusable_outputs(each, load) for each in self._partitions.values()]
                 is_freeing_space = any(outcomes)
                 if load.has_disk_shortage and any(_list_committed(*each) for each in holds):
-                    blocked_count = 0 if has_commits else load.blocked_check_count
+                    has_progress = has_commits or previous_counts.get(load) != self._result_counts[load]
+                    blocked_count = 0 if has_progress else load.blocked_check_count
                     blocked_count += not is_freeing_space and self._is_quiescent(loads, self._partitions)
                 if load.is_disk_full and not any(outcomes):
                     outcomes = [_evict_outputs(*each, load, load in stalled, now) for each in holds]

@@ -196,6 +196,9 @@ class Dispatcher:
         if self._loads.full and subqueue.key.role == PRIMARY and not subqueue.key.excluded_domain:
             closed_sites = {load.worker.site for load in self._disks.list_closed(subqueue)}
             candidates = candidates._replace(blocked_sites=candidates.blocked_sites | closed_sites)
+        if subqueue.key.avoided:
+            closed_sites = {load.worker.site for load in self._disks.list_closed_to_retries()}
+            candidates = candidates._replace(blocked_sites=candidates.blocked_sites | closed_sites)
         return candidates
 
     def _check_congestion(self, audits: Subqueue) -> None:

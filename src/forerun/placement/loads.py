@@ -32,7 +32,7 @@ class WorkerLoad:
         self.disk_usage = 0.0
         self.has_disk_shortage = False  # As in Pong.
         self.is_freeing_space = False
-        # Since the last commit: the checks at which nothing ran, and it lacked the space of outputs that cannot move.
+        # Since the last new result: the checks at which nothing ran, and it lacked the space of immovable outputs.
         self.blocked_check_count = 0
         self.execution_count = 0
         self.use_number = 0  # Higher for a worker that was used later.
@@ -48,6 +48,7 @@ class LoadTable:
         self.spare: dict[WorkerLoad, None] = {}  # The workers whose grant is fillable, least recently used first.
         self.idle: dict[WorkerLoad, None] = {}  # Those of them with an idle slot.
         self.full: dict[WorkerLoad, None] = {}  # The workers whose disk is full.
+        self.with_shortage: dict[WorkerLoad, None] = {}  # Those with has_disk_shortage.
         self._use_numbers = count(1)
         self.has_transfers = False
         self.even_batch_size = 1  # Spreads the backlog over the workers in `spare`.
@@ -66,6 +67,7 @@ class LoadTable:
 
     def remove_worker(self, name: str) -> None:
         self.full.pop(self.by_name[name], None)
+        self.with_shortage.pop(self.by_name[name], None)
         self.drop_grant(self.by_name.pop(name))
 
     def count_idle_slots(self) -> int:
@@ -160,7 +162,12 @@ class LoadTable:
             self.full.pop(load, None)
 
     def record_disk_shortage(self, name: str, has_disk_shortage: bool) -> None:
-        self.by_name[name].has_disk_shortage = has_disk_shortage
+        load = self.by_name[name]
+        load.has_disk_shortage = has_disk_shortage
+        if has_disk_shortage:
+            self.with_shortage[load] = None
+        else:
+            self.with_shortage.pop(load, None)
 
     def record_disk_check(self, load: WorkerLoad, is_freeing_space: bool, blocked_check_count: int) -> None:
         load.is_freeing_space, load.blocked_check_count = is_freeing_space, blocked_check_count

@@ -99,8 +99,9 @@ class Recovery:
                 self._requesters.setdefault(vertex, []).append(attempt)
         self.missing[unavailable_vertices[-1]].append((attempt, role))
         # A new attempt would wait for a verified input as well, so only an unverified one justifies a rollback.
-        states = self._tasks.states
-        if role == AUDIT and any(states[each] not in (VERIFIED, COMMITTED) for each in unavailable_vertices):
+        # A remote one does not: its partition cannot see this audit, and evicts the input as the last of a chain.
+        states, own = self._tasks.states, (each for each in unavailable_vertices if each < self._tasks.task_count)
+        if role == AUDIT and any(states[each] not in (VERIFIED, COMMITTED) for each in own):
             self._suspended_audits.add(attempt)
 
     def record_failed_fetches(self, vertex: int, site: Site, failure: Failure) -> bool:
