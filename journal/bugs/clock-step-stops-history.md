@@ -10,7 +10,8 @@ observations and a start of observation in the future, which postponed its write
 A store whose clock goes back drops its later observations. One slow store changes nothing, because it sees the others' clocks or has no majority.
 
 **First version.** It passed the store's lag behind the fastest clock. A step back between the query and the observation would then have discarded correct points,
-so it passes that clock's time.
+so it passes that clock's time. A run on a real cluster under `faketime` then showed that the report still put the last point at the future submission time.
+It now uses the history's first point as the lower bound.
 
 **Cost.** Of the points dated in the future only the last stays, and incidents of that period lose their durations. If a majority's clocks are behind and the other
 stores are down, the same happens to correct points. `submitted_at` keeps its wrong value.

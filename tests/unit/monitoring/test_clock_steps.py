@@ -1,14 +1,17 @@
 """A running job's history after a store's clock was a day ahead."""
 
 from math import inf
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
+from forerun.client.status.monitor import ClusterMonitor
 from forerun.monitoring.history import Observation, Point, decode_history, encode_history
 from forerun.monitoring.observer import NodeObserver
 from forerun.monitoring.recorder import JobRecorder
-from forerun.sink.records import StoreStatus
+from forerun.sink.records import PartitionSummary, StoreStatus
+from tests.harness.coroutines import run_async
 from tests.unit.monitoring.test_history import JOB, build_history, create_observation
 
 DAY_S = 86_400
@@ -59,3 +62,12 @@ def test_job_that_was_submitted_in_the_future_is_recorded():
 def test_running_store_whose_clock_is_corrected_keeps_recording():
     history = record_history(JobRecorder(JOB), [*range(1, 20), *range(DAY_S + 20, DAY_S + 60), *range(60, 90)])
     assert_recorded(history, [*range(20), *range(60, 80)])
+
+
+@run_async
+async def test_timeline_of_a_job_that_was_submitted_in_the_future_ends_with_its_last_commit():
+    recorder = JobRecorder(replace(JOB, submitted_at=DAY_S))
+    record_history(recorder, range(1, 30))
+    monitor = AsyncMock(**{"sink.read_history.return_value": (recorder.stored_data, 40)})
+    job, summaries = replace(recorder.job, state="succeeded"), [PartitionSummary(committed_at=30)]
+    assert (await ClusterMonitor._read_history(monitor, job, summaries, None)).recorded_at == 30

@@ -237,10 +237,10 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
             health = assess_health(nodes.stores, self.schedulers, nodes.schedulers, now)
             observing_since = now if now - history.recorded_at > MAX_HISTORY_AGE_S else history.recorded_at
             return extend_history(history, observe_job(job, summaries, nodes.schedulers, health, observing_since))
-        # The time of a cancellation is known only from the history.
-        ended_at = max(job.submitted_at, *(summary.committed_at for summary in summaries))
-        ended_at = max(ended_at, history.recorded_at) if job.state == "cancelled" else ended_at
         first, *others = history.points
+        # The time of a cancellation is known only from the history.
+        ended_at = max(first.time, *(summary.committed_at for summary in summaries))
+        ended_at = max(ended_at, history.recorded_at) if job.state == "cancelled" else ended_at
         points = [first, *(point for point in others if point.time < ended_at), build_point(summaries, {}, ended_at)]
         return replace(history, points=points)
 
