@@ -305,6 +305,8 @@ class GrantTable:
                 is_known = known.demand == grant.demand and known.can_admit(grant.demand.cpus, grant.demand.memory_mb)
                 if scheduler in receivers or not is_known:
                     updates.append((scheduler, grant))
+                else:  # A message that crossed the grant has stopped the timer without answering it.
+                    account.answer_due_at = min(account.answer_due_at, now + GRANT_TIMEOUT_S)
             elif (
                 scheduler in receivers
                 or account.awaits_drain_time
