@@ -139,3 +139,6 @@ Rollback does not depend on these hubs: the consumer's partition treats the inpu
 Seed 7100040 failed `unverified bytes`. After a consumer had failed to fetch a committed, published output, the scheduler published it again to learn whether the stores
 still had it. Those were the verified bytes, which the same check had accepted before the commit. It allowed the repetition only for commands.
 It now also allows it for a synthetic task's committed attempt, if the task is published and a fetch of that output has failed. That one case is new; the digests must still be the correct ones.
+
+After both changes, 13 related mutations were still detected, including the four of tags. Two new ones aim at the changed conditions: `export-omits-hubs` fails `tag` with seed 1,
+and `republish-any-unavailable-output` fails `unverified bytes` with seed 3.

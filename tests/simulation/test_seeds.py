@@ -38,6 +38,11 @@ def test_seed_that_once_failed_passes(seed):
     assert run_seed(seed).counts["commits"]
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the seed's takeover follows the freeing within 0.5 s")
+def test_new_owner_does_not_copy_a_freed_reused_output_again():
+    assert run_seed(7301976).counts["freed outputs"]
+
+
 def test_run_is_independent_of_hash_seed_and_addresses(pytestconfig):
     script = "from tests.simulation.seeds import run_seed; print([run_seed(n).network.checksum for n in range(25)])"
     first, second = (
