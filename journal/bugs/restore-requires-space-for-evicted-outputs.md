@@ -11,3 +11,8 @@ Rejected on paper: recording each eviction in the backup. An eviction does not c
 **Cost.** The omitted outputs are recomputed, also those that would have fitted alone. Not measured.
 
 **Test.** `test_restore_omits_unpinned_blobs_and_skips_a_job_that_does_not_fit` in `tests/cluster/test_retained_eviction.py`.
+
+**That fix was incomplete,** as a model-run test of the stores found: one job's evictable blobs still took the space of a later job's results. If the remaining jobs
+exceed the stores' available space, a job is now restored with markers, and its evictable blobs follow after the last job. Doing so always would let a running job
+recompute outputs that were about to arrive. The estimate reads the later jobs once more, which was not measured, and counts file sizes without the stores' overhead.
+`test_restore_gives_space_to_later_results_before_unpinned_blobs` shows it.

@@ -338,3 +338,18 @@ async def test_backup_reports_the_loss_of_a_blob_that_was_retained_again_after_i
 
         with pytest.raises(BlobUnavailableError):
             await back_up_sink(cluster.client, tmp_path / "backup")
+
+
+@run_async
+async def test_restore_gives_space_to_later_results_before_unpinned_blobs(tmp_path):
+    async with run_stores(tmp_path / "source") as source:
+        small, large, last = [await source.claim_partition(await source.submit_job(each)) for each in "abc"]
+        (unpinned,) = await append_blobs(source, small, [2 * MEGABYTE], 0)
+        await append_blobs(source, large, [20 * MEGABYTE], 0)
+        (published,) = await append_blobs(source, last, [25 * MEGABYTE])
+        await back_up_sink(source.client, tmp_path / "backup")
+    async with run_small_stores(tmp_path / "target", 40) as (cluster, _):
+        summary = await restore_sink(cluster.client, tmp_path / "backup")
+
+        assert (summary.job_count, summary.unchanged_count, summary.evicted_count) == (3, 0, 1)
+        assert len(await cluster.client.blobs.read_blobs([unpinned, published])) == 2

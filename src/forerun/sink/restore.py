@@ -1,6 +1,7 @@
 """Loads jobs from a backup directory into a running cluster. It never removes a result that the cluster holds."""
 
 import asyncio
+from collections import deque
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -30,6 +31,41 @@ class RestoreSummary:
     skipped_numbers: list[int] = field(default_factory=list)  # Of the searched backups whose index is damaged.
 
 
+class _JobQueue:
+    """A job whose evictable blobs could take the space of later jobs is restored without them, and again at the end."""
+
+    def __init__(self, sink: SinkClient, directory: BackupDirectory, index: Index) -> None:
+        self.is_current_deferred = False
+        self.repeated: Index = []
+        self._sink = sink
+        self._directory = directory
+        self._remaining = deque(index)
+        self._job_sizes: dict[bytes, int] = {}  # By the digest of the SavedJob.
+
+    def iterate_jobs(self) -> Iterator[tuple[JobRecord, bytes]]:
+        while self._remaining or self.repeated:
+            self.is_current_deferred = False
+            yield self._remaining.popleft() if self._remaining else self.repeated.pop(0)
+
+    async def defer_if_space_is_short(self, digest: bytes) -> bool:
+        """Return whether the current job, which has digest, and the later ones may not all fit a majority of stores."""
+        if self._remaining:
+            digests = [digest, *(each for _, each in self._remaining)]
+            byte_count = await asyncio.to_thread(lambda: sum(map(self._measure_job, digests)))
+            stores = await self._sink.get_store_statuses()
+            fitting_count = sum(bool(each.disk and each.disk.available_bytes >= byte_count) for each in stores)
+            self.is_current_deferred = 2 * fitting_count <= len(stores)
+        return self.is_current_deferred
+
+    def _measure_job(self, digest: bytes) -> int:
+        if digest not in self._job_sizes:
+            self._job_sizes[digest] = 0
+            with suppress(InvalidInputError):  # Its own restore reports the error.
+                paths = self._directory.load_job(digest)[1].values()
+                self._job_sizes[digest] = sum(path.stat().st_size for path in paths)
+        return self._job_sizes[digest]
+
+
 async def restore_sink(
     sink: SinkClient, root: Path, number: int | None = None, job_ids: Collection[str] = ()
 ) -> RestoreSummary:
@@ -51,10 +87,17 @@ async def restore_sink(
         _refuse_other_jobs(directory, await sink.list_jobs())
     summary, errors = RestoreSummary(sorted(indexes), skipped_numbers=skipped_numbers), []
     error_type: type[Exception] = InvalidInputError
-    for job, digest in (item for each in summary.numbers for item in indexes[each]):
+    queue = _JobQueue(sink, directory, [item for each in summary.numbers for item in indexes[each]])
+    written_digests = set()
+    for job, digest in queue.iterate_jobs():
         try:
-            summary.unchanged_count += not await _restore_job(sink, directory, digest, summary)
-            summary.job_count += 1
+            if await _restore_job(sink, directory, digest, summary, queue):
+                written_digests.add(digest)
+            if queue.is_current_deferred:
+                queue.repeated.append((job, digest))
+            else:
+                summary.unchanged_count += digest not in written_digests
+                summary.job_count += 1
         except (InvalidInputError, BlobUnavailableError, StoreFullError) as error:
             error_type = StoreFullError if isinstance(error, StoreFullError) else error_type
             errors.append(f"job {job.id!r}: {error}")
@@ -103,7 +146,9 @@ def _iterate_intact_indexes(directory: BackupDirectory) -> Iterator[Index]:
             yield directory.read_index(number)
 
 
-async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: bytes, summary: RestoreSummary) -> bool:
+async def _restore_job(
+    sink: SinkClient, directory: BackupDirectory, digest: bytes, summary: RestoreSummary, queue: _JobQueue
+) -> bool:
     """Make the cluster's job extend the saved one, and return whether that needed a write."""
     saved, logs = await asyncio.to_thread(directory.load_logs, digest)
     job, is_written = saved.image.assignment.job, False
@@ -117,6 +162,9 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
     }
     listed = await asyncio.to_thread(directory.load_retained_blobs, job, logs)
     evictable = {each: retained.pop(each) for each in listed.list_evictable() if each in retained}
+    markers: dict[bytes, bytes] = {}
+    if evictable and job.state != "succeeded" and await queue.defer_if_space_is_short(digest):
+        markers, evictable = build_eviction_markers(job, evictable), {}
     while True:  # The write has no effect if the cluster's job changes meanwhile.
         replaced: JobVersion | None = None
         if existing := await sink.find_job(job.id):
@@ -148,7 +196,7 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
             if evictable:  # They must not take the space of blobs.
                 await sink.blobs.restore_lost_blobs(replace(job, key=0), blobs)
             _, uploaded = await _restore_evictable_blobs(sink, replace(job, key=0), evictable)
-            await sink.restore_job(image, saved.segments, blobs, replaced, {**retained, **uploaded})
+            await sink.restore_job(image, saved.segments, blobs, replaced, {**retained, **uploaded, **markers})
         is_written = True
 
 
