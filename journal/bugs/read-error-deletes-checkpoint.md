@@ -18,3 +18,9 @@ deletes it. Not measured.
 
 **Tests.** `test_read_error_deletes_no_checkpoint`, `test_manifest_that_is_unreadable_at_a_restart_is_read_again`,
 `test_read_error_deletes_no_pack` and `tests/unit/worker/test_unreadable_blobs.py`.
+
+**That fix caused a hang,** which a model-run test of the stores found. A store kept listing a checkpoint with a permanent read error, so no other copy was made,
+and after a failed recomputation the job waited for it without end. A store now reads such a blob again every 2 s. While that fails too, it keeps the file but does not list its
+checkpoints, and a new copy replaces the file. The cost: if a longer transient error meets a failed recomputation, the consumers fail and need `retry`.
+The first version missed errors in the chunked reads of large blobs, which only the run on a real cluster showed.
+`test_checkpoint_with_a_repeated_read_error_is_unlisted_until_it_is_readable_or_replaced` shows it.

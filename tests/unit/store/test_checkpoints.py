@@ -4,7 +4,7 @@ import asyncio
 import os
 import shutil
 from array import array
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from hashlib import sha256
 from unittest.mock import AsyncMock, Mock
 
@@ -20,7 +20,7 @@ from forerun.sink.blob_protocol import StoreFullError
 from forerun.store.checkpoints import service
 from forerun.store.checkpoints.service import CheckpointService
 from forerun.store.space import DiskSpace
-from tests.harness.blob_files import make_reads_fail_temporarily, make_reads_hang
+from tests.harness.blob_files import make_reads_fail, make_reads_fail_temporarily, make_reads_hang
 from tests.harness.coroutines import run_async
 from tests.harness.support import find_paths
 
@@ -296,4 +296,42 @@ async def test_manifest_that_is_unreadable_at_a_restart_is_read_again(tmp_path):
         assert await store.sync_tasks({2: [SECOND]}) == [2]
 
     assert await store.sync_tasks() == [1, 2]
+    assert await store.read_blobs() == [FIRST, SECOND, None]
+
+
+@asynccontextmanager
+async def run_collection(store, monkeypatch):
+    monkeypatch.setattr(service, "COLLECTION_INTERVAL_S", 0.01)
+    catalog = AsyncMock(**{"list_jobs.return_value": [], "list_tombstones.return_value": []})
+    collection = asyncio.create_task(store.service.collect_continuously(catalog))
+    try:
+        yield
+    finally:
+        collection.cancel()
+
+
+async def wait_for_listing(store, expected_tasks):
+    async with asyncio.timeout(20):
+        while await store.sync_tasks() != expected_tasks:
+            await asyncio.sleep(0.01)
+
+
+@run_async
+async def test_checkpoint_with_a_repeated_read_error_is_unlisted_until_it_is_readable_or_replaced(
+    tmp_path, monkeypatch
+):
+    store = Store(tmp_path)
+    await store.sync_tasks({1: [FIRST], 2: [SECOND]})
+    path = store.cache.directory.get_path(get_digest(FIRST))
+    async with run_collection(store, monkeypatch):
+        with make_reads_fail_temporarily(path):
+            assert await run_reads(lambda: store.service.read_chunk(get_digest(FIRST), 0), MAX_READ_S) is None
+            await wait_for_listing(store, [2])
+        await wait_for_listing(store, [1, 2])
+
+        make_reads_fail(path)
+        assert not await store.service.verify_blob(get_digest(FIRST))
+        await wait_for_listing(store, [2])
+
+    assert await store.sync_tasks({1: [FIRST]}) == [1, 2]
     assert await store.read_blobs() == [FIRST, SECOND, None]

@@ -33,6 +33,7 @@ class CheckpointCache:
         self.sizes: dict[bytes | Path, int] = {}  # The disk space of each blob, by digest, and of each manifest.
         self.jobs: dict[int, dict[int, _Entry]] = {}  # By job key and task index, the oldest first.
         self.directory: BlobDirectory | None = None  # Created on demand, so that a store starts on a full disk.
+        self.unreadable_digests: set[bytes] = set()  # Their files stay, but a new copy replaces them.
         self._root = root
         self._reference_counts: Counter[bytes | Path] = Counter()  # Of blobs and manifests.
         self._ended_keys: set[int] = set()  # Any other job may be running.
@@ -68,16 +69,24 @@ class CheckpointCache:
         async with self._lock:
             self._reference_counts.update(files)
         try:
-            missing = await fetch_blobs(
-                {key: each for key, each in sources.items() if key not in self.sizes}, directory
-            )
+            fetched = {
+                key: each for key, each in sources.items() if key not in self.sizes or key in self.unreadable_digests
+            }
+            missing = await fetch_blobs(fetched, directory)
             complete = [Checkpoint(each.task, each.sizes, []) for each in checkpoints if missing.isdisjoint(each.sizes)]
             await run_disk_io(manifest.write_bytes, MANIFEST_FORMAT.encode((job_key, complete)))
-            paths = [directory.get_path(digest) for digest in sources if digest not in self.sizes]
+            paths = [directory.get_path(digest) for digest in sources if digest in fetched or digest not in self.sizes]
             await run_disk_io(sync_existing_paths, [*paths, manifest, directory.root, self._root, self._root.parent])
+            self.unreadable_digests -= fetched.keys() - missing
             self._add_entries(job_key, complete, manifest, await _measure_files(directory, complete, manifest))
         finally:
             await asyncio.shield(self._release_files(files))
+
+    def list_readable_tasks(self, job_key: int) -> Iterable[int]:
+        entries, unreadable = self.jobs.get(job_key, {}), self.unreadable_digests
+        return (
+            [task for task, each in entries.items() if unreadable.isdisjoint(each.digests)] if unreadable else entries
+        )
 
     async def drop_checkpoints(self, job_key: int, tasks: Iterable[int]) -> None:
         entries = self.jobs.get(job_key, {})

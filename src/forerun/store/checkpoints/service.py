@@ -42,6 +42,7 @@ class CheckpointService:
         self._get_allowance = get_allowance
         self._arriving_bytes = 0
         self._lost_digests: set[bytes] = set()  # Reading threads add to it.
+        self._suspect_digests: set[bytes] = set()  # Likewise. They had a read error.
 
     def close(self) -> None:
         self._worker_client.close()
@@ -60,7 +61,7 @@ class CheckpointService:
                 free_bytes = self._count_free_bytes(request.job_key)
         except (OSError, DiskFullError) as error:
             logger.warning("cannot write checkpoints: %s", error)
-        tasks = array("i", cache.jobs.get(request.job_key, ())).tobytes()
+        tasks = array("i", cache.list_readable_tasks(request.job_key)).tobytes()
         return HeldCheckpoints(tasks, max(free_bytes, 0), self._get_allowance() + cache.size_bytes)
 
     async def collect_continuously(self, catalog: Catalog) -> NoReturn:
@@ -77,6 +78,7 @@ class CheckpointService:
                         if key in deleted_keys or states.get(key) == "succeeded":
                             await cache.drop_checkpoints(key, list(cache.jobs.get(key, ())))
                     await cache.evict_bytes(-self._get_allowance(), keeps_only_copies=True)
+                await self._recheck_suspect_blobs()
             await asyncio.sleep(COLLECTION_INTERVAL_S)
 
     def read_entries(self, digests: list[bytes]) -> list[BlobEntry]:
@@ -87,8 +89,8 @@ class CheckpointService:
         for index, digest in enumerate(digests[: len(entries)]):
             if entries[index] is None and digest in self.cache.sizes and not _is_hanging(directory, digest):
                 (entries[index],) = directory.read_entries([digest])
-                if entries[index] is None and directory.is_deleted(digest):
-                    self._lost_digests.add(digest)
+                if entries[index] is None:
+                    self._record_failed_read(directory, digest)
             if isinstance(entry := entries[index], bytes) and (byte_count := byte_count + len(entry)) >= CHUNK_BYTES:
                 return entries[: index + 1]
         return entries
@@ -96,7 +98,9 @@ class CheckpointService:
     def read_chunk(self, digest: bytes, offset: int) -> bytes | None:
         chunk, directory = self._sink_blobs.read_chunk(digest, offset), self.cache.directory
         if chunk is None and directory and digest in self.cache.sizes and not _is_hanging(directory, digest):
-            return directory.read_chunk(digest, offset)
+            chunk = directory.read_chunk(digest, offset)
+            if chunk is None:
+                self._record_failed_read(directory, digest)
         return chunk
 
     async def verify_blob(self, digest: bytes) -> bool:
@@ -105,9 +109,21 @@ class CheckpointService:
         if self.cache.directory and digest in self.cache.sizes:
             if await self.cache.directory.verify_blob(digest):
                 return True
-            if await run_disk_io(self.cache.directory.is_deleted, digest):
-                self._lost_digests.add(digest)
+            await run_disk_io(self._record_failed_read, self.cache.directory, digest)
         return False
+
+    def _record_failed_read(self, directory: BlobDirectory, digest: bytes) -> None:
+        (self._lost_digests if directory.is_deleted(digest) else self._suspect_digests).add(digest)
+
+    async def _recheck_suspect_blobs(self) -> None:
+        """While a read error repeats, the blob's checkpoints are not listed, so that they are copied again."""
+        cache = self.cache
+        for digest in self._suspect_digests.copy():
+            if digest in cache.sizes and not await self.verify_blob(digest):
+                cache.unreadable_digests.add(digest)
+            else:
+                self._suspect_digests.remove(digest)
+                cache.unreadable_digests.discard(digest)
 
     def _count_free_entries(self, job_key: int) -> int:
         return max(MAX_JOB_CHECKPOINTS - len(self.cache.jobs.get(job_key, ())), 0)
