@@ -80,6 +80,7 @@ Synthetic tasks and confined, traced commands copy nothing more, except those th
 
 **What remains.** Stores without space cannot keep an output, and the alternative to going on without the copy is a job that never ends. The output then has its two workers and perhaps a checkpoint.
 A stamp finer than a day, or a day in a time zone that the command sets, is restored only if a recomputation reads it in the same period. A reused command's inputs have the times of the new job.
+`test_minute_or_local_day_is_recomputed` and `test_reused_output_with_its_inputs_modification_time_is_recomputed` show these as expected failures.
 
 **Tests.** `tests/faults/test_dated_outputs.py`, `tests/unit/executor/test_clock.py` and `tests/simulation/test_original_clock.py`, whose `test_unreplayable_output_survives_beside_full_stores` is expected to fail.
 In `tests/simulation/test_unreproducible.py`: `test_output_with_an_unnoticed_date_outlives_its_workers`, `test_outputs_beyond_the_rate_limit_are_copied_when_their_day_ends` and

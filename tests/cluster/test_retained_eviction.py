@@ -353,3 +353,20 @@ async def test_restore_gives_space_to_later_results_before_unpinned_blobs(tmp_pa
 
         assert (summary.job_count, summary.unchanged_count, summary.evicted_count) == (3, 0, 1)
         assert len(await cluster.client.blobs.read_blobs([unpinned, published])) == 2
+
+
+@run_async
+async def test_checkpoint_reply_reports_an_eviction(tmp_path):
+    async with run_small_stores(tmp_path, 40) as (cluster, disks):
+        writer = await cluster.claim_partition(job := await cluster.submit_job("job"))
+        digests = await append_blobs(cluster, writer, [20 * MEGABYTE, MEGABYTE], 1)
+        await wait_until(lambda: list(disks[0].root.rglob(digests[0].hex())))
+        request = SyncCheckpoints(job.key, [], [], retained=digests[:1])
+        before = await cluster.scheduler.blobs.sync_checkpoints("store-0", request)
+
+        await cluster.client.cancel_job("job")
+        await cluster.client._pool.links["store-0"].call(CheckSpace(30 * MEGABYTE), None)
+
+        after = await cluster.scheduler.blobs.sync_checkpoints("store-0", request)
+        assert after.missing == digests[:1]
+        assert after.eviction_token != before.eviction_token

@@ -2,9 +2,13 @@
 
 import time
 
+import pytest
+
 from tests.faults.cluster import SLOT_COUNT
 from tests.faults.jobs import SubmittedJob, create_command
+from tests.faults.test_evicted_outputs import OUTPUT_BYTES, delete_stored_outputs
 from tests.faults.test_lost_outputs import disable_checkpoints
+from tests.harness.support import write_job_file
 
 DAY_S = 15
 
@@ -29,3 +33,23 @@ def test_output_with_a_date_is_recomputed_on_a_later_day(open_cluster):
 
         assert job.run_to_end().recomputed_count == 1
         assert int(job.read_outputs()["consumer"]) <= day
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the recomputation's input has the new job's time")
+def test_reused_output_with_its_inputs_modification_time_is_recomputed(open_cluster):
+    with open_cluster(worker_count=2) as cluster:
+        disable_checkpoints(cluster)
+        stamp = f"stat -c %y inputs/source/output > output; truncate -s {OUTPUT_BYTES} output"
+        tasks = [create_command("source", "echo > output"), create_command("stamp", stamp, inputs=["source"])]
+        job = SubmittedJob(cluster, [*tasks, create_command("consumer", "echo > output", inputs=["stamp"])])
+        job.run_to_end()
+        tasks.append(create_command("consumer", "echo 2 > output", inputs=["stamp"], cpus=2 * SLOT_COUNT))
+        job.id = cluster.observer.submit(write_job_file(cluster.directory / "next.jsonl", tasks), reuse=[job.id])
+        job.wait_for_commits(2)
+        with cluster.keep_killed(*cluster.schedulers):
+            cluster.kill_nodes(*cluster.workers)
+            delete_stored_outputs(cluster)
+
+        cluster.add_workers(2, slot_count=2 * SLOT_COUNT)
+
+        assert job.run_to_end().recomputed_count == 1

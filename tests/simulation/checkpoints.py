@@ -51,7 +51,10 @@ class CheckpointStore:
                 for digest in each.sizes:
                     self.keys_by_digest.setdefault(digest, set()).add(key)
         tasks = array("i", [task for job_key, task in self.entries if job_key == request.job_key])
-        return HeldCheckpoints(tasks.tobytes(), self.capacity_bytes - self._size_bytes, self.available_bytes)
+        sink, free_bytes = self._cluster.sink, self.capacity_bytes - self._size_bytes
+        missing = [digest for digest in request.retained if (request.job_key, digest) not in sink.blobs]
+        token = sink.counts["store evictions"]
+        return HeldCheckpoints(tasks.tobytes(), free_bytes, self.available_bytes, missing, token)
 
     def drop_entries(self, keys):
         for key in keys:

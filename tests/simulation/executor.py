@@ -8,7 +8,6 @@ from forerun.costs.waiting import compute_flush_pause_s
 from forerun.job.format.spec import CommandSpec
 from forerun.messages.worker import RECOMPUTE, ErrorKind
 from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
-from forerun.partition.checkpoints.policy import SECONDS_PER_DAY
 from forerun.sink.records import CommandRecord
 from forerun.tools.names import ABSENT, FILE, is_mount
 from forerun.tools.sets import ToolSet, encode_tool_set
@@ -154,7 +153,7 @@ class Executor:
         yield COLLECTION_DURATION_S
         corruption = self._apply_behavior(job, task, request, role, has_corrupt_input) or request.corruption
         if task.id in self._cluster.dated_task_ids:
-            day = (self._get_wall_time() + clock_offset_s) // SECONDS_PER_DAY
+            day = (self._get_wall_time() + clock_offset_s + self._cluster.zone_offset_s) // self._cluster.stamp_period_s
             if day != self._cluster.written_days.setdefault(task.id, day) and role == RECOMPUTE:
                 corruption = b"another day"
         if program_version not in (None, False, REFERENCE_VERSION):

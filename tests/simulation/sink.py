@@ -180,6 +180,7 @@ class Sink:
         """Delete the retained blobs of job that are not pinned, and return their number."""
         digests = self._retained_blobs[job.record.key].list_evictable()
         self.blobs -= {(job.record.key, digest) for digest in digests}
+        self.counts["store evictions"] += 1
         return len(digests)
 
     def _free_blobs(self, claim, append):

@@ -102,3 +102,37 @@ def test_unreplayable_output_is_retained_once_the_stores_have_space(log, has_der
 def test_unreplayable_output_survives_beside_full_stores():
     job = commit_dated_outputs(cluster := start_untraced_cluster(available_bytes=0), BLOB_BYTES)
     finish_on_new_workers(cluster, job)
+
+
+def mark_unrestored(*values, id):
+    marks = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no start_time gives the original stamp")
+    return pytest.param(*values, id=id, marks=marks)
+
+
+@pytest.mark.parametrize(
+    ("period_s", "zone_offset_s", "slowdown"),
+    [
+        pytest.param(60, 0, 1, id="minute, equal speed"),
+        pytest.param(SECONDS_PER_DAY, -3600, 1, id="local day, equal speed"),
+        mark_unrestored(60, 0, 2, id="minute, slower"),
+        mark_unrestored(SECONDS_PER_DAY, -3600, 0.25, id="local day, faster"),
+    ],
+)
+def test_minute_or_local_day_is_recomputed(period_s, zone_offset_s, slowdown):
+    """The original execution spans 01:00 UTC."""
+    cluster = start_cluster(checkpoint_capacities=NO_CHECKPOINTS, tick_interval_s=0.5)
+    cluster.command_clock_offset_s = 20_000 * SECONDS_PER_DAY + 3550 - cluster.loop.now
+    cluster.stamp_period_s, cluster.zone_offset_s = period_s, zone_offset_s
+    cluster.dated_task_ids.add("qc")
+    dated = make_command("qc", [], Program(duration_s=80, output_bytes=BLOB_BYTES))
+    job = cluster.submit_job([dated, make_wide_consumer("qc")])
+    cluster.run_until(lambda: job["qc"].committed_attempt, timeout_s=200)
+    cluster.command_clock_offset_s += 2 * SECONDS_PER_DAY
+    for worker in cluster.list_workers():
+        cluster.kill_node(worker.name)
+    for index in range(2):
+        cluster.add_worker(WorkerOptions(f"new-{index}", slots=WIDE_CPUS, slowdown=slowdown))
+
+    cluster.run_until(lambda: not job.is_running, timeout_s=4000)
+
+    assert job.record.state == "succeeded"

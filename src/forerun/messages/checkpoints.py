@@ -18,9 +18,12 @@ class SyncCheckpoints(Struct, tag=True):
     added: list[Checkpoint]
     dropped: list[int]  # Task indices.
     is_redundant: bool = False  # Workers still hold every output that the partition needs.
+    retained: list[bytes] = []  # Digests of retained blobs to look up.
 
 
 class HeldCheckpoints(Struct):
     tasks: bytes  # An int32 for each of the job's tasks that has a checkpoint on the store.
     free_bytes: int  # For further checkpoints.
     available_bytes: int  # The same after an eviction of all checkpoints.
+    missing: list[bytes] = []  # Those of SyncCheckpoints.retained that the store lacks.
+    eviction_token: int = 0  # Changes with each restart and each eviction of retained blobs.

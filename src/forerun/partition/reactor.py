@@ -439,6 +439,7 @@ class PartitionReactor:
         parts.queue.recheck_throttled(now)
         parts.recovery.check_missing(now)
         parts.checkpoints.record_wall_time(self._instructions.get_wall_time())
+        parts.retention.check_evictions(now)
         parts.checkpoints.run_tick(now)
         if not self.is_appending:
             parts.retained.review_outputs(now)

@@ -176,6 +176,9 @@ class EndedJobHandover:
                     if isinstance(output, FileSet) and (holders := sources.get((task, compute_output_digest(output)))):
                         sizes = {file.digest: file.size for file in output.files if file.data is None}
                         held.append(_HeldOutput(partition, output, Checkpoint(task, sizes, holders)))
+        retained = [each.checkpoint for each in held if each.checkpoint.task in retained_tasks]
+        evicted = await self._sink.blobs.find_missing_digests({digest for each in retained for digest in each.sizes})
+        retained_tasks.difference_update(each.task for each in retained if not evicted.isdisjoint(each.sizes))
         return [each for each in held if each.checkpoint.task not in retained_tasks]
 
     async def _send_checkpoints(self, job: JobRecord, shares: dict[str, list[Checkpoint]]) -> dict[str, bytes]:

@@ -13,7 +13,7 @@ from forerun.blobs.uploads import register_upload_handlers
 from forerun.concurrency import BackgroundTasks, discard_tasks, run_until_first
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import InvalidInputError
-from forerun.messages.checkpoints import SyncCheckpoints
+from forerun.messages.checkpoints import HeldCheckpoints, SyncCheckpoints
 from forerun.metrics import Sample
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
@@ -157,7 +157,7 @@ class BlobService:
         )
         reserve_space = RetentionSpace(storage).reserve_space
         register(ReserveRetainedSpace, lambda request: run(reserve_space, request), {Role.SCHEDULER})
-        register(SyncCheckpoints, self._checkpoints.sync_checkpoints, {Role.SCHEDULER})
+        register(SyncCheckpoints, self._sync_checkpoints, {Role.SCHEDULER})
         register(StoreBlobs, lambda request: self._store_blobs(request.bucket, request.blobs), {Role.STORE})
         register(VerifyBlobs, lambda request: run(self._verify_blobs, request), {Role.CLIENT})
         register(FindMissingBlobs, self._find_missing_blobs, {Role.STORE, Role.SCHEDULER})
@@ -208,6 +208,13 @@ class BlobService:
     async def _find_missing_blobs(self, request: FindMissingBlobs) -> list[bytes]:
         async with limit_total_duration(SLOW_READ_S):  # The caller's repair of every other job waits for the reply.
             return await self._storage.find_missing_digests(None, request.digests)
+
+    async def _sync_checkpoints(self, request: SyncCheckpoints) -> HeldCheckpoints:
+        reply = await self._checkpoints.sync_checkpoints(request)
+        reply.eviction_token = self._maintenance.eviction_token  # Read first: a later eviction must change it.
+        if request.retained:
+            reply.missing = await self._find_missing_blobs(FindMissingBlobs(request.retained))
+        return reply
 
     async def _verify_blobs(self, request: VerifyBlobs) -> set[bytes]:
         missing = await self._storage.verify_blobs(request.bucket, request.digests)

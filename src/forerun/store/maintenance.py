@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import secrets
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterator
@@ -57,6 +58,7 @@ class Maintenance:
     def __init__(
         self, replica: Replica, storage: BlobStorage, catalog: Catalog, pool: StorePool, excluded_stores: set[str]
     ) -> None:
+        self.eviction_token = secrets.randbits(62)  # As in HeldCheckpoints.
         self.last_error = ""
         self.disk_error = ""  # Why this store's disk failed the latest repair.
         self.repaired_report_count = 0  # How many of the damage reports have been dealt with.
@@ -181,7 +183,10 @@ class Maintenance:
             if not (await retained.apply_new_entries(job) and (evicted := set(filter(retained.is_evictable, digests)))):
                 return
             for batch in split_batches(evicted, _MAX_EVICTION_BATCH_BLOBS):
-                await self._markers.replace_blobs(job, batch)
+                try:
+                    await self._markers.replace_blobs(job, batch)
+                finally:
+                    self.eviction_token += 1
 
     @asynccontextmanager
     async def _fence_retained_bucket(self, result_bucket: str) -> AsyncIterator[None]:

@@ -172,6 +172,7 @@ class CheckpointPolicy:
             return bool(outputs.reference_counts[vertex]) or tasks.states[vertex] != COMMITTED
 
         unneeded, visit_count = find_unneeded(tasks, candidates, outputs.is_stored, is_needed)
-        self.table.drop_checkpoints([each for each in own if each in unneeded or self._retained.is_durable(each)])
+        durable = set(filter(self._retained.is_durable, own if self.table.evictions.is_current else ()))
+        self.table.drop_checkpoints([each for each in own if each in unneeded or each in durable])
         self._imports.retire_inputs(unneeded)
         return visit_count + (len(vertices) + len(exported)) // LISTED_PER_VISIT

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from forerun.lineage.tasks import TaskTable
 from forerun.messages.checkpoints import Checkpoint, HeldCheckpoints, SyncCheckpoints
+from forerun.partition.checkpoints.evictions import EvictionChecks
 from forerun.partition.interfaces import Instructions
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
@@ -62,6 +63,7 @@ class CheckpointTable:
         self.has_checkpoints = False  # Whether it has ever had one.
         self.is_redundant = not log.file_sets  # As in SyncCheckpoints. A new owner cannot tell.
         self.store_count = instructions.count_stores()
+        self.evictions = EvictionChecks(self.store_count)
         self._job_key = job_key
         self._tasks = tasks
         self._outputs = outputs
@@ -99,6 +101,9 @@ class CheckpointTable:
         for store in self._stores:
             store.due_at = -inf if store.due_at == inf else store.due_at
         return None
+
+    def find_silent_stores(self, now: float) -> set[int]:
+        return {store.number for store in self._stores if store.get_silent_since(now) < now}
 
     def record_lost_replicas(self) -> None:
         """Tell the stores that a checkpoint may be an only copy from now on."""
@@ -184,18 +189,21 @@ class CheckpointTable:
         max_count = ceil(len(self._queue) / self.store_count)
         for store in sorted(idle, key=lambda each: -each.free_bytes):
             added = self._take_batch(store, len(store.replica_queue) or max_count) if store.absent_since is None else {}
-            if added or now >= store.due_at:
+            is_due = now >= store.due_at
+            retained = self.evictions.take_digests(store.number) if is_due or store.absent_since is None else []
+            if added or retained or is_due:
                 dropped = list(map(self._tasks.get_task, store.dropped))
                 store.in_flight = {vertex: sum(each.sizes.values()) for vertex, each in added.items()}
                 self._sent_bytes += sum(store.in_flight.values())
                 store.dropped, store.sent_at, store.due_at = [], now, now + LISTING_POLL_INTERVAL_S
-                request = SyncCheckpoints(self._job_key, list(added.values()), dropped, self.is_redundant)
+                request = SyncCheckpoints(self._job_key, list(added.values()), dropped, self.is_redundant, retained)
                 self._instructions.sync_checkpoints(store.number - 1, request)
 
     def end_request(self, store_index: int, reply: HeldCheckpoints | None, now: float) -> None:
         """reply is None if the store did not answer."""
         store = self._stores[store_index]
         added, store.in_flight = store.in_flight or {}, None
+        self.evictions.end_request(store.number, reply)
         if reply is None:
             for vertex in np.flatnonzero(self.store_numbers == store.number) if store.absent_since is None else ():
                 self.suspect_checkpoint(int(vertex))

@@ -65,6 +65,9 @@ class RetainedOutputs:
             self._unlogged_pins.add(vertex)
         self._pinned.add(vertex)
 
+    def needs_pin(self, vertex: int) -> bool:
+        return vertex in self._pinned
+
     def is_pinned(self, vertex: int) -> bool:
         """Return whether the log pins the output, if it retains it."""
         return vertex in self._pinned and vertex not in self._unlogged_pins and vertex not in self._unconfirmed_pins
@@ -134,7 +137,7 @@ class RetainedOutputs:
         tasks, reference_counts = self._tasks, self._outputs.reference_counts
 
         def is_in_sink(vertex: int) -> bool:
-            return vertex in self.blobs or is_unevictable(vertex)
+            return (vertex in self.blobs and self._outputs.is_published(vertex)) or is_unevictable(vertex)
 
         def is_unevictable(vertex: int) -> bool:
             if (

@@ -83,6 +83,7 @@ class OutputRetention:
         for batch in batches if self.has_commands else ():
             self._add_unpinned(_list_unreplayable_blobs(batch, tasks))
         self._unchecked: set[int] = set()  # Retained before their pin, so the stores may have evicted them.
+        self._underreplicated: set[int] = set()  # Pending, but still readable from a minority of stores.
         self._moving: set[int] = set()  # Admitted outputs whose workers are about to give them up.
         self._failed_move_counts = Counter[int]()
         self._has_evictions = False  # A checkpoint may then be an only copy, which a move must not displace.
@@ -116,7 +117,8 @@ class OutputRetention:
             return 0
         available_bytes = self._checkpoints.query_available_bytes() or 0
         self._max_available_bytes = max(self._max_available_bytes, available_bytes + self._inherited_bytes)
-        total_bytes = min(available_bytes + self._retained.size_bytes, self._max_available_bytes)
+        stored_bytes = min(self._retained.size_bytes, self._admitted_bytes)  # An evicted output is not admitted.
+        total_bytes = min(available_bytes + stored_bytes, self._max_available_bytes)
         return self._space_fraction * total_bytes - self._admitted_bytes
 
     def record_refusal(self) -> None:
@@ -135,9 +137,12 @@ class OutputRetention:
         return min(max(available_bytes // (2 * MAX_PUBLICATIONS_IN_FLIGHT), 1), MAX_PUBLICATION_BYTES)
 
     def is_unprotected(self, vertex: int) -> bool:
-        """Return whether an own command's output, which may hold a date, is only on workers and in a checkpoint."""
+        """Return whether an own command's output, which may hold a date, may be only on workers and in a checkpoint."""
         is_command = vertex < self._tasks.task_count and self._tasks.flags[vertex] & COMMAND_FLAG
-        return bool(is_command and self._outputs.find_blob(vertex)) and not self._retained.is_durable(vertex)
+        if not (is_command and self._outputs.find_blob(vertex)):
+            return False
+        may_be_evicted = vertex in self._retained.blobs and not self._checkpoints.evictions.is_current
+        return may_be_evicted or not self._retained.is_durable(vertex)
 
     def select_movable(self, vertices: Iterable[int]) -> list[int]:
         """Return the committed, needed and unprotected outputs that the stores may be able to retain."""
@@ -269,8 +274,31 @@ class OutputRetention:
         return vertices
 
     def add_lost_outputs(self, vertices: list[int]) -> None:
-        """The stores lack these outputs. Retain the pinned ones again, once they are available and fit."""
-        self._pending.update(filter(self._retained.is_pinned, vertices))
+        """The stores lack these outputs. Retain those that the log retains again, once they are available and fit."""
+        for vertex in (self._retained.blobs.keys() & vertices) - self._pending:
+            self._pending.add(vertex)
+            if not self._retained.needs_pin(vertex):
+                self._unpinned.add(vertex)
+
+    def check_evictions(self, now: float) -> None:
+        """Stop relying on the outputs that the stores have evicted, and retain the needed ones again once they fit."""
+        checks, outputs, blobs = self._checkpoints.evictions, self._outputs, self._retained.blobs
+        if checks.is_current:
+            return
+        copy_counts = checks.end_round(silent_stores := self._checkpoints.find_silent_stores(now))
+        for vertex in sorted(copy_counts.keys() & blobs.keys()):
+            self.record_refusal()  # The space is for the result that caused the eviction.
+            self._admitted_bytes -= self._admitted.pop(vertex, 0)
+            is_held = self._replicas.list_holders(blobs[vertex].task, blobs[vertex].digest)
+            if not copy_counts[vertex] and (is_held or outputs.is_checkpointed(vertex) or not silent_stores):
+                outputs.remove_from_sink([vertex])
+            if outputs.reference_counts[vertex]:
+                self.add_lost_outputs([vertex])
+                if outputs.is_published(vertex):
+                    self._underreplicated.add(vertex)
+        if checks.is_round_due:
+            stored = filter(outputs.is_published, blobs)
+            checks.start_round({vertex: list(blobs[vertex].decode_files().list_blob_digests()) for vertex in stored})
 
     def start_batch(self) -> None:
         if new_indices := self._steps.unreproducible_indices[self._visited_step_count :]:
@@ -301,6 +329,7 @@ class OutputRetention:
                 self.cancel_admission(vertex)
             elif unavailable.isdisjoint(blobs) and (blob := self._outputs.find_blob(vertex)):
                 self._outputs.mark_retained(vertex)
+                self._underreplicated.discard(vertex)
                 self._statistics.add_counts(
                     checkpointed_bytes=0 if self._checkpoints.store_numbers[vertex] else blob.size
                 )
@@ -311,8 +340,11 @@ class OutputRetention:
         self.start_batch()
 
     def cancel_admission(self, vertex: int) -> None:
-        if not self._outputs.is_published(vertex):
+        if not self._has_majority(vertex):
             self._admitted_bytes -= self._admitted.pop(vertex, 0)
+
+    def _has_majority(self, vertex: int) -> bool:
+        return self._outputs.is_published(vertex) and vertex not in self._underreplicated
 
     def _take_moves(self) -> dict[int, PublishedBlobs]:
         outputs, batch = self._outputs, {}
@@ -335,7 +367,7 @@ class OutputRetention:
                 continue
             if (blob := outputs.find_blob(vertex)) and vertex not in self._unpinned:
                 self._retained.pin_output(vertex)
-            if outputs.is_published(vertex):
+            if self._has_majority(vertex):
                 self._pending.remove(vertex)
             elif blob is None and outputs.values[vertex] is not None:
                 self._pending.remove(vertex)

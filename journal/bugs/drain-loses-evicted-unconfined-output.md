@@ -1,0 +1,25 @@
+# A drain dropped the last copies of an evicted output
+
+**Found by** a model-run check of durability. It was a regression from retaining unreplayable outputs, unpinned, at their commit.
+
+**How it showed.** Another job's result made the stores evict three of six dated intermediates. That job was deleted. Both workers, which held all six,
+drained 30 s later and exited with status 0. Three consumers failed with "was lost and cannot be recomputed".
+
+**Cause.** A partition learned of an eviction only from a failed read. Until then the log's word counted. Five decisions relied on it: a drain, a release under disk
+pressure, dropping a checkpoint, freeing the output's retained inputs, and the drain of a failed or cancelled job, which has no partition.
+
+**Fix.** The reply to the checkpoint request, which a partition sends to each store every second, has a token that changes with each eviction and restart.
+After a change or a takeover, the next requests look up every retained blob. Until the answers arrive, no retained output counts as durable. One that no store has is treated
+as never retained. It is copied again once there is space, as is one that only a minority has. The drain of an ended job asks the stores for its retained blobs.
+
+| Rejected unbuilt | Why |
+| --- | --- |
+| Publishing every output again after an eviction, as after a failed read | The copy would compete with the result for the freed space, and a publication to full stores does not return. |
+| Listing the eviction markers in each reply | A restarted store knows them only after its repair, and a marker outlasts a new copy by seconds. |
+| Treating a minority's copy as absent | It may be the only one. For the same reason, an output without a holder or checkpoint stays readable while a store is silent. |
+
+**Cost.** One index lookup on each store for each retained blob, after each eviction, store restart and takeover. Not measured.
+
+**What remains.** An eviction after a drain, or in the second before its end, still takes the only copies.
+
+**Tests.** `tests/simulation/test_evicted_outputs.py`, `tests/faults/test_evicted_outputs.py`, and `test_checkpoint_reply_reports_an_eviction` in `tests/cluster/test_retained_eviction.py`.

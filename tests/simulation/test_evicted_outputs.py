@@ -1,0 +1,51 @@
+"""Unreplayable outputs that the stores evict while workers still hold them."""
+
+import pytest
+
+from tests.simulation.jobs import BLOB_BYTES
+from tests.simulation.scenarios import start_cluster
+from tests.simulation.test_durability import lose_all_checkpoints, set_available_bytes
+from tests.simulation.test_turnover import drain_all
+from tests.simulation.test_unreproducible import commit_dated_outputs, finish_on_new_workers
+
+OUTPUT_COUNT = 3
+
+
+def evict_unreplayable_outputs():
+    cluster = start_cluster(tick_interval_s=0.1)
+    cluster.can_shift_clock = False
+    job = commit_dated_outputs(cluster, BLOB_BYTES, OUTPUT_COUNT)
+    set_available_bytes(cluster, 0)
+    cluster.run_for(3)
+    assert cluster.sink.evict_blobs(job) == OUTPUT_COUNT
+    cluster.run_for(3)
+    return cluster, job
+
+
+@pytest.mark.parametrize("is_failed_over", [False, True])
+def test_evicted_output_is_retained_again_once_there_is_space(is_failed_over, monkeypatch):
+    monkeypatch.setattr("forerun.partition.checkpoints.evictions.MAX_CHECKED_BLOBS", 2)
+    cluster, job = evict_unreplayable_outputs()
+    if is_failed_over:
+        cluster.restart_node("scheduler-0")
+    set_available_bytes(cluster, 100 * BLOB_BYTES)
+    cluster.run_for(15)
+    assert cluster.sink.evict_blobs(job) == OUTPUT_COUNT  # They are still not pinned.
+    cluster.run_for(15)
+
+    lose_all_checkpoints(cluster)
+    finish_on_new_workers(cluster, job)
+
+
+@pytest.mark.parametrize("failover", ["none", "before the drain", "after the drain"])
+def test_drain_checkpoints_an_evicted_output(failover):
+    cluster, job = evict_unreplayable_outputs()
+    if failover == "before the drain":
+        lose_all_checkpoints(cluster)
+        cluster.restart_node("scheduler-0")
+    drain_all(cluster)
+    if failover == "after the drain":
+        cluster.restart_node("scheduler-0")
+    cluster.run_for(15)
+
+    finish_on_new_workers(cluster, job)
