@@ -115,6 +115,24 @@ class BlobClient:
         await self._fetch_from_sources(digests, sources, save_small_blobs, save_large_blob)
         return blobs
 
+    async def has_intact_copy(self, digest: bytes, sources: Sequence[str], wait_for_slow_disks: bool) -> bool:
+        """Return whether one of sources sends the whole blob. Uses no disk space."""
+
+        async def discard_small_blobs(blobs: dict[bytes, bytes]) -> None:
+            pass
+
+        async def hash_large_blob(digest: bytes, size: int, chunks: Chunks) -> bool:
+            hasher = sha256()
+            async for chunk in chunks:
+                await run_disk_io(hasher.update, chunk)
+            return hasher.digest() == digest
+
+        try:
+            await self._fetch_from_sources([digest], sources, discard_small_blobs, hash_large_blob, wait_for_slow_disks)
+        except BlobUnavailableError:
+            return False
+        return True
+
     async def download_blobs(self, paths: Mapping[bytes, Sequence[Path]], sources: Sequence[str]) -> None:
         """Write each digest's blob to its paths. A path appears only when it is complete and checked."""
 

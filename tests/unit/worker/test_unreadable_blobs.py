@@ -6,6 +6,7 @@ import pytest
 
 from forerun.blobs.protocol import MAX_READ_S
 from forerun.blobs.reads import run_reads
+from forerun.blocking import run_blocking
 from forerun.worker.cache.blobs import BlobCache
 from tests.harness.blob_files import make_reads_fail, make_reads_fail_temporarily
 from tests.harness.coroutines import run_async
@@ -43,5 +44,15 @@ async def test_fetch_replaces_an_unreadable_copy(cache):
     await cache.hash_suspect_blobs([DIGEST])
 
     await cache.fetch_blobs([DIGEST], lambda _: cache.directory.write_blobs({DIGEST: b"data"}))
+
+    assert cache.contains_blobs([DIGEST]) and await read_entries(cache) == [b"data"]
+
+
+@run_async
+async def test_copy_that_is_readable_again_is_not_deleted_for_its_replacement(cache):
+    with make_reads_fail_temporarily(cache.directory.get_path(DIGEST)):
+        await cache.hash_suspect_blobs([DIGEST])
+
+    await run_blocking(cache.directory.delete_if_unreadable, DIGEST)
 
     assert cache.contains_blobs([DIGEST]) and await read_entries(cache) == [b"data"]

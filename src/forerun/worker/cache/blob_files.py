@@ -102,6 +102,12 @@ class BlobFiles(BlobDirectory):
             if copy.is_unreadable and self.is_deleted(digest):
                 self.delete_blob(digest)
 
+    def delete_if_unreadable(self, digest: bytes) -> None:
+        """Hash the file again, and keep it only if it is intact. A peer may just have read it and deleted its own."""
+        self.hash_files([digest])
+        if self.select_missing([digest]):
+            self.delete_blob(digest)
+
     def is_unchanged(self, digest: bytes, copy: BlobCopy) -> bool:
         """Return whether copy is current and readable, and its file still has its size and mtime."""
         if copy.is_unreadable:

@@ -260,6 +260,12 @@ class InputFetcher:
         def count_bytes(byte_count: int) -> None:
             self._transferred_bytes[plan.partition_key] += byte_count
 
+        unreadable = [key for key, copy in self._cache.directory.get_copies(digests).items() if copy.is_unreadable]
+        if unreadable and sum(plan.files[digest].size for digest in digests) > self._cache.disk.get_free_bytes():
+            for digest in unreadable:  # The read error may be transient, so a last copy must stay.
+                if await client.has_intact_copy(digest, sources, wait_for_slow_disks):
+                    await run_blocking(self._cache.directory.delete_if_unreadable, digest)
+            digests = target.select_missing(digests)
         async with self._cache.reserve_space(sum(plan.files[digest].size for digest in digests)):
             large_digests = [digest for digest in digests if plan.files[digest].size >= MIN_SWARM_BYTES]
             corrupt_senders = []
