@@ -12,3 +12,14 @@
 With fewer than two holders the result still waits for space, as it does beside another job's pinned outputs. Failing the job instead was not attempted.
 
 **Test.** `test_result_does_not_wait_for_a_reused_output_whose_consumer_waits_for_it`, whose second case is expected to fail.
+
+## A result within one reserve of the limit
+
+A model-run test of the stores found that the job still waited, in 2 of 2 runs, if the result needed 95% of the space. "Then fits" was computed from the
+checkpoints' allowance, which leaves two reserves free, while a result leaves one. The stores now report their reserve too, and the outputs also yield if
+the result then fits the larger limit. Raising the reported space instead was rejected, as it would also have changed how much is retained.
+
+**Test.** `test_reused_output_yields_to_a_result_that_needs_the_checkpoint_reserve`.
+
+**Still open**, and expected to fail: `test_result_beside_pinned_blobs_of_another_job_commits_or_fails` and
+`test_result_does_not_wait_for_an_unreproducible_output_whose_consumer_waits_for_it`.

@@ -370,3 +370,40 @@ async def test_checkpoint_reply_reports_an_eviction(tmp_path):
         after = await cluster.scheduler.blobs.sync_checkpoints("store-0", request)
         assert after.missing == digests[:1]
         assert after.eviction_token != before.eviction_token
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one store's eviction marker hides the loss")
+@run_async
+async def test_backup_reports_the_loss_of_a_blob_that_only_one_store_evicted(tmp_path):
+    async with run_small_stores(tmp_path, 60) as (cluster, disks):
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        (digest,) = await append_blobs(cluster, writer, [20 * MEGABYTE], 0)
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+        await evict_blobs(cluster, writer, ["store-0"])
+        await cluster.kill_stores(*cluster.stores)
+        for disk in disks[1:]:
+            next(disk.root.rglob(digest.hex())).unlink()
+        cluster.start_nodes(*cluster.stores)
+
+        try:
+            await back_up_sink(cluster.client, tmp_path / "backup")
+        except BlobUnavailableError:
+            return
+        raise AssertionError("expected BlobUnavailableError, but the backup succeeded")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result waits until space is added")
+@run_async
+async def test_result_beside_pinned_blobs_of_another_job_commits_or_fails(tmp_path):
+    async with run_small_stores(tmp_path, 40) as (cluster, disks):
+        old, new = [await cluster.claim_partition(await cluster.submit_job(job_id)) for job_id in ("old", "new")]
+        (digest,) = await append_blobs(cluster, old, [15 * MEGABYTE], 1)
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+        await cluster.client.cancel_job("old")
+
+        append = asyncio.create_task(append_blobs(cluster, new, [30 * MEGABYTE]))
+        done, _ = await asyncio.wait([append], timeout=EVICTION_DELAY_S + 10)
+        append.cancel()
+        await asyncio.gather(append, return_exceptions=True)
+
+        assert done

@@ -20,6 +20,7 @@ class CheckpointStore:
     def __init__(self, cluster, capacity_bytes):
         self.capacity_bytes = capacity_bytes
         self.available_bytes = 1 << 50  # For retained outputs.
+        self.reserve_bytes = 0
         self.bytes_per_s = inf
         self.is_available = True
         self.entries = {}  # (job key, task index) -> the size of each blob, by digest
@@ -54,7 +55,7 @@ class CheckpointStore:
         sink, free_bytes = self._cluster.sink, self.capacity_bytes - self._size_bytes
         missing = [digest for digest in request.retained if (request.job_key, digest) not in sink.blobs]
         token = sink.counts["store evictions"]
-        return HeldCheckpoints(tasks.tobytes(), free_bytes, self.available_bytes, missing, token)
+        return HeldCheckpoints(tasks.tobytes(), free_bytes, self.available_bytes, missing, token, self.reserve_bytes)
 
     def drop_entries(self, keys):
         for key in keys:

@@ -442,3 +442,24 @@ def test_result_does_not_wait_for_a_reused_output_whose_consumer_waits_for_it(ha
     cluster.run_for(60)
 
     assert list_freed(job) == ["align"] or not job.is_running
+
+
+@pytest.mark.parametrize(("result_blob_count", "expected_freed"), [(6, []), (7, ["align"]), (8, [])])
+def test_reused_output_yields_to_a_result_that_needs_the_checkpoint_reserve(
+    result_blob_count, expected_freed, monkeypatch
+):
+    monkeypatch.setattr("tests.simulation.sink.check_freed_outputs", lambda *_: None)  # The consumer is uncommitted.
+    graph = {"align": [], "call": ["align"], "report": ["align", "call"]}
+    cluster, first = run_first_night(make_lines(graph))
+    for store in cluster.checkpoint_stores:
+        store.available_bytes, store.reserve_bytes = 4 * BLOB_BYTES, 2 * BLOB_BYTES
+    lines = make_lines(graph, call={"version": 1, "duration_s": 10, "output_bytes": result_blob_count * BLOB_BYTES})
+    lines[1]["publish"] = True
+    submit_with_reuse(cluster, job := Job(lines, day=1), [first], 1.0)
+    cluster.run_until(lambda: job["align"].committed_attempt)
+    for scheduler in cluster.list_schedulers():
+        scheduler.publish_blobs = lambda *_: None
+
+    cluster.run_for(75)
+
+    assert list_freed(job) == expected_freed

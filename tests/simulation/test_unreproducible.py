@@ -354,3 +354,20 @@ def test_task_that_never_passes_in_such_a_step_is_not_omitted():
     finish_job(cluster, job, "failed")
 
     assert job.get_failures().keys() == {"s2/qc", "cohort"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result waits until space is added")
+def test_result_does_not_wait_for_an_unreproducible_output_whose_consumer_waits_for_it():
+    cluster = start_cluster()
+    for store in cluster.checkpoint_stores:
+        store.available_bytes = 4 * BLOB_BYTES
+    result = make_command("call", ["s0/align"], Program(duration_s=10, output_bytes=5 * BLOB_BYTES), publish=True)
+    report = make_command("report", ["s0/align", "call"], Program())
+    job = cluster.submit_job([make_aligned(0, differing_attempt_count=1), result, report])
+    wait_for_commit(cluster, job["s0/align"])
+    for scheduler in cluster.list_schedulers():
+        scheduler.publish_blobs = lambda *_: None
+
+    cluster.run_for(75)
+
+    assert any(batch.freed for log in job.logs for batch in log) or not job.is_running or not count_retained(job)

@@ -27,3 +27,4 @@ class HeldCheckpoints(Struct):
     available_bytes: int  # The same after an eviction of all checkpoints.
     missing: list[bytes] = []  # Those of SyncCheckpoints.retained that the store lacks.
     eviction_token: int = 0  # Changes with each restart and each eviction of retained blobs.
+    reserve_bytes: int = 0  # A result may use this much more than available_bytes.

@@ -74,6 +74,7 @@ class BlobService:
             self._storage,
             BlobClient(config.credentials, Role.WORKER),
             self.space.get_cache_allowance,
+            self.space.get_reserve_bytes,
         )
         self.space.set_cache(self._checkpoints.cache)
         self.space.has_reclaimable_files = self._has_reclaimable_files

@@ -86,6 +86,9 @@ class DiskSpace:
     def set_cache(self, cache: Cache) -> None:
         self._cache = cache
 
+    def get_reserve_bytes(self) -> int:
+        return self._reserve_bytes
+
     def get_cache_allowance(self) -> int:
         """Return how many more bytes the cache may hold. If that is negative, the cache should shrink."""
         return shutil.disk_usage(self._data_dir).free - self._pending_bytes - 2 * self._reserve_bytes

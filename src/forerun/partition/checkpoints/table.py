@@ -30,6 +30,7 @@ class _Store:
     absent_since: float | None = None
     free_bytes: float = inf
     available_bytes: int | None = None
+    reserve_bytes: int = 0
     in_flight: dict[int, int] | None = None  # The size of each vertex that the present request adds.
     dropped: list[int] = field(default_factory=list)  # This and the next have vertices.
     unconfirmed: set[int] = field(default_factory=set)  # Not offered to workers until the store lists them again.
@@ -101,6 +102,13 @@ class CheckpointTable:
         for store in self._stores:
             store.due_at = -inf if store.due_at == inf else store.due_at
         return None
+
+    def get_result_limit_bytes(self) -> int:
+        """Return the size of the largest result that a majority of stores accepts, by their last answers."""
+        limits = [
+            each.available_bytes + each.reserve_bytes for each in self._stores if each.available_bytes is not None
+        ]
+        return min(sorted(limits, reverse=True)[: self.store_count // 2 + 1], default=0)
 
     def find_silent_stores(self, now: float) -> set[int]:
         return {store.number for store in self._stores if store.get_silent_since(now) < now}
@@ -213,7 +221,7 @@ class CheckpointTable:
             vertices = np.frombuffer(reply.tasks, np.int32) - np.int32(self._tasks.first_task)
             self._apply_listing(store, vertices[(vertices >= 0) & (vertices < self._tasks.task_count)])
             store.absent_since, store.free_bytes, store.is_listed = None, reply.free_bytes, True
-            store.available_bytes = reply.available_bytes
+            store.available_bytes, store.reserve_bytes = reply.available_bytes, reply.reserve_bytes
         self._count_outcomes(added)
         if all(each.is_listed for each in self._stores):
             self._logged_files = {}

@@ -216,7 +216,9 @@ class OutputRetention:
             is_reproducible = self._steps.get_step(vertex).is_reproducible
             return not (vertex in self._reused or vertex in self._unpinned) and is_reproducible
 
-        shortages = outputs.unpublished_bytes[results] - (available_bytes or 0)
+        # A result may be refused above the first limit, because of its overhead, and is refused above the second.
+        limits = [available_bytes or 0, self._checkpoints.get_result_limit_bytes()]
+        shortages = np.subtract.outer(outputs.unpublished_bytes[results], limits)
         unblocks_result = ((shortages > 0) & (shortages <= sum(sizes.values()))).any()
         for vertex in sorted(
             sizes, key=lambda each: (not is_recomputable(each), each not in reader_counts, each in self._reused)

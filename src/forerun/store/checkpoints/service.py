@@ -34,12 +34,18 @@ class CheckpointService:
     """Implements BlobSource: a blob that sink_blobs lacks is read from the checkpoints."""
 
     def __init__(
-        self, root: Path, sink_blobs: BlobSource, worker_client: BlobClient, get_allowance: Callable[[], int]
+        self,
+        root: Path,
+        sink_blobs: BlobSource,
+        worker_client: BlobClient,
+        get_allowance: Callable[[], int],
+        get_reserve_bytes: Callable[[], int] = lambda: 0,
     ) -> None:
         self.cache = CheckpointCache(root)
         self._sink_blobs = sink_blobs
         self._worker_client = worker_client
         self._get_allowance = get_allowance
+        self._get_reserve_bytes = get_reserve_bytes
         self._arriving_bytes = 0
         self._lost_digests: set[bytes] = set()  # Reading threads add to it.
         self._suspect_digests: set[bytes] = set()  # Likewise. They had a read error.
@@ -62,7 +68,8 @@ class CheckpointService:
         except (OSError, DiskFullError) as error:
             logger.warning("cannot write checkpoints: %s", error)
         tasks = array("i", cache.list_readable_tasks(request.job_key)).tobytes()
-        return HeldCheckpoints(tasks, max(free_bytes, 0), self._get_allowance() + cache.size_bytes)
+        available_bytes = self._get_allowance() + cache.size_bytes
+        return HeldCheckpoints(tasks, max(free_bytes, 0), available_bytes, reserve_bytes=self._get_reserve_bytes())
 
     async def collect_continuously(self, catalog: Catalog) -> NoReturn:
         """A failed or cancelled job keeps its checkpoints for `retry`, until their space is needed."""
