@@ -142,3 +142,20 @@ It now also allows it for a synthetic task's committed attempt, if the task is p
 
 After both changes, 13 related mutations were still detected, including the four of tags. Two new ones aim at the changed conditions: `export-omits-hubs` fails `tag` with seed 1,
 and `republish-any-unavailable-output` fails `unverified bytes` with seed 3.
+
+## Outputs that no restored clock can recompute
+
+A second model's reading found no weaker assertion after these outputs became retained, but three other set-ups.
+
+- Three tests in `test_lost_outputs.py` need an unconfined output that is lost. Their workers are patched to report it as replayable; a new test uses ordinary ones.
+- `test_output_with_an_unnoticed_date_survives_any_loss_of_workers` was an expected failure, and now covers only unreplayable commands. Other expected failures cover full stores and finer stamps.
+- `test_unreplayable_outputs_do_not_block_small_stores` got less free space soon after it was written.
+
+## Sample sheets that became ambiguous
+
+Two accepted sheets are now refused, and their tests changed. A filtered data frame with the index 45, 46 has the form of a sheet with the patient numbers 101, 102,
+so the accepted case has a `patient` column. `#N/B` has the form of the comment `#T/N`, so the accepted row starts with `#N/A`.
+
+## An assertion that was cut off
+
+A new test was inserted above the only assertion of `test_stale_outputs_leave_full_disks`, which then checked nothing. A second reading found that, and the assertion is back.

@@ -129,6 +129,8 @@ def test_stale_outputs_leave_full_disks(task_id):
 
     cluster.run_for(60)
 
+    assert job.record.state == "succeeded"
+
 
 def start_unequal_cluster(max_blob_count, slot_counts, capacity_bytes, scheduler_count):
     disk = SMALL_DISK | {"max_blob_count": max_blob_count, "disk_blob_count": max_blob_count + 4}
