@@ -558,10 +558,11 @@ def test_groups_of_equal_items_wait_for_each_other(list_releases, tmp_path, body
 
 
 @pytest.mark.parametrize("header", ["(s in names) {", "(i in range(length(names))) { String s = names[i]"])
-def test_export_names_no_sample_that_a_scatter_without_calls_filters_out(run_source, client, tmp_path, header):
+@pytest.mark.parametrize("name", ["carol", "bobby", ""])
+def test_export_names_no_sample_that_a_scatter_without_calls_filters_out(run_source, client, tmp_path, header, name):
     result = run_source(f"""task copy {{ input {{ File f }} command <<< >>> }}
       task pedigree {{ command <<< echo bobby affected > f >>> output {{ File f = "f" }} }}
-      workflow w {{ Array[String] names = ["alice", "bobby", "../a//", "# none "] call pedigree
+      workflow w {{ Array[String] names = ["alice", "bobby", "../a//", "# none ", "{name}"] call pedigree
         scatter {header} if (s == "alice") {{ String kept = s }} }}
         scatter (word in ["pedigree"]) {{ String option = "--" + word }}
         scatter (name in select_all(kept)) {{ call copy {{ f = pedigree.f }} }} }}""")
@@ -570,3 +571,37 @@ def test_export_names_no_sample_that_a_scatter_without_calls_filters_out(run_sou
 
     text = (tmp_path / "ledger").read_text()
     assert len(result.job_ids) == 1 and "pedigree" in text and "bobby" not in text
+
+
+def test_scatter_without_a_known_string_withholds_every_named_group(list_releases):
+    releases = list_releases("""workflow w { scatter (s in ["N1"]) { call echo as normal { s } }
+      scatter (s in ["bad"]) { call echo as tumor { s } String names = read_string(tumor.f) }
+      scatter (s in names) { call echo as check { s } } }""")
+
+    assert releases and not any(releases)
+
+
+@pytest.mark.parametrize(
+    ("prefix", "body"),
+    [("", "scatter (s in names) { call echo as check { s } }"), ("S", "call library.check { names }")],
+)
+def test_unknown_item_withholds_the_group_that_it_could_equal(list_releases, tmp_path, prefix, body):
+    (tmp_path / "library.wdl").write_text(f"""version 1.2
+      {ECHO} workflow check {{ input {{ Array[String] names }}
+        scatter (s in names) {{ call echo {{ s }} }} output {{}} }}""")
+
+    releases = list_releases(f"""import "../library.wdl"
+      workflow w {{ scatter (s in ["{prefix}1", "{prefix}2"]) {{ call echo {{ s }} }}
+        scatter (i in [0, 1]) {{ call echo as identify {{ s = if i == 0 then "{prefix}1" else "bad" }}
+          String names = read_string(identify.f) }} {body} }}""")
+
+    assert set().union(*releases) == {f"{prefix}1", f"{prefix}1+2", "i-0"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="exports redact only the names of groups with a task")
+def test_filtered_samples_add_no_task_each(run_source):
+    result = run_source(f"""{ECHO} workflow w {{
+      scatter (name in prefix("NA", range(10))) {{ if (name == "NA0") {{ String kept = name }} }}
+      scatter (s in select_all(kept)) {{ call echo {{ s }} }} }}""")
+
+    assert len(read_ledger(result.directory)) <= 2

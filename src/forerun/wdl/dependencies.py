@@ -124,7 +124,7 @@ def find_dependencies(
             evaluate_argument = cache(lambda index: evaluate(children[index]))
             if get_part := _rearrange_parts(name, operands, evaluate_argument):
                 get_partial_item = _rearrange_partial_items(name, operands[0], evaluate_argument)
-                has_literal_items = name == "select_all" and merged.has_literal_items
+                has_literal_items = _keeps_literal_items(name, operands[0], evaluate_argument)
                 return Dependencies(merged.total, merged.common, get_part, get_partial_item, has_literal_items)
     return create_dependencies(merged.total)
 
@@ -159,6 +159,16 @@ def _combine_parts(parts: Mapping[Any, Dependencies]) -> Dependencies:
 
 def _combine_pair(left: Dependencies, right: Dependencies) -> Dependencies:
     return _combine_parts({"left": left, "right": right})
+
+
+def _keeps_literal_items(
+    function_name: str, operand: Dependencies, evaluate_argument: Callable[[int], PartialValue]
+) -> bool:
+    """Return has_literal_items for the result of a function. Unknown rows of `flatten` count as literals."""
+    if function_name == "flatten" and operand.has_literal_items:
+        rows = list_items(evaluate_argument(0))
+        return rows is None or any(operand.select_part(index).has_literal_items for index in range(len(rows)))
+    return function_name == "select_all" and operand.has_literal_items
 
 
 def _rearrange_parts(

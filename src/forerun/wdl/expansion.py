@@ -22,7 +22,7 @@ from forerun.wdl.dependencies import (
 from forerun.wdl.document import describe_error
 from forerun.wdl.evaluation import Evaluator, Scope, iterate_nodes, list_items
 from forerun.wdl.files import RunFiles
-from forerun.wdl.labels import LabelTable, can_name_group, find_names, format_segment
+from forerun.wdl.labels import LabelTable, can_name_group, find_names, format_segment, list_item_names
 from forerun.wdl.ordering import BLOCKED, SATISFIED, UNVERIFIED, Prerequisites, TaskGraph, merge_prerequisites
 from forerun.wdl.partial_collections import PartialUses, create_partial_array, has_partial_items, list_partial_items
 from forerun.wdl.paths import CallOutput, resolve_host_path
@@ -162,6 +162,7 @@ class Expansion:
         groups = set(filter(self.labels.is_shareable, {line["group"] for line in self.lines if "group" in line}))
         incomplete = self._incomplete_groups | (groups if self.has_unexpanded_scatter else set())
         for scatter, source_ids in self.incomplete_scatters:  # No two iterations of a scatter get one name.
+            scatter = scatter._replace(labels=self.labels.include_equal_groups(scatter.labels))
             incomplete |= (groups & (self._list_continued_groups(scatter, source_ids) or groups)) - scatter.labels
         is_committed = self.evaluator.files.is_committed
         unfinished = {line.get("group") for line in self.lines if not is_committed(line["id"])}
@@ -608,11 +609,14 @@ class _WorkflowScope(Scope):
         """Return the group of each iteration of an outermost scatter."""
         expansion, table, step = self._expansion, self._expansion.labels, self._position.step
         if not _has_call(scatter):
+            expansion.name_lists.append(list_item_names(items.values()))
             if names := find_names(list(items.values())):
                 expansion.name_lists.append(names)
                 return names  # A failed declaration fails that group, but the name stays free for a scatter with calls.
             operands = (self.get_value(each.name) for each in iterate_nodes(scatter.expr) if type(each) is Expr.Ident)
-            expansion.name_lists += [find_names(each.value) for each in operands if isinstance(each, Value.Array)]
+            for operand in operands:
+                if isinstance(operand, Value.Array):
+                    expansion.name_lists += [find_names(operand.value), list_item_names(operand.value)]
         known_items = [item for item in items.values() if not isinstance(item, Unknown)]
         # An unknown item may name an existing group, which must not be released without that iteration.
         awaits_names = len(known_items) < len(items) and bool(expansion.named_groups) and _has_named_scatter(scatter)
@@ -621,10 +625,13 @@ class _WorkflowScope(Scope):
             raise PendingError
         table.sources[step, scatter.workflow_node_id] = _list_sources(self._workflow, scatter)
         labels = table.get_labels(step, scatter.workflow_node_id, scatter.variable, items, are_final=awaits_names)
-        may_share_groups = not (known_items and expansion.named_groups.isdisjoint(labels))
+        may_share_groups = not (known_items and expansion.named_groups.isdisjoint(table.include_equal_groups(labels)))
         groups = ScatterGroups(self._position.calls, scatter.workflow_node_id, set(filter(table.is_shareable, labels)))
         if may_share_groups and _has_named_scatter(scatter) and (awaits_names or id(scatter) in self._partial_scatters):
-            expansion.incomplete_scatters.append((groups, _list_item_sources(self._workflow, scatter)))
+            # A File continues its producer's group. A String can name any group, unless a known item restricts that.
+            has_text = has_type(scatter.expr.type, (Type.String, Type.Any, Type.Object))
+            source_ids = set() if has_text and not groups.labels else _list_item_sources(self._workflow, scatter)
+            expansion.incomplete_scatters.append((groups, source_ids))
         expansion.scatters.append(groups)
         expansion.named_groups |= groups.labels
         return labels

@@ -3,7 +3,7 @@
 import posixpath
 import re
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 
 from WDL import Type, Value
 
@@ -47,6 +47,10 @@ class LabelTable:
     def is_shareable(self, label: str) -> bool:
         """Return whether another scatter can add calls to the group."""
         return self._owners[format_segment(label)][2] is not None
+
+    def include_equal_groups(self, labels: Iterable[str]) -> set[str]:
+        """Return labels and the labels of the separate groups whose items equal theirs."""
+        return {each for label in labels for each in (label, *self.equal_groups.get(label, ()))}
 
     def get_incomplete_label(self, label: str) -> str:
         """Return the group of a sample that a further job completes. Exports redact each segment of a group's name."""
@@ -99,6 +103,11 @@ def find_names(items: Sequence[PartialValue]) -> list[str]:
         ):
             return list(column)
     return []
+
+
+def list_item_names(items: Iterable[PartialValue]) -> list[str]:
+    """Return the name of each item that has one. Unlike those of find_names, they need not be distinct."""
+    return [name for item in items for name in find_names([item])]
 
 
 def _iterate_texts(value: PartialValue) -> Iterator[str]:
