@@ -159,3 +159,9 @@ so the accepted case has a `patient` column. `#N/B` has the form of the comment 
 ## An assertion that was cut off
 
 A new test was inserted above the only assertion of `test_stale_outputs_leave_full_disks`, which then checked nothing. A second reading found that, and the assertion is back.
+
+## A set-up that raced with the repair
+
+`test_drain_copies_a_retained_output_that_no_store_has` deletes an output from every store, and waited for one to log the loss. It timed out there once.
+A running job retains the output again by itself, and in a passing run the new copy arrived 6 ms before that log line. If it arrives earlier, no loss is logged.
+The set-up now also ends when a deleted file is back. The drain and the assertions are unchanged.

@@ -1,5 +1,6 @@
 """Workers drain while they hold the last copies of an output that the log retains."""
 
+from pathlib import Path
 from signal import SIGTERM
 
 import pytest
@@ -12,14 +13,16 @@ OUTPUT_BYTES = 9_000_001
 
 
 def delete_stored_outputs(cluster):
-    """Delete the blobs of OUTPUT_BYTES from every store, and wait until one has confirmed the loss."""
+    """Delete the blobs of OUTPUT_BYTES from every store, and wait until one confirms the loss or has a new copy."""
+    paths = []
     with cluster.keep_killed(*cluster.stores):
         for name in cluster.stores:
             for path in find_paths(cluster.get_data_dir(name), "**"):
                 if path.is_file() and path.stat().st_size == OUTPUT_BYTES:
                     path.unlink()
+                    paths.append(path)
     logs = [cluster.directory / f"{name}.log" for name in cluster.stores]
-    wait_until(lambda: any("no store holds" in log.read_text() for log in logs))
+    wait_until(lambda: any("no store holds" in log.read_text() for log in logs) or any(map(Path.exists, paths)))
 
 
 @pytest.mark.parametrize("is_cancelled", [False, True])
