@@ -407,3 +407,25 @@ async def test_result_beside_pinned_blobs_of_another_job_commits_or_fails(tmp_pa
         await asyncio.gather(append, return_exceptions=True)
 
         assert done
+
+
+@run_async
+async def test_restore_uploads_unpinned_blobs_before_it_creates_a_deferred_job(tmp_path, monkeypatch):
+    async with run_stores(tmp_path / "source") as source:
+        small, large = [await source.claim_partition(await source.submit_job(each)) for each in "ab"]
+        (unpinned,) = await append_blobs(source, small, [2 * MEGABYTE], 0)
+        await append_blobs(source, large, [40 * MEGABYTE], 0)
+        await back_up_sink(source.client, tmp_path / "backup")
+    async with run_small_stores(tmp_path / "target", 20) as (cluster, disks):
+        restore_job, copy_counts = cluster.client.restore_job, {}
+
+        async def count_copies_and_restore_job(image, *arguments):
+            copy_counts[image.assignment.job.id] = count_copies(disks, unpinned)
+            return await restore_job(image, *arguments)
+
+        monkeypatch.setattr(cluster.client, "restore_job", count_copies_and_restore_job)
+
+        summary = await restore_sink(cluster.client, tmp_path / "backup")
+
+        assert copy_counts["a"] >= 2
+        assert (summary.job_count, summary.unchanged_count, summary.evicted_count) == (2, 0, 1)

@@ -6,7 +6,8 @@ from tests.simulation.jobs import BLOB_BYTES
 from tests.simulation.scenarios import start_cluster
 from tests.simulation.test_durability import lose_all_checkpoints, set_available_bytes
 from tests.simulation.test_turnover import drain_all
-from tests.simulation.test_unreproducible import commit_dated_outputs, finish_on_new_workers
+from tests.simulation.test_unreproducible import add_wide_workers, commit_dated_outputs, finish_on_new_workers
+from tests.simulation.worker import WorkerOptions
 
 OUTPUT_COUNT = 3
 
@@ -49,3 +50,35 @@ def test_drain_checkpoints_an_evicted_output(failover):
     cluster.run_for(15)
 
     finish_on_new_workers(cluster, job)
+
+
+IGNORES_UPLOADS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no upload is reported to a partition")
+
+
+@pytest.mark.parametrize("is_retried", [pytest.param(False, marks=IGNORES_UPLOADS), True])
+def test_running_job_uses_outputs_that_a_repeated_restore_uploads(is_retried):
+    cluster = start_cluster(tick_interval_s=0.5)
+    cluster.can_shift_clock = False
+    job = commit_dated_outputs(cluster, BLOB_BYTES)
+    set_available_bytes(cluster, 0)
+    cluster.run_for(3)
+    saved_blobs = set(cluster.sink.blobs)
+    cluster.command_clock_offset_s += 2 * cluster.stamp_period_s
+    for worker in cluster.list_workers():
+        cluster.kill_node(worker.name)
+        cluster.add_worker(WorkerOptions(f"new-{worker.name}"))
+    lose_all_checkpoints(cluster)
+    cluster.sink.evict_blobs(job)
+    cluster.restart_node("scheduler-0")
+    cluster.run_for(15)
+
+    cluster.sink.blobs |= saved_blobs
+    if is_retried:
+        cluster.sink.cancel_job(job)
+        cluster.run_for(1)
+        cluster.sink.retry_job(job)
+    cluster.run_for(15)
+
+    add_wide_workers(cluster)
+    cluster.run_until(lambda: not job.is_running, timeout_s=4000)
+    assert job.record.state == "succeeded"

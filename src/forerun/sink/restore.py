@@ -3,7 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from hashlib import sha256
 from pathlib import Path
@@ -32,11 +32,12 @@ class RestoreSummary:
 
 
 class _JobQueue:
-    """A job whose evictable blobs could take the space of later jobs is restored without them, and again at the end."""
+    """A job whose evictable blobs could take the space of later jobs is deferred: a second pass uploads them."""
 
     def __init__(self, sink: SinkClient, directory: BackupDirectory, index: Index) -> None:
         self.is_current_deferred = False
         self.repeated: Index = []
+        self.upload_holds = ExitStack()  # Of the deferred jobs that only the second pass creates.
         self._sink = sink
         self._directory = directory
         self._remaining = deque(index)
@@ -89,18 +90,19 @@ async def restore_sink(
     error_type: type[Exception] = InvalidInputError
     queue = _JobQueue(sink, directory, [item for each in summary.numbers for item in indexes[each]])
     written_digests = set()
-    for job, digest in queue.iterate_jobs():
-        try:
-            if await _restore_job(sink, directory, digest, summary, queue):
-                written_digests.add(digest)
-            if queue.is_current_deferred:
-                queue.repeated.append((job, digest))
-            else:
-                summary.unchanged_count += digest not in written_digests
-                summary.job_count += 1
-        except (InvalidInputError, BlobUnavailableError, StoreFullError) as error:
-            error_type = StoreFullError if isinstance(error, StoreFullError) else error_type
-            errors.append(f"job {job.id!r}: {error}")
+    with queue.upload_holds:
+        for job, digest in queue.iterate_jobs():
+            try:
+                if await _restore_job(sink, directory, digest, summary, queue):
+                    written_digests.add(digest)
+                if queue.is_current_deferred:
+                    queue.repeated.append((job, digest))
+                else:
+                    summary.unchanged_count += digest not in written_digests
+                    summary.job_count += 1
+            except (InvalidInputError, BlobUnavailableError, StoreFullError) as error:
+                error_type = StoreFullError if isinstance(error, StoreFullError) else error_type
+                errors.append(f"job {job.id!r}: {error}")
     if errors:
         heading = f"restored {summary.job_count} of {summary.job_count + len(errors)} jobs"
         raise error_type("\n".join([heading, *errors]))
@@ -190,11 +192,17 @@ async def _restore_job(
             # The stores could not collect abandoned uploads from the bucket of the existing job.
             job = replace(job, upload_key=digest)
         image = replace(saved.image, assignment=replace(saved.image.assignment, job=job))
-        with sink.blobs.hold_uploads(job.id, job.bucket_key):
+        with ExitStack() as upload_hold:
+            upload_hold.enter_context(sink.blobs.hold_uploads(job.id, job.bucket_key))
             # Unlike restore_job, this hashes what the stores kept of an earlier attempt.
             await sink.blobs.restore_lost_blobs(replace(job, key=0), retained, are_retained=True)
-            if evictable:  # They must not take the space of blobs.
+            if evictable or queue.is_current_deferred:  # Evictable outputs must not take the space of blobs.
                 await sink.blobs.restore_lost_blobs(replace(job, key=0), blobs)
+            if queue.is_current_deferred and not existing:
+                # A job starts at its creation, and ignores evictable blobs that are uploaded later.
+                await sink.blobs.restore_lost_blobs(replace(job, key=0), markers, are_retained=True)
+                queue.upload_holds.push(upload_hold.pop_all())
+                return is_written
             _, uploaded = await _restore_evictable_blobs(sink, replace(job, key=0), evictable)
             await sink.restore_job(image, saved.segments, blobs, replaced, {**retained, **uploaded, **markers})
         is_written = True
