@@ -165,3 +165,7 @@ A new test was inserted above the only assertion of `test_stale_outputs_leave_fu
 `test_drain_copies_a_retained_output_that_no_store_has` deletes an output from every store, and waited for one to log the loss. It timed out there once.
 A running job retains the output again by itself, and in a passing run the new copy arrived 6 ms before that log line. If it arrives earlier, no loss is logged.
 The set-up now also ends when a deleted file is back. The drain and the assertions are unchanged.
+A second reading found that the running job's case can pass without a copy by the drain, as it could before. The cancelled job's case now asserts that no store has the output.
+
+`test_renamed_key_in_a_system_directory_is_masked_after_a_restart` failed once beside other test runs. By reading, its stand-in for `/usr/local` lies below a shared temporary
+directory, and a change of any ancestor counts as a change of a masked directory. The test is unchanged.

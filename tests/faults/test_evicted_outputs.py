@@ -23,6 +23,7 @@ def delete_stored_outputs(cluster):
                     paths.append(path)
     logs = [cluster.directory / f"{name}.log" for name in cluster.stores]
     wait_until(lambda: any("no store holds" in log.read_text() for log in logs) or any(map(Path.exists, paths)))
+    return paths
 
 
 @pytest.mark.parametrize("is_cancelled", [False, True])
@@ -38,8 +39,9 @@ def test_drain_copies_a_retained_output_that_no_store_has(open_cluster, is_cance
         source.unlink()
         if is_cancelled:
             job.run_command("cancel", job.id)
-        delete_stored_outputs(cluster)
+        paths = delete_stored_outputs(cluster)
         wait_until(lambda: all(cluster.get_scheduler_status(name).worker_count == 2 for name in cluster.schedulers))
+        assert not (is_cancelled and any(map(Path.exists, paths)))  # Only a running job copies the output by itself.
 
         job.stop_nodes(SIGTERM, *cluster.workers)
 

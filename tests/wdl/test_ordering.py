@@ -219,6 +219,11 @@ REPORT = "call library.t { tag = ids[i], %s }"
           call library.t { tag = ids[i], ready = defined(select_first([holder.files])[i]) } }""",
         "scatter (row in transpose([ids, prefix('', @.f)])) { call library.t { tag = row[0] } }",
         "scatter (row in transpose(flatten([[ids], [prefix('', @.f)]]))) { call library.t { tag = row[0] } }",
+        pytest.param(
+            "scatter (row in transpose(flatten(chunk([ids, prefix('', @.f)], 1)))) { call library.t { tag = row[0] } }",
+            id="transposed_chunks",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="chunk drops has_literal_items."),
+        ),
         """Array[Array[String]] columns = [ids, prefix("", @.f)] Array[Array[String]] rows = transpose(columns)
         scatter (i in range(3)) { call library.t { tag = rows[i][0] } }""",
         "call cohort.cohort as c { tags = ids, files = @.f }",

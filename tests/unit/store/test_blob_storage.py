@@ -168,6 +168,22 @@ async def test_file_is_served_again_when_its_hanging_read_ends(tmp_path, monkeyp
 
 
 @run_async
+async def test_deletion_returns_after_a_concurrent_read_has_closed_the_file(tmp_path, monkeypatch):
+    monkeypatch.setattr("forerun.store.disk.storage.SLOW_READ_S", 60)
+    async with open_storage(tmp_path) as storage:
+        await storage.write_blobs(BUCKET, BLOBS)
+        started, resumed, pread = threading.Event(), threading.Event(), os.pread
+        monkeypatch.setattr(os, "pread", lambda *arguments: started.set() or (resumed.wait(60) and pread(*arguments)))
+        scrub = asyncio.create_task(storage.verify_blob(UNPACKED))
+        await wait_until(started.is_set)
+        asyncio.get_running_loop().call_later(1, resumed.set)
+        await storage.delete_blobs(BUCKET, [UNPACKED])
+        has_waited = resumed.is_set()
+        await scrub
+        assert has_waited
+
+
+@run_async
 async def test_compaction_keeps_a_blob_whose_pack_was_unreadable(tmp_path, monkeypatch):
     earlier, later = create_blobs(100), create_blobs(1000)
     async with open_storage(tmp_path) as storage:

@@ -11,7 +11,7 @@ from typing import NoReturn, TypeVar
 
 from forerun.blobs.files import DiskFullError
 from forerun.blobs.protocol import CHUNK_BYTES, MIN_DISK_BYTES_PER_S, SLOW_READ_S, BlobEntry, SlowReadError
-from forerun.blobs.reads import list_hanging_paths, run_reads
+from forerun.blobs.reads import HANG_CHECK_INTERVAL_S, list_hanging_paths, run_reads
 from forerun.errors import ClusterUnavailableError
 from forerun.sink.blob_protocol import get_owning_bucket, get_parent_bucket, get_staging_bucket, is_result_bucket
 from forerun.store.disk.batcher import WriteBatcher
@@ -226,6 +226,9 @@ class BlobStorage:
         """The caller starts no write of digests meanwhile."""
         async with self._indexing_lock:
             await self._writes.run_write(bucket, lambda: self._writer.delete_blobs(bucket, digests), timeout_s=None)
+        names, deadline = set(map(bytes.hex, digests)), time.monotonic() + SLOW_READ_S
+        while any(path.name in names for path in list_hanging_paths(0)) and time.monotonic() < deadline:
+            await asyncio.sleep(HANG_CHECK_INTERVAL_S)  # An open file keeps its space.
         await self._save_index()
 
     async def delete_migrated_files(self) -> None:
