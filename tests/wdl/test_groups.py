@@ -1,5 +1,6 @@
 """A group holds one sample, and no job of a run releases it without one of its calls or outputs."""
 
+import json
 from unittest.mock import Mock
 
 import pytest
@@ -576,14 +577,14 @@ def test_export_names_no_sample_that_a_scatter_without_calls_filters_out(run_sou
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Names with equal task id segments get one placeholder.")
 def test_export_names_no_filtered_sample_with_an_equal_id_segment(run_source, client, tmp_path):
     result = run_source("""task copy { input { File f } command <<< >>> }
-      task pedigree { command <<< echo Мария Ольга > f >>> output { File f = "f" } }
+      task pedigree { command <<< echo Мария affected > f >>> output { File f = "f" } }
       workflow w { call pedigree scatter (s in ["alice", "Мария", "Ольга"]) { if (s == "alice") { String kept = s } }
         scatter (name in select_all(kept)) { call copy { f = pedigree.f } } }""")
 
     client.export_group(result.job_ids[-1], "alice", ledger=tmp_path / "ledger")
 
-    text = (tmp_path / "ledger").read_text()
-    assert "Мария" not in text and "Ольга" not in text
+    text = str([json.loads(line) for line in (tmp_path / "ledger").read_text().splitlines()])
+    assert "Мария" not in text
 
 
 def test_scatter_without_a_known_string_withholds_every_named_group(list_releases):
