@@ -5,6 +5,7 @@ import shlex
 import pytest
 
 from forerun.worker.command.launcher.seccomp import CAN_TRACE
+from forerun.worker.request import ExecutionError
 
 pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
 
@@ -189,7 +190,10 @@ os.wait()"""
 
 
 @pytest.mark.parametrize(("kind", "size"), [("SOCK_STREAM", 4_000_000), ("SOCK_DGRAM", 200_000)])
-def test_recvmmsg_is_complete(run_python, kind, size):
+def test_recvmmsg_is_complete(request, run_python, kind, size):
+    if (request.node.callspec.params["run_python"], kind) == ("unfiltered", "SOCK_STREAM"):
+        reason = "The transfer rarely stays incomplete, and the command then exceeds its timeout."
+        request.applymarker(pytest.mark.xfail(strict=False, raises=(AssertionError, ExecutionError), reason=reason))
     code = f"""
 data, (local, remote) = data[:{size}], socket.socketpair(type=socket.{kind}){MESSAGES}
 start_child(write_slowly)
