@@ -495,6 +495,7 @@ def test_lone_value_that_is_no_id_is_skipped(read_sheet, title):
     [
         *((f"sample,lane,fastq\nA,1,a.fq\nA,{lane},a.fq\n", "line 3: .* line 2") for lane in ("01", "1.0", "L001")),
         *((f"sample;x\nA;1\n{error};2\n", "line 3: .* spreadsheet error") for error in ("#I/T", "#¡REF!", "#YOK")),
+        ("sample,x\nA,1\n#GETTING_DATA,2\n", "line 3: .* spreadsheet error"),
         ("date,sample\n2027-01-01,A\n########,B\n", "line 3: .* too narrow"),
         ("[Data],\nsample,fastq\nA1,a.fq\n[Plate 2],\nNTC,b.fq\n", "line 4: cannot tell whether the rows below"),
         ("[Data]\nsample,index\nA1,AC\n[Notes]\nrepeated\n[empty]\nA2,GT\n", "line 6: cannot tell whether the rows"),
@@ -507,6 +508,15 @@ def test_lone_value_that_is_no_id_is_skipped(read_sheet, title):
 def test_row_that_would_be_doubled_dropped_or_swapped_is_refused(read_sheet, text, expected):
     with pytest.raises(InvalidInputError, match=expected):
         read_sheet(text)
+
+
+@pytest.mark.parametrize("spelling", ["./reads/a.fq", "reads//a.fq", "reads/../reads/a.fq", "{}/reads/a.fq"])
+@pytest.mark.parametrize("rows", ["sample,lane,fastq\nA,1,reads/a.fq\nA,L001,", "sample,fastq\nA,reads/a.fq\nA,"])
+def test_row_that_is_repeated_with_another_path_to_its_reads_is_refused(read_sheet, tmp_path, rows, spelling):
+    with pytest.raises(InvalidInputError, match=r"line 3: .* repeats .*line 2"):
+        read_sheet(f"{rows}{spelling.format(tmp_path)}\n")
+
+    assert [len(sample.lanes) for sample in read_sheet(f"{rows}other/a.fq\n")] == [2]
 
 
 @pytest.mark.parametrize(

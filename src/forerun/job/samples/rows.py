@@ -6,7 +6,10 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
 
-STANDARD_FORMULA_ERRORS = frozenset({"#NULL!", "#DIV/0!", "#VALUE!", "#REF!", "#NAME?", "#NUM!", "#N/A"})
+# All error constants of ECMA-376.
+STANDARD_FORMULA_ERRORS = frozenset(
+    {"#NULL!", "#DIV/0!", "#VALUE!", "#REF!", "#NAME?", "#NUM!", "#N/A", "#GETTING_DATA"}
+)
 
 _match_formula_error = re.compile(r"#([^\W\d]/[^\W\d]|NV|YOK|HIÁNYZIK|NENÍ_K_DISPOZICI|[¡¿]?[\w/.]+[!?])").fullmatch
 _match_section = re.compile(r"\[(.+)\]").fullmatch
@@ -42,7 +45,7 @@ class Row:
 
 def is_formula_error(cell: str) -> bool:
     """Spreadsheets translate the words of #N/A and #REF!, and nearly always keep their form."""
-    return bool(_match_formula_error(cell)) and cell.isupper()
+    return cell in STANDARD_FORMULA_ERRORS or (bool(_match_formula_error(cell)) and cell.isupper())
 
 
 def normalize_column(name: str) -> str:

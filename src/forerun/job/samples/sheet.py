@@ -245,7 +245,7 @@ def _list_lane_ids(
 ) -> list[str]:
     """Return a distinct id for each row of a sample, or raise InvalidInputError if two rows describe the same reads."""
     if lane_column is None:
-        if repeat := _find_repeat([tuple(lane.cells.values()) for lane in lanes]):
+        if repeat := _find_repeat([tuple((lane.cells | _normalize_reads(lane)).values()) for lane in lanes]):
             first, second = repeat
             reason = f"this row of sample {sample_id!r} repeats line {lanes[first].line_number}"
             raise lanes[second]._create_error(reason)
@@ -279,12 +279,7 @@ def _check_lane_spellings(sample: Sample, lane_column: str, key_columns: list[st
 
     def compute_key(lane: Lane) -> tuple[str, ...]:
         number = re.sub(r"^l(ane)?[\s_-]*(?=\d)|(?<!\d)0+(?=\d)|[.,]0+$", "", lane[lane_column].casefold())
-        reads = (
-            cell
-            for name, cell in lane.cells.items()
-            if _is_reads_column(name) or _is_location_column(name) or _is_reads_file(cell)
-        )
-        return number, *(lane[column] for column in key_columns), *reads
+        return number, *(lane[column] for column in key_columns), *_normalize_reads(lane).values()
 
     if repeat := _find_repeat(list(map(compute_key, sample.lanes))):
         first, second = (sample.lanes[index] for index in repeat)
@@ -292,6 +287,16 @@ def _check_lane_spellings(sample: Sample, lane_column: str, key_columns: list[st
             f"lane {second.id!r} of sample {sample.id!r} repeats lane {first.id!r} on line {first.line_number} "
             "in another spelling; remove one of the rows"
         )
+
+
+def _normalize_reads(lane: Lane) -> dict[str, str]:
+    """Return the cells that locate the row's reads as normalized absolute paths, by column."""
+    directory = str(lane.sheet_path.parent)
+    return {
+        name: cell and os.path.normpath(os.path.join(directory, cell))
+        for name, cell in lane.cells.items()
+        if _is_reads_column(name) or _is_location_column(name) or _is_reads_file(cell)
+    }
 
 
 def _find_repeat(keys: Sequence[object]) -> tuple[int, int] | None:
