@@ -5,7 +5,6 @@ import shlex
 import pytest
 
 from forerun.worker.command.launcher.seccomp import CAN_TRACE
-from forerun.worker.request import ExecutionError
 
 pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
 
@@ -190,16 +189,40 @@ os.wait()"""
 
 
 @pytest.mark.parametrize(("kind", "size"), [("SOCK_STREAM", 4_000_000), ("SOCK_DGRAM", 200_000)])
-def test_recvmmsg_is_complete(request, run_python, kind, size):
-    if (request.node.callspec.params["run_python"], kind) == ("unfiltered", "SOCK_STREAM"):
-        reason = "The transfer rarely stays incomplete, and the command then exceeds its timeout."
-        request.applymarker(pytest.mark.xfail(strict=False, raises=(AssertionError, ExecutionError), reason=reason))
+def test_recvmmsg_is_complete(run_python, kind, size):
     code = f"""
 data, (local, remote) = data[:{size}], socket.socketpair(type=socket.{kind}){MESSAGES}
 start_child(write_slowly)
 print(libc.recvmmsg(local.fileno(), messages, 4, socket.MSG_WAITALL, None), set(messages[7::8]), buffer.raw == data)
 os.wait()"""
     assert run_python(code) == f"4 {{{size // 4}}} True\n"
+
+
+def test_recvmmsg_is_complete_if_data_arrives_while_a_signal_is_pending(run_python):
+    """The kernel then ends one message early and goes on with the next."""
+    code = f"""
+data = data[:200_000]{MESSAGES}
+def send_bytes():
+    while True:
+        for offset in range(0, len(data), 20):
+            remote.send(data[offset : offset + 20])
+children = start_child(send_bytes), start_child(lambda: [(send_signal(), time.sleep(0.001)) for _ in iter(int, 1)])
+results = set()
+for _ in range(4):
+    count = libc.recvmmsg(local.fileno(), messages, 4, socket.MSG_WAITALL, None)
+    results.add((count, *messages[7::8], buffer.raw == data))
+for child in children:
+    os.kill(child, signal.SIGKILL)
+print(*results)"""
+    assert run_python(code) == f"{(4, *[50_000] * 4, True)}\n"
+
+
+def test_recvmmsg_that_waits_for_one_message_leaves_the_second_short(run_python):
+    code = f"""
+data = data[:400]{MESSAGES}
+remote.send(data[:150])
+print(libc.recvmmsg(local.fileno(), messages, 4, socket.MSG_WAITALL | 0x10000, None), messages[7::8])"""
+    assert run_python(code) == "2 [100, 50, 0, 0]\n"
 
 
 @pytest.mark.parametrize(

@@ -97,7 +97,10 @@ class InterruptedCalls:
         self._transfers.pop(pid, None)
 
     def _start_transfer(self, pid: int, registers: list[int]) -> bool:
-        if (call := transfers.build_continuation(pid, read_call(pid, registers), registers[RAX])) is None:
+        original_call = read_call(pid, registers)
+        registers[RAX] = transfers.compact_messages(pid, original_call, registers[RAX])
+        if (call := transfers.build_continuation(pid, original_call, registers[RAX])) is None:
+            linux.write_registers(pid, registers)
             return False
         linux.write_registers(pid, prepare_call(registers, call))
         self._transfers[pid] = _Transfer(registers)
@@ -110,7 +113,9 @@ def may_be_interrupted(pid: int, registers: list[int], duration_s: float) -> boo
     if result <= 0 or not transfers.is_transfer(pid, call):
         return result == -errno.EINTR
     # A peek that is short by itself would be restarted without end.
-    if transfers.is_peek(call) or transfers.build_continuation(pid, call, result) is None:
+    if transfers.is_peek(call):
+        return False
+    if transfers.build_continuation(pid, call, result) is None and transfers.find_gap(pid, call, result) is None:
         return False
     option = socket.SO_RCVTIMEO if call.number in _RECEIVING_CALLS else socket.SO_SNDTIMEO
     with suppress(OSError):

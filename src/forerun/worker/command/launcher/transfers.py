@@ -1,5 +1,6 @@
 """Describes the system calls of x86-64 that transfer all their bytes unless a signal ends them early."""
 
+import io
 import os
 import socket
 import stat
@@ -16,7 +17,8 @@ _MSG_WAITFORONE = 0x1_0000
 _MAX_TRANSFER_BYTES = 0x7FFF_F000  # MAX_RW_COUNT of Linux.
 _MEMORY_DEVICE_MAJOR = 1  # Of /dev/zero and /dev/urandom.
 _STREAM_PROTOCOLS = (b"UNIX-STREAM", b"TCP", b"MPTCP")
-_IOV_INDEX, _LENGTH_INDEX, _MESSAGE_WORD_COUNT = 2, 7, 8  # In words of a struct mmsghdr: msg_iov, msg_len, its size.
+# In words of a struct mmsghdr: msg_iov, msg_controllen, msg_len, its size.
+_IOV_INDEX, _CONTROL_LENGTH_INDEX, _LENGTH_INDEX, _MESSAGE_WORD_COUNT = 2, 5, 7, 8
 _MESSAGE_LENGTH = struct.Struct("I")
 
 
@@ -116,13 +118,59 @@ def add_result(pid: int, call: Call, result: int, continuation_result: int) -> i
     """Return the result of call after the continuation that result has led to."""
     if _SIGNATURES[call.number].layout != "messages" or not _continue_message(pid, call, result - 1):
         return result + continuation_result
-    length = _read_message_length(pid, call, result - 1) + continuation_result
-    linux.write_memory(pid, _get_message_address(call, result - 1, _LENGTH_INDEX), _MESSAGE_LENGTH.pack(length))
+    _write_message_length(pid, call, result - 1, _read_message_length(pid, call, result - 1) + continuation_result)
     return result
+
+
+def find_gap(pid: int, call: Call, result: int) -> int | None:
+    """Return the index of the first incomplete message of a recvmmsg that later messages' bytes belong to.
+
+    While a signal is pending, each message ends as soon as the socket is empty, and the kernel goes on with the next.
+    """
+    flags = call.arguments[3]
+    if call.number != _RECVMMSG or not flags & socket.MSG_WAITALL or flags & socket.MSG_TRUNC:  # That stores no bytes.
+        return None
+    gap_index, has_later_bytes = None, False
+    for index in reversed(range(result)):
+        if _read_words(pid, call, _get_message_address(call, index, _CONTROL_LENGTH_INDEX), 1)[0]:
+            break  # Control data ends a message without a signal too.
+        if has_later_bytes and _continue_message(pid, call, index):
+            gap_index = index
+        has_later_bytes |= _read_message_length(pid, call, index) > 0
+    return gap_index
+
+
+def compact_messages(pid: int, call: Call, result: int) -> int:
+    """Move the received bytes so that only the last message is incomplete. Returns the new result of call."""
+    if (index := find_gap(pid, call, result)) is None:
+        return result
+    data = io.BytesIO()
+    for source_index in range(index, result):
+        remaining_bytes = _read_message_length(pid, call, source_index)
+        for address, size in _list_message_buffers(pid, call, source_index):
+            data.write(linux.read_memory(pid, address, size := min(size, remaining_bytes)))
+            remaining_bytes -= size
+    byte_count = data.tell()
+    data.seek(0)
+    while (offset := data.tell()) < byte_count:
+        for address, size in _list_message_buffers(pid, call, index):
+            linux.write_memory(pid, address, data.read(size))
+        _write_message_length(pid, call, index, data.tell() - offset)
+        index += 1
+    return index
+
+
+def _list_message_buffers(pid: int, call: Call, index: int) -> list[tuple[int, int]]:
+    """Return the address and the size of each."""
+    vector_address, count = _read_words(pid, call, _get_message_address(call, index, _IOV_INDEX), 2)
+    words = _read_words(pid, call, vector_address, 2 * count)
+    return list(zip(words[::2], words[1::2], strict=True))
 
 
 def _continue_message(pid: int, call: Call, index: int) -> Call | None:
     """Return the call that transfers the rest of one message of a sendmmsg or recvmmsg."""
+    if call.number == _RECVMMSG and call.arguments[3] & _MSG_WAITFORONE and index > 0:
+        return None
     arguments = [call.arguments[0], _get_message_address(call, index), call.arguments[3] & ~_MSG_WAITFORONE, 0, 0, 0]
     message = call._replace(number=_SENDMSG if call.number == _SENDMMSG else _RECVMSG, arguments=arguments)
     if is_peek(message) or not is_transfer(pid, message):
@@ -136,6 +184,10 @@ def _get_message_address(call: Call, index: int, word_index: int = 0) -> int:
 
 def _read_message_length(pid: int, call: Call, index: int) -> int:
     return _read_words(pid, call, _get_message_address(call, index, _LENGTH_INDEX), 1)[0] & 0xFFFF_FFFF
+
+
+def _write_message_length(pid: int, call: Call, index: int, length: int) -> None:
+    linux.write_memory(pid, _get_message_address(call, index, _LENGTH_INDEX), _MESSAGE_LENGTH.pack(length))
 
 
 def _has_expired(pid: int, call: Call) -> bool:
