@@ -110,7 +110,6 @@ def test_walk_through_a_python_directory_pins_the_listing(worker, system_root, c
     assert is_listing_pinned(worker, system_root, f"import sibling; root = os.path.dirname(directory); {code}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its call stack counts as a loop over sys.path")
 def test_walk_that_starts_at_the_standard_library_pins_the_listing(worker, system_root):
     write_file((library := system_root / "python3.11") / "os.py")
     write_file(library / "site-packages/a.bed")
@@ -118,3 +117,18 @@ def test_walk_that_starts_at_the_standard_library_pins_the_listing(worker, syste
     code = f"paths = ['{library}']\nfor path in paths: paths += filter(os.path.isdir, os.scandir(path))"
     versions = read_tools(worker, f'python3 -BS -c "import os; {code}"').versions
     assert f"{DIRECTORY}{library}/site-packages" in versions
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "paths = [library]\nfor path in paths: paths += filter(os.path.isdir, os.scandir(path))",
+        "list(os.walk(library))",
+        "glob.glob(library + '/*.py')",
+        "glob.glob(library + '/**/*.bed', recursive=True)",
+    ],
+)
+def test_walk_of_the_interpreters_own_library_pins_its_listing(worker, code):
+    script = f"import glob, os; print(library := os.path.dirname(os.__file__), end='')\n{code}"
+    library = worker.read_stdout(command := f'python3 -BS -c "{script}"')
+    assert f"{DIRECTORY}{library}" in read_tools(worker, command).versions

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from forerun.images.paths import read_link
 from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.protocol import TEMPORARY_DIRECTORIES
-from forerun.worker.command.launcher.python_listings import STANDARD_LIBRARY, PythonListings
+from forerun.worker.command.launcher.python_listings import STANDARD_LIBRARY_OR_CHILD, PythonListings
 
 MAX_TRACED_PATH_COUNT = 60_000  # Their pins fit a backup. See journal/bugs/pins-incomplete-trace-mixes-versions.md.
 _MAX_LOOKUP_COUNT = 40_000  # The remaining paths are reserved for the files that the command reads or executes.
@@ -101,7 +101,7 @@ class PathRecorder:
     def record_listing(self, pid: int, path: str) -> None:
         """Call this when pid starts to list path, which has no links."""
         if not (f"{path}/".startswith(self._prefixes) and self._has_room(path, _MAX_LOOKUP_COUNT)):
-            if STANDARD_LIBRARY.search(path):  # That of a mounted interpreter.
+            if STANDARD_LIBRARY_OR_CHILD.search(path):  # That of a mounted interpreter.
                 self._python_listings.record_listing(pid, path)
             return
         trace = self._trace
