@@ -222,9 +222,7 @@ def test_result_from_the_time_of_an_undone_edit_is_not_reused(cluster, can_trace
     assert [each.reason for each in cluster.observer.preview_reuse(job_file, "trial").reasons] == ["host_programs"]
 
 
-@pytest.mark.parametrize(
-    "name", ["caller", pytest.param("link", marks=pytest.mark.xfail(raises=AssertionError, reason="separate ballots"))]
-)
+@pytest.mark.parametrize("name", ["caller", "link"])
 def test_nested_mounts_of_two_steps_have_one_version(cluster, tmp_path_factory, name):
     (root := tmp_path_factory.mktemp("software")).chmod(0o755)
     add_hosts(cluster, "ab", {"caller/version": "v1"}, target=root)

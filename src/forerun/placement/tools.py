@@ -98,7 +98,7 @@ class ToolRegistry:
     def _query_workers(self, entry: _JobTools, workers: Iterable[str], asks_again: bool) -> None:
         table = entry.table
         open_tools, joint_tools = table.list_open_tools(), table.list_joint_tools()
-        open_tools += table.list_nested_mounts(open_tools)
+        open_tools += [*table.list_nested_mounts(open_tools), *table.list_inner_paths(open_tools)]
         for name in workers:
             if name in entry.awaited_workers:
                 continue
@@ -112,5 +112,6 @@ class ToolRegistry:
             if not joint_tools.issubset(worker.joint_tools if worker else ()):
                 tools = sorted(joint_tools.union(tools))
             if tools:
+                tools += table.nesting.list_alias_tools(tools)
                 entry.awaited_workers.add(name)
                 self._outbox.queue_message(name, GetToolVersions(entry.job.key, tools, repeat_count))

@@ -4,6 +4,7 @@ A mount's name is its path, and its version is its fingerprint. The other names 
 """
 
 import os
+from collections.abc import Iterable
 from hashlib import sha256
 from urllib.parse import quote, unquote, unquote_to_bytes
 
@@ -35,6 +36,18 @@ TRACING_VERSION = b"ptrace".ljust(VERSION_BYTES)
 HOST_PROGRAMS = "host programs"
 STAMP = "stamp of "  # Before a mount: the digest of its modes and times.
 CHANGE = "change of "  # Before one of those two, a NUL and earlier answers in hexadecimal: a path that has changed.
+
+# Before a mount, and asked only together with it: the paths to which symbolic links rewrite its path. It has no pin.
+ALIASES = "aliases of "
+
+
+def encode_aliases(paths: Iterable[str]) -> bytes:
+    return b"\0".join(map(os.fsencode, sorted(paths)))
+
+
+def decode_aliases(version: bytes) -> list[str]:
+    """Bytes that are not UTF-8 are replaced, because a tool's name cannot hold them."""
+    return version.decode(errors="replace").split("\0") if version else []
 
 
 def is_mount(tool: str) -> bool:

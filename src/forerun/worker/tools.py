@@ -193,6 +193,8 @@ class ToolObserver:
             )
         if (path := tool.removeprefix(names.STAMP)) != tool:
             return (await self._get_scanner(path).read_snapshot()).stamp
+        if (path := tool.removeprefix(names.ALIASES)) != tool:  # The query names the mount first.
+            return names.encode_aliases(self._get_scanner(path).aliases)
         if tool.startswith(names.HOST_KINDS):
             return await self._calls.run_call(read_host_version, tool, is_rehash)
         if tool == names.TRACING:

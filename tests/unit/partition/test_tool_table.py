@@ -7,7 +7,7 @@ import pytest
 from forerun.job.format.spec import JobSettings
 from forerun.messages.fingerprints import EMPTY_FINGERPRINT
 from forerun.partition.tools.table import ToolTable
-from forerun.tools.names import ABSENT, FILE, name_pin
+from forerun.tools.names import ABSENT, ALIASES, FILE, encode_aliases, name_pin
 
 
 def test_worker_with_a_program_that_is_pinned_as_absent_gets_its_own_remedy():
@@ -80,3 +80,46 @@ def test_inner_mount_is_pinned_although_the_outer_pin_lacks_it(missing_version, 
         table.count_votes({name: name for name in names}, lambda *_: True, 0)
         accept_proposals(table)
     assert table.pins == {outer: b"small", inner: b"kraken"}
+
+
+def pin_mounts(mounts, hosts, pins=()):
+    """hosts has, by the workers' names, the version of each path or the target of each link."""
+    (table := ToolTable(JobSettings(task_mounts=mounts))).add_pins(dict(pins))
+    files_by_worker = {name: files for names, files in hosts.items() for name in names}
+    for _ in range(len(mounts) + 2):
+        for name, files in files_by_worker.items():
+            links = {path: target for path, target in files.items() if isinstance(target, str)}
+            versions = {tool: files.get(links.get(tool, tool), ABSENT) for tool in table.queried_tools}
+            aliases = {ALIASES + each: encode_aliases([links[each]] if each in links else []) for each in mounts}
+            table.record_versions(name, name, versions | aliases)
+        table.count_votes({name: name for name in files_by_worker}, lambda *_: True, 0)
+        accept_proposals(table)
+    return [table.pins.get(each) for each in mounts]
+
+
+OLD_HOST, NEW_HOST = {"/opt": b"old", "/opt/tool": b"v1"}, {"/opt": b"new", "/opt/tool": b"v2"}
+LINK = {"/current": "/opt/tool"}
+
+
+def test_outer_mount_is_pinned_before_a_link_into_it():
+    hosts = {"ab": OLD_HOST | LINK} | {name: NEW_HOST | LINK | {"/opt": name.encode()} for name in "cde"}
+    assert pin_mounts(["/current", "/opt"], hosts) == [b"v1", b"old"]
+
+
+@pytest.mark.parametrize(("version", "expected"), [(b"v1", b"v1"), (b"v2", None)])
+def test_outer_pin_binds_a_link_that_its_hosts_lack(version, expected):
+    hosts = {"abc": OLD_HOST, "de": NEW_HOST | LINK | {"/opt/tool": version}}
+    assert pin_mounts(["/current", "/opt"], hosts) == [expected, b"old"]
+
+
+@pytest.mark.parametrize("pins", [{"/current": b"v1"}, {"/opt/tool": b"v1"}])
+@pytest.mark.parametrize(("mount", "expected"), [("/opt", b"old"), ("/opt/tool", b"v1")])
+def test_pin_binds_a_mount_of_the_same_or_an_outer_directory(pins, mount, expected):
+    mounts = ["/current", mount, *pins.keys() - {"/current", mount}]
+    assert pin_mounts(mounts, {"ab": OLD_HOST | LINK, "cde": NEW_HOST | LINK}, pins)[:2] == [b"v1", expected]
+
+
+@pytest.mark.parametrize("pins", [{}, {"/opt/2": b"v2"}])
+def test_link_does_not_bind_a_directory_to_which_it_leads_only_on_other_hosts(pins):
+    hosts = {"abc": {"/current": "/opt/1", "/opt/1": b"v1"}, "de": {"/current": "/opt/2", "/opt/2": b"v2"}}
+    assert pin_mounts(["/current", "/opt/2"], hosts, pins) == [b"v1", b"v2"]

@@ -9,12 +9,12 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from math import inf
 from operator import itemgetter
-from pathlib import PurePath
 from typing import NamedTuple
 
 from forerun.job.format.paths import normalize_mount
 from forerun.job.format.spec import JobSettings
 from forerun.messages.fingerprints import EMPTY_FINGERPRINT
+from forerun.partition.tools.nesting import MountNesting
 from forerun.text import join_names
 from forerun.tools.installation import decode_page, is_installed, name_page
 from forerun.tools.names import (
@@ -80,11 +80,11 @@ class ToolTable:
         self.queried_tools: dict[str, None] = {}  # Every worker is asked for its version of these.
         self.disputed_tools: set[str] = set()  # The keys of all differing_tools.
         self.pin_version = self.eligibility_version = 0  # They grow when pins, or results of is_usable, change.
+        self.nesting = MountNesting(settings.task_mounts)
         self._ballots: dict[tuple[str, ...], _Ballot] = {}
         self._proposals: list[dict[str, bytes | None]] = []
         self._proposed_worker_pins: dict[str, str] = {}  # The worker of each.
         self._source_tools: set[str] = set()  # The host's other tools in the executions that used generated ones.
-        self._nested_mounts = _map_nested_mounts(settings.task_mounts)
         self._page_count = 0  # See tools/installation.py.
         self._paged_tools: list[str] = []  # Those of the first _page_count pages.
         for mounts in (settings.mounts, *([path] for path in sorted(settings.task_mounts, key=normalize_mount))):
@@ -180,7 +180,11 @@ class ToolTable:
 
     def list_nested_mounts(self, tools: Iterable[str]) -> list[str]:
         """Return the tasks' mounts that contain one of tools or lie in one. The outermost is pinned first."""
-        return [other for tool in tools for other in self._nested_mounts.get(tool, ())]
+        return [other for tool in tools for other in self.nesting.nested_mounts.get(tool, ())]
+
+    def list_inner_paths(self, tools: Iterable[str]) -> list[str]:
+        """Return the paths at which one of tools lies in another mount, or another in it."""
+        return [path for tool in tools for path in self.nesting.inner_paths.get(tool, ())]
 
     def list_joint_tools(self) -> set[str]:
         """Return the tools that a worker must report in one answer in order to vote."""
@@ -213,7 +217,7 @@ class ToolTable:
         for tools, ballot in self._ballots.items():
             votes: defaultdict[tuple[bytes, ...], dict[str, WorkerTools]] = defaultdict(dict)
             silent_domains, joint_tools = set(), self._list_joint_tools(tools)
-            nested_mounts = self.list_nested_mounts(tools)
+            nested_mounts, asked_tools = self.list_nested_mounts(tools), [*tools, *self.list_inner_paths(tools)]
             requirements = [*self.settings.mounts, *map(get_requirement, tools), *joint_tools]
             if not undecided_tools.isdisjoint(nested_mounts):
                 continue
@@ -221,7 +225,7 @@ class ToolTable:
             for name, domain in domains.items():
                 if name in excluded_workers:
                     continue
-                if (worker := self.workers.get(name)) is None or not worker.has_answered(tools, joint_tools):
+                if (worker := self.workers.get(name)) is None or not worker.has_answered(asked_tools, joint_tools):
                     silent_domains.add(domain)
                 elif all(map(worker.versions.get, ballot.present_tools)) and self._matches_pins(name, requirements):
                     votes[tuple(worker.versions[tool] for tool in tools)][name] = worker
@@ -242,22 +246,38 @@ class ToolTable:
                 return
 
     def _list_nested_conflicts(self, tools: Iterable[str], names: Collection[str]) -> Iterator[str]:
-        """Yield those of the workers in names whose vote on tools could pin a second version of an inner mount.
-
-        A missing or empty directory is no version. So an outer pin binds only if a worker with it has the inner mount.
-        """
+        """Yield those of the workers in names whose vote on tools could pin a second version of an inner mount."""
         for tool in tools:
-            for mount in filter(self.pins.get, self._nested_mounts.get(tool, ())):
-                inner_mount = max(tool, mount, key=normalize_mount)
-                holders = [
-                    name
-                    for name in names
-                    if name not in self.workers
-                    or self.workers[name].versions.get(inner_mount) not in (ABSENT, EMPTY_FINGERPRINT)
-                ]
-                differing_workers = [name for name in holders if not self._matches_pins(name, [mount])]
-                if mount == inner_mount or len(differing_workers) < len(holders):
-                    yield from differing_workers
+            for mount in filter(self.pins.get, self.nesting.nested_mounts.get(tool, ())):
+                if mount in self.nesting.outer_mounts.get(tool, ()):
+                    yield from self._list_conflicts_with_outer_pin(tool, mount, names)
+                if tool in self.nesting.outer_mounts.get(mount, ()):
+                    yield from self._list_conflicts_with_inner_pin(mount, tool, names)
+
+    def _list_conflicts_with_outer_pin(self, inner: str, outer: str, names: Collection[str]) -> Iterator[str]:
+        """A missing or empty directory is no version. So the pin binds only if a worker with it has an inner path."""
+        matching_workers = {name for name in names if self._matches_pins(name, [outer])}
+        pinned_versions = set[bytes | None]()
+        for group in self.nesting.group_workers(outer, names):
+            paths = self.nesting.list_inner_paths(inner, outer, group)
+            pinned_versions |= self._list_contents(group & matching_workers, paths)
+        for name in set(names) - matching_workers if pinned_versions else ():
+            is_nested = self.nesting.list_inner_paths(inner, outer, [name])
+            if is_nested and self._list_contents([name], [inner]) - pinned_versions:
+                yield name
+
+    def _list_conflicts_with_inner_pin(self, inner: str, outer: str, names: Collection[str]) -> Iterator[str]:
+        for group in self.nesting.group_workers(outer, names):
+            matching_workers = (name for name in group if self._matches_pins(name, [inner]))
+            paths = self.nesting.list_inner_paths(inner, outer, matching_workers)
+            for name in group:
+                if (versions := self._list_contents([name], paths)) and versions.isdisjoint([None, self.pins[inner]]):
+                    yield name
+
+    def _list_contents(self, names: Iterable[str], paths: Collection[str]) -> set[bytes | None]:
+        """Return those workers' versions of paths, unless missing or empty. None stands for an outstanding answer."""
+        answers = (self.workers[name].versions if name in self.workers else {} for name in names)
+        return {each.get(path) for each in answers for path in paths} - {ABSENT, EMPTY_FINGERPRINT}
 
     # Workers
 
@@ -295,6 +315,9 @@ class ToolTable:
         worker.joint_tools -= worker.joint_tools if INSTALLATION in changed_tools else changed_tools
         worker.joint_tools.update(versions if INSTALLATION in versions else ())
         worker.versions.update(versions)
+        if self.nesting.record_aliases(name, versions):
+            self.queried_tools.update(dict.fromkeys(self.list_inner_paths(self.list_open_tools())))
+            self._ballots = dict(sorted(self._ballots.items(), key=lambda item: self._count_outer_mounts(item[0])))
         had_source_tools = self._matches_pins(name, self._source_tools)
         self._compare_workers([worker])
         if self._matches_pins(name, self._source_tools):  # Otherwise their installation or repair may generate files.
@@ -313,6 +336,10 @@ class ToolTable:
             worker.versions.clear()
             self._compare_workers([worker])
             self.eligibility_version += 1
+
+    def _count_outer_mounts(self, tools: tuple[str, ...]) -> int:
+        """The ballot on the job's mounts has none, so that it stays the first."""
+        return sum(len(self.nesting.outer_mounts.get(tool, ())) for tool in tools if tool not in self.settings.mounts)
 
     def _matches_pins(self, worker: str, requirements: Iterable[str]) -> bool:
         return worker not in self.workers or self.workers[worker].differing_tools.keys().isdisjoint(requirements)
@@ -367,15 +394,6 @@ class ToolTable:
             yield f"Tasks wait until two failure domains agree on the content of the mount {path}."
             if lacking := [name for name, each in self.workers.items() if each.versions.get(path) == ABSENT]:
                 yield f"The mount {path} is missing on {join_names(lacking)}, so its tasks do not run there."
-
-
-def _map_nested_mounts(mounts: Iterable[str]) -> dict[str, list[str]]:
-    names, nested_mounts = {PurePath(normalize_mount(each)): each for each in mounts}, defaultdict(list)
-    for path, name in names.items():
-        for parent in filter(None, map(names.get, path.parents)):
-            nested_mounts[name].append(parent)
-            nested_mounts[parent].append(name)
-    return nested_mounts
 
 
 def _rank_votes(

@@ -3,6 +3,7 @@
 import os
 import stat
 from collections.abc import Iterable
+from pathlib import PurePath
 from typing import NamedTuple
 
 from forerun.images.paths import MAX_LINK_COUNT, read_link, resolve_links
@@ -88,6 +89,18 @@ def plan_mounts(request: ExecutionRequest, image_root: str | None) -> list[HostM
             _check_entry(normalize_mount(path), suffix, view)
         links.mark_checked(view)
     return list(view.mounts)
+
+
+def list_aliases(path: str) -> set[str]:
+    """Return what path becomes after each symbolic link on its way is replaced by its target. Blocks."""
+    aliases, alias = {os.path.realpath(path)}, PurePath(path)
+    for _ in range(MAX_LINK_COUNT):
+        links = ((each, read_link(str(each))) for each in (*reversed(alias.parents), alias))
+        if not (link := next(((each, target) for each, target in links if target), None)):
+            break
+        alias = PurePath(os.path.normpath(link[0].parent / link[1] / alias.relative_to(link[0])))
+        aliases.add(str(alias))
+    return aliases - {normalize_mount(path)}
 
 
 def is_inside(path: str, *directories: str) -> bool:

@@ -15,6 +15,7 @@ from forerun.job.format.paths import is_reserved_mount
 from forerun.messages.fingerprints import EMPTY_FINGERPRINT
 from forerun.tools.names import VERSION_BYTES
 from forerun.worker.mounts.calls import BlockingCalls
+from forerun.worker.mounts.layout import list_aliases
 from forerun.worker.mounts.snapshot import MountSnapshot, build_snapshot
 from forerun.worker.mounts.tree import is_ignored_name, walk_mount
 from forerun.worker.mounts.watcher import CHANGES, OPENS, Watcher, WatchSet
@@ -40,6 +41,7 @@ class MountScanner:
     ) -> None:
         self.read_at = time.monotonic()
         self.large_file_watches = WatchSet(OPENS)
+        self.aliases: set[str] = set()  # Those of path at the last scan.
         self._calls = calls
         self._path = path
         self._private_paths = private_paths
@@ -102,6 +104,7 @@ class MountScanner:
         )
 
     def _scan_mount(self, has_no_events: bool) -> None:
+        self.aliases = list_aliases(self._path)
         root, previous = Path(os.path.realpath(self._path)), self._snapshot
         private_paths = [Path(os.path.realpath(path)) for path in self._private_paths]
         if is_reserved_mount(root) or any(map(root.is_relative_to, [Path("/sys"), *private_paths])):
