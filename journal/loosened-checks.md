@@ -169,3 +169,8 @@ A second reading found that the running job's case can pass without a copy by th
 
 `test_renamed_key_in_a_system_directory_is_masked_after_a_restart` failed once beside other test runs. By reading, its stand-in for `/usr/local` lies below a shared temporary
 directory, and a change of any ancestor counts as a change of a masked directory. The test is unchanged.
+
+## A test that asserted the omission of pins
+
+`test_pins_of_workers_take_only_the_remaining_room_of_a_backup` asserted that a backup keeps exactly 7 of 30 workers' pins, which was [the bug](bugs/worker-pins-overflow-backup.md).
+As `test_pins_of_workers_do_not_displace_the_other_pins_of_a_backup`, it asserts that all 30 are kept. Its other assertions are unchanged.

@@ -17,10 +17,28 @@ from forerun.sink.records import Assignment, JobRecord, JobState, Ownership, Par
 from forerun.store import tables
 from forerun.store.ordering.table import RecordReader, Transaction
 from forerun.store.tables import LogState, format_entry_key, format_job_key, format_log_key
-from forerun.store.tool_pins import JobPins, delete_pin_sets, import_pin_sets
+from forerun.store.tool_pins import (
+    JobPins,
+    delete_pin_sets,
+    delete_staged_pins,
+    import_pin_sets,
+    read_staged_pins,
+    stage_part,
+)
 
 MAX_WORKER_RECORDS = 4096
 _MIN_FINAL_SEGMENT_LENGTH = 4  # Fewer entries take about as much space as the record of their segment.
+
+
+class StagePins(Struct, tag=True):
+    """Stores a part of split_worker_pins for a CreateJob, until a job with job_id is created or deleted."""
+
+    job_id: str
+    index: int
+    part: bytes
+
+    def execute(self, transaction: Transaction) -> None:
+        stage_part(transaction, self.job_id, self.index, self.part)
 
 
 class CreateJob(Struct, tag=True):
@@ -31,17 +49,22 @@ class CreateJob(Struct, tag=True):
     deletion_revision: int
     acknowledgements: dict[str, int]
     replaced: JobVersion | None = None  # An earlier state of the restored job.
+    staged_digests: list[bytes] = []  # Of each StagePins.part.
 
     def execute(self, transaction: Transaction) -> JobRecord | None:
-        """Return the job that has the id, or None if deletion_revision or an acknowledgement is outdated."""
+        """Return the job that has the id, or None if deletion_revision, an acknowledgement or a part is outdated."""
         assignment = self.image.assignment
         if existing := tables.find_assignment(transaction, assignment.job.id):
             log_lengths = [log.length for log in tables.list_log_states(transaction, existing.job)]
             if (existing.job, log_lengths) != self.replaced:
+                delete_staged_pins(transaction, assignment.job.id)
                 return existing.job
         is_current = self.deletion_revision == tables.get_counter(transaction, tables.JOB_DELETION_REVISION)
         if not (is_current and _are_incarnations_current(transaction, self.acknowledgements)):
             return None
+        if (staged_pin_sets := read_staged_pins(transaction, assignment.job.id, self.staged_digests)) is None:
+            return None
+        delete_staged_pins(transaction, assignment.job.id)
         if existing:
             DeleteJob(CancelJob(existing.job).execute(transaction) or existing.job).execute(transaction)
         job = replace(assignment.job, key=transaction.revision)
@@ -55,7 +78,7 @@ class CreateJob(Struct, tag=True):
             )
             put_log_state(transaction, job, partition, LogState(length, length, summary))
         transaction.put_record(tables.HISTORIES, format_job_key(job.key), self.image.history or None)
-        import_pin_sets(transaction, job.key, self.image.pin_sets)
+        import_pin_sets(transaction, job.key, self.image.pin_sets | staged_pin_sets)
         put_assignment(transaction, replace(assignment, job=job, owners=_release_partitions(assignment.owners)))
         return job
 
@@ -104,6 +127,7 @@ class DeleteJob(Struct, tag=True):
             _delete_entries(transaction, log_key, log.sealed_length, log.length)
             transaction.delete_records(log_key, tables.LOG_STATES, tables.SEGMENTS, tables.SEALABLE_LOGS)
         delete_pin_sets(transaction, job.key)
+        delete_staged_pins(transaction, job.id)
         transaction.delete_records(job.id, tables.JOB_KEYS)
         transaction.delete_records(format_job_key(job.key), tables.JOBS, tables.RESUMABLE_JOBS, tables.HISTORIES)
         transaction.put_record(tables.TOMBSTONES, format_job_key(job.key), job)
@@ -273,7 +297,7 @@ class PutWorkerRecord(Struct, tag=True):
         return None
 
 
-_JobCommand = CreateJob | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
+_JobCommand = StagePins | CreateJob | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
 Command = _JobCommand | ClaimPartition | AppendEntry | SealEntries | RegisterIncarnation | PutWorkerRecord
 _COMMAND_DECODER: "msgpack.Decoder[Command]" = msgpack.Decoder(Command)
 

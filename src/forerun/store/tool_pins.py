@@ -6,17 +6,23 @@ adds to its own two sets. One from an earlier release has a set for each mount t
 
 from collections import defaultdict
 from collections.abc import Collection
+from hashlib import sha256
 from itertools import chain, islice
 
 from msgspec.structs import replace
 
+from forerun.errors import InvalidInputError
 from forerun.sink.records import MAX_PIN_SET_SIZE, Assignment, PinSet
 from forerun.store.ordering.table import RecordReader, Table, Transaction
 from forerun.store.tables import format_job_key
 from forerun.tools.installation import encode_page, fit_pages, is_installed, name_page
-from forerun.tools.names import INSTALLATION, PIN_KEY_BYTES, compute_pin_key, is_generated, is_mount
+from forerun.tools.names import INSTALLATION, PIN_KEY_BYTES, VERSION_BYTES, compute_pin_key, is_generated, is_mount
 from forerun.tools.sets import count_packed_entries, pack_pins, unpack_pins
 
+MAX_WORKER_PIN_COUNT = 1_000_000  # In a backup. A store executes no other command while it copies them.
+
+_PART_BYTES = 1 << 20  # Of the workers' pins in one command.
+_MAX_PART_COUNT = MAX_WORKER_PIN_COUNT * (PIN_KEY_BYTES + VERSION_BYTES) // _PART_BYTES + 1
 _PIN_BUCKET_COUNT = 256  # A pin's bucket is the first byte of its key.
 _OWN_SET_NAME = ""
 _WORKER_SET_NAME = "workers"  # Each worker's pins of generated files. Their number grows with the cluster.
@@ -25,6 +31,7 @@ _LOST = b"lost"  # The id of a set that a backup lacks. Also the version that it
 _JOB_PIN_SETS = Table("job-pin-sets", dict[str, bytes])  # By format_job_key: the id of each pin set.
 _REFERENCE_COUNTS = Table("pin-set-references", int)  # By the id in hexadecimal. A missing record stands for 1.
 _BUCKETS = Table("pin-set-buckets", dict[bytes, bytes | list[object]])  # Lists are an earlier release's open votes.
+_STAGED_PARTS = Table("staged-pins", bytes)  # By the id of a job that is being restored, and the part's index.
 
 
 class JobPins:
@@ -85,19 +92,47 @@ class JobPins:
 
 
 def export_pin_sets(records: RecordReader, job_key: int) -> dict[str, PinSet]:
-    """The workers' pins take only the remaining room. A worker without them is pinned again, like a new one."""
+    """If a set exceeds its limit, return a lost one, so that the restored job matches no version of any tool."""
     if not (set_ids := dict(_get_set_ids(records, job_key))):
         return {}
     worker_set_id = set_ids.pop(_WORKER_SET_NAME, None)
     # Each page names at least one other pin.
     pins = fit_pages(_read_first_pins(records, set_ids.values(), 2 * MAX_PIN_SET_SIZE + 2), MAX_PIN_SET_SIZE)
-    free_entry_count = MAX_PIN_SET_SIZE - count_packed_entries(pins.values())
-    if free_entry_count < 0 or _LOST in set_ids.values():
+    worker_pins = _read_first_pins(records, [worker_set_id] if worker_set_id else [], MAX_WORKER_PIN_COUNT + 1)
+    is_too_large = count_packed_entries(pins.values()) > MAX_PIN_SET_SIZE or len(worker_pins) > MAX_WORKER_PIN_COUNT
+    if is_too_large or _LOST in set_ids.values():
         return {_OWN_SET_NAME: PinSet(None)}
     pin_sets = {_OWN_SET_NAME: PinSet(pack_pins(pins))}
-    if worker_set_id:
-        pin_sets[_WORKER_SET_NAME] = PinSet(pack_pins(_read_first_pins(records, [worker_set_id], free_entry_count)))
+    if worker_pins:
+        pin_sets[_WORKER_SET_NAME] = PinSet(pack_pins(worker_pins))
     return pin_sets
+
+
+def split_worker_pins(pin_sets: dict[str, PinSet]) -> tuple[dict[str, PinSet], list[bytes]]:
+    """Return the other sets, and the workers' pins in parts that each fit a command."""
+    if not (pins := pin_sets.get(_WORKER_SET_NAME, PinSet(None)).pins):
+        return pin_sets, []
+    parts = [pins[offset : offset + _PART_BYTES] for offset in range(0, len(pins), _PART_BYTES)]
+    if len(parts) > _MAX_PART_COUNT:
+        raise InvalidInputError(f"the workers' pins have {len(pins)} bytes; the limit is {MAX_WORKER_PIN_COUNT} pins")
+    return {name: each for name, each in pin_sets.items() if name != _WORKER_SET_NAME}, parts
+
+
+def stage_part(transaction: Transaction, job_id: str, index: int, part: bytes | None) -> None:
+    transaction.put_record(_STAGED_PARTS, f"{job_id}/{index}", part)
+
+
+def read_staged_pins(records: RecordReader, job_id: str, part_digests: list[bytes]) -> dict[str, PinSet] | None:
+    """Undo split_worker_pins. Return None unless each staged part has its SHA-256 digest in part_digests."""
+    parts = [records.get_record(_STAGED_PARTS, f"{job_id}/{index}") or b"" for index in range(len(part_digests))]
+    if [sha256(part).digest() for part in parts] != part_digests:
+        return None
+    return {_WORKER_SET_NAME: PinSet(b"".join(parts))} if parts else {}
+
+
+def delete_staged_pins(transaction: Transaction, job_id: str) -> None:
+    for index in range(_MAX_PART_COUNT):
+        stage_part(transaction, job_id, index, None)
 
 
 def import_pin_sets(transaction: Transaction, job_key: int, pin_sets: dict[str, PinSet]) -> None:

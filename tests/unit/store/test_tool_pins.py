@@ -1,5 +1,7 @@
 """The sink's table of pins of each job."""
 
+from hashlib import sha256
+
 import pytest
 from msgspec.structs import replace
 
@@ -62,7 +64,7 @@ def test_restored_job_has_its_pins_or_matches_no_version(monkeypatch, max_count)
 
 
 @pytest.mark.parametrize("worker_count", [7, 30])
-def test_pins_of_workers_take_only_the_remaining_room_of_a_backup(monkeypatch, worker_count):
+def test_pins_of_workers_do_not_displace_the_other_pins_of_a_backup(monkeypatch, worker_count):
     monkeypatch.setattr(tool_pins, "MAX_PIN_SET_SIZE", 10)
     job = create_pinned_job(records := JobRecords())
     tools = [name_pin("file /var/lib/texmf/ls-R", f"worker-{index}") for index in range(worker_count)]
@@ -71,19 +73,33 @@ def test_pins_of_workers_take_only_the_remaining_room_of_a_backup(monkeypatch, w
         pin_sets = tool_pins.export_pin_sets(records.transaction, job.key)
         job = (records := JobRecords()).create_job("first", pin_sets)
         assert pin_tools(records, job, {TOOL: V2}) == {TOOL: V1}
-        assert list(pin_tools(records, job, dict.fromkeys(tools)).values()) == [V1] * 7
+        assert list(pin_tools(records, job, dict.fromkeys(tools)).values()) == [V1] * worker_count
         assert pin_tools(records, job, dict.fromkeys(tools, V1)) == dict.fromkeys(tools, V1)
     delete_job(records, job)
     assert list_pin_records(records) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup omits the workers' pins that do not fit")
-def test_restored_job_refuses_a_changed_generated_file_whose_pin_did_not_fit(monkeypatch):
+@pytest.mark.parametrize("max_worker_pin_count", [0, 1])
+def test_restored_job_refuses_a_changed_generated_file_whose_pin_did_not_fit(monkeypatch, max_worker_pin_count):
     monkeypatch.setattr(tool_pins, "MAX_PIN_SET_SIZE", 3)
+    monkeypatch.setattr(tool_pins, "MAX_WORKER_PIN_COUNT", max_worker_pin_count)
     job = create_pinned_job(records := JobRecords())
     pin_tools(records, job, {(tool := name_pin("file /var/lib/texmf/ls-R", "worker")): V1})
     job = (other := JobRecords()).create_job("first", tool_pins.export_pin_sets(records.transaction, job.key))
     assert pin_tools(other, job, {tool: V2}) != {tool: V2}
+
+
+def test_job_is_not_created_with_the_staged_pins_of_another_restore():
+    records, part = JobRecords(), compute_pin_key(tool := name_pin("file /var/lib/texmf/ls-R", "worker"), {}) + V1
+    records.run_command(commands.StagePins("first", 0, part[:-1] + b"2"))
+    assert records.create_job("first", staged_digests=[sha256(part).digest()]) is None
+    records.run_command(commands.StagePins("first", 0, part))
+    job = records.create_job("first", staged_digests=[sha256(part).digest()])
+    assert pin_tools(records, job, {tool: V2}) == {tool: V1}
+    assert "staged-pins" not in list_pin_records(records)
+    records.run_command(commands.StagePins("first", 0, part))
+    delete_job(records, job)
+    assert list_pin_records(records) == []
 
 
 def test_restored_job_has_the_module_names_of_a_step():
