@@ -168,7 +168,7 @@ The set-up now also ends when a deleted file is back. The drain and the assertio
 A second reading found that the running job's case can pass without a copy by the drain, as it could before. The cancelled job's case now asserts that no store has the output.
 
 `test_renamed_key_in_a_system_directory_is_masked_after_a_restart` failed once beside other test runs. By reading, its stand-in for `/usr/local` lies below a shared temporary
-directory, and a change of any ancestor counts as a change of a masked directory. The test is unchanged.
+directory, and a change of any ancestor counted as a change of a masked directory. The test is unchanged, and [the system is fixed](bugs/directory-above-a-key-counts-as-changed.md).
 
 ## A test that asserted the omission of pins
 

@@ -347,6 +347,17 @@ def test_renamed_key_in_a_system_directory_is_masked_after_a_restart(harness, sy
     assert harness.start_worker().read_stdout(f"grep -rhs . {quote(str(system_root))} || :") == ""
 
 
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_directory_above_a_key_counts_as_changed_only_if_it_is_replaced(harness, system_root, is_replaced):
+    directory = install_key(harness, system_root / "etc").parent.parent
+    with harness.pause_command(harness.start_worker(), f"test -d {quote(str(directory))}; touch out") as task:
+        (system_root / "unrelated").touch()
+        if is_replaced:
+            directory.rename(system_root / "previous")
+            directory.mkdir()
+    assert ("changed while the task ran" in str(task.exception())) if is_replaced else task.exception() is None
+
+
 def test_copy_of_a_key_in_a_mount_below_a_system_directory_is_masked(harness, tmp_path, system_root, monkeypatch):
     monkeypatch.setattr("forerun.worker.mounts.layout.SYSTEM_DIRECTORIES", sandbox.SYSTEM_DIRECTORIES)
     (mount := system_root / "pipeline").mkdir(parents=True)

@@ -60,6 +60,7 @@ class Confinement:
             os.mkdir(f"{_TEMPLATE}/{name}")
         _create_device_directory(f"{_TEMPLATE}/dev")
         linux.mount_filesystem("tmpfs", CONFIGURATION_COPY, "mode=755")
+        self._host_inodes: dict[tuple[int, int], int] = {}  # By the device and inode of each rebuilt directory.
         self.is_outdated = copy_configuration(configuration_directory, CONFIGURATION_COPY, private_paths)
 
     def fork_supervisor(self) -> int:
@@ -119,9 +120,10 @@ class Confinement:
     def enter_sandbox(self, launch: Launch) -> None:
         """Add launch.mounts, and give up the host's files and all capabilities."""
         linux.mount_filesystem("proc", f"{_ROOT}/proc")
+        self._host_inodes = {}
         for is_mask, group in groupby(launch.mounts, lambda mount: mount[0] != "read-only"):
             if is_mask:
-                _add_masks(list(group), launch.directory)
+                _add_masks(list(group), launch.directory, self._host_inodes)
             else:
                 for _, source, destination in group:
                     _add_mount(source, _ROOT + destination)
@@ -134,6 +136,13 @@ class Confinement:
         linux.mount_filesystem("tmpfs", _MEMORY)
         self._enter_root()
         linux.drop_capabilities()
+
+    def restore_host_inodes(self, identities: dict[str, tuple[int, ...]]) -> None:
+        """In Trace.identities, give each rebuilt directory the inode of the host's directory that it shows."""
+        for path, identity in identities.items():
+            if self._host_inodes and identity[:1] == (stat.S_IFDIR,):
+                with suppress(OSError, KeyError):
+                    identities[path] = stat.S_IFDIR, self._host_inodes[os.stat(path).st_dev, identity[1]]
 
     def _read_state(self) -> list[object]:
         """Return what a command can change in its supervisor."""
@@ -195,8 +204,11 @@ def _create_device_directory(path: str) -> None:
     linux.restrict_tree(path, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID)
 
 
-def _add_masks(masks: list[Mount], execution_directory: str) -> None:
-    """The kernel detaches a mount when the host replaces its mount point, so masks lie in rebuilt directories."""
+def _add_masks(masks: list[Mount], execution_directory: str, host_inodes: dict[tuple[int, int], int]) -> None:
+    """The kernel detaches a mount when the host replaces its mount point, so masks lie in rebuilt directories.
+
+    Each of those is added to host_inodes.
+    """
     masked_paths = {_ROOT + destination for _, _, destination in masks}
     directories: dict[str, bool] = {}  # With whether each is rebuilt on the disk.
     for kind, top, path in masks:
@@ -205,7 +217,10 @@ def _add_masks(masks: list[Mount], execution_directory: str) -> None:
             directories[directory] = directories.get(directory) or kind == "mask-on-disk"
     for directory, is_on_disk in sorted(directories.items()):
         if os.path.isdir(directory) and not os.path.islink(directory):
-            _rebuild_directory(directory, masked_paths, execution_directory if is_on_disk else None)
+            covered = _rebuild_directory(directory, masked_paths, execution_directory if is_on_disk else None)
+            rebuilt = os.stat(directory)
+            host_inode = host_inodes.get((covered.st_dev, covered.st_ino), covered.st_ino)
+            host_inodes[rebuilt.st_dev, rebuilt.st_ino] = host_inode
     for path in masked_paths:
         if os.path.isdir(path):
             linux.mount_filesystem("tmpfs", path, "mode=755")
@@ -213,10 +228,10 @@ def _add_masks(masks: list[Mount], execution_directory: str) -> None:
             linux.bind_tree(os.devnull, path)
 
 
-def _rebuild_directory(directory: str, masked_paths: set[str], parent_on_disk: str | None) -> None:
+def _rebuild_directory(directory: str, masked_paths: set[str], parent_on_disk: str | None) -> os.stat_result:
     """Cover directory with one that has a mount of each present entry, or an empty entry for masked_paths.
 
-    The new directory is created in parent_on_disk, or is a tmpfs if that is None.
+    The new directory is created in parent_on_disk, or is a tmpfs if that is None. Returns the covered one's status.
     """
     os.chdir(directory)  # Relative paths still lead to the covered directory.
     status = os.stat(".")
@@ -235,6 +250,7 @@ def _rebuild_directory(directory: str, masked_paths: set[str], parent_on_disk: s
             else:
                 _add_mount(name, path)
     os.utime(directory, ns=(status.st_atime_ns, status.st_mtime_ns))
+    return status
 
 
 def _add_mount(source: str, path: str) -> None:

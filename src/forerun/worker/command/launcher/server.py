@@ -19,6 +19,7 @@ from forerun.worker.command.launcher.confinement import Confinement
 from forerun.worker.command.launcher.disk_space import DiskMonitor
 from forerun.worker.command.launcher.interception import Interceptor, can_intercept, install_refusing_filter
 from forerun.worker.command.launcher.protocol import (
+from forerun.worker.command.launcher.path_recorder import Trace
     END,
     INTERCEPTING_MESSAGE,
     LENGTH_BYTES,
@@ -190,10 +191,13 @@ class _Session:
         supervisor.start_script(self._standard_fds)
         self._error_outcome, self._supervisor = "lost", supervisor
         try:
-            return supervisor.wait_for_result()
+            result = supervisor.wait_for_result()
         finally:
             self._supervisor = None
 
+        if self._confinement and result.trace:
+            self._confinement.restore_host_inodes(Trace(*result.trace).identities)
+        return result
     def _exchange_messages(self, message: tuple[object, ...]) -> tuple[Any, ...]:
         self._send_message(message)
         return self._receive_message()
