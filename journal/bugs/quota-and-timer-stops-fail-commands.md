@@ -18,8 +18,9 @@ Three commands that had taken 1 to 3 s exceeded a `timeout_s` of 8, and one cras
 | Extend the timeout for each stop | An endless loop that opens files would outlast it many times. |
 | Keep stopping every `close` | Such loops run to `RLIMIT_NOFILE`, which the worker raises to its hard limit. |
 
-**Still open.** Under a quota, only samples notice a hidden, refused write to a deleted file that is closed by a `close` of a descriptor above 1,023.
-`test_refused_write_to_a_deleted_file_with_a_high_descriptor_yields_no_result` is expected to fail. By reading, a program with several threads stays slow if it ignores
+That reopened a wrong result for high descriptors, which [has its own fix](deleted-file-escapes-the-quota-probe.md).
+
+**Still open.** By reading, a program with several threads stays slow if it ignores
 the signal of an expired POSIX or CPU timer, or of an alarm that it took with `sigwait`.
 
 **Cost.** In one run each on a loaded machine, the temporary files took 6.8 s (4.9 s where no quota is possible), the closing children 7.2 s (0.8 s), and the writes 1.3 s (1.5 s with a cancelled alarm).

@@ -14,7 +14,11 @@ On ARM64, which has no tracer, the supervisor gets a seccomp notification and ma
 Its call now carries a tag in an unused argument. Having seccomp answer `EOPNOTSUPP` was rejected on paper, since a script can hide that as well.
 `test_untraced_command_that_hides_a_refused_preallocation_yields_no_result` runs this on x86-64; ARM64 was not run. There a handled signal can now fail `fallocate` with `EINTR`.
 
-**Still open** for untraced commands that are unconfined, or whose host forbids ptrace and with it the copying of descriptors.
+An unconfined command there gets a filter for this call alone, wherever Linux allows one (`test_untraced_command_that_hides_a_refused_preallocation_yields_no_result_if_unconfined`).
+The supervisor makes the call only on the worker's disk and in `/dev/shm`: on a FUSE filesystem of the command it could wait for a server that waits for it.
+
+**Still open** for untraced commands whose host forbids ptrace and with it the copying of descriptors, and for unconfined ones on a worker with neither root nor `no_new_privs`
+(the same test with `_if_unfiltered`). Setting that flag would disable `sudo`, and without a filter or a tracer Linux reports no call to another process.
 
 **Cost.** One more stop for each `fallocate`; not measured. A program that asks for more than the disk has, and then makes do with less, now fails.
 

@@ -263,12 +263,45 @@ def test_quota_is_checked_however_a_deleted_file_is_closed(harness, monkeypatch,
         assert "Disk quota exceeded" in str(worker.get_error(command.replace("SIZE", "70"), image=image)), ending
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a close of a descriptor above 1,023 does not stop")
 @use_small_disk
 def test_refused_write_to_a_deleted_file_with_a_high_descriptor_yields_no_result(harness, monkeypatch):
     patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; disk_space.DiskMonitor.sample_space = int")
     code = "open F, q(>filler); unlink q(filler); syscall 33, fileno F, 1024; close F; $data = q(x) x (1 << 20);"
     check_no_result(harness, f"perl -e '{code} syscall 1, 1024, $data, 1 << 20 for 1..70; syscall 3, 1024'; : > out")
+
+
+@use_small_disk
+def test_every_kind_of_write_to_a_high_descriptor_is_checked(harness, monkeypatch):
+    """Each single call is short, and returns no error."""
+    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; disk_space.DiskMonitor.sample_space = int")
+    worker = start_worker(harness)
+    calls = "write(fd, data)", "pwrite(fd, data, 5)", "writev(fd, [b'x', data])", "sendfile(fd, source, 0, len(data))"
+    for call in calls:
+        code = f"""import fcntl, os
+fd = fcntl.fcntl(low_fd := os.open(".", os.O_TMPFILE | os.O_RDWR), fcntl.F_DUPFD, 2000)
+os.close(low_fd)
+os.write(source := os.memfd_create("source"), data := bytes(SIZE << 20))
+os.{call}
+os.close(fd)"""
+        command = f"python3 -c {shlex.quote(code)}; : > out"
+        worker.run_command(command.replace("SIZE", "10"))
+        assert "Disk quota exceeded" in str(worker.get_error(command.replace("SIZE", "70"))), call
+
+
+@use_small_disk
+@pytest.mark.parametrize("killer", ["process", "thread"])
+def test_quota_is_checked_if_a_process_is_killed_in_a_stop(harness, monkeypatch, killer):
+    """The tracer then mistakes the exit stop of the main thread for the earlier stop, and ends it unexamined."""
+    code = """
+def resume_tracee(self, pid, status, resume=tracing.Tracer.resume_tracee):
+    if status >> 16 == tracing._EVENT_EXIT and tracing.read_process_id(pid) == pid:
+        return self._resume_thread(pid, tracing._CONTINUE, 0)
+    resume(self, pid, status)
+tracing.Tracer.resume_tracee = resume_tracee"""
+    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; disk_space.DiskMonitor.sample_space = int{code}")
+    ending = {"process": "os.kill(os.getpid(), 9)", "thread": "threading.Thread(target=os._exit, args=[0]).start()"}
+    code = "import os, threading, time; os.write(os.open('.', os.O_TMPFILE | os.O_RDWR), bytes(70 << 20))"
+    check_no_result(harness, f'python3 -c "{code}; {ending[killer]}; time.sleep(600)" || :; : > out')
 
 
 @use_small_disk
@@ -443,8 +476,25 @@ def test_untraced_command_that_hides_a_briefly_full_disk_yields_no_result(harnes
     check_no_result(harness, f"{FILL_BLOCKS}; rm filler; touch out")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither a tracer nor a filter sees its fallocate")
 @use_small_disk
 def test_untraced_command_that_hides_a_refused_preallocation_yields_no_result_if_unconfined(harness, monkeypatch):
     patch_launcher(monkeypatch, DISABLE_TRACING)
     check_no_result(harness, "fallocate -l 100M filler || :; touch out", confined=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither a tracer nor a filter sees its fallocate")
+@use_small_disk
+def test_untraced_command_that_hides_a_refused_preallocation_yields_no_result_if_unfiltered(
+    harness, monkeypatch, restrict_launcher
+):
+    restrict_launcher(allows_filter=False)
+    patch_launcher(monkeypatch, DISABLE_TRACING)
+    check_no_result(harness, "fallocate -l 100M filler || :; touch out", confined=False)
+
+
+@use_small_disk
+def test_preallocation_of_an_untraced_unconfined_command_has_its_result(harness, monkeypatch):
+    patch_launcher(monkeypatch, DISABLE_TRACING)
+    command = "fallocate -o 5 -l 1000 a; wc -c < a; perl -e 'syscall 285, 0, 0, 0, 1; print $!' < a; nproc"
+    expected = f"1005\nBad file descriptor{len(os.sched_getaffinity(0))}\n"
+    assert start_worker(harness).read_stdout(f"unset ${{!OMP_*}}; {command}", confined=False) == expected

@@ -77,6 +77,10 @@ class DiskMonitor:
         with suppress(FileNotFoundError):
             self._memory_gauge = self._memory_gauge or _SpaceGauge(os.open(_SHARED_MEMORY, os.O_PATH))
 
+    def is_watched(self, path: str) -> bool:
+        """Return whether the file at path lies on the disk or in a watched /dev/shm."""
+        return any(gauge and gauge.contains_file(path) for gauge in (self._disk_gauge, self._memory_gauge))
+
     def record_write(self, path: str) -> None:
         """Watch the host's /dev/shm once an unconfined command opens a path there. Other programs may keep it full."""
         if self._memory_gauge is None and os.path.realpath(path).startswith(f"{_SHARED_MEMORY}/"):

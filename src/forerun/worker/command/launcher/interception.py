@@ -63,7 +63,8 @@ class Interceptor:
 
     def __init__(self, launch: Launch) -> None:
         self._launch = launch
-        self.fd = linux.install_filter(seccomp.SECCOMP_NUMBER, _build_filters()[launch.memory_mb > 0])
+        program = _build_filters()[launch.memory_mb > 0] if launch.mounts else seccomp.build_fallocate_filter()
+        self.fd = linux.install_filter(seccomp.SECCOMP_NUMBER, program)
         with suppress(OSError):  # Since Linux 6.6.
             fcntl.ioctl(self.fd, _SET_FLAGS, _SYNCHRONOUS_WAKE_UP)
 
@@ -73,13 +74,34 @@ class Interceptor:
             call_id, pid, number, *arguments = NOTIFICATION.unpack(notification)
             try:
                 if number == seccomp.CALL_NUMBERS["fallocate"]:
-                    result = _allocate_space(number, pid, arguments, disk)
+                    result = self._allocate_space(number, pid, arguments, disk)
                 else:
                     result = self._report_resources(number, pid, arguments)
-                response = RESPONSE.pack(call_id, result, min(result, 0), 0)
             except OSError:
-                response = RESPONSE.pack(call_id, 0, 0, CONTINUE)
-            send_response(self.fd, response)
+                result = None
+            fields = (0, 0, CONTINUE) if result is None else (result, min(result, 0), 0)
+            send_response(self.fd, RESPONSE.pack(call_id, *fields))
+
+    def _allocate_space(self, number: int, pid: int, arguments: list[int], disk: DiskMonitor) -> int | None:
+        """Make the fallocate of the thread pid, and return its result. A refusal need not show in the free space.
+
+        Returns None for another filesystem of the host, whose server may be a process that waits for this one.
+        """
+        disk.check_space()
+        fd = linux.copy_descriptor(read_process_id(pid), ctypes.c_int(arguments[0]).value)
+        path = f"/proc/thread-self/fd/{fd}"
+        try:
+            if not (self._launch.mounts or disk.is_watched(path)):
+                return None
+            while True:
+                with suppress(InterruptedError):
+                    return linux.call_kernel(number, fd, *arguments[1:4], seccomp.OWN_CALL_TAG)
+        except OSError as error:
+            if error.errno in SPACE_ERRORS:
+                disk.record_refusal(path, arguments[3])
+            return -(error.errno or errno.EIO)
+        finally:
+            os.close(fd)
 
     def _report_resources(self, number: int, pid: int, arguments: list[int]) -> int:
         if number == seccomp.CALL_NUMBERS["sysinfo"]:
@@ -98,19 +120,3 @@ def send_response(fd: int, response: bytes) -> None:
         with suppress(InterruptedError):
             fcntl.ioctl(fd, SEND, response)
             return
-
-
-def _allocate_space(number: int, pid: int, arguments: list[int], disk: DiskMonitor) -> int:
-    """Make the fallocate of the thread pid, and return its result. A refusal need not show in the free space."""
-    disk.check_space()
-    fd = linux.copy_descriptor(read_process_id(pid), ctypes.c_int(arguments[0]).value)
-    try:
-        while True:
-            with suppress(InterruptedError):
-                return linux.call_kernel(number, fd, *arguments[1:4], seccomp.OWN_CALL_TAG)
-    except OSError as error:
-        if error.errno in SPACE_ERRORS:
-            disk.record_refusal(f"/proc/thread-self/fd/{fd}", arguments[3])
-        return -(error.errno or errno.EIO)
-    finally:
-        os.close(fd)

@@ -94,6 +94,7 @@ DEADLINE_REGISTERS |= dict.fromkeys((CLOCK_NANOSLEEP, TIMER_SETTIME, TIMERFD_SET
 STATX = 332
 STATUS_REGISTERS = {4: RSI, 5: RSI, 6: RSI, 262: RDX, STATX: R8}  # The results of stat, fstat, lstat and newfstatat.
 PIDFD_SEND_SIGNAL = 424
+EXIT_THREAD = 60
 SIGNALLING_CALLS = (62, 129, PIDFD_SEND_SIGNAL)  # kill, rt_sigqueueinfo. Any thread of the target may take the signal.
 SIGACTION, ALARM, SETITIMER, TIMER_CREATE = 13, 37, 38, 222
 TIMER_CALLS = (ALARM, SETITIMER, TIMER_CREATE)
@@ -101,6 +102,8 @@ TIMER_SIGNALS = (signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF)  # By the fir
 _CLOSE = 3
 CLOSED_FD_REGISTERS = {_CLOSE: RDI, 33: RSI, 292: RSI}  # dup2, dup3.
 CLOSING_CALLS = (*CLOSED_FD_REGISTERS, 436, *EXECUTING_CALLS)  # close_range.
+# The variants of write, sendfile, splice and copy_file_range.
+WRITTEN_FD_REGISTERS = {**dict.fromkeys((1, 18, 20, 296, 328, 40), RDI), 275: RDX, 326: RDX}
 _TRACED_FD_LIMIT = 1024  # Some programs close every descriptor below RLIMIT_NOFILE, which may be over a million.
 WRITING_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 OPEN_FLAGS_REGISTERS = {2: RSI, 257: RDX}
@@ -109,6 +112,21 @@ _ARGUMENT_OFFSETS = {RDI: 16, RSI: 24, RDX: 32}
 
 # (operation, skip if true, skip if false, operand) of classic BPF.
 _Instruction = tuple[int, int, int, int]
+
+
+def _list_fallocate_rules() -> list[_Instruction]:
+    """They notify the supervisor of a native fallocate, unless it is the supervisor's own."""
+    return [
+        *((_JUMP_IF_EQUAL, 0, 4, CALL_NUMBERS["fallocate"]), (_LOAD, 0, 0, _TAG_OFFSET)),
+        *((_JUMP_IF_EQUAL, 0, 1, OWN_CALL_TAG), (RETURN, 0, 0, _ALLOW), (RETURN, 0, 0, NOTIFY)),
+    ]
+
+
+def build_fallocate_filter() -> bytes:
+    """For an unconfined command without a tracer."""
+    rules = [(_LOAD, 0, 0, _NUMBER_OFFSET), *_list_fallocate_rules()]
+    test = (_JUMP_IF_EQUAL, 0, len(rules), AUDIT_ARCHITECTURES[_MACHINE])
+    return _encode_instructions([(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), test, *rules, (RETURN, 0, 0, _ALLOW)])
 
 
 def build_filter(has_memory_limit: bool, can_notify: bool = True) -> bytes:
@@ -124,10 +142,8 @@ def build_filter(has_memory_limit: bool, can_notify: bool = True) -> bytes:
             is_needed = (can_notify or action == _REFUSE) and (has_memory_limit or name != "sysinfo")
             is_needed &= not (CAN_TRACE and name == "fallocate")
             if is_needed and (number := numbers[column]) is not None:
-                rule = [(RETURN, 0, 0, action)]
-                if name == "fallocate":
-                    rule[:0] = (_LOAD, 0, 0, _TAG_OFFSET), (_JUMP_IF_EQUAL, 0, 1, OWN_CALL_TAG), (RETURN, 0, 0, _ALLOW)
-                instructions += [(_JUMP_IF_EQUAL, 0, len(rule), number), *rule]
+                rules = [(_JUMP_IF_EQUAL, 0, 1, number), (RETURN, 0, 0, action)]
+                instructions += _list_fallocate_rules() if name == "fallocate" else rules
         return [*instructions, (RETURN, 0, 0, _ALLOW)]
 
     native_rules = list_rules(_COLUMN)
@@ -179,12 +195,15 @@ def build_unconfined_filter(calls: Iterable[int], action: int) -> bytes:
 
 
 def build_closing_filter() -> bytes:
-    """It stops the native CLOSING_CALLS, except a close of a descriptor of at least _TRACED_FD_LIMIT."""
+    """It stops the native CLOSING_CALLS. From descriptor _TRACED_FD_LIMIT on, it stops writes instead of close."""
     allow, trace = (RETURN, 0, 0, _ALLOW), (RETURN, 0, 0, TRACE)
     instructions = [(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, AUDIT_ARCHITECTURES["x86_64"]), allow]
     instructions.append((_LOAD, 0, 0, _NUMBER_OFFSET))
     instructions += [(_JUMP_IF_EQUAL, 0, 4, _CLOSE), (_LOAD, 0, 0, _ARGUMENT_OFFSETS[RDI])]
     instructions += [(_JUMP_IF_AT_LEAST, 0, 1, _TRACED_FD_LIMIT), allow, trace]
+    for number, register in WRITTEN_FD_REGISTERS.items():
+        instructions += [(_JUMP_IF_EQUAL, 0, 4, number), (_LOAD, 0, 0, _ARGUMENT_OFFSETS[register])]
+        instructions += [(_JUMP_IF_AT_LEAST, 0, 1, _TRACED_FD_LIMIT), trace, allow]
     for number in CLOSING_CALLS:
         instructions += [(_JUMP_IF_EQUAL, 0, 1, number), trace]
     return _encode_instructions([*instructions, allow])

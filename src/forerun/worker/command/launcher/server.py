@@ -14,12 +14,13 @@ from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from typing import Any
 
+from forerun.worker.command.launcher import seccomp
 from forerun.worker.command.launcher.collection import OutputCollector
 from forerun.worker.command.launcher.confinement import Confinement
 from forerun.worker.command.launcher.disk_space import DiskMonitor
 from forerun.worker.command.launcher.interception import Interceptor, can_intercept, install_refusing_filter
-from forerun.worker.command.launcher.protocol import (
 from forerun.worker.command.launcher.path_recorder import Trace
+from forerun.worker.command.launcher.protocol import (
     END,
     INTERCEPTING_MESSAGE,
     LENGTH_BYTES,
@@ -45,7 +46,7 @@ def serve_worker(arguments: list[str]) -> None:
     """
     os.umask(0o022)
     try:
-        intercepts = bool(arguments) and can_intercept()
+        intercepts = (bool(arguments) or not seccomp.CAN_TRACE) and can_intercept()
         confinement = Confinement(arguments[0], arguments[1:]) if arguments else None
     except OSError as error:
         sys.exit(str(error))
@@ -57,7 +58,7 @@ def serve_worker(arguments: list[str]) -> None:
     with socket.socket(fileno=os.dup(sys.stdin.fileno())) as worker_socket, suppress(ConnectionError):
         with open(os.devnull, "rb") as null_device:
             os.dup2(null_device.fileno(), sys.stdin.fileno())
-        worker_socket.send(INTERCEPTING_MESSAGE if intercepts else READY_MESSAGE)
+        worker_socket.send(INTERCEPTING_MESSAGE if confinement and intercepts else READY_MESSAGE)
         for connection_fd, *standard_fds in _receive_descriptors(worker_socket, confinement):
             with socket.socket(fileno=connection_fd) as connection:
                 if _fork_supervisor(connection, confinement):
@@ -194,10 +195,10 @@ class _Session:
             result = supervisor.wait_for_result()
         finally:
             self._supervisor = None
-
         if self._confinement and result.trace:
             self._confinement.restore_host_inodes(Trace(*result.trace).identities)
         return result
+
     def _exchange_messages(self, message: tuple[object, ...]) -> tuple[Any, ...]:
         self._send_message(message)
         return self._receive_message()

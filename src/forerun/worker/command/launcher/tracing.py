@@ -25,10 +25,12 @@ from forerun.worker.command.launcher.program_recorder import ProgramTrace
 from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.renames import DirectoryRenames
 from forerun.worker.command.launcher.write_calls import (
+    is_short_write,
     may_free_space,
     measure_closed_bytes,
     measure_deleted_files,
     read_allocation,
+    writes_deleted_file,
 )
 
 _CONTINUE, _SYSCALL, _SEIZE, _LISTEN = 7, 24, 0x4206, 0x4208
@@ -51,7 +53,8 @@ class Tracer:
         self._start_time = launch.start_time if launch.mounts else 0
         self._clock: ShiftedClock | None = None
         self._masks = MaskGuard(launch.mounts)
-        self._allocating_threads: set[int] = set()  # Those that are in fallocate.
+        self._allocating_threads: set[int] = set()  # Those that are in fallocate, or write to a deleted file.
+        self._exiting_processes: set[int] = set()  # Those whose deleted files were checked at another thread's exit.
         self._recorder = CallRecorder(launch)
         self._renames = DirectoryRenames(launch.working_directory, disk.check_space)
         self._interrupted_calls = InterruptedCalls()
@@ -123,6 +126,7 @@ class Tracer:
         if self._clock:
             self._clock.forget_thread(pid)
         self._allocating_threads.discard(pid)
+        self._exiting_processes.discard(pid)
         self._deferred_stops.pop(pid, None)
         self._finish_signal(pid)
 
@@ -150,8 +154,7 @@ class Tracer:
             elif signal_number == _SYSCALL_STOP:
                 self._trap_if_interrupted(pid, linux.read_registers(pid))
             elif event == _EVENT_EXIT:
-                if read_process_id(pid) == pid:
-                    self._disk.check_release(measure_deleted_files(pid))
+                self._check_exit_space(pid)
             elif event == _EVENT_SECCOMP and pid in self._interrupted_calls:
                 request = _SYSCALL
             elif event == _EVENT_SECCOMP and self._clock and self._clock.answer_call(pid):
@@ -164,6 +167,10 @@ class Tracer:
                 if linux.is_native_call(registers) and registers[linux.ORIG_RAX] == seccomp.FALLOCATE:
                     self._allocating_threads.add(pid)
                     request = _SYSCALL
+                elif linux.is_native_call(registers) and registers[linux.ORIG_RAX] in seccomp.WRITTEN_FD_REGISTERS:
+                    if writes_deleted_file(pid, registers):  # The close of its descriptor will not stop.
+                        self._allocating_threads.add(pid)
+                        request = _SYSCALL
                 elif linux.is_native_call(registers) and registers[linux.ORIG_RAX] in seccomp.FREEING_CALLS:
                     request = _SYSCALL if self._renames.start_call(pid, registers) else _CONTINUE
                 elif linux.is_native_call(registers) and registers[linux.ORIG_RAX] in seccomp.SIGNALLING_CALLS:
@@ -200,7 +207,21 @@ class Tracer:
         """Return whether the call may free space on a full disk."""
         if not linux.is_native_call(registers) or may_free_space(pid, registers):
             return self._disk.check_space()
+        if registers[linux.ORIG_RAX] in seccomp.SIGNALLING_CALLS and registers[linux.RSI] & 0xFF == signal.SIGKILL:
+            return self._traces_closing and self._disk.check_space()  # See _check_exit_space.
         return self._traces_closing and self._disk.check_release(measure_closed_bytes(pid, registers))
+
+    def _check_exit_space(self, pid: int) -> None:
+        """A thread that is killed in another stop moves to its exit stop, which the tracer may then end unexamined.
+
+        So the main thread's check is also made for the first other thread that exits with its process.
+        """
+        if (process_id := read_process_id(pid)) != pid:
+            exits_alone = linux.read_registers(pid)[linux.ORIG_RAX] == seccomp.EXIT_THREAD
+            if exits_alone or process_id in self._exiting_processes:
+                return
+            self._exiting_processes.add(process_id)
+        self._disk.check_release(measure_deleted_files(pid))
 
     def _trap_if_interrupted(self, pid: int, registers: list[int]) -> None:
         """Call this at the entry and at the exit of a call. That stop has replaced any trap that was pending."""
@@ -241,6 +262,8 @@ class Tracer:
         registers = linux.read_registers(pid)
         if -registers[linux.RAX] in SPACE_ERRORS and (allocation := read_allocation(pid, registers)):
             self._disk.record_refusal(*allocation)
+        elif is_short_write(pid, registers):
+            self._disk.check_space()
 
     def _finish_signal(self, pid: int) -> None:
         self._senders.discard(pid)

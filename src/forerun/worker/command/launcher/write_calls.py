@@ -6,17 +6,16 @@ import sys
 from contextlib import suppress
 from itertools import islice
 
-from forerun.worker.command.launcher import linux, seccomp
+from forerun.worker.command.launcher import linux, seccomp, transfers
 from forerun.worker.command.launcher.call_conventions import build_registers, read_call
 from forerun.worker.command.launcher.call_recorder import NAMING_CALLS
-from forerun.worker.command.launcher.linux import ORIG_RAX, R10, RDI, RDX, RSI
+from forerun.worker.command.launcher.linux import ORIG_RAX, R10, RAX, RDI, RSI
 
 _TRUNCATE, _CREAT, _OPENAT = 76, 85, 257
 # The calls that allocate space, with the register of the file's descriptor.
 _FILE_CALLS = {
-    **dict.fromkeys((1, 18, 20, 296, 328), RDI),  # The variants of write.
-    **dict.fromkeys((40, 74, 75, 77, seccomp.FALLOCATE), RDI),  # sendfile, fsync, fdatasync, ftruncate.
-    **dict.fromkeys((275, 326), RDX),  # splice, copy_file_range.
+    **seccomp.WRITTEN_FD_REGISTERS,
+    **dict.fromkeys((74, 75, 77, seccomp.FALLOCATE), RDI),  # fsync, fdatasync, ftruncate.
 }
 # Likewise, with the registers of the new entry's directory descriptor and path.
 _ENTRY_CALLS: dict[int, tuple[int | None, int]] = {
@@ -72,6 +71,19 @@ def measure_closed_bytes(pid: int, registers: list[int]) -> int:
     if (register := seccomp.CLOSED_FD_REGISTERS.get(registers[ORIG_RAX])) is not None:
         return _measure_deleted_file(f"/proc/{pid}/fd/{registers[register] & 0xFFFF_FFFF}")
     return measure_deleted_files(pid) if registers[ORIG_RAX] in seccomp.CLOSING_CALLS else 0
+
+
+def writes_deleted_file(pid: int, registers: list[int]) -> bool:
+    """For a native call in seccomp.WRITTEN_FD_REGISTERS."""
+    fd = registers[seccomp.WRITTEN_FD_REGISTERS[registers[ORIG_RAX]]] & 0xFFFF_FFFF
+    return _measure_deleted_file(f"/proc/{pid}/fd/{fd}") > 0
+
+
+def is_short_write(pid: int, registers: list[int]) -> bool:
+    """registers are those at the exit of a native call."""
+    if registers[ORIG_RAX] not in seccomp.WRITTEN_FD_REGISTERS or registers[RAX] <= 0:
+        return False
+    return transfers.build_continuation(pid, read_call(pid, registers), registers[RAX]) is not None
 
 
 def measure_deleted_files(pid: int) -> int:
