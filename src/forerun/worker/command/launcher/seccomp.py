@@ -32,7 +32,7 @@ _SYSTEM_CALLS = {
     "io_uring_setup": (425, 425, 425, 425, _REFUSE),  # Its writes could outlast the command's last process.
 }
 _COLUMN = int(_MACHINE == "aarch64")
-CALL_NUMBERS = {name: fields[_COLUMN] for name, fields in _SYSTEM_CALLS.items()}
+CALL_NUMBERS = {name: fields[1] if _COLUMN else fields[0] for name, fields in _SYSTEM_CALLS.items()}
 ANSWERED_CALLS = (CALL_NUMBERS["sysinfo"], CALL_NUMBERS["sched_getaffinity"])
 
 CAN_TRACE = _MACHINE == "x86_64"  # The numbers below are those of x86-64.
