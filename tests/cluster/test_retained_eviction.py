@@ -372,7 +372,6 @@ async def test_checkpoint_reply_reports_an_eviction(tmp_path):
         assert after.eviction_token != before.eviction_token
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one store's eviction marker hides the loss")
 @run_async
 async def test_backup_reports_the_loss_of_a_blob_that_only_one_store_evicted(tmp_path):
     async with run_small_stores(tmp_path, 60) as (cluster, disks):
@@ -390,6 +389,54 @@ async def test_backup_reports_the_loss_of_a_blob_that_only_one_store_evicted(tmp
         except BlobUnavailableError:
             return
         raise AssertionError("expected BlobUnavailableError, but the backup succeeded")
+
+
+@run_async
+async def test_loss_after_a_minority_eviction_is_reported_by_stores_and_by_each_backup(tmp_path):
+    async with run_small_stores(tmp_path, 60) as (cluster, disks):
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        (digest,) = await append_blobs(cluster, writer, [20 * MEGABYTE], 0)
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+        (result,) = await append_blobs(cluster, await evict_blobs(cluster, writer, ["store-0"]), [1000])
+        await cluster.kill_stores(*cluster.stores)
+        for disk in disks[1:]:
+            next(disk.root.rglob(digest.hex())).unlink()
+        cluster.start_nodes(*cluster.stores)
+
+        for name in "store-1", "store-2":
+            await cluster.wait_for_status(name, lambda status: "no store holds 1" in status.detail)
+        for number in 1, 2:
+            with pytest.raises(BlobUnavailableError, match="saved 1 jobs without retained outputs"):
+                await back_up_sink(cluster.client, tmp_path / "backup")
+            ((_, saved_digest),) = (directory := BackupDirectory(tmp_path / "backup")).read_index(number)
+            assert result in directory.load_job(saved_digest)[1]
+
+
+@pytest.mark.parametrize("evicting_stores", [["store-0"], ["store-0", "store-2"]], ids=["minority", "majority"])
+@run_async
+async def test_store_decides_on_an_evicted_blob_once_an_absent_store_returns(tmp_path, evicting_stores):
+    async with run_small_stores(tmp_path, 60) as (cluster, disks):
+        writer = await cluster.claim_partition(job := await cluster.submit_job("job"))
+        (digest,) = await append_blobs(cluster, writer, [20 * MEGABYTE], 0)
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+        await evict_blobs(cluster, writer, evicting_stores)
+        await cluster.client.cancel_job("job")
+        await cluster.kill_stores("store-2")
+        next(disks[1].root.rglob(digest.hex())).unlink()
+        with pytest.raises(BlobUnavailableError):  # store-1 notices the damage.
+            await cluster.client.blobs._blob_client.read_blobs(
+                [digest], [cluster.client._pool.links["store-1"].address]
+            )
+        await cluster.wait_for_status("store-1", lambda status: status.state == "ready" and "repaired" in status.detail)
+        await back_up_sink(cluster.client, tmp_path / "backup")
+
+        cluster.start_nodes("store-2")
+
+        request = FindMissingBlobs([digest] if len(evicting_stores) == 1 else [*map_eviction_markers(job, [digest])])
+        async with asyncio.timeout(APPEND_TIMEOUT_S):
+            while await cluster.scheduler._pool.links["store-1"].call(request, list[bytes]):
+                await asyncio.sleep(0.1)
+        assert not any("no store holds" in store.detail for store in await cluster.client.get_store_statuses())
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result waits until space is added")

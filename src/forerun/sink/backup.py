@@ -29,6 +29,8 @@ _BLOBS_PER_FLUSH = 1000
 class _BlobSource(Protocol):
     async def download_blobs(self, digests: Mapping[Path, bytes]) -> None: ...
 
+    async def find_minority_digests(self, digests: Collection[bytes]) -> list[bytes]: ...
+
 
 class BackupSource(Protocol):
     """The part of SinkClient that a backup uses. It reads a job's log entries before its blobs."""
@@ -87,6 +89,12 @@ async def back_up_sink(sink: BackupSource, root: Path) -> BackupSummary:
         await asyncio.to_thread(directory.write_index, last_number + 1, index)
     if errors:
         raise BlobUnavailableError(f"backup {last_number + 1} could not copy {len(errors)} jobs; {errors[0]}")
+    if writer.lost_counts:
+        job_id, count = min(writer.lost_counts.items())
+        raise BlobUnavailableError(
+            f"backup {last_number + 1} saved {len(writer.lost_counts)} jobs without retained outputs that the stores "
+            f"have lost; job {job_id!r}: no store holds {count} blobs, which only a minority had evicted"
+        )
     writer.summary.job_count = len(index)
     return writer.summary
 
@@ -94,6 +102,7 @@ async def back_up_sink(sink: BackupSource, root: Path) -> BackupSummary:
 class _BackupWriter:
     def __init__(self, sink: BackupSource, directory: BackupDirectory, summary: BackupSummary) -> None:
         self.summary = summary
+        self.lost_counts: dict[str, int] = {}  # By job id: the blobs that were saved as evicted although they are lost.
         self._sink = sink
         self._directory = directory
         self._intact_digests: set[bytes] = set()  # Of the job that is being saved.
@@ -103,7 +112,7 @@ class _BackupWriter:
         directory, image = self._directory, await self._sink.get_job_image(job.id)
         failure: BlobUnavailableError | None = None
         with suppress(DamagedBackupError):
-            if previous_digest and (await asyncio.to_thread(directory.load_job, previous_digest))[0].image == image:
+            if previous_digest and await asyncio.to_thread(self._is_saved_completely, previous_digest, image):
                 return previous_digest
         self._intact_digests.clear()
         evicted: set[bytes] = set()
@@ -124,7 +133,25 @@ class _BackupWriter:
                 failure, image = error, await self._sink.get_job_image(job.id)
         await self._copy_blobs(await asyncio.to_thread(directory.list_indirect_digests, job, entries))
         segments = [await asyncio.to_thread(self._write_segments, log) for log in logs]
+        if lost_count := await self._count_lost_blobs(job, evicted & retained.partitions.keys()):
+            self.lost_counts[job.id] = lost_count
         return directory.write_blob(SAVED_JOB_FORMAT.encode(SavedJob(image, segments)))
+
+    async def _count_lost_blobs(self, job: JobRecord, digests: Collection[bytes]) -> int:
+        """Count those of digests whose marker a majority lacks. A new copy, or the job's success, deletes it too."""
+        markers, find_minority = map_eviction_markers(job, digests), self._sink.blobs.find_minority_digests
+        lost = await find_minority([markers[each] for each in await find_minority(markers)])
+        if lost and (await self._sink.get_job_image(job.id)).assignment.job.state != "succeeded":
+            return len(lost)
+        return 0
+
+    def _is_saved_completely(self, digest: bytes, image: JobImage) -> bool:
+        """Return whether the SavedJob with digest has image, and no eviction marker instead of a blob."""
+        saved, paths = self._directory.load_job(digest)
+        if saved.image != image:
+            return False
+        retained = self._directory.load_retained_blobs(image.assignment.job, self._directory.load_logs(digest)[1])
+        return retained.partitions.keys() <= paths.keys()
 
     async def _copy_eviction_markers(self, job: JobRecord, digests: Collection[bytes]) -> bool:
         """Returns False if no store has the marker of one of digests."""

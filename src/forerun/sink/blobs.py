@@ -4,7 +4,7 @@ import asyncio
 import errno
 import math
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from hashlib import sha256
@@ -33,6 +33,7 @@ from forerun.sink.blob_protocol import (
     get_submission_bucket,
     is_result_bucket,
 )
+from forerun.sink.copy_counts import CopyCounts
 from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool, retry_operation, retry_write
 from forerun.sink.records import JobRecord
 from forerun.sink.upload_chains import UploadChains
@@ -192,6 +193,11 @@ class SinkBlobs:
         for batch in split_batches(digests, MAX_BATCH_BLOBS):
             missing |= await retry_write(math.inf, partial(find_in_batch, batch))
         return frozenset(missing)
+
+    async def find_minority_digests(self, digests: Collection[bytes]) -> list[bytes]:
+        """Return those of digests that a majority of stores reports as missing. Asks every store once."""
+        await (counts := CopyCounts(self._pool)).query_stores(digests)
+        return list(filter(counts.is_missing_on_majority, digests))
 
     async def _pull_into_bucket(self, bucket: str, blobs: Publication) -> list[bytes]:
         unavailable: list[bytes] = []

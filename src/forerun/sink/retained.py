@@ -18,7 +18,8 @@ LISTS_PER_READ = 256
 def build_eviction_marker(job: JobRecord, digest: bytes) -> bytes:
     """Return the blob that a store writes before it evicts job's blob with digest.
 
-    Without it, a missing evictable blob is lost. It does not depend on job.key, which `restore` changes.
+    A blob that no store holds is lost if a majority lacks its marker: one of those stores had the blob.
+    The marker does not depend on job.key, which `restore` changes.
     """
     return f"evicted {job.submitted_at:f} {job.id}".encode() + digest
 

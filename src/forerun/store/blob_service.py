@@ -161,7 +161,7 @@ class BlobService:
         register(SyncCheckpoints, self._sync_checkpoints, {Role.SCHEDULER})
         register(StoreBlobs, lambda request: self._store_blobs(request.bucket, request.blobs), {Role.STORE})
         register(VerifyBlobs, lambda request: run(self._verify_blobs, request), {Role.CLIENT})
-        register(FindMissingBlobs, self._find_missing_blobs, {Role.STORE, Role.SCHEDULER})
+        register(FindMissingBlobs, self._find_missing_blobs, {Role.STORE, *writers})
 
     def get_samples(self) -> list[Sample]:
         maintenance, disk = self._maintenance, self.space.get_usage()

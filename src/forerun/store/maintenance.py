@@ -24,6 +24,7 @@ from forerun.sink.blob_protocol import (
     get_retained_bucket,
     get_staging_bucket,
 )
+from forerun.sink.copy_counts import CopyCounts
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
 from forerun.sink.retained import RetainedBlobFollower, map_eviction_markers
@@ -239,7 +240,8 @@ class Maintenance:
             try:
                 with self.record_failed_writes():
                     await self._repair_job(*self._jobs[key])
-                if self._jobs[key].job.state != "running":
+                job = self._jobs[key].job
+                if job.state != "running" and not self._deferred_digests.get(get_result_bucket(job)):
                     self._incomplete_keys.remove(key)
             except (ForerunError, OSError) as error:
                 errors.append(error)
@@ -322,7 +324,7 @@ class Maintenance:
                 async with self._fence_lock:
                     await self._markers.delete_stale_markers(job)
         is_damaged = any(map(self._storage.damage.is_repair_requested, (bucket, get_parent_bucket(bucket))))
-        if has_ended and not is_damaged:
+        if has_ended and not (is_damaged or self._deferred_digests.get(bucket)):
             fingerprint += _LOSS_MARKER if bucket in self._lost_digests else b""
             await self._storage.write_fingerprint(bucket, fingerprint)
             self._fingerprints[bucket] = fingerprint
@@ -356,11 +358,14 @@ class Maintenance:
     async def _repair_deferred_blobs(self, job: JobRecord, cursor: ReferenceCursor, is_loss_confirmed: bool) -> None:
         if deferred := self._deferred_digests.get(bucket := get_result_bucket(job)):
             digests = await cursor.retained.select_unfreed(job, list(deferred))
+            self._deferred_digests[bucket] = set()  # _repair_blobs may defer some again.
             try:
                 await self._repair_blobs(job, cursor, is_loss_confirmed, get_retained_bucket(bucket), digests)
-            except StoreFullError as error:
-                raise _EvictableRepairError(str(error)) from error
-            deferred.clear()
+            except BaseException as error:
+                self._deferred_digests[bucket] |= deferred
+                if isinstance(error, StoreFullError):
+                    raise _EvictableRepairError(str(error)) from error
+                raise
 
     async def _repair_blobs(
         self, job: JobRecord, cursor: ReferenceCursor, is_loss_confirmed: bool, bucket: str, digests: list[bytes]
@@ -371,10 +376,7 @@ class Maintenance:
             return set()
         lost = await self._replica.pull_blobs(bucket, dict.fromkeys(missing, ()), is_repair=True)
         if lost and bucket != get_owning_bucket(bucket):  # The other stores may have evicted them, before any pin.
-            markers = map_eviction_markers(job, lost)
-            await self._replica.pull_blobs(bucket, dict.fromkeys(markers, ()), is_repair=True)
-            marked = await self._markers.find_marked(job, lost)
-            lost = [digest for digest in lost if digest not in marked]
+            lost = await self._exclude_evicted_by_majority(job, lost)
         if lost and await self._rescan_if_due(job, bucket):
             lost = list(await self._storage.verify_blobs(bucket, lost))
         if lost:
@@ -386,6 +388,24 @@ class Maintenance:
             logger.error("no store holds %d blobs of job %r, such as %s", len(lost), job.id, lost[0].hex())
             self._lost_digests[get_result_bucket(job)].update(lost)
         return set(lost)
+
+    async def _exclude_evicted_by_majority(self, job: JobRecord, digests: list[bytes]) -> list[bytes]:
+        """Return those of digests, which no store supplied, that eviction markers do not explain.
+
+        A marker is copied only if no majority can lack it. Its blob is deferred while that depends on an absent store.
+        """
+        bucket, markers = get_result_bucket(job), map_eviction_markers(job, digests)
+        await (counts := CopyCounts(self._pool)).query_stores(markers)
+        confirmed = dict.fromkeys(filter(counts.is_present_in_every_majority, markers), ())
+        absent = await self._replica.pull_blobs(get_retained_bucket(bucket), confirmed, is_repair=True)
+        marked = await self._markers.find_marked(job, digests)
+        lost = []
+        for marker in (markers.keys() - confirmed.keys()).union(absent):
+            if (counts.is_present(marker) or markers[marker] in marked) and not counts.is_missing_on_majority(marker):
+                self._deferred_digests[bucket].add(markers[marker])
+            else:
+                lost.append(markers[marker])
+        return lost
 
     async def _has_succeeded(self, job: JobRecord) -> bool:
         return any(each.key == job.key and each.state == "succeeded" for each in await self._catalog.list_jobs())

@@ -53,6 +53,10 @@ class _BlobFiles:
         if errors:
             raise BlobUnavailableError(min(errors.values()), digests=errors)
 
+    async def find_minority_digests(self, digests: Collection[bytes]) -> list[bytes]:
+        """The files of one copy do not show what a majority lacks."""
+        return []
+
     def _list_directories(self) -> Iterator[Path]:
         return (layout.get_directory(bucket) for layout in self._layouts for bucket in self._buckets)
 
