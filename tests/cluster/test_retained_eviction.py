@@ -476,3 +476,46 @@ async def test_restore_uploads_unpinned_blobs_before_it_creates_a_deferred_job(t
 
         assert copy_counts["a"] >= 2
         assert (summary.job_count, summary.unchanged_count, summary.evicted_count) == (2, 0, 1)
+
+
+@run_async
+async def test_result_evicts_only_the_unlogged_blob_whose_owner_was_replaced(tmp_path):
+    async with (
+        run_small_stores(tmp_path, 60) as (cluster, disks),
+        serve_worker_blobs(cluster, [os.urandom(size * MEGABYTE) for size in (20, 20, 9)]) as (sources, digests),
+    ):
+        job = await cluster.submit_job("job", partition_count=2)
+        writers = [await cluster.claim_partition(job, partition) for partition in range(2)]
+        (abandoned, unlogged), pinned = sorted(digests[:2]), digests[2]  # The greater digest would be evicted first.
+        for digest, partition in (abandoned, 0), (unlogged, 1), (pinned, 0):
+            assert not await cluster.scheduler.blobs.publish_blobs(
+                job, {digest: (1, sources)}, [digest], (partition, 1)
+            )
+        await writers[0].append_batch({pinned: sources}, retained_digests=frozenset([pinned]), pinned_digests=[pinned])
+        await wait_until(lambda: [count_copies(disks, digest) for digest in digests] == [3, 3, 3])
+        await cluster.claim_partition(job, 0, epoch=1)
+
+        await append_blobs(cluster, writers[1], [20 * MEGABYTE])
+
+        assert count_copies(disks, abandoned) < 2
+        assert count_copies(disks, unlogged) == count_copies(disks, pinned) == 3
+
+
+@run_async
+async def test_submission_evicts_an_unlogged_blob_of_an_ended_job_but_no_marker(tmp_path):
+    async with (
+        run_small_stores(tmp_path, 60) as (cluster, disks),
+        serve_worker_blobs(cluster, [os.urandom(20 * MEGABYTE)]) as (sources, (unlogged,)),
+    ):
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        (evicted,) = await append_blobs(cluster, writer, [20 * MEGABYTE], 0)
+        await wait_until(lambda: count_copies(disks, evicted) == 3)
+        writer = await evict_blobs(cluster, writer, cluster.stores)
+        owner = 0, writer.ownership.epoch
+        assert not await cluster.scheduler.blobs.publish_blobs(writer.job, {unlogged: (1, sources)}, [unlogged], owner)
+        await wait_until(lambda: count_copies(disks, unlogged) == 3)
+
+        await evict_blobs(cluster, writer, cluster.stores)
+
+        assert not count_copies(disks, unlogged)
+        await back_up_sink(cluster.client, tmp_path / "backup")

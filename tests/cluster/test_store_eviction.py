@@ -114,7 +114,6 @@ async def test_restore_is_refused_before_it_uploads_retained_outputs_that_do_not
         assert await store.count_checkpoints() == CHECKPOINT_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only retained blobs that a log lists are evicted")
 @run_async
 async def test_result_evicts_a_retained_blob_that_was_never_logged(tmp_path):
     async with run_nearly_full_store(tmp_path) as store:

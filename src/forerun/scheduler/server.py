@@ -337,7 +337,8 @@ class SchedulerServer:
         has_space = await self._sink.reserve_retained_space({each: blobs[each][0] for each in retained_digests})
         refused_digests = frozenset[bytes]() if has_space else retained_digests
         admitted = {digest: each for digest, each in blobs.items() if digest not in refused_digests}
-        unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, admitted, retained_digests)
+        owner = claim.partition, claim.ownership.epoch
+        unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, admitted, retained_digests, owner)
         if batch_id == CHECK_BATCH_ID:  # A lack of space for another copy does not show that a blob is lost.
             refused_digests = await self._sink.blobs.find_missing_digests(refused_digests)
         self._deliver_event(self._core.end_publication, claim, batch_id, unavailable_digests, refused_digests)

@@ -97,6 +97,7 @@ class PublishBlobs(Struct, tag=True):
 
     bucket: Bucket
     sources: Annotated[dict[Digest, list[str]], Meta(max_length=MAX_BATCH_BLOBS)]
+    owner: tuple[int, int] | None = None  # The partition and epoch of the owner that will log the blobs as retained.
 
 
 class ReserveRetainedSpace(Struct, tag=True):

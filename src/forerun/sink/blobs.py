@@ -169,17 +169,22 @@ class SinkBlobs:
         return staged
 
     async def publish_blobs(
-        self, job: JobRecord, blobs: Publication, retained_digests: Container[bytes] = ()
+        self,
+        job: JobRecord,
+        blobs: Publication,
+        retained_digests: Container[bytes] = (),
+        owner: tuple[int, int] | None = None,
     ) -> list[bytes]:
         """Have a majority pull verified blobs, and return the digests that no source supplied. Outlasts outages.
 
         The stores keep those of blobs that are in retained_digests only until the job succeeds.
+        owner is as in PublishBlobs.
         """
         bucket = get_result_bucket(job)
         retained = {digest: each for digest, each in blobs.items() if digest in retained_digests}
         published = {digest: each for digest, each in blobs.items() if digest not in retained}
         unavailable = await self._pull_into_bucket(bucket, published)
-        return unavailable + await self._pull_into_bucket(get_retained_bucket(bucket), retained)
+        return unavailable + await self._pull_into_bucket(get_retained_bucket(bucket), retained, owner)
 
     async def find_missing_digests(self, digests: Iterable[bytes]) -> frozenset[bytes]:
         """Return those of digests that every store of a majority lacks. Outlasts outages."""
@@ -199,11 +204,13 @@ class SinkBlobs:
         await (counts := CopyCounts(self._pool)).query_stores(digests)
         return list(filter(counts.is_missing_on_majority, digests))
 
-    async def _pull_into_bucket(self, bucket: str, blobs: Publication) -> list[bytes]:
+    async def _pull_into_bucket(
+        self, bucket: str, blobs: Publication, owner: tuple[int, int] | None = None
+    ) -> list[bytes]:
         unavailable: list[bytes] = []
         for sources in _split_publication(blobs):
             while sources:
-                request = PublishBlobs(bucket, sources)
+                request = PublishBlobs(bucket, sources, owner)
                 try:
                     await retry_write(math.inf, partial(self._publish_batch, request))
                     break

@@ -153,9 +153,7 @@ class BlobService:
         register(CheckSpace, lambda request: run(self._check_space, request), {Role.CLIENT})
         register(HoldUploads, lambda request: self._maintenance.collector.hold_bucket(request.bucket), {Role.CLIENT})
         register(CopyBlobs, lambda request: run(self._copy_blobs, request), writers)
-        register(
-            PublishBlobs, lambda request: run(replica.pull_blobs, request.bucket, request.sources), {Role.SCHEDULER}
-        )
+        register(PublishBlobs, lambda request: run(self._publish_blobs, request), {Role.SCHEDULER})
         reserve_space = RetentionSpace(storage).reserve_space
         register(ReserveRetainedSpace, lambda request: run(reserve_space, request), {Role.SCHEDULER})
         register(SyncCheckpoints, self._sync_checkpoints, {Role.SCHEDULER})
@@ -201,6 +199,10 @@ class BlobService:
     async def _store_blobs(self, bucket: str, blobs: BlobSet) -> int:
         with self._maintenance.record_failed_writes():
             return await self._run_while_disk_works(self._replica.store_blobs, bucket, blobs)
+
+    async def _publish_blobs(self, request: PublishBlobs) -> list[bytes]:
+        self._maintenance.abandoned_blobs.record_publication(request)
+        return await self._replica.pull_blobs(request.bucket, request.sources)
 
     async def _copy_blobs(self, request: CopyBlobs) -> list[bytes]:
         sources = dict.fromkeys(request.digests, ())

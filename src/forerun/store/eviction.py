@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterable
 from forerun.sink.blob_protocol import StoreFullError, get_result_bucket, get_retained_bucket, get_staging_bucket
 from forerun.sink.records import JobRecord
 from forerun.sink.retained import BlobLoader, RetainedBlobFollower, build_eviction_markers, map_eviction_markers
+from forerun.store.abandoned_blobs import AbandonedBlobs
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Catalog
 from forerun.store.disk.storage import BlobStorage
 
@@ -67,6 +68,7 @@ class EvictionMarkers:
 async def evict_retained_blobs(
     storage: BlobStorage,
     catalog: Catalog,
+    abandoned: AbandonedBlobs,
     read_blobs: BlobLoader,
     evict_blobs: BlobEvictor,
     shortage_bytes: int,
@@ -85,7 +87,7 @@ async def evict_retained_blobs(
             continue
         retained = RetainedBlobFollower(catalog.read_logs, read_blobs, MAX_PAGE_ENTRIES)
         if await retained.apply_new_entries(job):
-            digests = retained.list_evictable()
+            digests = retained.list_evictable() + sorted(await abandoned.find_digests(job, retained))
             sizes = await storage.find_sizes(get_retained_bucket(bucket), digests)
             candidates.append((job, retained, {digest: sizes[digest] for digest in digests if digest in sizes}))
             freeable_bytes += sum(sizes.values()) + _MAX_OVERHEAD_BYTES * len(sizes)
@@ -96,7 +98,7 @@ async def evict_retained_blobs(
     deleted_count = storage.deleted_count
     for job, retained, sizes in candidates:
         selected = set()
-        while sizes and shortage_bytes > 0:  # In reverse log order, so that all stores select the same blobs.
+        while sizes and shortage_bytes > 0:  # Abandoned ones, then in reverse log order, as on the other stores.
             digest, size = sizes.popitem()
             selected.add(digest)
             shortage_bytes -= size

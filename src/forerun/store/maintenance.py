@@ -28,6 +28,7 @@ from forerun.sink.copy_counts import CopyCounts
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
 from forerun.sink.retained import RetainedBlobFollower, map_eviction_markers
+from forerun.store.abandoned_blobs import AbandonedBlobs
 from forerun.store.catalog import Catalog, RetainedJob
 from forerun.store.collection import Collector
 from forerun.store.disk.layout import ROOT_BUCKET
@@ -66,6 +67,7 @@ class Maintenance:
         self.repaired_until = -math.inf  # The time.monotonic() at which the last complete repair began.
         self.write_failed_at = -math.inf  # When this store's disk last failed to take blobs that may be committed.
         self.collector = Collector(replica, storage, catalog, self._renew_incarnation)
+        self.abandoned_blobs = AbandonedBlobs(storage, catalog)
         self._replica = replica
         self._storage = storage
         self._markers = EvictionMarkers(storage)
@@ -175,15 +177,23 @@ class Maintenance:
 
     async def evict_retained_bytes(self, shortage_bytes: int, is_result: bool) -> bool:
         return await evict_retained_blobs(
-            self._storage, self._catalog, self._replica.read_blobs, self._evict_blobs, shortage_bytes, is_result
+            self._storage,
+            self._catalog,
+            self.abandoned_blobs,
+            self._replica.read_blobs,
+            self._evict_blobs,
+            shortage_bytes,
+            is_result,
         )
 
     async def _evict_blobs(self, job: JobRecord, retained: RetainedBlobFollower, digests: set[bytes]) -> None:
         bucket = get_result_bucket(job)
         async with self._replica.open_bucket(get_retained_bucket(bucket)), self._fence_retained_bucket(bucket):
-            if not (await retained.apply_new_entries(job) and (evicted := set(filter(retained.is_evictable, digests)))):
+            if not await retained.apply_new_entries(job):
                 return
-            for batch in split_batches(evicted, _MAX_EVICTION_BATCH_BLOBS):
+            if abandoned := digests & await self.abandoned_blobs.find_digests(job, retained):
+                await self._storage.delete_blobs(get_retained_bucket(bucket), abandoned)
+            for batch in split_batches(set(filter(retained.is_evictable, digests)), _MAX_EVICTION_BATCH_BLOBS):
                 try:
                     await self._markers.replace_blobs(job, batch)
                 finally:
@@ -274,11 +284,13 @@ class Maintenance:
         if previous and not (retained and get_result_bucket(retained.job) == get_result_bucket(previous.job)):
             self._discard_progress(get_result_bucket(previous.job))
             self._incomplete_keys.discard(key)
+            self.abandoned_blobs.forget_job(previous.job)
         if retained:
             self._jobs[key] = retained
             self._incomplete_keys.add(key)
         if retained and retained.job.state == "succeeded":  # Its retained blobs are garbage, even lost ones.
             self.request_collection()
+            self.abandoned_blobs.forget_job(retained.job)
             if (bucket := get_result_bucket(retained.job)) in self._lost_digests:
                 self._discard_progress(bucket)
 

@@ -127,6 +127,10 @@ class BlobIndex:
         query = f"SELECT digest FROM blobs WHERE {_IN_BUCKET} AND pack = {NO_PACK}"
         return {digest for (digest,) in self._select_rows(list[tuple[bytes]], query, bucket)}
 
+    def list_digests(self, bucket: str) -> set[bytes]:
+        query = f"SELECT digest FROM blobs WHERE {_IN_BUCKET}"
+        return {digest for (digest,) in self._select_rows(list[tuple[bytes]], query, bucket)}
+
     def list_packed_locations(self, bucket: str, pack: int) -> list[Location]:
         query = f"SELECT digest, ?, pack, start, size FROM blobs WHERE {_IN_BUCKET} AND pack = ?"
         return self._select_rows(list[Location], query, bucket, bucket, pack)

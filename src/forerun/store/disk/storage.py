@@ -190,6 +190,10 @@ class BlobStorage:
     async def list_buckets(self) -> list[str]:
         return await self._run_reads(self._layout.list_buckets)
 
+    async def list_digests(self, bucket: str) -> set[bytes]:
+        """Return the digests in bucket itself, without those that only count as present there."""
+        return await self._run_reads(lambda: self._index.list_digests(bucket))
+
     async def count_retained_bytes(self) -> int:
         return await self._run_reads(self._index.count_retained_bytes)
 
