@@ -13,7 +13,7 @@ quorum for 20 to 40 s and recovered. The job took 172 s, and 84 s at 9f95422.
 | Longest `fdatasync` of 4 KiB by another process, sampled each second | 0.14 s | 0.22 s |
 
 In the first run, all three stores were without a quorum once, for about 2 s. All but one report of that run, and all reports of the second, came while
-the machine's disk was busy with writeback: about 2 GB/s where it was read off, with over 11 GB of dirty pages. The nodes' own processes wrote about 0.1 GB/s
+the machine's disk was busy with writeback: about 2 GB/s, with over 11 GB of dirty pages. The nodes' own processes wrote about 0.1 GB/s
 then in the second run; commands were not counted.
 
 In the second run, thread states were sampled about 40 times a second. Around each report, etcd's threads waited in `rq_qos_wait`, `__sync_dirty_buffer` and
