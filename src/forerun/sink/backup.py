@@ -112,8 +112,10 @@ class _BackupWriter:
         directory, image = self._directory, await self._sink.get_job_image(job.id)
         failure: BlobUnavailableError | None = None
         with suppress(DamagedBackupError):
-            if previous_digest and await asyncio.to_thread(self._is_saved_completely, previous_digest, image):
-                return previous_digest
+            if previous_digest is not None:
+                is_complete = await asyncio.to_thread(self._is_saved_completely, previous_digest, image)
+                if is_complete:
+                    return previous_digest
         self._intact_digests.clear()
         evicted: set[bytes] = set()
         while True:
