@@ -17,10 +17,25 @@ uploads until the restore ends. The second pass tries the evictable outputs and 
 
 **Test.** `test_restore_uploads_unpinned_blobs_before_it_creates_a_deferred_job`.
 
-**Still open.** A job that already runs ignores the outputs that a repeated restore uploads, until `retry`:
-`test_running_job_uses_outputs_that_a_repeated_restore_uploads` is expected to fail. By the code, the same applies to a deferred job that
-replaces an earlier state, which the first pass still does. A fix needs the stores to change the token on such an upload, and the
-partition to ask for every logged retained output and to count those on a majority as published again.
+## A job that already runs
 
-**Failed attempt.** The first simulation of the open case passed. It removed the workers and checkpoints after the upload, whereas
+It ignored the outputs that a repeated restore uploaded, until `retry`.
+
+**Fix.** A partition keeps asking each store for the logged outputs that a round found on none, as part of its checkpoint requests.
+Once a store lists one, consumers read it from the stores, and its recomputation ends. A new round counts its copies, and it is retained
+again, because the listed blobs may be another job's.
+
+| Rejected unbuilt | Why |
+| --- | --- |
+| Changing `eviction_token` at an upload | Every batch of a restore would start a round over all retained outputs, and repairs would need it too. |
+| Publishing a missing output again without sources | That reserves space, and each refusal stops the retention of other outputs for 5 s. |
+| Asking for every logged output that is not published | A blob that a store lists but cannot read would end its own recomputation for ever. |
+
+**Cost.** While outputs are evicted, each store looks up about 4,096 digests a second for each partition. So an upload is noticed within a second
+for each 4,096 evicted blobs. Time was not measured.
+
+**Tests.** `test_running_job_uses_outputs_that_a_repeated_restore_uploads`, the test after it, and on real nodes
+`test_running_job_reads_a_retained_output_that_a_restore_uploads`.
+
+**Failed attempt.** The first simulation of this case passed. It removed the workers and checkpoints after the upload, whereas
 a restored job has neither at its takeover.

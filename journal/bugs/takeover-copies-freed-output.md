@@ -7,10 +7,14 @@ The copy only wastes a transfer and space on the stores.
 reused output that the stores lack, and the new owner has not yet heard that the other partition no longer needs this one.
 
 **Not fixed.** Skipping the tasks in `CommitBatch.freed` was rejected without being run. The log does not say why an output was freed, and one that yielded its space
-to a result may still be needed. A fix could postpone the copy until the consuming partitions have subscribed.
+to a result may still be needed. Postponing the copy until the consuming partitions have subscribed would not suffice: a subscription does not say which
+committed inputs its partition still needs, and no message marks the end of the `Consumed` that follow. The spare copy costs less than either risk.
 
 **Test.** `test_new_owner_does_not_copy_a_freed_reused_output_again`, an expected failure.
 
-**A related seed.** 7302670 fails the same check and passes all others. After a `retry`, `SinkChecks` publishes a committed reused output again that was not freed.
-The bytes are the correct ones. Whether that request is needless or the check too narrow is undecided, so the check is unchanged, and
-`test_repeated_publication_of_a_retained_reused_output_passes_the_publication_check` is an expected failure.
+## A reused output was published again (fixed)
+
+Seed 7302670 failed the same check. When a step is found unreproducible, its retained outputs get pins, and are published again in case a store has
+evicted them. That included reused outputs, which are pinned from their first entry on and so are never evicted. They are now left out, and the check is unchanged.
+
+**Test.** `test_repeated_publication_of_a_retained_reused_output_passes_the_publication_check`.

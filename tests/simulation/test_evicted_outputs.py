@@ -52,10 +52,7 @@ def test_drain_checkpoints_an_evicted_output(failover):
     finish_on_new_workers(cluster, job)
 
 
-IGNORES_UPLOADS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no upload is reported to a partition")
-
-
-@pytest.mark.parametrize("is_retried", [pytest.param(False, marks=IGNORES_UPLOADS), True])
+@pytest.mark.parametrize("is_retried", [False, True])
 def test_running_job_uses_outputs_that_a_repeated_restore_uploads(is_retried):
     cluster = start_cluster(tick_interval_s=0.5)
     cluster.can_shift_clock = False
@@ -82,3 +79,23 @@ def test_running_job_uses_outputs_that_a_repeated_restore_uploads(is_retried):
     add_wide_workers(cluster)
     cluster.run_until(lambda: not job.is_running, timeout_s=4000)
     assert job.record.state == "succeeded"
+
+
+def test_uploaded_outputs_beyond_one_request_are_used_and_can_be_evicted_again(monkeypatch):
+    monkeypatch.setattr("forerun.partition.checkpoints.evictions.MAX_CHECKED_BLOBS", 1)
+    cluster = start_cluster(tick_interval_s=0.5)
+    cluster.can_shift_clock = False
+    job = commit_dated_outputs(cluster, BLOB_BYTES, OUTPUT_COUNT)
+    set_available_bytes(cluster, 0)
+    cluster.run_for(3)
+    saved_blobs = set(cluster.sink.blobs)
+    (scheduler,) = cluster.list_schedulers()
+    parts = scheduler.core.partitions.active[job.record.key, 0].reactor.parts
+
+    for _ in range(2):
+        cluster.sink.evict_blobs(job)
+        cluster.run_for(10)
+        assert sum(map(parts.outputs.is_published, parts.retained.blobs)) == 0
+        cluster.sink.blobs |= saved_blobs
+        cluster.run_for(10)
+        assert sum(map(parts.outputs.is_published, parts.retained.blobs)) == OUTPUT_COUNT

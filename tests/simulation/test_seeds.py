@@ -43,7 +43,6 @@ def test_new_owner_does_not_copy_a_freed_reused_output_again():
     assert run_seed(7301976).counts["freed outputs"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="depends on the seed's message timing")
 def test_repeated_publication_of_a_retained_reused_output_passes_the_publication_check():
     assert run_seed(7302670).counts["reused results"]
 

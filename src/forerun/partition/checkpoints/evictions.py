@@ -5,6 +5,7 @@ from collections import Counter
 from forerun.messages.checkpoints import HeldCheckpoints
 
 MAX_CHECKED_BLOBS = 4096  # A request ends with the output that reaches this limit.
+LOOKUP_INTERVAL_S = 1.0  # For each store.
 
 
 class EvictionChecks:
@@ -75,7 +76,51 @@ class EvictionChecks:
         max_count = self._store_count - majority
         return {vertex: len(answers) - count for vertex, count in missing_counts.items() if count > max_count}
 
+    def request_round(self) -> None:
+        self._is_outdated = True
+
     def _exclude_store(self, store_number: int) -> None:
         """Its next reply makes another round due."""
         del self._missing[store_number]
         self._tokens.pop(store_number, None)
+
+
+class EvictedOutputs:
+    """Keeps asking for the outputs that no store held in a round, because a `restore` may upload them."""
+
+    def __init__(self) -> None:
+        self._digests: dict[int, list[bytes]] = {}  # By vertex.
+        self._found: set[int] = set()
+        # By store number.
+        self._unchecked: dict[int, list[int]] = {}
+        self._in_flight: dict[int, dict[int, list[bytes]]] = {}
+        self._due_times: dict[int, float] = {}
+
+    def add_output(self, vertex: int, digests: list[bytes]) -> None:
+        self._digests[vertex] = digests
+
+    def remove_output(self, vertex: int) -> None:
+        self._digests.pop(vertex, None)
+
+    def take_digests(self, store_number: int, now: float) -> list[bytes]:
+        """Return further SyncCheckpoints.retained for a request that is about to be sent."""
+        digests: list[bytes] = []
+        if self._digests and now >= self._due_times.get(store_number, now):
+            self._due_times[store_number] = now + LOOKUP_INTERVAL_S
+            unchecked = self._unchecked[store_number] = self._unchecked.get(store_number) or list(self._digests)
+            in_flight = self._in_flight[store_number] = {}
+            while unchecked and len(digests) < MAX_CHECKED_BLOBS:
+                if (vertex := unchecked.pop()) in self._digests:
+                    in_flight[vertex] = self._digests[vertex]
+                    digests += in_flight[vertex]
+        return digests
+
+    def end_request(self, store_number: int, reply: HeldCheckpoints | None) -> None:
+        if (in_flight := self._in_flight.pop(store_number, None)) and reply is not None:
+            missing = set(reply.missing)
+            self._found.update(vertex for vertex, digests in in_flight.items() if missing.isdisjoint(digests))
+
+    def take_found(self) -> list[int]:
+        """Return the vertices whose blobs a store has listed since the previous call."""
+        found, self._found = sorted(self._found), set()
+        return [vertex for vertex in found if vertex in self._digests]

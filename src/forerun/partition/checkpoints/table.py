@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from forerun.lineage.tasks import TaskTable
 from forerun.messages.checkpoints import Checkpoint, HeldCheckpoints, SyncCheckpoints
-from forerun.partition.checkpoints.evictions import EvictionChecks
+from forerun.partition.checkpoints.evictions import EvictedOutputs, EvictionChecks
 from forerun.partition.interfaces import Instructions
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
@@ -65,6 +65,7 @@ class CheckpointTable:
         self.is_redundant = not log.file_sets  # As in SyncCheckpoints. A new owner cannot tell.
         self.store_count = instructions.count_stores()
         self.evictions = EvictionChecks(self.store_count)
+        self.evicted = EvictedOutputs()
         self._job_key = job_key
         self._tasks = tasks
         self._outputs = outputs
@@ -200,6 +201,7 @@ class CheckpointTable:
             is_due = now >= store.due_at
             retained = self.evictions.take_digests(store.number) if is_due or store.absent_since is None else []
             if added or retained or is_due:
+                retained = retained or self.evicted.take_digests(store.number, now)
                 dropped = list(map(self._tasks.get_task, store.dropped))
                 store.in_flight = {vertex: sum(each.sizes.values()) for vertex, each in added.items()}
                 self._sent_bytes += sum(store.in_flight.values())
@@ -212,6 +214,7 @@ class CheckpointTable:
         store = self._stores[store_index]
         added, store.in_flight = store.in_flight or {}, None
         self.evictions.end_request(store.number, reply)
+        self.evicted.end_request(store.number, reply)
         if reply is None:
             for vertex in np.flatnonzero(self.store_numbers == store.number) if store.absent_since is None else ():
                 self.suspect_checkpoint(int(vertex))

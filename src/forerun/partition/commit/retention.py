@@ -126,6 +126,8 @@ class OutputRetention:
 
     def record_entry(self, batch: CommitBatch) -> None:
         self._admitted_bytes -= sum(self._admitted.pop(self._tasks.get_vertex(task), 0) for task in batch.freed)
+        for task in batch.freed:
+            self._checkpoints.evicted.remove_output(self._tasks.get_vertex(task))
         for group in batch.reused_from.values():
             self._reused.update(map(self._tasks.get_vertex, set(batch.stored).intersection(group)))
 
@@ -270,7 +272,8 @@ class OutputRetention:
 
     def take_unchecked_pins(self) -> list[int]:
         """Return the outputs that the stores may have evicted, and can no longer evict."""
-        self._unchecked = {vertex for vertex in self._unchecked if vertex in self._retained.blobs}
+        evictable = self._unchecked - self._reused  # A reused output is pinned by the entry that retains it.
+        self._unchecked = {vertex for vertex in evictable if vertex in self._retained.blobs}
         vertices = sorted(filter(self._retained.is_pinned, self._unchecked))
         self._unchecked.difference_update(vertices)
         return vertices
@@ -285,6 +288,7 @@ class OutputRetention:
     def check_evictions(self, now: float) -> None:
         """Stop relying on the outputs that the stores have evicted, and retain the needed ones again once they fit."""
         checks, outputs, blobs = self._checkpoints.evictions, self._outputs, self._retained.blobs
+        self._restore_uploaded_outputs()
         if checks.is_current:
             return
         copy_counts = checks.end_round(silent_stores := self._checkpoints.find_silent_stores(now))
@@ -294,6 +298,7 @@ class OutputRetention:
             is_held = self._replicas.list_holders(blobs[vertex].task, blobs[vertex].digest)
             if not copy_counts[vertex] and (is_held or outputs.is_checkpointed(vertex) or not silent_stores):
                 outputs.remove_from_sink([vertex])
+                self._checkpoints.evicted.add_output(vertex, list(blobs[vertex].decode_files().list_blob_digests()))
             if outputs.reference_counts[vertex]:
                 self.add_lost_outputs([vertex])
                 if outputs.is_published(vertex):
@@ -301,6 +306,21 @@ class OutputRetention:
         if checks.is_round_due:
             stored = filter(outputs.is_published, blobs)
             checks.start_round({vertex: list(blobs[vertex].decode_files().list_blob_digests()) for vertex in stored})
+
+    def _restore_uploaded_outputs(self) -> None:
+        """Use the evicted outputs that a store has listed. They may be another job's, so they are retained again."""
+        outputs, evicted = self._outputs, self._checkpoints.evicted
+        for vertex in evicted.take_found():
+            if vertex in self._in_flight:
+                continue
+            evicted.remove_output(vertex)
+            if (blob := self._retained.blobs.get(vertex)) and not outputs.is_published(vertex):
+                outputs.store_output(vertex, blob.decode_files())
+                outputs.mark_published(vertex)
+                self._checkpoints.evictions.request_round()  # The answer may be older than an eviction.
+                if outputs.reference_counts[vertex]:
+                    self.add_lost_outputs([vertex])
+                    self._underreplicated.add(vertex)
 
     def start_batch(self) -> None:
         if new_indices := self._steps.unreproducible_indices[self._visited_step_count :]:
