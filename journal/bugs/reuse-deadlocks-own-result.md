@@ -21,5 +21,20 @@ the result then fits the larger limit. Raising the reported space instead was re
 
 **Test.** `test_reused_output_yields_to_a_result_that_needs_the_checkpoint_reserve`.
 
+## Why the other cases wait
+
+The result and a pinned output do not fit the stores together, and an uncommitted task or a `retry` needs that output. Every way to end the wait without more space gives up something worse.
+
+| Option | What it gives up |
+| --- | --- |
+| Evict another job's pinned output | Workers release an ended job's files when they need space, so it may be the last copy. |
+| Free an unreproducible output that two workers hold | Losing those workers would lose a committed output for certain. A reused one can usually be recomputed. |
+| Free an output that fewer than two workers hold | One fault would lose it. |
+| Commit the result with the output's last consumer | The stores must hold the result before that entry frees anything. |
+| Fail the job | Its results would no longer resume when space is freed, and a `retry` would need the same space. |
+
+The stores show as `full`, so `status` and `wait` say that results wait for disk space, and that deleting jobs frees it.
+`test_result_beside_pinned_blobs_shows_full_stores_until_their_job_is_deleted` checks that state and that remedy.
+
 **Still open**, and expected to fail: `test_result_beside_pinned_blobs_of_another_job_commits_or_fails` and
 `test_result_does_not_wait_for_an_unreproducible_output_whose_consumer_waits_for_it`.

@@ -457,6 +457,24 @@ async def test_result_beside_pinned_blobs_of_another_job_commits_or_fails(tmp_pa
 
 
 @run_async
+async def test_result_beside_pinned_blobs_shows_full_stores_until_their_job_is_deleted(tmp_path):
+    async with run_small_stores(tmp_path, 40) as (cluster, disks):
+        old, new = [await cluster.claim_partition(await cluster.submit_job(job_id)) for job_id in ("old", "new")]
+        (digest,) = await append_blobs(cluster, old, [15 * MEGABYTE], 1)
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+        await cluster.client.cancel_job("old")
+
+        async def are_stores_full():
+            return all(store.state == "full" for store in await cluster.client.get_store_statuses())
+
+        append = asyncio.create_task(append_blobs(cluster, new, [30 * MEGABYTE]))
+        await wait_until(are_stores_full)
+
+        await cluster.client.delete_job("old")
+        await append
+
+
+@run_async
 async def test_restore_uploads_unpinned_blobs_before_it_creates_a_deferred_job(tmp_path, monkeypatch):
     async with run_stores(tmp_path / "source") as source:
         small, large = [await source.claim_partition(await source.submit_job(each)) for each in "ab"]
