@@ -78,9 +78,22 @@ The first version kept the start time in the command's record, which a new owner
 **Cost.** A job of unconfined or untraced commands sends every needed intermediate to the stores before its commit: the second row of the first table. It was not measured again.
 Synthetic tasks and confined, traced commands copy nothing more, except those that run at midnight.
 
+## Then the original's end, and its inputs' times
+
+| Case that was left | Fix |
+| --- | --- |
+| A minute stamp at the end of a command, on a host of another speed | The log has each command's duration. One further recomputation is timed to end in the middle of the original's last minute, by the duration of that worker's previous recomputation. |
+| The day in a command's own time zone, if the original spanned that midnight | Another is timed to end with the original. If the speeds differ by a constant factor, it and the one that starts with the original enclose the original's time at each point, so one of them has its day. |
+| A reused command wrote its input's modification time, as `gzip` does | The reuse plan and the log carry the `input_time` of each job that executed a reused result. |
+
+Using only the original `input_time` was rejected unbuilt. An external file that was touched since would be newer than the inputs, and a command that compares the two can be recomputed only with the present job's time.
+So a reused command tries each clock with both. Starting 12 hours earlier and later was built first for the local day, and passed its test. It was removed, because the end of the original covers that case too.
+
+**Cost.** `commit-batch` 7 and `reuse-plan` 5: 9 more bytes for each task in an entry with a command. An output that cannot be restored fails its consumers after 14 recomputations instead of 12, and after 28 if it is reused and has inputs.
+
 **What remains.** Stores without space cannot keep an output, and the alternative to going on without the copy is a job that never ends. The output then has its two workers and perhaps a checkpoint.
-A stamp finer than a day, or a day in a time zone that the command sets, is restored only if a recomputation reads it in the same period. A reused command's inputs have the times of the new job.
-`test_minute_or_local_day_is_recomputed` and `test_reused_output_with_its_inputs_modification_time_is_recomputed` show these as expected failures.
+A minute stamp in the middle of a long command is missed on a host of another speed: `test_minute_in_the_middle_of_a_command_is_recomputed` is expected to fail. A search would need a recomputation for each minute by which the durations differ.
+By the code, a reused command also misses the time of an external file that was touched since, and the milliseconds of an input whose level has changed. Restoring those needs the earlier job's specs and graph.
 
 **Tests.** `tests/faults/test_dated_outputs.py`, `tests/unit/executor/test_clock.py` and `tests/simulation/test_original_clock.py`, whose `test_unreplayable_output_survives_beside_full_stores` is expected to fail.
 In `tests/simulation/test_unreproducible.py`: `test_output_with_an_unnoticed_date_outlives_its_workers`, `test_outputs_beyond_the_rate_limit_are_copied_when_their_day_ends` and

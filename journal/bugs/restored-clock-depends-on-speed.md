@@ -10,6 +10,6 @@
 
 **Cost.** A recomputation that polls the time for ever is not stopped. Its original ended on the same inputs.
 
-**Still open.** The same check showed that a minute stamp at the end of a command is not restored on a much slower host. A clock that runs slower was not tried: it would stretch every timed wait.
+**A second case.** The same check showed that a minute stamp at the end of a command was not restored on a much slower host. A recomputation now [ends with the original](loss-committed-intermediate-with-date.md#then-the-originals-end-and-its-inputs-times). A clock that runs slower was not tried: it would stretch every timed wait.
 
 **Test.** `test_stops_for_an_earlier_clock_do_not_count_toward_the_timeout`.

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from tests.faults.cluster import SLOT_COUNT
 from tests.faults.jobs import SubmittedJob, create_command
 from tests.faults.test_evicted_outputs import OUTPUT_BYTES, delete_stored_outputs
@@ -35,7 +33,6 @@ def test_output_with_a_date_is_recomputed_on_a_later_day(open_cluster):
         assert int(job.read_outputs()["consumer"]) <= day
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the recomputation's input has the new job's time")
 def test_reused_output_with_its_inputs_modification_time_is_recomputed(open_cluster):
     with open_cluster(worker_count=2) as cluster:
         disable_checkpoints(cluster)

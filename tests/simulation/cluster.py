@@ -55,6 +55,7 @@ class Cluster:
         self.command_clock_offset_s = 1_500_000_000  # The Unix time that commands see when the simulation starts.
         self.dated_task_ids = set()  # Each writes the day at its end. A recomputation on another day differs.
         self.stamp_period_s, self.zone_offset_s = 86_400, 0  # Of the date that those tasks write.
+        self.stamp_progress = 1  # The fraction of its duration after which a dated command reads the clock.
         self.can_shift_clock = True  # Otherwise commands run as if they were unconfined or untraced.
         self.written_days = {}  # By task id.
         self._blob_servers = {}  # The latest worker at each blob address.

@@ -148,6 +148,7 @@ class Executor:
         task.is_unreplayable = task.program.is_command and not self._cluster.can_shift_clock
         is_shifted = request.start_time and self._cluster.can_shift_clock
         clock_offset_s = request.start_time - self._get_wall_time() if is_shifted else 0
+        clock_offset_s -= (1 - self._cluster.stamp_progress) * task.program.duration_s * slowdown
         yield HANG_DURATION_S if hangs else task.program.duration_s * slowdown
         request.slot.release()
         yield COLLECTION_DURATION_S

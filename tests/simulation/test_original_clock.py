@@ -53,6 +53,15 @@ def test_dated_output_is_recomputed_by_slower_workers_on_a_later_day(remaining_s
     assert count_retained(job) == 0
 
 
+def test_input_time_is_kept_through_a_chain_of_reuse():
+    cluster, first = run_first_night(make_lines())
+    second, _ = run_next_night(cluster, [first], make_lines())
+    third, _ = run_next_night(cluster, [second], make_lines(call={"version": 1}))
+
+    input_times = {item for log in third.logs for batch in log for item in batch.input_times.items()}
+    assert input_times == {(first.record.id, first.record.input_time)}
+
+
 def start_untraced_cluster(available_bytes):
     cluster = start_cluster(checkpoint_capacities=NO_CHECKPOINTS, tick_interval_s=0.1)
     cluster.can_shift_clock = False
@@ -104,25 +113,41 @@ def test_unreplayable_output_survives_beside_full_stores():
     finish_on_new_workers(cluster, job)
 
 
-def mark_unrestored(*values, id):
-    marks = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no start_time gives the original stamp")
-    return pytest.param(*values, id=id, marks=marks)
-
-
 @pytest.mark.parametrize(
     ("period_s", "zone_offset_s", "slowdown"),
     [
         pytest.param(60, 0, 1, id="minute, equal speed"),
         pytest.param(SECONDS_PER_DAY, -3600, 1, id="local day, equal speed"),
-        mark_unrestored(60, 0, 2, id="minute, slower"),
-        mark_unrestored(SECONDS_PER_DAY, -3600, 0.25, id="local day, faster"),
+        pytest.param(60, 0, 2, id="minute, slower"),
+        pytest.param(SECONDS_PER_DAY, -3600, 0.25, id="local day, faster"),
+        pytest.param(60, 0, 0.1, id="minute, faster"),
     ],
 )
 def test_minute_or_local_day_is_recomputed(period_s, zone_offset_s, slowdown):
+    check_recomputed_stamp(period_s, zone_offset_s, [slowdown] * 2)
+
+
+def test_minute_is_recomputed_by_workers_of_unequal_speed():
+    check_recomputed_stamp(60, 0, [2, 3])
+
+
+@pytest.mark.parametrize("slowdown", [0.25, 3])
+@pytest.mark.parametrize("stamp_progress", [0.6, 0.65])
+def test_local_day_in_the_middle_of_a_command_is_recomputed(stamp_progress, slowdown):
+    check_recomputed_stamp(SECONDS_PER_DAY, -3600, [slowdown] * 2, stamp_progress)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no start_time gives the original stamp")
+def test_minute_in_the_middle_of_a_command_is_recomputed():
+    check_recomputed_stamp(60, 0, [3] * 2, stamp_progress=0.5)
+
+
+def check_recomputed_stamp(period_s, zone_offset_s, slowdowns, stamp_progress=1):
     """The original execution spans 01:00 UTC."""
     cluster = start_cluster(checkpoint_capacities=NO_CHECKPOINTS, tick_interval_s=0.5)
     cluster.command_clock_offset_s = 20_000 * SECONDS_PER_DAY + 3550 - cluster.loop.now
     cluster.stamp_period_s, cluster.zone_offset_s = period_s, zone_offset_s
+    cluster.stamp_progress = stamp_progress
     cluster.dated_task_ids.add("qc")
     dated = make_command("qc", [], Program(duration_s=80, output_bytes=BLOB_BYTES))
     job = cluster.submit_job([dated, make_wide_consumer("qc")])
@@ -130,7 +155,7 @@ def test_minute_or_local_day_is_recomputed(period_s, zone_offset_s, slowdown):
     cluster.command_clock_offset_s += 2 * SECONDS_PER_DAY
     for worker in cluster.list_workers():
         cluster.kill_node(worker.name)
-    for index in range(2):
+    for index, slowdown in enumerate(slowdowns):
         cluster.add_worker(WorkerOptions(f"new-{index}", slots=WIDE_CPUS, slowdown=slowdown))
 
     cluster.run_until(lambda: not job.is_running, timeout_s=4000)

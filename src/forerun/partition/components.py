@@ -24,6 +24,7 @@ from forerun.partition.failures.attribution import FailureAttribution
 from forerun.partition.failures.handler import FailureHandler
 from forerun.partition.failures.logged_outputs import LoggedOutputs
 from forerun.partition.failures.omissions import Omissions
+from forerun.partition.failures.original_times import OriginalTimes
 from forerun.partition.failures.recovery import Recovery
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Claim, Instructions, Replicas
@@ -130,6 +131,7 @@ class Components:
         self.attribution = FailureAttribution(
             specs, steps, tasks, attempts, costs, rollbacks, commits, self.tools, instructions, manifest.may_omit_inputs
         )
+        self.original_times = OriginalTimes(batches, tasks)
         self.failures = failures = FailureHandler(
             specs,
             steps,
@@ -140,6 +142,7 @@ class Components:
             commits,
             rollbacks,
             self.recovery,
+            self.original_times,
             self.attribution,
             instructions,
         )

@@ -164,7 +164,7 @@ class PartitionReactor:
         refused = []
         for execution, result in unrecorded:
             if execution and execution.role > AUDIT:
-                self._accept_recomputation(execution.attempt, site, result.output)
+                self._accept_recomputation(execution.attempt, site, result)
                 continue
             refused.append(result.execution)
             if execution:
@@ -238,8 +238,8 @@ class PartitionReactor:
         parts.tasks.mark_audited(audited)
         parts.frontier.release_attempts(audited)
 
-    def _accept_recomputation(self, attempt: Attempt, site: Site, output: Output) -> None:
-        parts, digest = self.parts, compute_output_digest(output)
+    def _accept_recomputation(self, attempt: Attempt, site: Site, result: Result) -> None:
+        parts, output, digest = self.parts, result.output, compute_output_digest(result.output)
         if digest == parts.outputs.get_digest(attempt.vertex) and parts.outputs.has_verified_sizes(
             attempt.vertex, output
         ):
@@ -251,7 +251,8 @@ class PartitionReactor:
         else:
             if digest != parts.outputs.get_digest(attempt.vertex) and isinstance(output, FileSet):
                 parts.replicas.release_worker_holds(site.worker, [(attempt.id & TASK_MASK, digest)])
-            parts.failures.handle_wrong_recomputation(attempt, site, digest)
+            duration_s = result.command.duration_s if result.command else 0
+            parts.failures.handle_wrong_recomputation(attempt, site, digest, duration_s)
 
     def accept_error(self, site: Site, execution: EndedExecution, failure: Failure) -> None:
         if any(self.parts.tools.remove_void_executions(site, [execution], [failure])):
@@ -392,6 +393,7 @@ class PartitionReactor:
     def confirm_entry(self) -> None:
         assert self.parts.commits.in_flight is not None
         self.parts.recovery.logged.record_entry(self.parts.commits.in_flight)
+        self.parts.original_times.record_entry(self.parts.commits.in_flight)
         self.parts.retention.record_entry(self.parts.commits.in_flight)
         self.parts.redo_costs.record_commits(vertices := self.parts.commits.confirm_entry())
         self.parts.rollbacks.forget_successes((vertices + self.parts.tasks.first_task).data)

@@ -27,7 +27,7 @@ class PublishedList(Struct):
     pinned: list[bytes] | None = None
 
 
-BATCH_FORMAT = StoredFormat("commit-batch", 6, CommitBatch, oldest_version=1)
+BATCH_FORMAT = StoredFormat("commit-batch", 7, CommitBatch, oldest_version=1)
 _ANY_PUBLISHED_LIST: Any = PublishedList | list[bytes]
 PUBLISHED_LIST_FORMAT = StoredFormat[PublishedList | list[bytes]]("published-list", 4, _ANY_PUBLISHED_LIST, 1)
 SEGMENT_FORMAT = StoredFormat("log-segment", 2, list[LogEntry], oldest_version=1)

@@ -146,6 +146,8 @@ class CommitBatch(Struct):
     tool_sets: ToolSets = {}  # Of commands.
     start_times: list[float] = []  # A column of CommandRecord.started_at. Empty without commands, and in version 4.
     unreplayable: list[int] | None = None  # The tasks with CommandRecord.is_unreplayable. Unknown up to version 5.
+    durations_s: list[float] = []  # CommandRecord.duration_s for each of start_times. Empty up to version 6.
+    input_times: dict[str, float] = {}  # Key of reused_from -> that job's JobRecord.input_time, if it is known.
 
     def list_executed_attempts(self) -> list[int]:
         """Return the number of each task's attempt in the job that executed it."""

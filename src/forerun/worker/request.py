@@ -100,7 +100,8 @@ class ExecutionRequest(Struct):
     input_levels: list[int] = []  # As in DispatchEntry. A missing one is 0.
     shell_fds: list[int] = []  # If set, a shell with these fds 0 to 2 replaces the script. It outputs its exit status.
     submitted_at: float = 0  # JobRecord.input_time; 0 for an early execution.
-    start_time: float = 0  # As in DispatchEntry.
+    start_time: float = 0  # This and the next are as in DispatchEntry.
+    input_time: float = 0
     trace: tuple[Any, ...] | None = None  # As in ProcessResult. None unless the script has run to its end.
 
     @property

@@ -139,4 +139,5 @@ def _build_plan(
         job_ids=job_ids,
         sites=list(chain.from_iterable(each.sites for each in sources)),
         unreproducible_steps=sorted({name for each in sources for name in each.unreproducible_steps}),
+        input_times={key: each.input_times[key] for each in sources for key in job_ids if key in each.input_times},
     )

@@ -45,6 +45,7 @@ class LogColumns:
         self.logs_digest_indices = array("i")  # Values of logs_digests.
         self.logs_digests: defaultdict[bytes, int] = defaultdict(count(1).__next__, {b"": 0})
         self.reused_from: dict[str, array[int]] = {job_id: array("i")}
+        self.input_times: dict[str, float] = {}  # As in CommitBatch.
         self.batch_sizes: list[int] = []
         self.mount_fingerprints: list[dict[str, bytes]] = []  # By batch.
         self.has_domains: list[bool] = []  # By batch. False in version 1 of the format.
@@ -61,6 +62,7 @@ class LogColumns:
         self.batch_sizes.append(len(batch.tasks))
         self.mount_fingerprints.append(batch.mount_fingerprints)
         self.has_domains.append(bool(batch.domains))
+        self.input_times |= batch.input_times
         for origin, tasks in batch.reused_from.items():
             self.reused_from.setdefault(origin, array("i")).fromlist(tasks)
         if not batch.domains.items() <= self._domains.items():

@@ -54,6 +54,9 @@ class SourceJob:
         self.mount_fingerprints = [each for part in parts for each in part.mount_fingerprints]  # By batch.
         self.has_domains = np.array([each for part in parts for each in part.has_domains], np.bool_)
 
+        self.input_times = dict(item for part in parts for item in part.input_times.items())  # By job id.
+        if image:
+            self.input_times[image.assignment.job.id] = image.assignment.job.input_time
         self.job_ids: list[str] = []
         self.origins = np.zeros(len(tasks), np.int32)  # Indices into job_ids.
         for job_id, reused_tasks in (item for part in parts for item in part.reused_from.items()):

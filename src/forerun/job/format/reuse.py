@@ -46,6 +46,7 @@ class ReusePlan(Struct):
     logs_digests: list[bytes] = []
     logs_digest_indices: Column | None = None
     unreproducible_steps: list[str] = []  # As the earlier jobs found. Their needed outputs get checkpoints.
+    input_times: dict[str, float] = {}  # As in CommitBatch. Empty up to version 4.
 
 
-REUSE_PLAN_FORMAT = StoredFormat("reuse-plan", 4, ReusePlan, oldest_version=1)
+REUSE_PLAN_FORMAT = StoredFormat("reuse-plan", 5, ReusePlan, oldest_version=1)

@@ -79,6 +79,7 @@ class CommitPipeline:
         self._committed_at = log.committed_at
         self._mount_fingerprints: dict[str, bytes] = {}
         self._original_attempts: dict[int, int] = {}  # By the id of a reused attempt.
+        self._input_times: dict[str, float] = {}  # As in ReusePlan.
         self._create_attempts: Callable[[list[int]], list[Attempt]] | None = None
         # What the next entry holds.
         self._verified: list[Attempt | int] = []  # An int is the vertex of a reused result that has no attempt yet.
@@ -112,6 +113,9 @@ class CommitPipeline:
 
     def set_original_attempt(self, attempt_id: int, attempt_number: int) -> None:
         self._original_attempts[attempt_id] = attempt_number
+
+    def set_input_times(self, input_times: dict[str, float]) -> None:
+        self._input_times = input_times
 
     def add_verified(self, attempts: list[Attempt]) -> None:
         is_exported = self._exports.is_exported
@@ -278,6 +282,8 @@ class CommitPipeline:
             commands=commands,
             tool_sets=tool_sets,
             start_times=[each.command.started_at if each.command else 0 for each in attempts] if commands else [],
+            durations_s=[each.command.duration_s if each.command else 0 for each in attempts] if commands else [],
+            input_times={job_id: self._input_times[job_id] for job_id in reused_from if job_id in self._input_times},
             unreplayable=[task for task, record in commands.items() if record.is_unreplayable],
             reused_from=reused_from,
             unreproducible_steps=self._steps.describe_unreproducible(),

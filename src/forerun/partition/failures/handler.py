@@ -17,6 +17,7 @@ from forerun.outputs import FileSet, Output
 from forerun.partition.commit.pipeline import CommitPipeline
 from forerun.partition.failures.attribution import MAX_REASON_LENGTH, FailureAttribution
 from forerun.partition.failures.held_errors import HeldError, HeldErrors
+from forerun.partition.failures.original_times import OriginalTimes
 from forerun.partition.failures.recovery import Recovery
 from forerun.partition.failures.retries import (
     ATTEMPT_LIMITS,
@@ -62,6 +63,7 @@ class FailureHandler:
         commits: CommitPipeline,
         rollbacks: Rollbacks,
         recovery: Recovery,
+        original_times: OriginalTimes,
         attribution: FailureAttribution,
         instructions: Instructions,
     ) -> None:
@@ -75,6 +77,7 @@ class FailureHandler:
         self._commits = commits
         self._rollbacks = rollbacks
         self._recovery = recovery
+        self._original_times = original_times
         self._attribution = attribution
         self._instructions = instructions
         self._comparisons: dict[int, _Comparison] = {}  # By vertex.
@@ -131,30 +134,23 @@ class FailureHandler:
         self._outputs.discard_outputs([vertex])
         self._attribution.add_failure(vertex, replace(failure, message=f"{failure.message}\n{description}"))
 
-    def handle_wrong_recomputation(self, attempt: Attempt, site: Site, digest: bytes) -> None:
+    def handle_wrong_recomputation(self, attempt: Attempt, site: Site, digest: bytes, duration_s: float) -> None:
         vertex = attempt.vertex
         history = self._attempts.get_history(vertex)
         history.add_note(attempt.id, [site], "was recomputed with another digest")
         history.record_mismatch([_build_observation(site, b"", digest)], inputs_verified=True)
+        history.record_recomputation(site.worker, duration_s)
         self._recheck_inputs(vertex, [site])
-        if history.mismatch_count >= self._get_mismatch_limit(vertex):
+        max_count = max(self._get_mismatch_limit(vertex), self._original_times.count_candidates(vertex))
+        if history.mismatch_count >= max_count:
             if not history.is_explained_by_one_domain(_build_observation(site, b"", self._outputs.get_digest(vertex))):
                 return self._abandon_recomputation(vertex, "its digest differs from the committed digest")
             history.record_stall(f"{site.worker} does not reproduce its committed output, and no other domain can try")
         self._reissue_execution(attempt, RECOMPUTE)
 
-    def select_start_time(self, vertex: int) -> float:
-        """Return DispatchEntry.start_time of a recomputation. If two have differed, the output may hold a date.
-
-        A recomputation has another speed. So the later ones start at the beginning of the original second, minute, hour
-        or day, and do not leave it even if the original ended just in time.
-        """
-        history, started_at = self._attempts.histories.get(vertex), float(self._recovery.logged.start_times[vertex])
-        if not (history and history.mismatch_count >= 2 and started_at):
-            return 0
-        second, minute, hour, day = (started_at - started_at % period_s for period_s in (1, 60, 3600, 86_400))
-        start_times = started_at, second, second + 1, minute, hour, day, second - 1
-        return start_times[(history.mismatch_count - 2) % len(start_times)]
+    def select_times(self, vertex: int, worker: str) -> tuple[float, float]:
+        """Return DispatchEntry.start_time and input_time of a recomputation on worker."""
+        return self._original_times.select_times(vertex, self._attempts.histories.get(vertex), worker)
 
     def check_reproducibility(self, verified: Attempt) -> None:
         """Count toward a command's step whether an execution of each of its failed audits had the verified output."""

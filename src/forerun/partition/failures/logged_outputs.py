@@ -18,15 +18,12 @@ class LoggedOutputs:
         self._entry_numbers = np.zeros(tasks.task_count, np.int32)  # By own task: its log index plus 1, or else 0.
         self._entry_count = 0
         self._has_commands = (np.frombuffer(tasks.flags, np.uint8, tasks.task_count) & COMMAND_FLAG).any()
-        self.start_times = np.zeros(tasks.task_count)  # By own task: CommandRecord.started_at, once it is committed.
         self._is_reading = False
         for batch in batches:
             self.record_entry(batch)
 
     def record_entry(self, batch: CommitBatch) -> None:
         self._entry_count += 1
-        if batch.start_times:
-            self.start_times[np.array(batch.tasks) - self._tasks.first_task] = batch.start_times
         for task, output in zip(batch.tasks, batch.outputs, strict=True) if self._has_commands else ():
             if self.is_readable(vertex := task - self._tasks.first_task, output):
                 self._entry_numbers[vertex] = self._entry_count

@@ -52,6 +52,7 @@ class ResultReuse:
             if (step := parts.steps.by_index[index]).name in plan.unreproducible_steps:
                 parts.steps.mark_unreproducible(step)
         parts.recovery.set_reuse_hooks(self)
+        parts.commits.set_input_times(plan.input_times)
         parts.commits.set_attempt_factory(self._create_verified_attempts)
 
     def set_mount_fingerprints(self, pinned: dict[str, bytes]) -> None:

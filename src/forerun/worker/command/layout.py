@@ -67,7 +67,7 @@ def list_external_files(files: Iterable[ExternalFile], mtimes_ns: Mapping[str, i
 
 def list_input_files(inputs: Sequence[FileSet], request: ExecutionRequest, latest_external_ns: int) -> list[StagedFile]:
     """Date each input's files by the submission and its level, after latest_external_ns unless it is far later."""
-    submission_ns = round(request.submitted_at * _NS_PER_S)
+    submission_ns = round((request.input_time or request.submitted_at) * _NS_PER_S)
     if latest_external_ns > submission_ns + _MAX_LEAD_S * _NS_PER_S:
         latest_external_ns = 0
     submission_ns = max(submission_ns, latest_external_ns + _LEVEL_INTERVAL_NS)

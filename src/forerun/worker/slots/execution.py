@@ -128,6 +128,7 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             input_levels=self.entry.input_levels or [],
             submitted_at=self.partition.definition.submitted_at,
             start_time=self.entry.start_time,
+            input_time=self.entry.input_time,
         )
         return self.request
 
