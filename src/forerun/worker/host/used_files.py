@@ -31,12 +31,19 @@ from forerun.tools.names import (
 )
 from forerun.tools.sets import Program
 from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES
-from forerun.worker.command.launcher.path_recorder import Trace, holds_packages, read_entry_types, read_identity
+from forerun.worker.command.launcher.path_recorder import (
+    LIBRARY_FILENAME,
+    Trace,
+    holds_packages,
+    read_entry_types,
+    read_identity,
+)
 from forerun.worker.command.launcher.program_recorder import ProgramTrace
 from forerun.worker.host.programs import describe_program
 from forerun.worker.host.versions import (
     COPIED_FIELD_COUNT,
     has_library_moved,
+    is_cached_library,
     list_names,
     list_visible_names,
     read_host_version,
@@ -50,7 +57,6 @@ _LOADER_CACHE = "/etc/ld.so.cache"
 # Caches that differ between equal installations. Their users also access the sources, which are pinned.
 _DERIVED_PATH = re.compile(r"/__pycache__(/|$)|\.jsa$|/\.uuid$")
 _PROCESSOR_VARIANT = re.compile(r"/glibc-hwcaps/[^/]+")  # Equal installations load these by processor model.
-_LIBRARY_NAME = re.compile(r"lib.*\.so(\.\d[\w.+-]*)?")
 _REPLACED_PATHS = tuple(f"/etc/{name}" for name in EXCLUDED_NAMES)
 
 
@@ -88,13 +94,14 @@ class TraceReader:
             if path in self._trace.link_targets:
                 tools.add(name_host_tool(LINK, path))
             directory, name = os.path.split(path)
-            if _LIBRARY_NAME.fullmatch(name) and _LOADER_CACHE in self._trace.identities:
+            if LIBRARY_FILENAME.fullmatch(name) and _LOADER_CACHE in self._trace.identities:
                 tools.add(name_host_tool(LIBRARY_NAME, name))
             if search_directories:
                 module_names.update(_list_module_names(f"{os.path.realpath(directory)}/{name}", search_directories))
         tools.update(
             name_host_tool(MODULE_NAME, f"{path}/{each}") for path in search_directories for each in module_names
         )
+        tools.update(name_host_tool(LIBRARY_NAME, name) for name in self._list_cached_libraries())
         versions = {tool: read_host_version(tool) for tool in tools}
         for path in search_directories:  # As the command saw it, so that another package's installation is no change.
             entries = self._trace.listings.get(path, ())
@@ -141,6 +148,15 @@ class TraceReader:
             if not is_replaced and (is_host_file or is_absent or _was_changed(path, self._started_ns)):
                 real_paths[path] = real_path
         return real_paths
+
+    def _list_cached_libraries(self) -> set[str]:
+        """Return the names of the opened libraries that the loader's cache has located, perhaps in a mount."""
+        identity = self._trace.identities.get(_LOADER_CACHE)
+        return {
+            os.path.basename(path)
+            for path in self._trace.library_paths
+            if identity and is_cached_library(path, identity)
+        }
 
     def _is_search_directory(self, path: str) -> bool:
         """Python lists these only to look up modules. Its module `site` does so before the importer."""
@@ -202,7 +218,7 @@ class TraceReader:
             report_progress()
             if is_inside(path, *self._mount_roots) or not os.path.isfile(path) or is_inside(path, *_REPLACED_PATHS):
                 continue
-            kind = "library" if _LIBRARY_NAME.fullmatch(os.path.basename(path)) else "file"
+            kind = "library" if LIBRARY_FILENAME.fullmatch(os.path.basename(path)) else "file"
             kind = "program" if kind == "file" and os.stat(path).st_mode & stat.S_IXUSR else kind
             if kind != "file" or (is_inside(path, *self._roots) and not is_inside(path, "/etc")):
                 build_view(self._mounts, None).check_path(path, f"the {kind}")

@@ -80,6 +80,12 @@ def has_library_moved(name: str, cache_identity: tuple[int, ...]) -> bool:
     return earlier is None or earlier.get(name) != current.get(name)
 
 
+def is_cached_library(path: str, cache_identity: tuple[int, ...]) -> bool:
+    """Return whether the loader's cache with cache_identity may have given path for its base name."""
+    name = os.path.basename(path)
+    return os.fsencode(path) in _read_library_index().get(name, ()) or has_library_moved(name, cache_identity)
+
+
 def _read_library_index() -> dict[str, list[bytes]]:
     identity, index = read_identity(_LOADER_CACHE), read_cached(_index_libraries, _LOADER_CACHE) or {}
     if identity == read_identity(_LOADER_CACHE):

@@ -1,6 +1,7 @@
 """Collects, inside the sandbox, the state of each host path at the moment at which a command names it."""
 
 import os
+import re
 import stat
 from collections.abc import Iterator
 from contextlib import suppress
@@ -13,6 +14,7 @@ from forerun.worker.command.launcher.python_listings import STANDARD_LIBRARY_OR_
 
 MAX_TRACED_PATH_COUNT = 60_000  # Their pins fit a backup. See journal/bugs/pins-incomplete-trace-mixes-versions.md.
 _MAX_LOOKUP_COUNT = 40_000  # The remaining paths are reserved for the files that the command reads or executes.
+LIBRARY_FILENAME = re.compile(r"lib.*\.so(\.\d[\w.+-]*)?")
 
 _KERNEL_DIRECTORIES = ("/proc", "/dev", "/sys")
 _KERNEL_PREFIXES = tuple(f"{path}/" for path in _KERNEL_DIRECTORIES)
@@ -37,6 +39,7 @@ class Trace(NamedTuple):
     # For the absent paths of identities that a call such as lstat has named: a dangling link's target, or "".
     link_targets: dict[str, str]
     entry_types: dict[str, dict[str, int]]  # For each of listings: read_entry_types.
+    library_paths: set[str]  # Those that were opened, also outside the roots, without resolving any link.
 
 
 class PathRecorder:
@@ -45,7 +48,7 @@ class PathRecorder:
     def __init__(self, roots: tuple[str, ...]) -> None:
         self._prefixes = tuple(f"{root}/" for root in roots)
         self._final_directories = {*roots, *_KERNEL_DIRECTORIES}
-        self._trace = Trace({}, {}, set(), set(), set(), set(), set(), True, {}, {})
+        self._trace = Trace({}, {}, set(), set(), set(), set(), set(), True, {}, {}, set())
         self._listing_times: dict[str, int] = {}
         self._python_listings = PythonListings()
 
@@ -67,7 +70,7 @@ class PathRecorder:
 
     def record_path(self, path: str, follows_link: bool, is_read: bool = True) -> None:
         """path is absolute. follows_link tells whether the command seeks the target of a link at path."""
-        trace, path = self._trace, self._resolve_path(path)
+        trace, named_path, path = self._trace, path, self._resolve_path(path)
         if path.startswith(_UNMOUNTABLE_PREFIXES):
             return
         identity = read_identity(path)
@@ -76,6 +79,9 @@ class PathRecorder:
         elif follows_link and len(trace.missing_paths) < MAX_TRACED_PATH_COUNT:
             trace.missing_paths.add(path)
         is_file = identity[:1] == (stat.S_IFREG,)
+        is_library = is_read and is_file and LIBRARY_FILENAME.fullmatch(os.path.basename(named_path))
+        if is_library and len(trace.library_paths) < MAX_TRACED_PATH_COUNT:
+            trace.library_paths.add(named_path)
         limit = MAX_TRACED_PATH_COUNT if is_read and is_file else _MAX_LOOKUP_COUNT
         is_recorded = (f"{path}/" if is_file else path).startswith(self._prefixes) and self._has_room(path, limit)
         if is_recorded and trace.identities.setdefault(path, identity) != identity:
