@@ -16,7 +16,15 @@ from forerun.sink.records import MAX_PIN_SET_SIZE, Assignment, PinSet
 from forerun.store.ordering.table import RecordReader, Table, Transaction
 from forerun.store.tables import format_job_key
 from forerun.tools.installation import encode_page, fit_pages, is_installed, name_page
-from forerun.tools.names import INSTALLATION, PIN_KEY_BYTES, VERSION_BYTES, compute_pin_key, is_generated, is_mount
+from forerun.tools.names import (
+    INSTALLATION,
+    PIN_KEY_BYTES,
+    VERSION_BYTES,
+    compute_pin_key,
+    is_generated,
+    is_mount,
+    resolve_proxy,
+)
 from forerun.tools.sets import count_packed_entries, pack_pins, unpack_pins
 
 MAX_WORKER_PIN_COUNT = 1_000_000  # In a backup. A store executes no other command while it copies them.
@@ -76,7 +84,7 @@ class JobPins:
         if self._get_pin(tool) is not None:
             return
         fingerprints = self.assignment.mount_fingerprints
-        if is_mount(tool):
+        if is_mount(tool := resolve_proxy(tool)):
             self.assignment = replace(self.assignment, mount_fingerprints=fingerprints | {tool: version})
         else:
             key = compute_pin_key(tool, fingerprints)
@@ -84,7 +92,7 @@ class JobPins:
             self._buckets[key[0]][key] = self._added_pins[set_name][key] = version
 
     def _get_pin(self, tool: str) -> bytes | None:
-        if is_mount(tool):
+        if is_mount(tool := resolve_proxy(tool)):
             return self.assignment.mount_fingerprints.get(tool)
         if (key := compute_pin_key(tool, self.assignment.mount_fingerprints))[0] not in self._buckets:
             self._buckets[key[0]] = _read_pins(self._transaction, self._set_ids, key[0])

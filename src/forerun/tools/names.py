@@ -83,6 +83,19 @@ def split_large_file(tool: str) -> tuple[str, bytes]:
     return mount, unquote_to_bytes(suffix)
 
 
+def name_proxy(mount: str, suffix: bytes, target: str) -> str:
+    """A *proxy* has the version and the pin of target: another mount or its large file, which lies at suffix in mount.
+
+    A task requires it under the name of mount. That of a mount sorts before those of its large files.
+    """
+    return f"{name_large_file(mount, suffix)}\0{target}"
+
+
+def resolve_proxy(tool: str) -> str:
+    """Return the target of a proxy, and any other tool as it is."""
+    return tool.split("\0", 2)[2] if tool.startswith(LARGE_FILE) and tool.count("\0") > 1 else tool
+
+
 def get_requirement(tool: str) -> str:
     """Return the name under which a task requires tool. Which large files it will open is unknown."""
     return split_large_file(tool)[0] if tool.startswith(LARGE_FILE) else tool
@@ -90,12 +103,12 @@ def get_requirement(tool: str) -> str:
 
 def describe_tool(tool: str) -> str:
     name, _, suffix = tool.partition("\0")
-    return f"mount {tool}" if is_mount(tool) else name + unquote(suffix)
+    return f"mount {tool}" if is_mount(tool) else name + unquote(suffix.partition("\0")[0])
 
 
 def compute_pin_key(tool: str, mount_fingerprints: dict[str, bytes]) -> bytes:
     """Return the key under which the sink holds the pin of tool, which is no mount."""
-    if not tool.startswith(LARGE_FILE):
+    if not (tool := resolve_proxy(tool)).startswith(LARGE_FILE):
         return sha256(tool.encode()).digest()[:PIN_KEY_BYTES]
     mount, suffix = split_large_file(tool)
     return sha256(mount_fingerprints.get(mount, b"") + mount.encode() + b"\0" + suffix).digest()[:PIN_KEY_BYTES]

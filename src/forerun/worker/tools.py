@@ -60,6 +60,7 @@ class ToolObserver:
         self._resources = ExitStack()
         self._calls = BlockingCalls()
         self._scanners: dict[str, MountScanner] = {}
+        self._mount_roots: dict[str, bytes] = {}  # The real path of each mount at its last answer.
         self._used_mounts = Counter[str]()  # The number of executions.
         self._confirmed_answers = LruCache[int, bool](_MAX_CONFIRMED_ANSWER_COUNT)  # By hash.
         self._queried_programs = LruCache[int, set[str]](_MAX_QUERIED_PROGRAM_COUNT, len)  # By job.
@@ -109,6 +110,7 @@ class ToolObserver:
                 for suffix in suffixes:
                     if digest := await self._hash_large_file(snapshots[path], suffix, False):
                         versions[names.name_large_file(path, suffix)] = digest
+                versions |= await self._read_proxies(path, snapshots[path], suffixes, settings)
                 _check_mount(path, snapshot := await scanner.read_snapshot(), snapshots[path])
                 versions[path] = snapshot.fingerprint
                 stamps.append(snapshot.stamp if snapshot.stamp == snapshots[path].stamp else b"changed")
@@ -170,6 +172,27 @@ class ToolObserver:
             versions[names.INSTALLATION] = record.tools[:VERSION_BYTES]
         return ToolSet(versions, programs)
 
+    async def _read_proxies(
+        self, path: str, snapshot: MountSnapshot, suffixes: list[bytes], settings: JobSettings
+    ) -> dict[str, bytes]:
+        """Return what covers the large files at suffixes in the other tasks' mounts that lie in the mount at path."""
+        versions = {}
+        for mount in set(settings.task_mounts).difference(settings.mounts) if suffixes else ():
+            if not (root := self._mount_roots.get(mount)) or not (root + b"/").startswith(snapshot.root + b"/"):
+                continue
+            prefix = root.removeprefix(snapshot.root)
+            if not (
+                inner_suffixes := [each[len(prefix) :] for each in suffixes if (each + b"/").startswith(prefix + b"/")]
+            ):
+                continue
+            if (inner := await self._get_scanner(mount).read_snapshot()).root != root:
+                continue
+            versions[names.name_proxy(path, prefix, mount)] = inner.fingerprint
+            for suffix in inner.large_files.keys() & inner_suffixes:
+                if digest := await self._hash_large_file(snapshot, prefix + suffix, False):
+                    versions[names.name_proxy(path, prefix + suffix, names.name_large_file(mount, suffix))] = digest
+        return versions
+
     async def _confirm_installation(self, versions: dict[str, bytes]) -> None:
         """Make INSTALLATION, which was read first, ABSENT if it has changed while the other versions were read."""
         if self._confirmed_answers.get(key := hash(frozenset(versions.items()))):
@@ -183,8 +206,10 @@ class ToolObserver:
         return await self._calls.run_call(hash_large_file, snapshot.root + suffix, snapshot.image_id, is_rehash)
 
     async def _read_version(self, tool: str, is_rehash: bool, needs_scan: bool = False) -> bytes:
-        if names.is_mount(tool):
-            return (await self._get_scanner(tool).read_snapshot()).fingerprint
+        if names.is_mount(tool := names.resolve_proxy(tool)):
+            snapshot = await self._get_scanner(tool).read_snapshot()
+            self._mount_roots[tool] = snapshot.root
+            return snapshot.fingerprint
         if tool.startswith(names.LARGE_FILE):
             path, suffix = names.split_large_file(tool)
             snapshot = await self._get_scanner(path).read_snapshot()

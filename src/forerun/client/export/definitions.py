@@ -10,7 +10,7 @@ from forerun.client.export.ledger import ExternalSource, Tools
 from forerun.job.format.graph import PartitionGraph
 from forerun.job.format.spec import CommandSpec, JobSettings, TaskSpec, decode_spec, get_task_settings
 from forerun.sink.records import CommandRecord
-from forerun.tools.names import LARGE_FILE, VERSION_BYTES, get_requirement
+from forerun.tools.names import LARGE_FILE, VERSION_BYTES, get_requirement, resolve_proxy
 from forerun.tools.sets import ToolSet, decode_tool_set
 
 
@@ -57,7 +57,7 @@ def describe_command(
 def _hash_large_files(tool_set: ToolSet) -> dict[str, str]:
     listings = defaultdict[str, bytearray](bytearray)
     for tool, version in tool_set.versions.items():
-        if tool.startswith(LARGE_FILE):
+        if tool.startswith(LARGE_FILE) and resolve_proxy(tool) == tool:
             listings[get_requirement(tool)] += tool.encode() + version
     return {mount: sha256(listing).digest()[:VERSION_BYTES].hex() for mount, listing in listings.items()}
 

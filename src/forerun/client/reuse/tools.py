@@ -13,7 +13,15 @@ from forerun.messages.fingerprints import WorkerFingerprints
 from forerun.sink.records import MAX_PIN_SET_SIZE, CommandRecord
 from forerun.tools.installation import is_installed
 from forerun.tools.modules import add_claims, is_claim, list_references
-from forerun.tools.names import HOST_KINDS, HOST_PROGRAMS, INSTALLATION, compute_pin_key, is_generated, is_mount
+from forerun.tools.names import (
+    HOST_KINDS,
+    HOST_PROGRAMS,
+    INSTALLATION,
+    compute_pin_key,
+    is_generated,
+    is_mount,
+    resolve_proxy,
+)
 from forerun.tools.sets import count_packed_entries, decode_tool_set, unpack_pins
 
 
@@ -63,7 +71,7 @@ def compare_tools(
             return False
         new_pins = {tool: version for tool, version in references.items() if tool not in pins}
         for tool, version in versions.items():
-            if not (is_mount(tool) or is_generated(tool)):  # The new job pins those itself.
+            if not (is_mount(resolve_proxy(tool)) or is_generated(tool)):  # The new job pins those itself.
                 default = None if has_all_pins and not is_claim(tool) else version
                 pin = source_pins.get(compute_pin_key(tool, tools.mount_fingerprints), default)
                 if pins.get(tool, pin) not in (None, version):
