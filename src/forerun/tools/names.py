@@ -24,7 +24,7 @@ SEARCH_DIRECTORY = "modules in "  # The names that Python can import from a dire
 MODULE_NAME = "module "  # The entries of such a directory that have the base name and any suffix.
 LIBRARY_NAME = "location of "  # The path that ld.so.cache gives for a library's name.
 PROGRAM_DIRECTORY = "content of "  # The files in a directory on the PATH of an unconfined command.
-PROGRAM_FILE = "program file "  # Like FILE, for a program or a library of such a command, anywhere on the host.
+PROGRAM_FILE = "program file "  # Like FILE, anywhere on the host: such a command's program, or a gap in a mount.
 HOST_KINDS = (FILE, LINK, DIRECTORY, SEARCH_DIRECTORY, MODULE_NAME, LIBRARY_NAME, PROGRAM_DIRECTORY, PROGRAM_FILE)
 
 INSTALLATION = "installation in /usr and /etc"  # The host's fingerprint, for an execution without a complete trace.

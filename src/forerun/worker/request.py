@@ -69,6 +69,7 @@ class MountLinks(Struct):
     checked_views: set[object] = set()  # The sandboxes that are known to show their targets.
     possible_keys: list[Path] = []  # The real paths of the files that may hold a private key.
     cluster_keys: list[Path] | None = None  # Those that must be masked, once a sandbox has selected them.
+    unlisted_directories: list[str] = []  # Real paths. The fingerprint lacks their files, which commands may use.
 
     def set_cluster_keys(self, paths: list[Path]) -> None:
         self.cluster_keys = paths
@@ -107,6 +108,9 @@ class ExecutionRequest(Struct):
     @property
     def partition_key(self) -> PartitionKey:
         return PartitionKey(self.job_key, self.partition)
+
+    def list_unlisted_directories(self) -> list[str]:
+        return [path for links in self.mount_links.values() for path in links.unlisted_directories]
 
     def set_trace(self, trace: tuple[Any, ...]) -> None:
         self.trace = trace

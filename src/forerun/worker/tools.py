@@ -152,7 +152,9 @@ class ToolObserver:
         if trace := Trace(*request.trace) if request.trace and settings.confined else None:
             key_paths = [path for links in request.mount_links.values() for path in links.cluster_keys or ()]
             masked_paths = [*self._private_paths, *key_paths]
-            reader = TraceReader(trace, list_host_roots(), settings.mounts, masked_paths, started_ns)
+            reader = TraceReader(
+                trace, list_host_roots(), settings.mounts, masked_paths, started_ns, request.list_unlisted_directories()
+            )
             versions, programs = await self._calls.run_call(reader.read_tools)
         if settings.confined:
             versions[names.TRACING] = names.TRACING_VERSION if trace else ABSENT

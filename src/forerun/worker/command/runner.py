@@ -309,7 +309,7 @@ class CommandRunner:
             layers=layers,
             outputs=list(map(astuple, list_output_rules(spec.outputs))),
             inline_bytes=request.inline_bytes,
-            traced_roots=() if image else list_traced_roots(mounts),
+            traced_roots=() if image else list_traced_roots(mounts, request.list_unlisted_directories()),
             shared_paths=staging.shared_paths,
             copied_root=image.root if image and not method.has_overlay else "",
         )

@@ -161,11 +161,17 @@ def list_host_roots() -> tuple[str, ...]:
     return (*PROGRAM_ROOTS, CONFIGURATION_DIRECTORY)
 
 
-def list_traced_roots(mounts: list[Mount]) -> tuple[str, ...]:
-    """Return the host's roots, the other paths at which mounts show parts of them, and GENERATED_ROOTS."""
-    roots = list_host_roots()
-    aliases = (path for kind, source, path in mounts if kind == "read-only" and is_inside(source, *roots))
-    return *roots, *GENERATED_ROOTS, *(path for path in aliases if not is_inside(path, *roots))
+def list_traced_roots(mounts: list[Mount], unlisted_directories: list[str]) -> tuple[str, ...]:
+    """Return the host's roots, GENERATED_ROOTS, and where mounts show parts of those roots or unlisted_directories."""
+    roots, binds = list_host_roots(), [(source, path) for kind, source, path in mounts if kind == "read-only"]
+    paths = [path for source, path in binds if is_inside(source, *roots)]
+    paths += [
+        path + each.removeprefix(source)
+        for source, path in binds
+        for each in unlisted_directories
+        if is_inside(each, source)
+    ]
+    return *roots, *GENERATED_ROOTS, *(path for path in paths if not is_inside(path, *roots))
 
 
 def _list_key_masks(key_paths: list[str], source: str, destination: str) -> list[Mount]:

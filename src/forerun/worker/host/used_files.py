@@ -64,13 +64,20 @@ class TraceReader:
     """Reads the trace of an execution that began at started_ns. Its methods raise ExecutionError and OSError."""
 
     def __init__(
-        self, trace: Trace, roots: Iterable[str], mounts: list[str], private_paths: Iterable[Path], started_ns: int
+        self,
+        trace: Trace,
+        roots: Iterable[str],
+        mounts: list[str],
+        private_paths: Iterable[Path],
+        started_ns: int,
+        unlisted_directories: Iterable[str] = (),
     ) -> None:
         self._trace = trace
         self._roots = (*roots, *GENERATED_ROOTS)
         self._mounts = mounts
         self._private_paths = private_paths
         self._started_ns = started_ns
+        self._unlisted_directories = [each for each in unlisted_directories if not is_inside(each, *self._roots)]
         self._changed_modules: dict[str, set[str]] = {}  # By search directory.
 
     def read_tools(self) -> tuple[dict[str, bytes], dict[str, Program]]:
@@ -91,6 +98,8 @@ class TraceReader:
             tools.update(name_host_tool(FILE, each) for each in (path, _PROCESSOR_VARIANT.sub("", path)))
             if is_inside(real_path, *self._roots) and self._trace.identities[path]:
                 tools.add(name_host_tool(FILE, real_path))
+            if is_inside(real_path, *self._unlisted_directories):
+                tools.add(name_host_tool(PROGRAM_FILE, path))
             if path in self._trace.link_targets:
                 tools.add(name_host_tool(LINK, path))
             directory, name = os.path.split(path)
@@ -102,6 +111,9 @@ class TraceReader:
             name_host_tool(MODULE_NAME, f"{path}/{each}") for path in search_directories for each in module_names
         )
         tools.update(name_host_tool(LIBRARY_NAME, name) for name in self._list_cached_libraries())
+        tools.update(
+            name_host_tool(PROGRAM_FILE, path) for path in filter(self._is_unreadable_in_mount, self._trace.programs)
+        )
         versions = {tool: read_host_version(tool) for tool in tools}
         for path in search_directories:  # As the command saw it, so that another package's installation is no change.
             entries = self._trace.listings.get(path, ())
@@ -157,6 +169,11 @@ class TraceReader:
             for path in self._trace.library_paths
             if identity and is_cached_library(path, identity)
         }
+
+    def _is_unreadable_in_mount(self, path: str) -> bool:
+        """A mount's fingerprint lacks the content of such a file."""
+        is_mounted = is_inside(path, *self._mount_roots) and not is_inside(os.path.realpath(path), *self._roots)
+        return is_mounted and not os.access(path, os.R_OK)
 
     def _is_search_directory(self, path: str) -> bool:
         """Python lists these only to look up modules. Its module `site` does so before the importer."""

@@ -41,7 +41,7 @@ def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
     if kind == names.LINK:
         return _read_link_version(path)
     if kind == names.PROGRAM_FILE:
-        return _read_file_version(path, is_rehash)
+        return _read_program_version(path, is_rehash)
     if kind == names.LIBRARY_NAME:
         return _hash_values(*_read_library_index().get(path, ()))
     if kind == names.MODULE_NAME:
@@ -125,6 +125,15 @@ def _is_hidden(path: str) -> bool:
         return bool(not is_copied and get_denied_access(os.stat(parent)) & os.X_OK) or _is_hidden(parent)
     except (FileNotFoundError, PermissionError):
         return True
+
+
+def _read_program_version(path: str, is_rehash: bool) -> bytes:
+    """Only its mtime distinguishes the versions of a program that this user may execute but not read."""
+    version = _read_file_version(path, is_rehash)
+    with suppress(FileNotFoundError):
+        if os.path.isfile(path) and os.access(path, os.X_OK) and not os.access(path, os.R_OK):
+            return _hash_values(version, int(os.stat(path).st_mtime))
+    return version
 
 
 def _read_file_version(path: str, is_rehash: bool) -> bytes:

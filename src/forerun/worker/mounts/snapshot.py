@@ -98,6 +98,8 @@ def build_snapshot(
                 mtime_ns, saved_names, age_ns = saved.directories.get(path, (None, names, 0))
                 is_kept = mtime_ns == status.st_mtime_ns or saved_names != names  # As after a new __pycache__.
                 scan.directories[path] = status.st_mtime_ns, names, age_ns if is_kept else status.st_mtime_ns
+            if batch.unlisted_directory:
+                links.unlisted_directories.append(os.fsdecode(batch.unlisted_directory))
             if batch.files:
                 hasher.update(add_files(batch, _SavedScan() if is_rehash else saved, scan))
         directories = defaultdict(list)  # By parent. Their order by age is what `ls -td` shows.

@@ -42,6 +42,7 @@ class FileBatch(NamedTuple):
     # Or else the absolute path, the status and the ignored names of the directory. It is no part of a fingerprint,
     # because one that holds only ignored or excluded files may exist on one host alone.
     directory: tuple[bytes, os.stat_result, list[bytes]] | None = None
+    unlisted_directory: bytes = b""  # Or else the absolute path of one that this user may enter but not list.
 
     def encode_writes(self) -> bytes:
         """Return the stat data that a write changes, but neither a new hard link nor a new __pycache__."""
@@ -99,9 +100,11 @@ def walk_mount(
                 continue
             with os.scandir(root + directory) as iterator:
                 entries = {entry.name: entry.is_dir(follow_symlinks=False) for entry in iterator}
-        except (FileNotFoundError, NotADirectoryError, PermissionError):
+        except (FileNotFoundError, NotADirectoryError, PermissionError) as error:
             if not directory:
                 raise
+            if isinstance(error, PermissionError) and os.access(root + directory, os.X_OK):
+                yield FileBatch(root, [], unlisted_directory=root + directory)
             continue
         if CACHE_MARKER.encode() in entries:
             continue
