@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from forerun import host_cache
-from forerun.tools.names import LARGE_FILE, name_large_file
+from forerun.tools.names import LARGE_FILE, get_requirement, name_large_file, resolve_proxy
 from forerun.worker.mounts import content, watcher
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.test_mounts import (
@@ -60,6 +60,29 @@ def test_opened_file_is_hashed_once_per_host_and_reported(worker, peer, root, ha
     assert version != get_seen_files(worker, request)[tool] == read_version(peer, tool)
     rewrite_file(root / "data/read", "v2", "v1")
     assert read_version(worker, tool) == version
+
+
+@pytest.mark.parametrize("is_large_in_inner_mount", [True, False])
+@pytest.mark.parametrize("inner_path", ["data", "data/read", "link"])
+def test_opened_file_is_also_reported_for_the_mounts_of_other_tasks(
+    worker, root, monkeypatch, inner_path, is_large_in_inner_mount
+):
+    write_file(root / "other/file", "x" * 20)
+    monkeypatch.setattr(content, "DATA_BUDGET_BYTES", 0 if is_large_in_inner_mount else 40)
+    (root / "data/read").chmod(0o644)
+    inner_mount, other_mount = str(root / inner_path), str(root / "other")
+    request = create_mounting_command(inner_mount, f"cat {inner_mount}{'/read' * (inner_path == 'data')} > out")
+    inner_versions = get_seen_versions(worker, replace(request, submitted_at=time.time() + 3600))
+    expected = {tool: version for tool, version in inner_versions.items() if get_requirement(tool) == inner_mount}
+    assert len(expected) == 1 + is_large_in_inner_mount
+    for mount in inner_mount, other_mount:
+        read_version(worker, mount)
+    request = create_mounting_command(root, f"cat {root}/data/read > out")
+    settings = replace(request.settings, task_mounts=[str(root), inner_mount, other_mount])
+    versions = get_seen_files(worker, replace(request, settings=settings, submitted_at=time.time() + 3600))
+    assert {resolve_proxy(tool): each for tool, each in versions.items() if resolve_proxy(tool) != tool} == expected
+    assert {get_requirement(tool) for tool in versions} == {str(root)}
+    assert {tool: read_version(worker, tool) for tool in versions} == versions
 
 
 def test_every_file_is_hashed_without_watches(worker, root, hashed_names, monkeypatch):

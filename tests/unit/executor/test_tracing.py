@@ -1,5 +1,6 @@
 """A worker reports the host files that a command used, whatever its script names."""
 
+import os
 import shlex
 import shutil
 import struct
@@ -123,13 +124,60 @@ def test_new_cache_of_the_loader_replaces_the_result_only_if_it_moves_a_used_lib
 
     install_library("b/libm.so.6")
     identities = {path: read_identity(path) for path in (cache, f"{tmp_path}/b/libm.so.6")}
-    reader = used_files.TraceReader(Trace(identities, {}, *[set()] * 5, True, {}, {}), [str(tmp_path)], [], [], 0)
+    reader = used_files.TraceReader(
+        Trace(identities, {}, *[set()] * 5, True, {}, {}, set()), [str(tmp_path)], [], [], 0
+    )
     tools = reader.read_tools()
     install_library("a/libc.so.6")
     assert reader.read_tools() == tools
     install_library("a/libm.so.6")
     with pytest.raises(ExecutionError, match=r"location of libm\.so\.6 changed"):
         reader.read_tools()
+
+
+@pytest.mark.parametrize("opened_directory", ["current", "private"])
+def test_location_of_a_mounted_library_is_reported_if_the_cache_gives_it(
+    worker, tmp_path, monkeypatch, opened_directory
+):
+    for name in "1", "private":
+        (directory := tmp_path / "opt" / name).mkdir(parents=True)
+        shutil.copy("/lib/x86_64-linux-gnu/libm.so.6", directory)
+    (link := directory.parent / "current").symlink_to("1")
+    read_index = host_versions._read_library_index
+    monkeypatch.setattr(
+        host_versions, "_read_library_index", lambda: read_index() | {"libm.so.6": [bytes(link / "libm.so.6")]}
+    )
+    monkeypatch.setattr(host_versions, "has_library_moved", lambda *_: False)
+    monkeypatch.setattr(used_files, "has_library_moved", lambda *_: False)
+    versions = read_tools(worker, f"cat {link.parent / opened_directory}/libm.so.6", mounts=[str(link.parent)]).versions
+    assert (f"{LIBRARY_NAME}libm.so.6" in versions) == (opened_directory == "current")
+
+
+def test_used_file_in_a_mounted_directory_that_the_worker_cannot_list_is_reported(worker, tmp_path, monkeypatch):
+    def scan_directory(path, scandir=os.scandir):
+        if path == bytes(panel.parent):
+            raise PermissionError
+        return scandir(path)
+
+    write_file(panel := tmp_path / "lab/panels/genes", "v1")
+    monkeypatch.setattr(os, "scandir", scan_directory)
+    before = read_tools(worker, f"cat {panel}", mounts=[str(tmp_path / "lab")])
+    panel.write_text("v2")
+    after = read_tools(worker, f"cat {panel}", mounts=[str(tmp_path / "lab")])
+    assert list_conflicts(before, after) == [tool := f"{PROGRAM_FILE}{panel}"]
+    assert read_version(worker, tool) == after.versions[tool]
+
+
+def test_mounted_program_that_the_worker_cannot_read_is_reported_with_its_mtime(worker, tmp_path, monkeypatch):
+    def check_access(path, mode, access=os.access, **options):
+        return (path, mode) != (str(program), os.R_OK) and access(path, mode, **options)
+
+    install_program(program := tmp_path / "lab/caller", "#!/bin/sh")
+    monkeypatch.setattr(os, "access", check_access)
+    before = read_tools(worker, str(program), mounts=[str(program.parent)])
+    os.utime(program, (0, 0))
+    after = read_tools(worker, str(program), mounts=[str(program.parent)])
+    assert list_conflicts(before, after) == [f"{PROGRAM_FILE}{program}"]
 
 
 def test_library_name_with_letters_in_its_version_is_reported(worker):
@@ -269,7 +317,7 @@ def test_entry_that_a_mount_ignores_is_not_pinned_as_an_installed_file(worker, s
 
 def test_listing_of_the_configuration_is_changed_only_by_its_visible_names(worker):
     def read_trace(names):  # It starts before the last change of /etc.
-        trace = Trace({}, {"/etc": names}, *[set()] * 5, True, {}, {})
+        trace = Trace({}, {"/etc": names}, *[set()] * 5, True, {}, {}, set())
         return used_files.TraceReader(trace, ["/etc"], [], [], started_ns=0).read_tools()[0]
 
     names = set(worker.read_stdout("ls -A /etc").split())

@@ -10,7 +10,7 @@ from forerun.store import commands, tool_pins
 from forerun.store.tables import format_job_key
 from forerun.tools.installation import decode_page, name_page
 from forerun.tools.modules import encode_module_names
-from forerun.tools.names import ABSENT, INSTALLATION, compute_pin_key, name_large_file, name_pin
+from forerun.tools.names import ABSENT, INSTALLATION, compute_pin_key, name_large_file, name_pin, name_proxy
 from tests.unit.store.job_records import JobRecords
 
 FILE, TOOL, OTHER = name_large_file("/mount", b"/\xff"), "program /usr/bin/tool", "program /usr/bin/other"
@@ -43,6 +43,16 @@ def test_group_is_pinned_as_a_whole_and_only_if_it_contradicts_no_pin():
     assert pin_tools(records, job, {OTHER: None}, {TOOL: V1, OTHER: V1}, {OTHER: V2}) == {TOOL: V1, OTHER: V1}
     delete_job(records, job)
     assert list_pin_records(records) == []
+
+
+@pytest.mark.parametrize("is_proxy_first", [True, False])
+def test_proxy_shares_the_pin_of_its_target(is_proxy_first):
+    job = (records := JobRecords()).create_job("first")
+    targets = {"/mount": PINS["/mount"], FILE: V1}
+    proxies = {name_proxy("/outer", b"/inner", tool): version for tool, version in targets.items()}
+    first, second = (proxies, targets) if is_proxy_first else (targets, proxies)
+    pin_tools(records, job, first, dict.fromkeys(second, V2))
+    assert pin_tools(records, job, dict.fromkeys(targets | proxies)) == targets | proxies
 
 
 def test_pins_outlast_a_retry_unless_it_accepts_changed_mounts():
