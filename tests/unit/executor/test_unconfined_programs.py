@@ -79,10 +79,16 @@ def test_unobserved_process_is_compared_with_the_programs_of_other_steps(request
     check_program_conflicts(worker, tmp_path, f"{TRACER} {tmp_path}/tool")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing observes that process")
 def test_program_of_a_detached_process_is_reported_without_a_filter(request, restrict_launcher, tmp_path):
     restrict_launcher(allows_filter=False)
     check_program_conflicts(request.getfixturevalue("worker"), tmp_path, f"{TRACER} {tmp_path}/tool")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing observes that process")
+def test_program_of_a_child_of_a_detached_process_is_reported_without_a_filter(request, restrict_launcher, tmp_path):
+    restrict_launcher(allows_filter=False)
+    command = f"{TRACER} perl -e 'fork or exec q({tmp_path}/tool); wait'"
+    check_program_conflicts(request.getfixturevalue("worker"), tmp_path, command)
 
 
 @pytest.mark.parametrize(
@@ -196,11 +202,27 @@ def test_lookup_through_a_second_path_of_a_fuse_mount_does_not_block_its_server(
     assert filtering_worker.read_stdout(UNSERVED_FUSE_MOUNT % statement, confined=False) == "finished"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="paths are looked up only after the command")
 def test_deletion_of_a_program_after_a_fuse_mount_replaces_the_result(harness, filtering_worker, tmp_path):
     install_program(path := tmp_path / "tool", "#!/bin/sh")
     request = create_command(f"(: < /dev/fuse) || true; {path} > out; {WAIT_FOR_TEST}", confined=False)
     assert run_during_change(harness, filtering_worker, request, path.unlink).exception()
+
+
+@pytest.mark.parametrize("command", ["{0}/link", "sh {0}/link", "{0}/script"])
+def test_change_of_a_program_after_a_fuse_mount_replaces_the_result(harness, filtering_worker, tmp_path, command):
+    install_program(path := tmp_path / "tool", "#!/bin/sh")
+    install_program(tmp_path / "script", f"#!{path}")
+    (tmp_path / "link").symlink_to("tool")
+    script = f"(: < /dev/fuse) || true; {command.format(tmp_path)} > out; {WAIT_FOR_TEST}"
+    request = create_command(script, confined=False)
+    error = run_during_change(harness, filtering_worker, request, lambda: path.write_text("#!/bin/bash")).exception()
+    assert "the program file" in str(error)
+
+
+def test_own_programs_after_a_fuse_mount_are_no_tools(filtering_worker, tmp_path):
+    script = "cp /bin/true x; ./x; cp /bin/false x; ! ./x; mv x y; ! ./y; rm y; [ -e mkdir ] || mkdir mkdir"
+    command = f"(: < /dev/fuse) || true; (cd {tmp_path}; {script})"
+    assert read_tools(filtering_worker, command, confined=False).versions.keys() == {INSTALLATION}
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a signal ends the wait for a seccomp notification")

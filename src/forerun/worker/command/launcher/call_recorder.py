@@ -3,16 +3,19 @@
 import ctypes
 import os
 import re
-from collections.abc import Callable
+import struct
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
+from forerun.worker.command.launcher.earlier_mounts import EarlierMounts
 from forerun.worker.command.launcher.path_recorder import PathRecorder, Trace
 from forerun.worker.command.launcher.program_recorder import ProgramRecorder, ProgramTrace
 from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.launcher.remapped_paths import RemappedPaths, list_unconfined_paths
 
 _AT_SYMLINK_NOFOLLOW = 0x100
+_AT_EXECFN = 31  # The entry of the auxiliary vector that points to the path that execve got.
 _PROCESS_LINK = re.compile(r"/(?:dev(?=/fd/)|proc/(?:self|thread-self|(\d+)))/(cwd|root|fd/\d+)/+([^/].*)", re.DOTALL)
 _RBX, _RCX = 5, 11
 _I386_ARGUMENTS = {linux.RDI: _RBX, linux.RSI: _RCX, linux.R10: linux.RSI}
@@ -34,6 +37,8 @@ class CallRecorder:
         self._last_paths: dict[int, str] = {}  # By thread.
         self._scanned_directories: dict[int, set[str]] = {}  # By thread, those that it has listed and not left since.
         self._deferred_calls: set[tuple[Callable[..., None], tuple[object, ...]]] = set()
+        # By thread: the auxiliary vector and the path of its program, and the mapped files that are recorded.
+        self._debugged_threads: dict[int, tuple[tuple[bytes, str], set[str]]] = {}
 
     def build_trace(self) -> Trace | ProgramTrace:
         for method, arguments in self._deferred_calls:
@@ -68,18 +73,37 @@ class CallRecorder:
                 if self._recorder.is_plugin_directory(os.path.normpath(path)):
                     self._scanned_directories.setdefault(pid, set()).add(os.path.normpath(path))
 
-    def defer_call(self, pid: int, registers: list[int]) -> None:
-        """Like record_call for an unconfined command, but its path is not looked up before build_trace."""
+    def defer_call(self, pid: int, registers: list[int], mounts: EarlierMounts) -> None:
+        """Like record_call for an unconfined command, but before build_trace its path is looked up only in mounts."""
         recorder, number = self._program_recorder, registers[linux.ORIG_RAX] if linux.is_native_call(registers) else -1
         if number in NAMING_CALLS:
             self._deferred_calls.add((recorder.record_new_name, (_read_new_name(pid, registers),)))
         elif number in seccomp.PATH_CALLS:
             fd = registers[linux.RDI] if seccomp.PATH_CALLS[number][0] else None
             path = linux.read_absolute_path(pid, fd, registers[linux.RDI if fd is None else linux.RSI])
-            if number in seccomp.EXECUTING_CALLS:
+            is_executed, flags = number in seccomp.EXECUTING_CALLS, _read_open_flags(pid, registers)
+            if is_executed:
                 self._deferred_calls.add((recorder.record_program, (path,)))
             else:
-                self._deferred_calls.add((recorder.record_lookup, (path, _read_open_flags(pid, registers))))
+                self._deferred_calls.add((recorder.record_lookup, (path, flags)))
+            if path and (flags or 0) & os.O_ACCMODE == os.O_RDONLY:
+                recorder.record_state(path, mounts, flags is not None, is_executed)
+
+    def record_debugged_thread(self, pid: int) -> None:
+        """Record the program and the libraries of a thread that is stopped by a tracer of its unconfined command."""
+        with open(f"/proc/{pid}/auxv", "rb") as file:
+            vector = file.read()
+        entries = (struct.unpack_from("2Q", vector, offset) for offset in range(0, len(vector) - 15, 16))
+        if not ((address := dict(entries).get(_AT_EXECFN)) and (program := linux.read_path(pid, address))):
+            return  # It has exited, or runs a 32-bit program.
+        if self._debugged_threads.get(pid, (None,))[0] != (execution := (vector, program)):
+            self._debugged_threads[pid] = execution, set()
+            for path in self._list_host_paths(pid, f"/proc/{pid}/cwd", program):
+                self._program_recorder.record_program(path)
+        recorded_paths = self._debugged_threads[pid][1]
+        for path in set(self._list_mapped_paths(pid)) - recorded_paths:
+            self._program_recorder.record_lookup(path, os.O_RDONLY)
+            recorded_paths.add(path)
 
     def _record_path_call(self, pid: int, fd: int, registers: list[int]) -> None:
         has_directory, flags_register, follows_link = seccomp.PATH_CALLS[number := registers[linux.ORIG_RAX]]
@@ -120,14 +144,17 @@ class CallRecorder:
 
     def record_mappings(self, pid: int) -> None:
         """The kernel has opened the program's loader without a system call."""
+        for path in self._list_mapped_paths(pid):
+            if self._is_confined:
+                self._recorder.record_path(path, follows_link=False)
+            else:
+                self._program_recorder.record_program(path)
+
+    def _list_mapped_paths(self, pid: int) -> Iterator[str]:
         lines = linux.read_process_file(pid, "maps").split("\n")
         root = os.readlink(f"/proc/{pid}/root").rstrip("/") if self._is_remapped else ""
         for name in {line.partition(" /")[2] for line in lines} - {""}:
-            for path in self._list_host_paths(pid, f"/proc/{pid}/root", f"/{name}".removeprefix(root)):
-                if self._is_confined:
-                    self._recorder.record_path(path, follows_link=False)
-                else:
-                    self._program_recorder.record_program(path)
+            yield from self._list_host_paths(pid, f"/proc/{pid}/root", f"/{name}".removeprefix(root))
 
 
 def convert_i386_call(registers: list[int]) -> list[int]:

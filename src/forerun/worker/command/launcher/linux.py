@@ -56,6 +56,7 @@ _MAX_PATH_BYTES = 4096
 _SYS_PIDFD_OPEN, _SYS_OPENAT2, _SYS_PIDFD_GETFD = 434, 437, 438
 _OPEN_WITHOUT_LINKS = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 4)  # A struct open_how with RESOLVE_NO_SYMLINKS.
 _OPEN_IN_ROOT = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 0x10)
+_OPEN_IN_MOUNT = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC | os.O_NOFOLLOW, 0, 1)  # With RESOLVE_NO_XDEV.
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -205,6 +206,11 @@ def has_link(path: str) -> bool:
 def open_in_root(root_fd: int, path: str) -> int:
     """Return an O_PATH descriptor of what a process with the root directory root_fd finds at path."""
     return _call_libc("syscall", _SYS_OPENAT2, root_fd, path, _OPEN_IN_ROOT, len(_OPEN_IN_ROOT))
+
+
+def open_in_mount(directory_fd: int, name: str) -> int:
+    """Return an O_PATH descriptor of an entry of a directory, even of a link. A mount point raises EXDEV."""
+    return _call_libc("syscall", _SYS_OPENAT2, directory_fd, name, _OPEN_IN_MOUNT, len(_OPEN_IN_MOUNT))
 
 
 def call_ptrace(request: int, pid: int, address: int, data: int) -> None:

@@ -21,7 +21,7 @@ _KERNEL_PREFIXES = tuple(f"{path}/" for path in _KERNEL_DIRECTORIES)
 _UNMOUNTABLE_PREFIXES = (*_KERNEL_PREFIXES, "/forerun/")
 _PRIVATE_PREFIXES = tuple(f"/{name}/" for name in TEMPORARY_DIRECTORIES)
 MAX_LINK_COUNT = 40  # These three as in Linux.
-_MAX_INTERPRETER_DEPTH = 5
+MAX_INTERPRETER_DEPTH = 5
 _MAX_SHEBANG_BYTES = 256
 
 
@@ -168,9 +168,9 @@ def is_kernel_path(path: str) -> bool:
 
 def list_executed_files(path: str) -> Iterator[str]:
     """Yield path and its chain of `#!` interpreters. The last one may be missing or not executable."""
-    for _ in range(_MAX_INTERPRETER_DEPTH):
+    for _ in range(MAX_INTERPRETER_DEPTH):
         yield path
-        if not (_is_executable(path) and (path := _read_interpreter(path)).startswith("/")):
+        if not (_is_executable(path) and (path := read_interpreter(path)).startswith("/")):
             return
 
 
@@ -210,7 +210,7 @@ def normalize_path(path: str) -> str:
     return "/" + "/".join(name for name in path.split("/") if name not in ("", "."))
 
 
-def _read_interpreter(path: str) -> str:
+def read_interpreter(path: str) -> str:
     with suppress(OSError), open(path, "rb", buffering=0) as file:
         line = file.read(_MAX_SHEBANG_BYTES).partition(b"\n")[0].partition(b"\0")[0]
         if line.startswith(b"#!") and (words := line[2:].split()):

@@ -6,11 +6,14 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from forerun.tools.generated import is_generated_path
+from forerun.worker.command.launcher.earlier_mounts import EarlierMounts
 from forerun.worker.command.launcher.path_recorder import (
+    MAX_INTERPRETER_DEPTH,
     is_kernel_path,
     list_executed_files,
     normalize_path,
     read_identity,
+    read_interpreter,
 )
 
 _PROGRAM_SIGNATURES = (b"\x7fELF", b"#!")
@@ -60,6 +63,22 @@ class ProgramRecorder:
         for each in filter(os.path.isfile, list_executed_files(path)):
             self._record_file(normalize_path(each))
 
+    def record_state(self, path: str, mounts: EarlierMounts, is_opened: bool, is_executed: bool) -> None:
+        """Record the present state of path, whose lookup is deferred, unless it leaves mounts. Raises OSError."""
+        for _ in range(MAX_INTERPRETER_DEPTH):
+            try:
+                with mounts.open_path(path := normalize_path(path)) as (real_path, link):
+                    if not ((is_opened or is_executed) and os.path.isfile(link)):
+                        return
+                    if is_executed or path in self._identities or is_generated_path(path) or _starts_as_program(link):
+                        for each in (path, real_path):
+                            self._record_identity(each, read_identity(link))
+                    if not (is_executed and os.access(link, os.X_OK) and (path := read_interpreter(link))[:1] == "/"):
+                        return
+            except FileNotFoundError:
+                self._missing_paths.add(path)
+                return
+
     def record_new_name(self, path: str) -> None:
         """Call this before the command renames or links a file or a directory to path."""
         if path and not os.path.isdir(path):  # Otherwise the call fails, as the first one of `mv FILE DIRECTORY` does.
@@ -72,8 +91,11 @@ class ProgramRecorder:
     def _record_file(self, path: str) -> None:
         if not is_kernel_path(path):
             for each in (path, os.path.realpath(path)):
-                if self._identities.setdefault(each, identity := read_identity(each))[:-1] != identity[:-1]:
-                    self._identities[each] = _CHANGED_IDENTITY
+                self._record_identity(each, read_identity(each))
+
+    def _record_identity(self, path: str, identity: tuple[int, ...]) -> None:
+        if self._identities.setdefault(path, identity)[:-1] != identity[:-1]:
+            self._identities[path] = _CHANGED_IDENTITY
 
 
 def grants_privileges(path: str) -> bool:
@@ -96,6 +118,10 @@ def _is_missing_or_program(path: str) -> bool:
 def _has_program_signature(path: str) -> bool:
     if is_kernel_path(path) or not os.path.isfile(path) or is_kernel_path(os.path.realpath(path)):
         return False
+    return _starts_as_program(path)
+
+
+def _starts_as_program(path: str) -> bool:
     with suppress(OSError), open(path, "rb", buffering=0) as file:
         return file.read(max(map(len, _PROGRAM_SIGNATURES))).startswith(_PROGRAM_SIGNATURES)
     return False

@@ -63,16 +63,16 @@ def list_unconfined_paths(pid: int, start_directory: str, path: str) -> set[str]
     if paths := {each for each in (root + path, real_path) if _read_inode(each) == inode}:
         return paths
     real_path = real_path.removeprefix(root)
-    sources = {device: _move_path(real_path, point, source) for device, source, point in _read_mounts(pid, real_path)}
+    sources = {device: _move_path(real_path, point, source) for device, source, point in read_mounts(pid, real_path)}
     candidates = (
         _move_path(sources[device], source, point)
-        for device, source, point in _read_mounts(os.getpid())
+        for device, source, point in read_mounts(os.getpid())
         if device in sources
     )
     return {each for each in candidates if _read_inode(each) == inode}
 
 
-def _read_mounts(pid: int, path: str | None = None) -> Iterator[tuple[str, str, str]]:
+def read_mounts(pid: int, path: str | None = None) -> Iterator[tuple[str, str, str]]:
     """Yield the device, the source in its filesystem and the mount point of each mount, or of those that hold path."""
     for line in linux.read_process_file(pid, "mountinfo").split("\n")[:-1]:
         fields = (_MOUNTINFO_ESCAPE.sub(lambda match: chr(int(match[1], 8)), each) for each in line.split(" ")[2:5])

@@ -16,6 +16,7 @@ from forerun.worker.command.launcher.call_conventions import postpone_call
 from forerun.worker.command.launcher.call_recorder import NAMING_CALLS, convert_i386_call
 from forerun.worker.command.launcher.detached_calls import DetachedCalls, can_filter_calls
 from forerun.worker.command.launcher.disk_space import SPACE_ERRORS, DiskMonitor
+from forerun.worker.command.launcher.earlier_mounts import EarlierMounts
 from forerun.worker.command.launcher.interruptions import PTRACE_INTERRUPT
 from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
 from forerun.worker.command.launcher.path_recorder import Trace
@@ -56,6 +57,7 @@ class UnconfinedTracer(Tracer):
         self._undetachable_threads: set[int] = set()
         self._has_detached = False
         self._is_abandoned = False  # A lookup of the tracer would deadlock in a FUSE filesystem that a tracee serves.
+        self._earlier_mounts: EarlierMounts | None = None  # Those at the moment of abandonment.
         # By thread to detach at its next stop: the thread that stays stopped until then.
         self._detaching_threads: dict[int, int] = {}
 
@@ -156,6 +158,10 @@ class UnconfinedTracer(Tracer):
             self._detach_threads([pid], pid)
         elif number == seccomp.PTRACE and call[RDI] in (_ATTACH, _SEIZE):
             self._detach_threads(_find_thread(pid, call[RSI] & 0xFFFF_FFFF), pid)
+        elif number == seccomp.PTRACE and call[RDI] in (_CONTINUE, _SYSCALL, _DETACH) and not self._has_filter:
+            with suppress(OSError):  # No call of that thread is reported, but its tracer's stops show its programs.
+                for thread_id in _find_thread(pid, call[RSI] & 0xFFFF_FFFF):
+                    self._recorder.record_debugged_thread(thread_id)
         elif number == seccomp.CLONE and call[RDI] & seccomp.CLONE_UNTRACED:  # The child will attach to these threads.
             self._detach_threads(list(map(int, os.listdir(f"/proc/{pid}/task"))), pid)
         elif number in seccomp.SIGNALLING_CALLS:
@@ -168,8 +174,8 @@ class UnconfinedTracer(Tracer):
                 self._detach_threads([pid], pid)
 
     def _record_detached_call(self, pid: int, registers: list[int]) -> None:
-        if self._is_abandoned:
-            self._recorder.defer_call(pid, registers)
+        if self._earlier_mounts:
+            self._recorder.defer_call(pid, registers, self._earlier_mounts)
         else:
             self._record_call(pid, registers)
 
@@ -183,7 +189,8 @@ class UnconfinedTracer(Tracer):
         path, is_execution = "", (number := call[ORIG_RAX]) in seccomp.EXECUTING_CALLS
         if is_execution or number in seccomp.OPEN_FLAGS_REGISTERS:
             fd, address = (call[RDI], call[RSI]) if seccomp.PATH_CALLS[number][0] else (None, call[RDI])
-            self._is_abandoned = bool(_FUSE_PATH.search(path := linux.read_absolute_path(pid, fd, address)))
+            if _FUSE_PATH.search(path := linux.read_absolute_path(pid, fd, address)):
+                self._is_abandoned, self._earlier_mounts = True, EarlierMounts()
         if is_execution and self._forbids_privileges:
             self._needs_privileges |= grants_privileges(f"/proc/{pid}/root{path}")
         if number in _RECORDED_CALLS:
