@@ -13,6 +13,7 @@ from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.sources import SourceJob
 from forerun.client.reuse.tools import ClusterTools
 from forerun.job.compile.compiler import compile_tasks
+from forerun.job.compile.external_files import MAX_INLINE_ENTRY_COUNT
 from forerun.job.format.reuse import REUSE_PLAN_FORMAT
 from forerun.job.format.spec import SANDBOX_VERSION
 from forerun.outputs import FileSet
@@ -124,6 +125,16 @@ def test_only_the_order_of_modification_times_matters(find_reasons, tmp_path, in
     assert find_reasons(both={"files": files}) == {}
     os.utime(tmp_path / "copy", (0, 0))
     assert find_reasons(both={"files": files | {"s": "reads"}}) == {"file_order": {"call"}}
+
+
+@pytest.mark.parametrize("entry_count", [MAX_INLINE_ENTRY_COUNT, MAX_INLINE_ENTRY_COUNT + 1])
+def test_name_of_an_external_directory_matters(find_reasons, tmp_path, entry_count):
+    (tmp_path / "tiles").mkdir()
+    for index in range(entry_count):
+        (tmp_path / "tiles" / str(index)).touch()
+    both = {"files": {"samples/P002": "tiles"}}
+    assert find_reasons({"timeout_s": 5}, both=both) == {}
+    assert find_reasons({"files": {"samples/P020": "tiles"}}, both=both) == {"files": {"call"}}
 
 
 def test_order_of_the_inputs_by_level_matters(find_reasons):

@@ -23,7 +23,7 @@ FIELD_REASONS = {
     "command": Reason.COMMAND,
     "files": Reason.FILES,
     "directory_contents": Reason.FILES,
-    "directories": Reason.NONE,  # Their manifests hold times, of which only the order counts.
+    "directories": Reason.NONE,  # Their manifests hold times. _compare_definitions compares their names.
     "mtimes_ns": Reason.NONE,
     "mtime_order": Reason.FILE_ORDER,
     "declared_files": Reason.NONE,  # The paths as submitted.
@@ -129,6 +129,8 @@ def _select_reordered_inputs(job: JobGraph, tasks: Array, earlier: JobGraph, cou
 def _compare_definitions(job: JobGraph, spec: TaskSpec, earlier: JobGraph, earlier_spec: TaskSpec) -> Reason:
     reason = _compare_fields(spec, earlier_spec)
     if isinstance(spec, CommandSpec) and isinstance(earlier_spec, CommandSpec):
+        if [each.name for each in spec.directories] != [each.name for each in earlier_spec.directories]:
+            reason = min(reason, Reason.FILES)
         settings = get_task_settings(job.settings, spec), get_task_settings(earlier.settings, earlier_spec)
         if ne(*map(_identify_image, settings)):
             reason = min(reason, Reason.IMAGE)
