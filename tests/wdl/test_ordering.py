@@ -222,7 +222,6 @@ REPORT = "call library.t { tag = ids[i], %s }"
         pytest.param(
             "scatter (row in transpose(flatten(chunk([ids, prefix('', @.f)], 1)))) { call library.t { tag = row[0] } }",
             id="transposed_chunks",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="chunk drops has_literal_items."),
         ),
         """Array[Array[String]] columns = [ids, prefix("", @.f)] Array[Array[String]] rows = transpose(columns)
         scatter (i in range(3)) { call library.t { tag = rows[i][0] } }""",
@@ -235,6 +234,44 @@ REPORT = "call library.t { tag = ids[i], %s }"
 )
 def test_failed_sample_blocks_only_its_own_report(write_workflow, body):
     assert simulate_jobs(write_workflow(ALIGN + body.replace("@", "align")))[-1] == {"a", "c"}
+
+
+@pytest.mark.parametrize(
+    ("declarations", "columns"),
+    [
+        ("", "chunk(flatten(columns), 3)"),
+        ("", "chunk(columns, 2)[0]"),
+        ("", "unzip(zip(columns, [1, 2])).left"),
+        ("", 'values(as_map(zip(["id", "path"], columns)))'),
+        ("", "collect_by_key(zip([1, 1], columns))[1]"),
+        ("", "transpose(transpose([columns]))[0]"),
+        ("scatter (k in range(2)) { Array[String] copy = columns[k] }", "copy"),
+        ("scatter (k in range(2)) { scatter (i in range(3)) { String cell = columns[k][i] } }", "cell"),
+    ],
+)
+def test_transposed_row_depends_on_each_cell_of_its_sample(write_workflow, declarations, columns):
+    body = f"""{ALIGN} Array[Array[String]] columns = [ids, prefix("", align.f)] {declarations}
+      scatter (row in transpose({columns})) {{ call library.t {{ tag = row[0] }} }}"""
+
+    assert simulate_jobs(write_workflow(body))[-1] == {"a", "c"}
+
+
+@pytest.mark.parametrize(
+    ("declarations", "rows"),
+    [
+        ("", "shard.f"),
+        ("", "flatten([shard.f, shard.f])"),
+        ("", "copy"),
+        ("scatter (i in range(3)) { Array[File] row = [shard.f[i][0], shard.f[i][1]] }", "row"),
+        ("scatter (files in shard.f) { Array[File] row = files }", "row"),
+    ],
+)
+def test_transposed_samples_stay_independent(write_workflow, declarations, rows):
+    body = f"""scatter (tag in ["inner", "fails", "inner"]) {{
+        scatter (j in range(2)) {{ call library.t as shard {{ tag }} }} scatter (f in shard.f) {{ File copy = f }} }}
+      {declarations} scatter (i in range(3)) {{ call library.t {{ tag = ids[i], file = transpose({rows})[0][i] }} }}"""
+
+    assert simulate_jobs(write_workflow(body))[-1] == {"a", "c"}
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ The one exception keeps samples independent. An item of a gathered array does no
 iterations, also after a function has rearranged the array.
 """
 
+import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cache
 from typing import Any, NamedTuple
@@ -33,7 +34,7 @@ class Dependencies(NamedTuple):
     common: Prerequisites = SATISFIED  # Those of total on which every item or member depends.
     get_part: PartGetter | None = None  # Returns the others of one part. May raise PendingError.
     get_partial_item: PartGetter | None = None  # Likewise, by an index among the partial items or by a _MapKey.
-    has_literal_items: bool = False  # The items are the operands of an array literal, and not samples.
+    scatter_depth: float = math.inf  # The least depth of a scatter to whose separate iterations its parts belong.
 
     def select_item(self, collection: PartialValue, key: object) -> "Dependencies":
         """Return those of one item of collection, which is the value. key selects among its partial items, if any."""
@@ -69,19 +70,22 @@ def merge_dependencies(operands: Sequence[Dependencies]) -> Dependencies:
         merge_prerequisites(each.common for each in operands),
         getters[0] if len(getters) == 1 else lambda key: merge_dependencies([get_part(key) for get_part in getters]),
         lambda key: merge_dependencies([each.select_partial_item(key) for each in separable]),
-        any(each.has_literal_items for each in separable),
+        min(each.scatter_depth for each in separable),
     )
 
 
-def gather_dependencies(items: Sequence[Dependencies], are_samples: bool = False) -> Dependencies:
-    total = merge_prerequisites((each.total for each in items), are_samples)
-    return Dependencies(total, SATISFIED, lambda index: items[index] if index in range(len(items)) else Dependencies())
+def gather_dependencies(items: Sequence[Dependencies], scatter_depth: float, are_samples: bool = False) -> Dependencies:
+    return Dependencies(
+        merge_prerequisites((each.total for each in items), are_samples),
+        get_part=lambda index: items[index] if index in range(len(items)) else Dependencies(),
+        scatter_depth=min([scatter_depth, *(each.scatter_depth for each in items)]),
+    )
 
 
-def gather_partial_dependencies(items: Mapping[int, Dependencies]) -> Dependencies:
+def gather_partial_dependencies(items: Mapping[int, Dependencies], scatter_depth: float) -> Dependencies:
     """items are those of the expanded iterations of a scatter over partial items, by index."""
     blocked = create_dependencies(BLOCKED)
-    return Dependencies(BLOCKED, SATISFIED, lambda index: blocked, lambda index: items.get(index, blocked))
+    return Dependencies(BLOCKED, SATISFIED, lambda index: blocked, lambda index: items.get(index, blocked), scatter_depth)
 
 
 def find_dependencies(
@@ -99,7 +103,7 @@ def find_dependencies(
         case Expr.Get(member=member):
             return merged.select_part(member) if member else merged
         case Expr.Array():
-            return _combine_parts(dict(enumerate(operands)))._replace(has_literal_items=True)
+            return _combine_parts(dict(enumerate(operands)))
         case Expr.Pair():
             return _combine_pair(*operands)
         case Expr.Struct(members=members):
@@ -124,8 +128,7 @@ def find_dependencies(
             evaluate_argument = cache(lambda index: evaluate(children[index]))
             if get_part := _rearrange_parts(name, operands, evaluate_argument):
                 get_partial_item = _rearrange_partial_items(name, operands[0], evaluate_argument)
-                has_literal_items = _keeps_literal_items(name, operands[0], evaluate_argument)
-                return Dependencies(merged.total, merged.common, get_part, get_partial_item, has_literal_items)
+                return merged._replace(get_part=get_part, get_partial_item=get_partial_item)
     return create_dependencies(merged.total)
 
 
@@ -161,16 +164,6 @@ def _combine_pair(left: Dependencies, right: Dependencies) -> Dependencies:
     return _combine_parts({"left": left, "right": right})
 
 
-def _keeps_literal_items(
-    function_name: str, operand: Dependencies, evaluate_argument: Callable[[int], PartialValue]
-) -> bool:
-    """Return has_literal_items for the result of a function. Unknown rows of `flatten` count as literals."""
-    if function_name == "flatten" and operand.has_literal_items:
-        rows = list_items(evaluate_argument(0))
-        return rows is None or any(operand.select_part(index).has_literal_items for index in range(len(rows)))
-    return function_name == "select_all" and operand.has_literal_items
-
-
 def _rearrange_parts(
     function_name: str, operands: list[Dependencies], evaluate_argument: Callable[[int], PartialValue]
 ) -> PartGetter | None:
@@ -200,7 +193,20 @@ def _rearrange_parts(
     def get_chunk(index: int) -> Dependencies:
         size = require_value(evaluate_argument(1)).value
         indices = range(len(require_value(evaluate_argument(0)).value))[index * size : (index + 1) * size]
-        return gather_dependencies(list(map(first.select_part, indices)))
+        return gather_dependencies(list(map(first.select_part, indices)), first.scatter_depth)
+
+    def gather_sources(key: object) -> Dependencies:
+        return gather_dependencies(list_sources(key), first.scatter_depth, first.total.sample_count > 0)
+
+    @cache
+    def are_rows_iterations() -> bool:
+        """Otherwise a row has several iterations, so the cells of a column may belong to one sample."""
+        rows = map(first.select_part, range(len(_require_items(evaluate_argument(0)))))
+        return all(row.scatter_depth > first.scatter_depth for row in rows)
+
+    def get_column(index: int) -> Dependencies:
+        cells = list_sources(index)
+        return gather_sources(index) if are_rows_iterations() else _combine_parts(dict(enumerate(cells)))
 
     match function_name:
         case "chunk":
@@ -211,10 +217,10 @@ def _rearrange_parts(
             return get_cross_item
         case "select_all" | "flatten" | "as_map" | "as_pairs" | "keys" | "values":
             return lambda key: merge_dependencies(list_sources(key))
-        case "transpose" if first.has_literal_items:  # Like zip: the cells of a row belong to one sample.
-            return cache(lambda key: _combine_parts(dict(enumerate(list_sources(key)))))
-        case "collect_by_key" | "transpose" | "unzip":
-            return cache(lambda key: gather_dependencies(list_sources(key), first.total.sample_count > 0))
+        case "transpose":
+            return cache(get_column)
+        case "collect_by_key" | "unzip":
+            return cache(gather_sources)
     return None
 
 

@@ -59,6 +59,7 @@ class Position(NamedTuple):
     indices: tuple[int, ...] = ()  # In the scatters inside the outermost one.
     predecessor_ids: tuple[str, ...] = ()  # The tasks that `after` clauses name.
     prerequisites: Prerequisites = SATISFIED  # Of the enclosing sections and calls.
+    scatter_depth: int = 0  # The number of enclosing scatters that have calls.
 
     @property
     def step(self) -> str:
@@ -493,9 +494,11 @@ class _WorkflowScope(Scope):
         items = [each.get_dependencies(name).add_prerequisites(each._position.prerequisites) for each in iterations]
         if isinstance(section, Tree.Conditional):
             return merge_dependencies(items).add_prerequisites(own.total)
+        depth = self._position.scatter_depth
         if indices := self._partial_scatters.get(id(section)):
-            return gather_partial_dependencies(dict(zip(indices, items, strict=True))).add_prerequisites(own.common)
-        gathered = gather_dependencies(items, are_samples=self._position.group is None)
+            partial_items = dict(zip(indices, items, strict=True))
+            return gather_partial_dependencies(partial_items, depth).add_prerequisites(own.common)
+        gathered = gather_dependencies(items, depth, are_samples=self._position.group is None)
         return merge_dependencies([gathered, own._replace(get_part=None)])
 
     def _convert_value(self, value: PartialValue, value_type: Type.Base) -> PartialValue:
@@ -599,6 +602,7 @@ class _WorkflowScope(Scope):
         if not isinstance(section, Tree.Scatter):
             return [create_scope(position, 0, value)] if require_value(value).value else []
         items = self._index_items(section, value)
+        position = position._replace(scatter_depth=position.scatter_depth + _has_call(section))
         if position.group is not None:
             positions = [position._replace(indices=(*position.indices, index)) for index in items]
         else:
