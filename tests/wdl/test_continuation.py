@@ -4,6 +4,7 @@ import json
 import os
 import warnings
 from contextlib import nullcontext
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -297,6 +298,20 @@ def test_repetition_replaces_a_truncated_ledger(run_night, tmp_path, last_line):
     run_night("alice\ncarol\nbad", NIGHT.replace("echo { s }", 'echo { s = sub(s, "bad", "bob") }'))
 
     assert verify_ledger(ledger, ledger.with_name("calls")).passed
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_repetition_sees_the_new_size_of_a_file_that_is_only_measured(run_source, tmp_path, is_interrupted):
+    text = f"""{ECHO} workflow w {{ input {{ String root }} Int n = ceil(size(root + "/reads"))
+      call echo {{ s = "~{{n}}" }} call echo as check {{ s = if n == 1 then "bad" else "good" }}
+      output {{ Int measured = read_int(echo.f) }} }}"""
+    run_workflow = partial(run_source, text, {"root": str(tmp_path)}, allowed_paths=[tmp_path])
+    (tmp_path / "reads").write_text("A")
+    with pytest.raises(KeyboardInterrupt if is_interrupted else ForerunError):
+        run_workflow(on_progress=interrupt_when(lambda report: is_interrupted))
+    (tmp_path / "reads").write_text("ACGT")
+
+    assert run_workflow().outputs == {"w.measured": 4}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log could be a new sample sheet")

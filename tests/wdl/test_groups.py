@@ -1,13 +1,15 @@
 """A group holds one sample, and no job of a run releases it without one of its calls or outputs."""
 
 import json
+import math
+from dataclasses import replace
 from unittest.mock import Mock
 
 import pytest
 from WDL import Value
 
 from forerun import ForerunError
-from forerun.client.reuse.preview import RunReason
+from forerun.client.reuse import submission
 from forerun.wdl import evaluation
 from tests.wdl.test_workflows import read_ledger
 
@@ -132,10 +134,10 @@ def test_export_omits_a_sample_that_a_further_job_completes(run_source, client, 
 
 def test_group_waits_for_a_second_scatter_over_its_sample(list_releases):
     first, second = list_releases("""workflow w {
-      scatter (s in ["a"]) { call echo { s } }
+      scatter (s in ["alice"]) { call echo { s } }
       scatter (s in read_lines(echo.f[0])) { call echo as last { s } } }""")
 
-    assert first == {} and "a/last" in second["a"]
+    assert first == {} and "alice/last" in second["alice"]
 
 
 def test_group_does_not_wait_for_a_scatter_over_numbers(list_releases):
@@ -435,32 +437,38 @@ def test_sample_with_a_failing_part_of_an_expression_is_never_released(list_rele
 
 @pytest.fixture
 def list_releases_after_upgrades(list_releases, client, monkeypatch):
-    """A function that simulates other tools after each of the first upgrade_count jobs of a workflow."""
-    plan_reuse = client._plan_reuse
+    """A function for whose first upgrade_count further jobs the workers report other programs.
+
+    It returns, for each job, the released samples and whether the call `echo` was executed.
+    """
+    query_tools = submission.query_tools
     monkeypatch.setattr(client, "wait", wait := Mock(wraps=client.wait))
 
-    def run_workflow(upgrade_count):
-        def plan_after_upgrade(*arguments):
-            compiled, preview = plan_reuse(*arguments)
-            if 1 <= wait.call_count <= upgrade_count:
-                preview.reasons.append(RunReason("host_programs", "", 1, ["echo"]))
-            return compiled, preview
+    def run_workflow(upgrade_count, last_input="read_string(echo.f)"):
+        async def query_upgraded_tools(*arguments):
+            tools = await query_tools(*arguments)
+            is_upgraded = 1 <= wait.call_count <= upgrade_count
+            return replace(tools, host_fingerprints=frozenset([b"upgraded"])) if is_upgraded else tools
 
-        monkeypatch.setattr(client, "_plan_reuse", plan_after_upgrade)
-        releases = list_releases("""workflow w { call echo { s = "1" }
-          scatter (s in ["a"]) { call echo as last { s = read_string(echo.f) } } }""")
-        return list(map(set, releases))
+        monkeypatch.setattr(submission, "query_tools", query_upgraded_tools)
+        releases = list_releases(f"""workflow w {{ call echo {{ s = "1" }}
+          scatter (s in ["a", "b"]) {{ call echo as last {{ s = {last_input} }} }} }}""")
+        explanations = [client.explain_task(each.args[0], "echo") for each in wait.call_args_list]
+        return [(set(groups), not each.reused_from) for groups, each in zip(releases, explanations, strict=True)]
 
     return run_workflow
 
 
 def test_job_that_runs_committed_calls_with_other_tools_releases_no_sample(list_releases_after_upgrades):
-    assert list_releases_after_upgrades(1) == [set(), set(), {"a"}]
+    assert list_releases_after_upgrades(1) == [(set(), True), (set(), True), ({"a", "b"}, False)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal lines are deferred only once")
-def test_second_upgrade_releases_no_sample(list_releases_after_upgrades):
-    assert list_releases_after_upgrades(2) == [set(), set(), set(), {"a"}]
+@pytest.mark.parametrize(("text", "expected_groups"), [("b", {"a", "b"}), ("bad", {"a"})])
+def test_second_upgrade_releases_no_sample_while_its_check_runs(list_releases_after_upgrades, text, expected_groups):
+    jobs = list_releases_after_upgrades(math.inf, f'if s == "a" then read_string(echo.f) else "{text}"')
+
+    assert jobs[-1][0] == expected_groups
+    assert not any(groups and is_executed for groups, is_executed in jobs)
 
 
 @pytest.mark.parametrize("condition", ["true", 'pair.left == "alice"'])
@@ -503,12 +511,7 @@ def test_scatter_over_globbed_files_continues_their_groups(list_releases, names)
         ("chromosomes", {"1+2", "X"}),
         ("[samples[0]]", set()),
         ('["S2"]', set()),
-        pytest.param(
-            "read_lines(echo.f[0])",
-            {"1+2"},
-            id="chromosomes_of_a_sample",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="they could be samples' names"),
-        ),
+        pytest.param("read_lines(echo.f[0])", {"1+2"}, id="chromosomes_of_a_sample"),
     ],
 )
 def test_number_shares_a_group_only_if_both_scatters_have_one_source(run_source, array, added_groups):
@@ -517,6 +520,28 @@ def test_number_shares_a_group_only_if_both_scatters_have_one_source(run_source,
       scatter (s in samples) {{ call echo {{ s }} }} scatter (c in {array}) {{ call echo as joint {{ s = c }} }} }}""")
 
     assert {line["group"] for line in read_ledger(result.directory).values()} == {"1", "S2"} | added_groups
+
+
+@pytest.mark.parametrize(
+    ("samples", "declaration", "array", "is_shared"),
+    [
+        ("ids", "Array[String] printed = read_lines(echo.f)", "flatten(printed)", False),
+        ("ids", "String chromosome = chromosomes[0]", "chromosome", False),
+        ("ids", "", "if length(ids) > 0 then chromosomes else []", False),
+        ("pair.left", "", "pair.right", False),
+        ("rows[0]", "", "rows[1]", False),
+        ("pair.left", "if (size(echo.f) > 0) { String kept = s }", "select_all(kept)", True),
+        ("read_lines(sheet)", "", "flatten([read_lines(sheet)])", True),
+        ('["1"]', "String name = s", "name", True),
+    ],
+)
+def test_number_shares_a_group_only_if_its_text_has_one_origin(run_source, samples, declaration, array, is_shared):
+    result = run_source(f"""{ECHO} workflow w {{ Array[String] ids = ["1"] Array[String] chromosomes = ["1"]
+      Pair[Array[String], Array[String]] pair = (ids, chromosomes) Array[Array[String]] rows = [ids, chromosomes]
+      File sheet = write_lines(ids) scatter (s in {samples}) {{ call echo {{ s }} {declaration} }}
+      scatter (c in {array}) {{ call echo as joint {{ s = c }} }} }}""")
+
+    assert ({line["group"] for line in read_ledger(result.directory).values()} == {"1"}) == is_shared
 
 
 @pytest.mark.parametrize(
@@ -574,17 +599,41 @@ def test_export_names_no_sample_that_a_scatter_without_calls_filters_out(run_sou
     assert len(result.job_ids) == 1 and "pedigree" in text and "bobby" not in text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Names with equal task id segments get one placeholder.")
-def test_export_names_no_filtered_sample_with_an_equal_id_segment(run_source, client, tmp_path):
-    result = run_source("""task copy { input { File f } command <<< >>> }
-      task pedigree { command <<< echo Мария affected > f >>> output { File f = "f" } }
-      workflow w { call pedigree scatter (s in ["alice", "Мария", "Ольга"]) { if (s == "alice") { String kept = s } }
-        scatter (name in select_all(kept)) { call copy { f = pedigree.f } } }""")
+@pytest.mark.parametrize("name", ["alice", "Ольга"])
+def test_export_names_no_filtered_sample_with_an_equal_id_segment(run_source, client, tmp_path, name):
+    result = run_source(f"""task copy {{ input {{ File f }} command <<< >>> }}
+      task pedigree {{ command <<< echo Мария affected > f >>> output {{ File f = "f" }} }}
+      workflow w {{ call pedigree scatter (s in ["alice", "Мария", "Ольга"]) {{
+        if (s == "{name}") {{ String kept = s }} }}
+        scatter (name in select_all(kept)) {{ call copy {{ f = pedigree.f }} }} }}""")
 
-    client.export_group(result.job_ids[-1], "alice", ledger=tmp_path / "ledger")
+    client.export_group(result.job_ids[-1], name, ledger=tmp_path / "ledger")
 
     text = str([json.loads(line) for line in (tmp_path / "ledger").read_text().splitlines()])
     assert "Мария" not in text
+
+
+@pytest.mark.parametrize(
+    ("declaration", "array", "expected_groups"),
+    [
+        ("String names = read_string(tumor.f)", "names", {"T1"}),
+        ("Array[String] names = read_lines(tumor.f)", "flatten(names)", {"T1"}),
+        ("if (size(tumor.f) > 0) { String kept = s }", "select_all(kept)", {"T1", "N1"}),
+        pytest.param(
+            'String names = sub(read_string(tumor.f), "T1", "pool")',
+            "names",
+            {"pool"},
+            id="known_string_names_no_sample",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the strings could be read groups"),
+        ),
+    ],
+)
+def test_unknown_string_withholds_each_group_that_it_could_name(list_releases, declaration, array, expected_groups):
+    releases = list_releases(f"""workflow w {{ scatter (s in ["N1"]) {{ call echo as normal {{ s }} }}
+      scatter (s in ["T1", "bad"]) {{ call echo as tumor {{ s }} {declaration} }}
+      scatter (s in {array}) {{ call echo as check {{ s }} }} }}""")
+
+    assert set().union(*releases) == expected_groups
 
 
 def test_scatter_without_a_known_string_withholds_every_named_group(list_releases):

@@ -39,9 +39,9 @@ def list_reports(run_source, tmp_path):
     [
         ("", "select_all(result)", "x.name", "_2"),
         ("Array[File]+ files = select_all(passed)", "files", "read_string(x)", ""),
-        ("", "flatten(lines)", "x", ""),
+        ("", "flatten(lines)", "x", "_2"),
         ("Map[String, Int] m = as_map(zip(names, n))", "as_pairs(m)", '"~{x.right}"', "_2"),
-        ("Map[String, Int] m = as_map(zip(text, n))", "keys(m)", '"~{m[x]}"', ""),
+        ("Map[String, Int] m = as_map(zip(text, n))", "keys(m)", '"~{m[x]}"', "_2"),
         ("Map[String, String] m = as_map(zip(names, n))", "values(m)", "x", ""),
         ("Map[String, String] m = as_map(zip(names, text))", "names", "m[x]", ""),
         ("scatter (f in select_all(passed)) { call echo as b { s = read_string(f) } }", "b.f", "read_string(x)", ""),
@@ -72,7 +72,7 @@ def test_known_item_of_a_failed_sample_is_blocked(list_reports):
         Array[String] row = if i == 1 then [basename(echo.f[i % 3])] else lines[[0, 1, 2, 1][i]] }
       scatter (x in flatten(row)) { call echo as report { s = "r~{x}" } }""")
 
-    assert reports == [("1", "r1"), ("2", "r2")]
+    assert reports == [("1_2", "r1"), ("2_2", "r2")]
 
 
 def test_map_with_a_repeated_key_has_no_items(list_reports):
@@ -90,7 +90,7 @@ def test_sample_is_released_only_with_its_iteration(list_releases):
 
 
 def test_sample_whose_item_depends_on_another_sample_is_not_released(list_releases):
-    body = """scatter (i in [0, 1]) { String? name = if n[i] > 0 then "~{i + 1}" else None }
+    body = """scatter (i in [0, 1]) { String? name = if n[i] > 0 then names[2 * i] else None }
       scatter (x in select_all(name)) { call echo as report { s = x } }"""
 
     releases = list_releases(WORKFLOW.replace("BODY", body))

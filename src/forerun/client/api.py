@@ -56,6 +56,7 @@ class PreparedJob:
 
     compiled: "CompiledJob"
     compile_s: float  # Counts toward submit_s.
+    keeps_programs: bool = False  # It reuses results, with their pins, even if the workers' programs have changed.
 
 
 def prepare_job(job: "Job | StrPath", scheduler_count: int, listeners: "Listeners | None" = None) -> PreparedJob:
@@ -170,7 +171,7 @@ class Client:
                 check_local_requirements(compiled, self._local_size)
                 check_local_confinement(compiled, lambda: self.get_status(ended_job_limit=0).workers)
             if sources:
-                compiled, preview = self._plan_reuse(compiled, sources)
+                compiled, preview = self._plan_reuse(prepared, sources)
                 if on_preview:
                     on_preview(preview)
             submission = self._sink.submit_job(job_id, compiled, speculation, started_at, priority, upload_key)
@@ -190,7 +191,7 @@ class Client:
         """Return how many tasks a submission with reuse would run, and why. Submits nothing."""
         sources = self._prepare_reuse(reuse)
         prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self.scheduler_count)
-        return self._plan_reuse(prepared.compiled, sources)[1]
+        return self._plan_reuse(prepared, sources)[1]
 
     def _prepare_submission(
         self, job: "Job | StrPath | PreparedJob", job_id: str, starts_early: bool, stack: ExitStack
@@ -218,10 +219,10 @@ class Client:
         fix_mmap_threshold()
         return list(map(self._get_job, [job_ids] if isinstance(job_ids, str) else dict.fromkeys(job_ids)))
 
-    def _plan_reuse(self, compiled: "CompiledJob", sources: list[JobRecord]) -> tuple["CompiledJob", ReusePreview]:
+    def _plan_reuse(self, job: PreparedJob, sources: list[JobRecord]) -> tuple["CompiledJob", ReusePreview]:
         from forerun.client.reuse.submission import plan_reuse
 
-        return plan_reuse(self._loop, self._monitor, compiled, sources)
+        return plan_reuse(self._loop, self._monitor, job.compiled, sources, job.keeps_programs)
 
     def wait(
         self, job_id: str, *, timeout_s: float | None = None, on_progress: Callable[[Report], object] | None = None

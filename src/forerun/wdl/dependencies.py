@@ -85,7 +85,9 @@ def gather_dependencies(items: Sequence[Dependencies], scatter_depth: float, are
 def gather_partial_dependencies(items: Mapping[int, Dependencies], scatter_depth: float) -> Dependencies:
     """items are those of the expanded iterations of a scatter over partial items, by index."""
     blocked = create_dependencies(BLOCKED)
-    return Dependencies(BLOCKED, SATISFIED, lambda index: blocked, lambda index: items.get(index, blocked), scatter_depth)
+    return Dependencies(
+        BLOCKED, SATISFIED, lambda index: blocked, lambda index: items.get(index, blocked), scatter_depth
+    )
 
 
 def find_dependencies(

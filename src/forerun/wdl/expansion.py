@@ -24,6 +24,7 @@ from forerun.wdl.evaluation import Evaluator, Scope, iterate_nodes, list_items
 from forerun.wdl.files import RunFiles
 from forerun.wdl.labels import LabelTable, can_name_group, find_names, format_segment, list_item_names
 from forerun.wdl.ordering import BLOCKED, SATISFIED, UNVERIFIED, Prerequisites, TaskGraph, merge_prerequisites
+from forerun.wdl.origins import Origins, find_item_origins
 from forerun.wdl.partial_collections import PartialUses, create_partial_array, has_partial_items, list_partial_items
 from forerun.wdl.paths import CallOutput, resolve_host_path
 from forerun.wdl.preconditions import can_fail
@@ -86,6 +87,7 @@ class ScatterGroups(NamedTuple):
     calls: tuple[str, ...]  # Of its position.
     node_id: str
     labels: Set[str]
+    text_origins: Origins  # Of its items, if they are strings.
 
     def get_node_id(self, calls: tuple[str, ...]) -> str | None:
         """Return the id of the node that is or calls this scatter in the workflow at calls."""
@@ -171,13 +173,19 @@ class Expansion:
         return incomplete | {each for each in groups if unfinished.intersection(self.labels.equal_groups.get(each, ()))}
 
     def _list_continued_groups(self, scatter: ScatterGroups, source_ids: Set[str]) -> set[str]:
-        """Return the groups of each scatter that shares a group with scatter, or is among source_ids."""
-        return {
-            label
+        """Return the groups of each scatter that shares a group with scatter, or is among source_ids.
+
+        If scatter has strings that do not only repeat the items of those, return the groups of all with strings too.
+        """
+        continued = [
+            other
             for other in self.scatters
             if other.get_node_id(scatter.calls) in source_ids or not other.labels.isdisjoint(scatter.labels)
-            for label in other.labels
-        }
+        ]
+        siblings = (each for each in continued if each.calls == scatter.calls and each.node_id != scatter.node_id)
+        if scatter.text_origins.difference(*(each.text_origins for each in siblings)):
+            continued += [other for other in self.scatters if other.text_origins]
+        return {label for other in continued for label in other.labels}
 
     def list_sample_names(self) -> set[str]:
         """Return the named groups, and the names that a scatter without calls has filtered out from among them."""
@@ -298,22 +306,13 @@ def _index_node_dependencies(workflow: Tree.Workflow) -> dict[str, list[str]]:
     }
 
 
-def _list_sources(workflow: Tree.Workflow, scatter: Tree.Scatter) -> set[str]:
-    """Return the text of the scatter's array, and the ids of the scatter and of its transitive dependencies."""
-    return _list_reachable_ids(_index_node_dependencies(workflow), scatter.workflow_node_id) | {str(scatter.expr)}
-
-
 def _list_item_sources(workflow: Tree.Workflow, scatter: Tree.Scatter) -> set[str]:
-    """Like _list_sources, but a value from a scatter with calls derives only from that scatter and its array."""
+    """Return the ids of scatter and its dependencies. A value from a scatter with calls depends only on that one."""
     dependencies = dict(_index_node_dependencies(workflow))
     for *sections, node in _iterate_node_paths(workflow):
         if ids := [each.workflow_node_id for each in sections if isinstance(each, Tree.Scatter) and _has_call(each)]:
             dependencies[node.workflow_node_id] = ids
-    return _list_reachable_ids(dependencies, scatter.workflow_node_id)
-
-
-def _list_reachable_ids(dependencies: Mapping[str, list[str]], start_id: str) -> set[str]:
-    node_ids = {start_id}
+    node_ids = {scatter.workflow_node_id}
     while added := {each for node_id in node_ids for each in dependencies.get(node_id, ())} - node_ids:
         node_ids |= added
     return node_ids
@@ -627,12 +626,15 @@ class _WorkflowScope(Scope):
         awaits_names = awaits_names and not table.is_indexed(step, scatter.workflow_node_id, len(items))
         if awaits_names and not expansion.evaluator.partial_uses.request_use((step, id(scatter))):
             raise PendingError
-        table.sources[step, scatter.workflow_node_id] = _list_sources(self._workflow, scatter)
+        table.origins[step, scatter.workflow_node_id] = origins = find_item_origins(scatter)
         labels = table.get_labels(step, scatter.workflow_node_id, scatter.variable, items, are_final=awaits_names)
         may_share_groups = not (known_items and expansion.named_groups.isdisjoint(table.include_equal_groups(labels)))
-        groups = ScatterGroups(self._position.calls, scatter.workflow_node_id, set(filter(table.is_shareable, labels)))
+        named_labels = set(filter(table.is_shareable, labels))
+        has_strings = any(type(item) is Value.String for item in known_items)
+        text_origins = origins if has_strings else frozenset()
+        groups = ScatterGroups(self._position.calls, scatter.workflow_node_id, named_labels, text_origins)
         if may_share_groups and _has_named_scatter(scatter) and (awaits_names or id(scatter) in self._partial_scatters):
-            # A File continues its producer's group. A String can name any group, unless a known item restricts that.
+            # A File continues its producer's group, whereas a String can name any group.
             has_text = has_type(scatter.expr.type, (Type.String, Type.Any, Type.Object))
             source_ids = set() if has_text and not groups.labels else _list_item_sources(self._workflow, scatter)
             expansion.incomplete_scatters.append((groups, source_ids))

@@ -157,15 +157,15 @@ class JobSeries:
         """An export redacts only the names of the job's groups, so a deferred group without a call gets a task."""
         groups = {line["group"] for line in lines if "group" in line}
         if groups - deferred_groups:
-            lines = lines + [_create_placeholder(group) for group in sorted(deferred_groups - groups)]
+            lines = _add_placeholders(lines, sorted(deferred_groups - groups))
         names = {group: self._labels.get_incomplete_label(group) for group in deferred_groups}
         return [line | {"group": names[line["group"]]} if line.get("group") in names else line for line in lines]
 
     def _add_skipped_samples(self, lines: list[TaskLine]) -> list[TaskLine]:
         """Like _rename_groups, give a task to each sample whose calls are all skipped, if another can be exported."""
-        segments = {line["id"].partition("/")[0] for line in lines if "group" in line}
-        names = {format_segment(each): each for each in sorted(self.expansion.list_sample_names())}
-        skipped_groups = {name for segment, name in names.items() if segment not in segments}
+        groups = {line["group"] for line in lines if "group" in line}
+        names = self.expansion.list_sample_names() - groups
+        skipped_groups = {name for name in names if self._labels.get_incomplete_label(name) not in groups}
         return self._rename_groups(lines, skipped_groups) if skipped_groups else lines
 
     def _find_failure(self, line: TaskLine) -> FailedCall | None:
@@ -222,25 +222,34 @@ class JobSeries:
     def _submit_or_defer(
         self, client: Client, lines: list[TaskLine], submitted: list[TaskLine], reuse: Sequence[str], priority: int
     ) -> tuple[str, list[TaskLine]]:
-        """Return the job's id and lines. It releases no group if the results behind lines stem from other tools."""
+        """Return the job's id and lines. It releases no group if it executes a call again with other tools."""
         try:
             return self._submit_job(client, lines, reuse, priority, requires_same_tools=True), lines
         except _ToolsChangedError:
             self.job_ids.pop()
         groups = {line["group"] for line in self.expansion.lines if "group" in line}
-        if (deferred := self._rename_groups(lines, groups & {line.get("group") for line in lines})) != submitted:
-            lines = deferred  # Otherwise other tools have already led to the same lines.
-        return self._submit_job(client, lines, reuse, priority, requires_same_tools=False), lines
+        deferred = self._rename_groups(lines, groups & {line.get("group") for line in lines})
+        if deferred != submitted:
+            return self._submit_job(client, deferred, reuse, priority), deferred
+        # The previous job had the same tasks, so this one only renames groups and needs none of the workers' programs.
+        return self._submit_job(client, lines, reuse, priority, keeps_programs=True), lines
 
     def _submit_job(
-        self, client: Client, lines: list[TaskLine], reuse: Sequence[str], priority: int, requires_same_tools: bool
+        self,
+        client: Client,
+        lines: list[TaskLine],
+        reuse: Sequence[str],
+        priority: int,
+        *,
+        requires_same_tools: bool = False,
+        keeps_programs: bool = False,
     ) -> str:
         """The id ends in a digest of the job, so an interrupted invocation's jobs are found again."""
         lines = _set_placeholder_images(list(map(self._replace_failed_line, lines)))
         header = {"job": {"name": self._invocation.target.name, "entrypoint": False}}
         with open_atomically(job_file := self._directory.path / "job.jsonl") as file:
             file.writelines([json.encode(header), b"\n", *_encode_lines(lines)])
-        job = prepare_job(job_file, client.scheduler_count)
+        job = replace(prepare_job(job_file, client.scheduler_count), keeps_programs=keeps_programs)
         assert job.compiled.get_source_digests
         for path in _list_source_paths(lines):
             if digests := job.compiled.get_source_digests(path):  # An invalid line stages nothing.
@@ -265,7 +274,8 @@ class JobSeries:
                 if is_suspected and _has_changed_tools(client.preview_reuse(job, previous_ids)):
                     raise _ToolsChangedError
 
-            _submit_with_retries(client, job, job_id, priority, [*previous_ids, *earlier_ids, *reuse], check_preview)
+            source_ids = previous_ids if keeps_programs else [*previous_ids, *earlier_ids, *reuse]
+            _submit_with_retries(client, job, job_id, priority, source_ids, check_preview)
         return job_id
 
     def _find_interrupted_job(self, client: Client, suffix: str) -> str | None:
@@ -372,9 +382,20 @@ def _omit_fields(line: TaskLine, *names: str) -> TaskLine:
     return {name: value for name, value in line.items() if name not in names}
 
 
-def _create_placeholder(group: str) -> TaskLine:
-    task_id = f"{format_segment(group)}/{_UNEXPANDED_STEP}"
+def _create_placeholder(group: str, segment_suffix: str = "") -> TaskLine:
+    task_id = f"{format_segment(group)}{segment_suffix}/{_UNEXPANDED_STEP}"
     return {"id": task_id, "step": _UNEXPANDED_STEP, "group": group, "publish": False, "command": ":"}
+
+
+def _add_placeholders(lines: list[TaskLine], groups: list[str]) -> list[TaskLine]:
+    """The name of a filtered sample is no label, so its segment may equal another's. No segment contains "+"."""
+    segment_counts = Counter({line["id"].partition("/")[0]: 1 for line in lines if "group" in line})
+    lines = list(lines)
+    for group in groups:
+        segment_counts[segment := format_segment(group)] += 1
+        number = segment_counts[segment]
+        lines.append(_create_placeholder(group, f"+{number}" if number > 1 else ""))
+    return lines
 
 
 def _set_placeholder_images(lines: list[TaskLine]) -> list[TaskLine]:

@@ -3,11 +3,12 @@
 import posixpath
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from WDL import Type, Value
 
 from forerun.client.groups.names import GENERIC_NAME
+from forerun.wdl.origins import Origins
 from forerun.wdl.values import PartialValue, PathValue, Unknown, has_type, iterate_outputs
 
 MAX_SEGMENT_LENGTH = 100
@@ -22,7 +23,7 @@ class LabelTable:
     def __init__(self) -> None:
         self._indexed_scatters: set[tuple[str, str, int]] = set()  # Expanded while some items were Unknown.
         self._owners: dict[str, tuple[str, str, PartialValue | None]] = {}  # Step, scatter id and item, by segment.
-        self.sources: dict[tuple[str, str], Set[str]] = {}  # By step and scatter id: what its array derives from.
+        self.origins: dict[tuple[str, str], Origins] = {}  # By step and scatter id.
         self.equal_groups: defaultdict[str, set[str]] = defaultdict(set)  # By label: the others with an equal item.
 
     def get_labels(
@@ -71,8 +72,8 @@ class LabelTable:
                 sources = {output.task_id.rpartition("/")[0] for output in iterate_outputs(item)}
                 is_equal = owner_step == step and owner_item.json == item.json
                 if is_equal and GENERIC_NAME.fullmatch(name):  # "1" can be both a sample and a chromosome.
-                    is_equal = not self.sources[step, owner_id.partition(" ")[0]].isdisjoint(
-                        self.sources[step, scatter_id]
+                    is_equal = not self.origins[step, owner_id.partition(" ")[0]].isdisjoint(
+                        self.origins[step, scatter_id]
                     )
                 if sources == {segment} or is_equal:
                     break

@@ -1,6 +1,7 @@
 """Reads the earlier jobs and the workers' tools, and plans a submission with them."""
 
 import asyncio
+from dataclasses import replace
 
 from forerun.client.loop_thread import LoopThread
 from forerun.client.reuse.encoding import attach_plans
@@ -24,13 +25,13 @@ MAX_PLANNER_COUNT = 8
 
 
 def plan_reuse(
-    loop: LoopThread, monitor: ClusterMonitor, compiled: CompiledJob, records: list[JobRecord]
+    loop: LoopThread, monitor: ClusterMonitor, compiled: CompiledJob, records: list[JobRecord], keeps_programs: bool
 ) -> tuple[CompiledJob, ReusePreview]:
     """Add the results of the jobs with records to compiled. Read during the compilation, they would add to its peak."""
     sources = [loop.run(_load_source(monitor.sink, record)) for record in records]
     job = JobGraph(compiled.manifest, compiled.blobs)
     tools = loop.run(query_tools(monitor, job, sources)) if sources and job.is_command.any() else ClusterTools()
-    selection = select_candidates(job, sources, tools)
+    selection = select_candidates(job, sources, replace(tools, ignores_hosts=keeps_programs))
     preview = loop.run(explain_changes(monitor, sources, tools, selection.preview))
     return attach_plans(compiled, job, sources, tools, selection), preview
 

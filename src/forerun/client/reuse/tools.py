@@ -33,6 +33,7 @@ class ClusterTools:
     host_fingerprints: frozenset[bytes] = frozenset()  # One for each distinct set of programs.
     mount_stamps: dict[str, frozenset[bytes]] = field(default_factory=dict)  # One for each distinct copy.
     workers: list[WorkerFingerprints] = field(default_factory=list)
+    ignores_hosts: bool = False  # A result needs no worker that still has its host programs.
 
 
 def compare_tools(
@@ -93,7 +94,7 @@ def compare_tools(
             return Reason.MOUNTS
         has_same_host = record.tools and record.tools in tools.host_fingerprints and not has_new_programs
         has_same_programs = has_same_host and has_same_files(record.tool_set)
-        if not (has_same_programs or job.get_settings(task).image):
+        if not (has_same_programs or tools.ignores_hosts or job.get_settings(task).image):
             return Reason.HOST_PROGRAMS
         return Reason.NONE if add_pins(record.tool_set, job.get_step_name(task)) else Reason.PINS
 
@@ -104,7 +105,7 @@ def compare_tools(
 def _has_host(tools: ClusterTools, pins: dict[str, bytes]) -> bool:
     """Return whether one worker has both the INSTALLATION of pins and their installed tools."""
     files = {item for item in pins.items() if is_installed(item[0])}
-    return any(
+    return tools.ignores_hosts or any(
         worker.fingerprints[HOST_PROGRAMS].startswith(pins[INSTALLATION]) and files <= worker.fingerprints.items()
         for worker in tools.workers
     )
