@@ -15,8 +15,12 @@ split a sample that passes through two scatters.
 
 **Sample `1` and chromosome `1`** still shared a group, as a later model-run check suspected, so that sample's export held a joint call. A letter or a number of up to two digits,
 which exports already treat as generic, is now shared only if both arrays derive from a common node or have the same text. Rejected on paper: requiring that for every name.
-A second input that lists the samples to check would split each sample, which would be released without its check. Chromosomes that are read from a sample's own output
-have a common node, and still share. The test is `test_number_shares_a_group_only_if_both_scatters_have_one_source`, and its last case is the expected failure.
+A second input that lists the samples to check would split each sample, which would be released without its check.
+The test is `test_number_shares_a_group_only_if_both_scatters_have_one_source`.
+
+**Chromosomes that were read from a sample's output** had a common node, and still shared. So did two members of one struct, and an array whose condition mentioned the samples.
+`origins.py` now follows only the text of the items, and stops at a call's output, a read, a member and a nested collection. The cost is that a sample `1` whose call prints `1`
+continues in the group `1+2`: nothing tells that from a chromosome. The test is `test_number_shares_a_group_only_if_its_text_has_one_origin`.
 
 **That split numbered samples**, as the next model-run check suspected: with a second input that lists the samples to check, `1` was released although `1+2` failed. So was any sample whose check lay in
 a subworkflow's own scatter. No rule tells a sample from a chromosome, so the groups keep separate exports, and each counts as incomplete until the other has succeeded. That costs a further job, which only reuses

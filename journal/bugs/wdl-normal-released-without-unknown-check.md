@@ -10,3 +10,10 @@ Rejected on paper: withholding them also if some items are known, because one fa
 **Cost.** Such a run also withholds unrelated samples until a repetition succeeds. The time was not measured.
 
 **Test.** `test_scatter_without_a_known_string_withholds_every_named_group` in `tests/wdl/test_groups.py`.
+
+**Some known strings** had the same effect, as a lead from reading suggested: with `T1` printed by one tumor and the other failed, `N1` was released although the missing string could be `N1`.
+If a scatter continues some groups, and its strings have an origin that the items of those groups lack, the groups of every scatter over strings are now withheld. A filter that only repeats the
+tumors' names still spares the normals. The test is `test_unknown_string_withholds_each_group_that_it_could_name`.
+
+**Open: no known string names a group.** Nothing is then withheld. Such a scatter cannot be told from one over the read groups or lanes that each sample prints, where the only safe rule
+would let one failed sample withhold all others. It was rejected on paper for that reason. The case `known_string_names_no_sample` is the expected failure.

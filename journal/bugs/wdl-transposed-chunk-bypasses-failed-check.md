@@ -4,6 +4,11 @@ A model-run check of the WDL fixes scattered over `transpose(flatten(chunk([a, b
 
 **Cause,** from reading: `chunk` drops `has_literal_items`, as `flatten` had. That flag is passed on function by function, so each fix has missed the next function.
 
-**Open.** No fix was tried. The flag should survive by default, and be dropped only where items are known to be separate samples.
+**Fix.** The flag is gone. Dependencies record the outermost scatter whose iterations a value spans, and every merge and function keeps that depth.
+The cells of a transposed row are independent only if no row of the operand spans a scatter as far out as the operand does. No function needs a case.
+Eight more forms had the bug, among them `unzip`, `values`, `collect_by_key` and a scatter without calls.
+Rejected on paper: inverting the flag, which again needs a list of functions, now of those that keep samples independent.
 
-**Test.** The case `transposed_chunks` in `tests/wdl/test_ordering.py` is expected to fail.
+**Cost.** The cells of a row of `transpose(chunk(bams, 2))` now depend on each other, because it has the form of `transpose(chunk(flatten([a, b]), n))`. The time was not measured.
+
+**Test.** The case `transposed_chunks`, `test_transposed_row_depends_on_each_cell_of_its_sample` and `test_transposed_samples_stay_independent` in `tests/wdl/test_ordering.py`.

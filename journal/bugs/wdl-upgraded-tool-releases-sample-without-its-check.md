@@ -8,11 +8,14 @@ job. The second ran it again with the new tool, where it failed, while the repor
 **Fix.** If the submission's plan of reuse rejects a result of the previous job for its tools, the job is submitted with every group
 deferred instead. The next expansion sees the new results. Rejected on paper: failing the run, because an upgrade is an ordinary event.
 
-**Limit.** If that next job has the same lines and the tools have changed once more, it is not deferred again, so that a run ends even
-where results are never reusable. That is so while one worker has programs with which no call has run, and the plan of reuse gives the same reason for both cases.
-Rejected on paper: deferring until nothing runs again, which never ends on such a cluster; and a larger fixed number of deferrals, which repeats all of its calls that often
-and only moves the limit. `test_second_upgrade_releases_no_sample` is the expected failure.
+**A second upgrade** before that next job released the samples while their check ran again. The job was not deferred twice, so that a run ends even
+where results are never reusable, as while one worker has programs with which no call has run. That job only renames groups. It now reuses the previous
+job's results and pins whatever programs the workers have (`PreparedJob.keeps_programs`). On a real cluster whose tool changed after every job, the run took
+three jobs, and the last reused all five results. Before, it took five, and two of them released samples while reusing nothing.
+Rejected on paper: deferring until nothing runs again, which never ends on such a cluster; a larger fixed number of deferrals, which only moves the limit;
+and deferring only if the workers' fingerprints have changed, which misses a rolling upgrade that has stopped halfway.
 
 **Cost.** One more job after an upgrade. Not measured.
 
-**Test.** `test_job_that_runs_committed_calls_with_other_tools_releases_no_sample` in `tests/wdl/test_groups.py`, which simulates the plan's reason.
+**Test.** `test_job_that_runs_committed_calls_with_other_tools_releases_no_sample` and `test_second_upgrade_releases_no_sample_while_its_check_runs` in
+`tests/wdl/test_groups.py`, which replace the workers' fingerprints.

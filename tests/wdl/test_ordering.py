@@ -237,6 +237,23 @@ def test_failed_sample_blocks_only_its_own_report(write_workflow, body):
 
 
 @pytest.mark.parametrize(
+    ("map_type", "expression", "item"),
+    [
+        ("Map[String, File]", "as_map(zip([7, 8, 9], align.f))", 'files["~{i + 7}"]'),
+        ("Map[String, File]", "as_map(zip([7, 8, 9], align.f))", "files[i + 7]"),
+        ("Map[String, File]", "as_map(zip([7, 8, 9], align.f))", "as_pairs(files)[i].right"),
+        ("Map[Int, File]", 'as_map(zip(["2", "1", "0"], align.f))', "values(files)[i]"),
+        ("Map[String, Array[File]]", "collect_by_key(zip([7, 8, 7], align.f))", 'files["~{7 + i % 2}"][i / 2]'),
+    ],
+)
+def test_item_of_a_map_with_coerced_keys_depends_on_its_sample(write_workflow, map_type, expression, item):
+    body = f"""{ALIGN} {map_type} files = {expression}
+      scatter (i in range(3)) {{ call library.t {{ tag = ids[i], ready = defined({item}) }} }}"""
+
+    assert simulate_jobs(write_workflow(body))[-1] == {"a", "c"}
+
+
+@pytest.mark.parametrize(
     ("declarations", "columns"),
     [
         ("", "chunk(flatten(columns), 3)"),

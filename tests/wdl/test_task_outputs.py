@@ -310,3 +310,23 @@ def test_default_is_staged_if_the_computed_container_is_no_image(run_source, tmp
         requirements {{ container: image }} output {{ {TEXT} }} }}"""
 
     assert run_source(text).outputs == {"t.text": "chr1 end"}
+
+
+@pytest.mark.parametrize("array", ['["a.txt", "b.txt"]', 'glob("*.txt")'])
+def test_collection_contains_the_tasks_own_file(run_source, array):
+    result = run_source(f"""task t {{ command <<< touch a.txt b.txt >>>
+      output {{ Array[File] files = {array} Map[File, Int] numbers = as_map(zip(files, [1, 2]))
+        Array[Boolean] found = [contains(files, files[0]), contains(files, "a.txt"), contains(files, "c.txt"),
+          contains_key(numbers, "a.txt"), contains_key(numbers, "c.txt")]
+        Int number = numbers["b.txt"] }} }}""")
+
+    assert (result.outputs["t.found"], result.outputs["t.number"]) == ([True, True, False, True, False], 2)
+
+
+def test_none_selects_the_default_without_an_input_section(client, tmp_path):
+    (path := tmp_path / "main.wdl").write_text("""
+      task t { Int depth = 10 String mode
+        command { echo ${depth} ${mode} } output { String s = read_string(stdout()) } }
+      workflow w { Int? depth String mode = "strict" call t { input: depth = depth, mode = mode } }""")
+
+    assert run_wdl(path, {"w.mode": None}, tmp_path / "runs", client=client).outputs == {"w.t.s": "10 strict"}

@@ -4,6 +4,7 @@ The one exception keeps samples independent. An item of a gathered array does no
 iterations, also after a function has rearranged the array.
 """
 
+import json
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cache
@@ -17,14 +18,11 @@ from forerun.wdl.partial_collections import PARTIAL_FUNCTIONS, DerivedItem, deri
 from forerun.wdl.values import PartialValue, PendingError, cache_by_identity, require_value
 
 Evaluate = Callable[[Expr.Base], PartialValue]
-PartGetter = Callable[[Any], "Dependencies"]  # Takes an index, a key or a member's name.
+PartGetter = Callable[[Any], "Dependencies"]  # Takes an index or a member's name, since a coercion can change a key.
+FindEntry = Callable[[Expr.Base, Value.Base], int | None]  # Takes a map and a key, and returns its entry's index.
 
 # Item i of the result stems from item i of each operand. That makes item i of `range(length(x))` stand for `x[i]`.
 _ITEMWISE_FUNCTIONS = {"prefix", "suffix", "quote", "squote", "range", "length", "_add", "_sub", "min", "max"}
-
-
-class _MapKey(NamedTuple):
-    value: object
 
 
 class Dependencies(NamedTuple):
@@ -33,7 +31,7 @@ class Dependencies(NamedTuple):
     total: Prerequisites = SATISFIED  # Of the whole value.
     common: Prerequisites = SATISFIED  # Those of total on which every item or member depends.
     get_part: PartGetter | None = None  # Returns the others of one part. May raise PendingError.
-    get_partial_item: PartGetter | None = None  # Likewise, by an index among the partial items or by a _MapKey.
+    get_partial_item: PartGetter | None = None  # Likewise, by an index among the partial items.
     scatter_depth: float = math.inf  # The least depth of a scatter to whose separate iterations its parts belong.
 
     def select_item(self, collection: PartialValue, key: object) -> "Dependencies":
@@ -91,13 +89,13 @@ def gather_partial_dependencies(items: Mapping[int, Dependencies], scatter_depth
 
 
 def find_dependencies(
-    expression: Expr.Base, get_dependencies: Callable[[str], Dependencies], evaluate: Evaluate
+    expression: Expr.Base, get_dependencies: Callable[[str], Dependencies], evaluate: Evaluate, find_entry: FindEntry
 ) -> Dependencies:
     """get_dependencies takes a name. evaluate must return Unknown for an expression that fails."""
     if isinstance(expression, Expr.Ident):
         return get_dependencies(expression.name)
     children = [child for child in expression.children if isinstance(child, Expr.Base)]
-    operands = [find_dependencies(child, get_dependencies, evaluate) for child in children]
+    operands = [find_dependencies(child, get_dependencies, evaluate, find_entry) for child in children]
     merged = operands[0] if len(operands) == 1 else merge_dependencies(operands)
     if merged.common is merged.total:
         return merged
@@ -118,11 +116,14 @@ def find_dependencies(
         case Expr.Apply(function_name="select_first", arguments=[Expr.Array(items=items), *_]):
             return merge_dependencies([*map(operands[0].select_part, range(len(items))), *operands[1:]])
         case Expr.Apply(function_name="_at") if isinstance(key := evaluate(children[1]), Value.Base):
-            is_partial_map = isinstance(children[0].type, Type.Map) and has_partial_items(evaluate(children[0]))
-            if is_partial_map and isinstance(evaluate(expression), Value.Base):
-                part = create_dependencies(operands[0].select_partial_item(_MapKey(_get_key(key))).total)
+            if not isinstance(children[0].type, Type.Map):
+                part = operands[0].select_part(key.value)
+            elif not has_partial_items(evaluate(children[0])):
+                part = operands[0].select_part(find_entry(children[0], key))
+            elif isinstance(evaluate(expression), Value.Base):
+                part = create_dependencies(operands[0].select_partial_item(find_entry(children[0], key)).total)
             else:
-                part = operands[0].select_part(_get_key(key))
+                part = operands[0].select_part(None)
             return part.add_prerequisites(operands[1].total)
         case Expr.Apply(function_name=name) if name in _ITEMWISE_FUNCTIONS:
             return merged
@@ -153,13 +154,18 @@ def list_itemized_names(workflow: Tree.Workflow) -> set[str]:
     return names
 
 
-def _get_key(key: Value.Base) -> object:
-    """miniwdl also accepts compound keys, whose values are not hashable."""
-    return key.value if isinstance(key.value, str | int | float) else str(key)
-
-
 def _combine_parts(parts: Mapping[Any, Dependencies]) -> Dependencies:
-    return merge_dependencies(list(parts.values()))._replace(get_part=lambda key: parts.get(key, Dependencies()))
+    def get_part(key: object) -> Dependencies:
+        _require_key_type(key, type(next(iter(parts), key)))
+        return parts.get(key, Dependencies())
+
+    return merge_dependencies(list(parts.values()))._replace(get_part=get_part)
+
+
+def _require_key_type(key: object, key_type: type) -> None:
+    """The type differs if an entry's index is unknown, or after a coercion between a map and a struct."""
+    if not isinstance(key, key_type):
+        raise PendingError
 
 
 def _combine_pair(left: Dependencies, right: Dependencies) -> Dependencies:
@@ -186,6 +192,7 @@ def _rearrange_parts(
     def list_sources(key: object) -> list[Dependencies]:
         if (sources := index_sources()) is None:
             raise PendingError
+        _require_key_type(key, str if function_name == "unzip" else int)
         return sources.get(key, [])
 
     def get_cross_item(index: int) -> Dependencies:
@@ -235,12 +242,7 @@ def _rearrange_partial_items(
 
     @cache
     def index_items() -> dict[object, DerivedItem]:
-        items: dict[object, DerivedItem] = {}
-        for index, item in enumerate(derive_items(function_name, evaluate_argument(0))):
-            items[index] = item
-            if function_name == "as_map" and isinstance(item.value, Value.Pair):
-                items[_MapKey(_get_key(item.value.value[0]))] = item
-        return items
+        return dict(enumerate(derive_items(function_name, evaluate_argument(0))))
 
     def get_partial_item(key: object) -> Dependencies:
         if key not in index_items():
@@ -256,7 +258,7 @@ def _rearrange_partial_items(
 def _iterate_sources(name: str, operand: Dependencies, value: PartialValue) -> Iterable[tuple[object, Dependencies]]:
     """Pair each part of operand with the part of the result of the function name that holds it."""
     if name in ("as_pairs", "keys", "values"):
-        parts = (operand.select_part(_get_key(key)) for key, _ in require_value(value).value)
+        parts = map(operand.select_part, range(len(require_value(value).value)))
         return enumerate(_combine_pair(Dependencies(), each) if name == "as_pairs" else each for each in parts)
     items = [(item, operand.select_part(index)) for index, item in enumerate(_require_items(value))]
     if name == "select_all":
@@ -264,7 +266,9 @@ def _iterate_sources(name: str, operand: Dependencies, value: PartialValue) -> I
     if name == "unzip":
         return ((member, part.select_part(member)) for _, part in items for member in ("left", "right"))
     if name in ("as_map", "collect_by_key"):
-        return ((_get_key(require_value(item).value[0]), part.select_part("right")) for item, part in items)
+        keys = [json.dumps(require_value(item).value[0].json, sort_keys=True) for item, _ in items]
+        indices = {key: index for index, key in enumerate(dict.fromkeys(keys))}
+        return ((indices[key], part.select_part("right")) for key, (_, part) in zip(keys, items, strict=True))
     cells = ((column, part.select_part(column)) for row, part in items for column in range(len(_require_items(row))))
     return cells if name == "transpose" else enumerate(part for _, part in cells)
 

@@ -37,7 +37,7 @@ from forerun.wdl.values import (
     require_value,
 )
 
-_MapIndex = dict[tuple[type, object], Value.Base]
+_MapIndex = dict[tuple[type, object], tuple[int, Value.Base]]  # The index and the item of each entry, by key.
 
 
 class Scope(Env.Bindings[Value.Base], ABC):
@@ -271,6 +271,15 @@ class Evaluator:
             return self.evaluate(expression, scope)
         return Unknown()
 
+    def find_entry_index(self, scope: Scope, expression: Expr.Base, key: Value.Base) -> int | None:
+        """Return the index of key among the entries or partial items of the map expression, if it is known."""
+        if not isinstance(value := self.evaluate_operand(expression, scope), Value.Map | Unknown):
+            return None
+        index = self._index_map(value) if isinstance(expression, Expr.Get) else _create_map_index(value)
+        with suppress(Error.RuntimeError, FileNotFoundError, KeyError):
+            return index[_get_index_key(key.coerce(next(iter(expression.type.parameters))))][0]
+        return None
+
     def can_name_outputs(self, value: PartialValue) -> bool:
         """Return whether value has, or may come to have, a call's output as a path or within a text."""
         if id(value) not in self._referring_values:
@@ -300,6 +309,8 @@ class Evaluator:
             functions = {"_at": self._get_item, "length": self._get_length, "size": self._measure_size}
             functions["defined"] = self._is_defined
             functions |= dict.fromkeys(("glob", "stdout", "stderr"), self._call_output_function)
+            for name in sorted(vars(library).keys() & {"contains", "contains_key"}):
+                functions[name] = partial(self._call_search, getattr(library, name))
             vars(library).update({name: _Function(function) for name, function in functions.items()})
         return self._libraries[wdl_version]
 
@@ -362,14 +373,15 @@ class Evaluator:
         if type(container) is Value.Array and type(key) is Value.Int and 0 <= key.value < len(container.value):
             return container.value[int(key.value)]
         if isinstance(container, Value.Map) and isinstance(expression.arguments[0], Expr.Get):
-            item = self._index_map(container).get(_get_index_key(key))
-            if item is not None:
-                return item
+            entry = self._index_map(container).get(_get_index_key(key))
+            if entry is not None:
+                return entry[1]
         if not isinstance(container, Unknown):
+            container = self._resolve_keys(container, scope) if isinstance(container, Value.Map) else container
             return StdLib._At(self._get_library(scope.wdl_version))._call_eager(expression, [container, key])
         is_partial_map = container.list_partial_items and isinstance(expression.arguments[0].type, Type.Map)
         if is_partial_map and self.partial_uses.request_use(id(expression)):
-            return self._index_map(container).get(_get_index_key(key), Unknown())
+            return entry[1] if (entry := self._index_map(container).get(_get_index_key(key))) else Unknown()
         if container.items is None:
             is_match = container.is_glob and isinstance(expression.type, Type.File)
             matches = select_match(container.outputs, key.value) if is_match else []
@@ -383,10 +395,26 @@ class Evaluator:
     def _index_map(self, value: Value.Map | Unknown) -> _MapIndex:
         """miniwdl searches a map linearly, which would make `map[key]` in a scatter quadratic."""
         if id(value) not in self._map_indexes:
-            known_pairs = (each.value for each in list_partial_items(value) if isinstance(each, Value.Pair))
-            pairs = known_pairs if isinstance(value, Unknown) else value.value
-            self._map_indexes[id(value)] = value, {_get_index_key(key): item for key, item in pairs}
+            self._map_indexes[id(value)] = value, _create_map_index(value)
         return self._map_indexes[id(value)][1]
+
+    def _call_search(self, function: StdLib.EagerFunction, expression: Expr.Apply, scope: Scope) -> PartialValue:
+        collection, operand = (self._require(argument, scope) for argument in expression.arguments)
+        return function._call_eager(expression, [self._resolve_keys(collection, scope), operand])
+
+    def _resolve_keys(self, collection: Value.Base, scope: Scope) -> Value.Base:
+        """Resolve an array's paths or a map's keys as miniwdl does the searched one. A task's outputs are relative."""
+
+        def resolve_key(key: Value.Base) -> Value.Base:
+            if (type(key) is not Value.File and type(key) is not Value.Directory) or key.value.startswith("/"):
+                return key
+            return self._get_library(scope.wdl_version)._coerce_source_relative_path(key, key.type)
+
+        if isinstance(collection, Value.Array) and has_paths(collection.type):
+            return Value.Array(collection.type.item_type, list(map(resolve_key, collection.value)))
+        if isinstance(collection, Value.Map) and has_paths(collection.type.item_type[0]):
+            return Value.Map(collection.type.item_type, [(resolve_key(key), item) for key, item in collection.value])
+        return collection
 
     def _is_defined(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
         value = self.evaluate(expression.arguments[0], scope)
@@ -410,6 +438,13 @@ class Evaluator:
     def _call_output_function(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
         arguments = [self._require(argument, scope).value for argument in expression.arguments]
         return scope.call_output_function(expression.function_name, *arguments)
+
+
+def _create_map_index(value: Value.Map | Unknown) -> _MapIndex:
+    entries = enumerate(list_partial_items(value))
+    known_pairs = ((index, each.value) for index, each in entries if isinstance(each, Value.Pair))
+    pairs = known_pairs if isinstance(value, Unknown) else enumerate(value.value)
+    return {_get_index_key(key): (index, item) for index, (key, item) in pairs}
 
 
 def _get_index_key(key: Value.Base) -> tuple[type, object]:

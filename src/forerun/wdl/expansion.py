@@ -340,7 +340,7 @@ def _index_unused_outputs(workflow: Tree.Workflow) -> dict[str, set[str]]:
 @cache_by_identity
 def _list_defaulted_inputs(callee: Tree.Workflow | Tree.Task) -> set[str]:
     """Return the inputs for which None selects the default."""
-    return {each.name for each in callee.inputs or () if each.expr and not each.type.optional}
+    return {each.name for each in callee.available_inputs if each.value.expr and not each.value.type.optional}
 
 
 @cache_by_identity
@@ -484,7 +484,8 @@ class _WorkflowScope(Scope):
 
     def _find_dependencies(self, expression: Expr.Base) -> Dependencies:
         evaluate = partial(self._expansion.evaluator.evaluate_operand, scope=self)
-        return find_dependencies(expression, self.get_dependencies, evaluate)
+        find_entry = partial(self._expansion.evaluator.find_entry_index, self)
+        return find_dependencies(expression, self.get_dependencies, evaluate, find_entry)
 
     def _gather_dependencies(self, section: Tree.Scatter | Tree.Conditional, name: str) -> Dependencies:
         if (iterations := self._get_iterations(section)) is None:

@@ -1,0 +1,12 @@
+# A map with coerced keys bypassed a failed check
+
+A model-run check of the clients declared `Map[String, File] bams = as_map(zip(accessions, prepare.bam))` with `Int` accessions. A sample's report was published although its check had failed.
+
+**Cause.** An entry's dependencies were stored under its key before the coercion, and looked up by the key after it. A missing key meant no dependency.
+
+**Fix.** Entries are identified by their index, which no coercion changes. If the index is unknown, or a struct has become a map or the reverse, the item depends on the whole value.
+Rejected on paper: only making a missing key depend on the whole map, which would let one failed sample block all others.
+
+**Cost.** In a choice between two maps, an item depends on the entry with the same index, not the same key, of the map that was not chosen. The time was not measured.
+
+**Test.** `test_item_of_a_map_with_coerced_keys_depends_on_its_sample` in `tests/wdl/test_ordering.py`.
