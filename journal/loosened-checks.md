@@ -174,3 +174,11 @@ directory, and a change of any ancestor counted as a change of a masked director
 
 `test_pins_of_workers_take_only_the_remaining_room_of_a_backup` asserted that a backup keeps exactly 7 of 30 workers' pins, which was [the bug](bugs/worker-pins-overflow-backup.md).
 As `test_pins_of_workers_do_not_displace_the_other_pins_of_a_backup`, it asserts that all 30 are kept. Its other assertions are unchanged.
+
+## WDL tests of a second upgrade and of numbered samples
+
+`test_second_upgrade_releases_no_sample` added a reason to a plan that reused everything, and expected one more deferred job. The fix reuses the results instead, which that
+test could not see. Its replacement changes the workers' fingerprints before every job, and asserts that the samples are released and that no job which releases one executes the check.
+
+A sample `1` whose call prints `1` now continues in `1+2`, as `chromosomes_of_a_sample` demands. Five cases used such names and expected one group. Three in `test_partial_collections.py` now expect
+the suffix, one there takes the name from the samples' array, and `test_group_waits_for_a_second_scatter_over_its_sample` names its sample `alice` instead of `a`.
