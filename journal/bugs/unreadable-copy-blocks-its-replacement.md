@@ -12,6 +12,6 @@ its own copy once more, and deletes it if that still fails. The second hash keep
 **Rejected.** Deleting whenever the fetch does not fit, or once a source lists the blob: the source's copy may be corrupt and the read error transient.
 
 **Cost.** Such a blob is transferred twice. If its last source is lost between the two transfers, it must be recomputed. Time was not measured.
-The fix does not cover in-place files, which are not fetched from a node.
+The first fix left out in-place files, which a unit test then showed. Their source on the shared filesystem is hashed in the same way.
 
-**Tests.** `test_unreadable_copy_on_a_full_disk_yields_only_to_an_intact_one` and `test_copy_that_is_readable_again_is_not_deleted_for_its_replacement`.
+**Tests.** `test_unreadable_copy_on_a_full_disk_yields_only_to_an_intact_one`, `test_unreadable_copy_on_a_full_disk_yields_to_an_intact_in_place_file` and `test_copy_that_is_readable_again_is_not_deleted_for_its_replacement`.

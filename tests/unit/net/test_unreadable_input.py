@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from forerun.job.format.spec import ExternalFile
 from forerun.messages.worker import PartitionKey
 from forerun.net.tls import Role
 from forerun.outputs import OutputFile
@@ -42,6 +43,33 @@ async def test_unreadable_copy_on_a_full_disk_yields_only_to_an_intact_one(
             pass
 
     if source_state == "intact":
+        assert cache.contains_blobs([digest]) and path.read_bytes() == data
+    else:
+        assert path.is_symlink()
+
+
+@pytest.mark.parametrize("is_source_intact", [True, False])
+async def test_unreadable_copy_on_a_full_disk_yields_to_an_intact_in_place_file(
+    network, tmp_path, monkeypatch, is_source_intact
+):
+    digest, data = create_blob(LARGE_BYTES)
+    (shared_path := tmp_path / "shared").write_bytes(data if is_source_intact else bytes(LARGE_BYTES))
+    cache = BlobCache(tmp_path / "worker", None)
+    cache.directory.write_file(digest, data)
+    cache.add_references([digest])
+    make_reads_fail(path := cache.directory.get_path(digest))
+    usage, capacity_bytes = shutil.disk_usage(tmp_path), LARGE_BYTES * 3 // 2
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=capacity_bytes - cache.byte_count))
+    config = Mock(role=Role.CLIENT, credentials=network.credentials[Role.CLIENT], stores=[])
+    file = Mock(ExternalFile, digest=digest, size=LARGE_BYTES, shared_path=str(shared_path))
+    plan = InputPlan(Mock(PartitionKey), [], [], {digest: file})
+    plan.in_place_files = {digest: file}
+
+    with suppress(ExecutionError):
+        async with InputFetcher(config, cache, Mock(), "", []).hold_inputs(plan):
+            pass
+
+    if is_source_intact:
         assert cache.contains_blobs([digest]) and path.read_bytes() == data
     else:
         assert path.is_symlink()

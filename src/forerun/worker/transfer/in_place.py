@@ -3,6 +3,7 @@
 import os
 import stat
 from collections.abc import Iterator
+from hashlib import sha256
 from pathlib import Path
 
 from forerun.blobs.files import PartialFile
@@ -17,10 +18,7 @@ from forerun.worker.request import ExecutionError
 def copy_in_place_files(files: list[ExternalFile], blobs: BlobFiles, private_paths: list[Path]) -> None:
     """Raise ExecutionError if a file differs from its size or digest at submission. Blocks."""
     for file in files:
-        real_path = Path(os.path.realpath(str(file.shared_path)))
-        if private_path := next((each for each in private_paths if real_path.is_relative_to(each)), None):
-            reason = f"cannot read {file.shared_path!r}: {str(private_path)!r} holds the cluster's keys or data"
-            raise ExecutionError(ErrorKind.PERMANENT, reason)
+        real_path = _resolve_path(file, private_paths)
         with PartialFile(blobs.temporary_directory) as copy:
             copy.append_chunk(b"")
             for chunk in _read_chunks(file, real_path):
@@ -29,6 +27,24 @@ def copy_in_place_files(files: list[ExternalFile], blobs: BlobFiles, private_pat
                 drop_cached_pages(str(real_path))
                 raise _build_change_error(file)
             blobs.move_file(file.digest, copy.path)
+
+
+def check_in_place_file(file: ExternalFile, private_paths: list[Path]) -> None:
+    """Like copy_in_place_files, but uses no disk space."""
+    real_path, hasher = _resolve_path(file, private_paths), sha256()
+    for chunk in _read_chunks(file, real_path):
+        hasher.update(chunk)
+    if hasher.digest() != file.digest:
+        drop_cached_pages(str(real_path))
+        raise _build_change_error(file)
+
+
+def _resolve_path(file: ExternalFile, private_paths: list[Path]) -> Path:
+    real_path = Path(os.path.realpath(str(file.shared_path)))
+    if private_path := next((each for each in private_paths if real_path.is_relative_to(each)), None):
+        reason = f"cannot read {file.shared_path!r}: {str(private_path)!r} holds the cluster's keys or data"
+        raise ExecutionError(ErrorKind.PERMANENT, reason)
+    return real_path
 
 
 def _read_chunks(file: ExternalFile, path: Path) -> Iterator[bytes]:

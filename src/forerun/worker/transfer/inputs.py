@@ -28,7 +28,7 @@ from forerun.worker.cache.blobs import MAX_FILES_ON_LOOP, BlobCache
 from forerun.worker.cache.disk import MOUNT_REMEDY
 from forerun.worker.request import ExecutionError, Slot
 from forerun.worker.transfer.downloads import MIN_SWARM_BYTES, DownloadTable
-from forerun.worker.transfer.in_place import copy_in_place_files
+from forerun.worker.transfer.in_place import check_in_place_file, copy_in_place_files
 
 _MAX_CONCURRENT_FETCHES = 16  # Per execution.
 _MAX_DESCRIBED_FAILURES = 16
@@ -188,12 +188,23 @@ class InputFetcher:
             raise self._cache.disk.build_size_error(subject, missing_bytes, written_bytes) from error
 
     async def _copy_in_place_files(self, plan: InputPlan, digests: list[bytes]) -> None:
-        files = [plan.in_place_files[digest] for digest in digests]
+        for digest in self._select_obstructing_copies(plan, digests):
+            await run_disk_io(check_in_place_file, plan.in_place_files[digest], self._private_paths)
+            await run_blocking(self._cache.directory.delete_if_unreadable, digest)
+        if not (files := [plan.in_place_files[digest] for digest in self._cache.directory.select_missing(digests)]):
+            return
         path = max(files, key=lambda file: file.size).shared_path
         async with self._cache.reserve_space(size := sum(file.size for file in files)):
             await self._cache.disk.wait_for_space(size)
             self._cache.disk.check_space(f"{path!r} and the task's other in-place files ({MOUNT_REMEDY})", size)
             await run_disk_io(copy_in_place_files, files, self._cache.directory, self._private_paths)
+
+    def _select_obstructing_copies(self, plan: InputPlan, digests: list[bytes]) -> list[bytes]:
+        """Return those of digests that have an unreadable copy, if digests do not fit the free space."""
+        unreadable = [key for key, copy in self._cache.directory.get_copies(digests).items() if copy.is_unreadable]
+        if unreadable and sum(plan.files[digest].size for digest in digests) > self._cache.disk.get_free_bytes():
+            return unreadable
+        return []
 
     async def _fetch_inputs(self, plan: InputPlan) -> _Failures:
         """Fetch every input, even after a failure, so that the scheduler can recompute all lost inputs at once."""
@@ -260,8 +271,7 @@ class InputFetcher:
         def count_bytes(byte_count: int) -> None:
             self._transferred_bytes[plan.partition_key] += byte_count
 
-        unreadable = [key for key, copy in self._cache.directory.get_copies(digests).items() if copy.is_unreadable]
-        if unreadable and sum(plan.files[digest].size for digest in digests) > self._cache.disk.get_free_bytes():
+        if unreadable := self._select_obstructing_copies(plan, digests):
             for digest in unreadable:  # The read error may be transient, so a last copy must stay.
                 if await client.has_intact_copy(digest, sources, wait_for_slow_disks):
                     await run_blocking(self._cache.directory.delete_if_unreadable, digest)
