@@ -6,7 +6,8 @@ import os
 import random
 import shutil
 import threading
-from contextlib import asynccontextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, asynccontextmanager, suppress
 from hashlib import sha256
 from unittest.mock import Mock
 
@@ -341,3 +342,24 @@ async def test_disk_has_a_problem_while_every_read_fails(tmp_path, monkeypatch):
             assert "input/output error" in storage.describe_problem().lower()
         await storage.check_disk()
         assert not storage.describe_problem()
+
+
+@pytest.mark.parametrize("blocked", ["index", "readers"])
+@run_async
+async def test_disk_has_a_problem_while_every_read_hangs(tmp_path, monkeypatch, blocked):
+    monkeypatch.setattr("forerun.store.disk.storage.WRITE_TIMEOUT_S", 0.2)
+    monkeypatch.setattr("forerun.blobs.reads._READER_POOL", readers := ThreadPoolExecutor(2))
+    released = threading.Event()
+    async with open_storage(tmp_path) as storage:
+        with ExitStack() as stack:
+            if blocked == "index":
+                stack.enter_context(storage._index._lock)
+            else:
+                stack.callback(released.set)
+                for _ in range(2):
+                    readers.submit(released.wait)
+            checks = asyncio.create_task(storage.run_checks())
+            await wait_until(lambda: "cannot read blobs" in storage.describe_problem())
+        await wait_until(lambda: not storage.describe_problem())
+        checks.cancel()
+        readers.shutdown()

@@ -78,6 +78,12 @@ class BlobIndex:
                 self._connection.close()
             self._connection, self.is_in_memory = None, False
 
+    def wait_until_unlocked(self, timeout_s: float) -> bool:
+        """Return False if other threads have held the lock for timeout_s."""
+        if is_acquired := self._lock.acquire(timeout=timeout_s):
+            self._lock.release()
+        return is_acquired
+
     def move_to_disk(self) -> None:
         """After an OSError, the database stays in memory."""
         with self._lock:

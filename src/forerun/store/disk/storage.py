@@ -12,6 +12,7 @@ from typing import NoReturn, TypeVar
 from forerun.blobs.files import DiskFullError
 from forerun.blobs.protocol import CHUNK_BYTES, MIN_DISK_BYTES_PER_S, SLOW_READ_S, BlobEntry, SlowReadError
 from forerun.blobs.reads import HANG_CHECK_INTERVAL_S, list_hanging_paths, run_reads
+from forerun.concurrency import run_until_first
 from forerun.errors import ClusterUnavailableError
 from forerun.sink.blob_protocol import get_owning_bucket, get_parent_bucket, get_staging_bucket, is_result_bucket
 from forerun.store.disk.batcher import WriteBatcher
@@ -52,6 +53,7 @@ class BlobStorage:
         self._indexing_lock = asyncio.Lock()  # Keeps the indexer from taking a deletion for damage.
         self._indexed_reset_count: int | None = None  # The index is complete while its reset_count equals this.
         self._index_error = ""
+        self._read_error = ""
         self._adoption_delays: dict[str, asyncio.Event] = {}  # By bucket.
         with suppress(OSError):  # The first check reports it.
             self._writer.create_directories()
@@ -73,11 +75,27 @@ class BlobStorage:
         self._index.close()
 
     def describe_problem(self) -> str:
-        """Return why blobs cannot be written, or an empty string."""
-        return self._writes.describe_problem() or ("" if self._is_indexed() else self._describe_indexing())
+        """Return why blobs cannot be written or read, or an empty string."""
+        return (
+            self._writes.describe_problem()
+            or self._read_error
+            or ("" if self._is_indexed() else self._describe_indexing())
+        )
 
     async def run_checks(self) -> NoReturn:
-        """Keep the index in line with the files, and find out whether the disk accepts writes."""
+        """Keep the index in line with the files, and find out whether the disk accepts writes and reads."""
+        await run_until_first(self._check_disk_continuously(), self._probe_reads_continuously())
+
+    async def _probe_reads_continuously(self) -> NoReturn:
+        """Every read needs a reader thread and the index. check_disk would only hang along with either."""
+        while True:
+            is_readable = False
+            with suppress(SlowReadError):
+                is_readable = await run_reads(lambda: self._index.wait_until_unlocked(WRITE_TIMEOUT_S), WRITE_TIMEOUT_S)
+            self._read_error = "" if is_readable else f"cannot read blobs: a read has waited for {WRITE_TIMEOUT_S:g} s"
+            await asyncio.sleep(_DISK_PROBE_INTERVAL_S if is_readable else _DISK_POLL_INTERVAL_S)
+
+    async def _check_disk_continuously(self) -> NoReturn:
         next_probe_at = next_check_at = 0.0
         while True:
             if (now := time.monotonic()) >= next_check_at or self.describe_problem():
