@@ -537,3 +537,29 @@ async def test_submission_evicts_an_unlogged_blob_of_an_ended_job_but_no_marker(
 
         assert not count_copies(disks, unlogged)
         await back_up_sink(cluster.client, tmp_path / "backup")
+
+
+@run_async
+async def test_restore_creates_a_deferred_job_after_the_last_job_has_filled_the_stores(tmp_path, monkeypatch):
+    async with run_stores(tmp_path / "source") as source:
+        first, last = [await source.claim_partition(await source.submit_job(each)) for each in "ab"]
+        await append_blobs(source, first, [40 * MEGABYTE], 0)
+        await append_blobs(source, last, [10 * MEGABYTE], 0)
+        await back_up_sink(source.client, tmp_path / "backup")
+    async with run_small_stores(tmp_path / "target", 20) as (cluster, disks):
+        for name in cluster.stores:
+            await cluster.wait_for_status(name, lambda status: status.disk.available_bytes < 21 * MEGABYTE)
+        restore_job = cluster.client.restore_job
+
+        async def fill_stores_and_restore_job(image, *arguments):
+            if image.assignment.job.id == "a":
+                for name, disk in zip(cluster.stores, disks, strict=True):
+                    (disk.root / "results").write_bytes(bytes(disk.get_free_bytes() - (RESERVE_MB - 1) * MEGABYTE))
+                    await cluster.wait_for_status(name, lambda status: status.state == "full")
+            return await restore_job(image, *arguments)
+
+        monkeypatch.setattr(cluster.client, "restore_job", fill_stores_and_restore_job)
+
+        summary = await restore_sink(cluster.client, tmp_path / "backup")
+
+        assert (summary.job_count, summary.evicted_count) == (2, 1)

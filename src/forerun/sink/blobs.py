@@ -276,7 +276,8 @@ class SinkBlobs:
         self, bucket: str, blobs: Mapping[bytes, bytes | Path], adopted: Sequence[bytes] = ()
     ) -> BlobSet:
         """Return blobs inline if they are small, and otherwise upload them to a majority. That has adopted already."""
-        if can_send_inline(blobs) and len(adopted) <= MAX_LISTED_UPLOADS:
+        is_staging = bucket == get_staging_bucket(bucket)  # A full store refuses inline blobs even if it has them.
+        if can_send_inline(blobs) and not is_staging and len(adopted) <= MAX_LISTED_UPLOADS:
             return BlobSet(inline=dict(blobs), uploaded=list(adopted))
         lists, digests = {}, [*blobs, *adopted]
         if len(digests) > MAX_LISTED_UPLOADS:
