@@ -6,14 +6,15 @@
 
 **Cause.** An attempt to close [a gap in the pins](pins-unconfined-program-mixes-versions.md) had the supervisor look up each path at once, unless it led through one of the command's FUSE mount points. The wrong guess was that a filesystem keeps the one path of its `mount` call. On a second path, the supervisor waited for the FUSE server, whose calls waited for the supervisor.
 
-**Fix.** The attempt was undone: after an open of `/dev/fuse`, no path is looked up before the command's end.
+**Fix.** The attempt was undone, which opened the gap again. The second attempt allows instead of excluding: `launcher/earlier_mounts.py` opens a path one component at a time with `RESOLVE_NO_XDEV`, and crosses only into
+filesystems that were mounted before the open of `/dev/fuse`. None of those can depend on the command's server. All later reads use the descriptor, so a concurrent mount cannot redirect them. Other paths are looked up at the command's end.
 
 | Option, rejected on paper | Problem |
 | --- | --- |
 | Also follow bind mounts, overlays and renames | Loop devices and untraced processes create such paths too, and each missed one is a hang. |
-| Read the mount table before each lookup | It can change in between. |
+| Read the mount table before each lookup by path | It can change in between. |
 | Look up in a thread | It blocks for as long as the server does. |
 
-**Cost.** The gap is open again. It needs a program to change during such a command, whereas the hang needed no fault.
+**Cost.** Each path call after that open costs one `openat2` per component, and a read of the mount table per mount point; the time was not measured. A program on a filesystem that is mounted later, also by an automounter, is still checked only at the end.
 
-**Tests.** `test_lookup_through_a_second_path_of_a_fuse_mount_does_not_block_its_server` in `tests/unit/executor/test_unconfined_programs.py`. The test after it shows the gap, and is expected to fail.
+**Tests.** `test_lookup_through_a_second_path_of_a_fuse_mount_does_not_block_its_server` in `tests/unit/executor/test_unconfined_programs.py`. The two tests after it show the gap.

@@ -32,14 +32,16 @@ in two runs, and `cat | gzip -1` of 200 MB from 6 s to 9.6 s in one.
 The tracer at first also detached from a process that mounts or changes its root, whose programs then went unpinned. It now resolves their paths in that root, and
 finds the host's file through the two mount tables. With a filter, the other detached processes report their calls by notification.
 
-After a command has opened `/dev/fuse`, all paths are looked up only at its end, so a change in between is missed. That stays open: [an attempt deadlocked](fuse-bind-mount-deadlocks.md).
+After a command has opened `/dev/fuse`, paths are looked up at once only [in the filesystems that were mounted before](fuse-bind-mount-deadlocks.md).
 
-Without a filter nothing observes a detached process, nor any on a host that cannot trace. Such an execution reports every program that schedulers have asked its
+Without a filter no call of a detached process is reported. Its debugger stays traced, though, and whenever that resumes it, the supervisor reads its executed path from the auxiliary vector and its libraries from its mappings.
+Nothing observes a process under `sudo` or after a FUSE mount, a child that the debugger does not follow, or any process on a host that cannot trace. Such an execution reports every program that schedulers have asked its
 worker about for that job, so it is compared with the pins of earlier steps. A program that an unobserved process uses first stays unpinned, and a worker that starts
 after a failover is not asked about the earlier pins. That stays open.
 
 | Option, rejected on paper | Problem |
 | --- | --- |
+| Give a debugger's tracee the notifying filter | That needs `no_new_privs`, which its children inherit. `strace` without `-f` leaves them untraced, so their `sudo` works today and would fail. |
 | Trace `sudo`, or use fanotify | Both need privileges, and with those the worker has a filter. |
 | Sample `/proc` for executables and mappings | It misses short processes and sourced scripts, and the mappings of a process under `sudo` are unreadable. |
 | Report through `LD_AUDIT` or `LD_PRELOAD` | The loader ignores both for `sudo`, which also removes them from the environment. |

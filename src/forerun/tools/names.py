@@ -86,7 +86,8 @@ def split_large_file(tool: str) -> tuple[str, bytes]:
 def name_proxy(mount: str, suffix: bytes, target: str) -> str:
     """A *proxy* has the version and the pin of target: another mount or its large file, which lies at suffix in mount.
 
-    A task requires it under the name of mount. That of a mount sorts before those of its large files.
+    A task requires it under the name of mount, or under its own if mount is empty and suffix a path of the host.
+    That of a mount sorts before those of its large files.
     """
     return f"{name_large_file(mount, suffix)}\0{target}"
 
@@ -98,7 +99,7 @@ def resolve_proxy(tool: str) -> str:
 
 def get_requirement(tool: str) -> str:
     """Return the name under which a task requires tool. Which large files it will open is unknown."""
-    return split_large_file(tool)[0] if tool.startswith(LARGE_FILE) else tool
+    return (tool.startswith(LARGE_FILE) and split_large_file(tool)[0]) or tool
 
 
 def describe_tool(tool: str) -> str:

@@ -25,6 +25,7 @@ from forerun.tools.sets import Program, ToolSet, encode_tool_set
 from forerun.worker.command.launcher.path_recorder import Trace
 from forerun.worker.command.launcher.program_recorder import ProgramTrace
 from forerun.worker.command.sandbox import list_host_roots
+from forerun.worker.host.mount_table import MountTable
 from forerun.worker.host.scan import HostPrograms
 from forerun.worker.host.used_files import TraceReader, build_change_error, read_program_directories, read_program_files
 from forerun.worker.host.versions import read_host_version
@@ -95,7 +96,7 @@ class ToolObserver:
             _check_mount(path, snapshot, snapshot)
         open_position = self._large_file_watcher.read_events() if scanners else 0
         request.set_mount_links({path: snapshot.links for path, snapshot in snapshots.items()})
-        is_checked, started_ns = False, time.time_ns()
+        is_checked, started_ns, host_mounts = False, time.time_ns(), self._mount_table.list_mounts()
 
         async def check_mounts() -> tuple[dict[str, bytes], list[bytes]]:
             versions, stamps = {}, []
@@ -110,7 +111,7 @@ class ToolObserver:
                 for suffix in suffixes:
                     if digest := await self._hash_large_file(snapshots[path], suffix, False):
                         versions[names.name_large_file(path, suffix)] = digest
-                versions |= await self._read_proxies(path, snapshots[path], suffixes, settings)
+                versions |= await self._read_proxies(path, snapshots[path].root, suffixes, settings)
                 _check_mount(path, snapshot := await scanner.read_snapshot(), snapshots[path])
                 versions[path] = snapshot.fingerprint
                 stamps.append(snapshot.stamp if snapshot.stamp == snapshots[path].stamp else b"changed")
@@ -120,7 +121,7 @@ class ToolObserver:
             nonlocal is_checked
             is_checked = True
             try:  # It reads the mounted programs that ran, so the mounts are checked afterwards.
-                host_tools = await self._observe_host(request, record, started_ns) if record else ToolSet()
+                host_tools = await self._observe_host(request, record, started_ns, host_mounts) if record else ToolSet()
             except (ExecutionError, OSError):
                 await check_mounts()
                 raise
@@ -143,7 +144,9 @@ class ToolObserver:
     def close(self) -> None:
         self._resources.close()
 
-    async def _observe_host(self, request: ExecutionRequest, record: CommandRecord, started_ns: int) -> ToolSet:
+    async def _observe_host(
+        self, request: ExecutionRequest, record: CommandRecord, started_ns: int, host_mounts: set[tuple[str, str, str]]
+    ) -> ToolSet:
         """Return what the command has used of its host. Raises ExecutionError if that has changed since started_ns."""
         settings = request.settings
         if settings.image or request.trace is None:
@@ -152,10 +155,24 @@ class ToolObserver:
         if trace := Trace(*request.trace) if request.trace and settings.confined else None:
             key_paths = [path for links in request.mount_links.values() for path in links.cluster_keys or ()]
             masked_paths = [*self._private_paths, *key_paths]
-            reader = TraceReader(
-                trace, list_host_roots(), settings.mounts, masked_paths, started_ns, request.list_unlisted_directories()
+            arguments = (
+                list_host_roots(),
+                settings.mounts,
+                masked_paths,
+                started_ns,
+                request.list_unlisted_directories(),
             )
-            versions, programs = await self._calls.run_call(reader.read_tools)
+            checked_mounts = None
+            while checked_mounts != (checked_mounts := self._mount_table.list_mounts()):
+                reader = TraceReader(trace, *arguments, {point for _, _, point in host_mounts ^ checked_mounts})
+                versions, programs = await self._calls.run_call(reader.read_tools)
+            if settings.image_summaries:  # A task with an image pins the host's files only through its mounts.
+                paths = (
+                    names.split_host_tool(tool)[1]
+                    for tool in versions
+                    if tool.startswith((names.FILE, names.DIRECTORY))
+                )
+                versions |= await self._read_proxies("", b"", list(map(os.fsencode, paths)), settings)
         if settings.confined:
             versions[names.TRACING] = names.TRACING_VERSION if trace else ABSENT
         else:
@@ -175,14 +192,18 @@ class ToolObserver:
         return ToolSet(versions, programs)
 
     async def _read_proxies(
-        self, path: str, snapshot: MountSnapshot, suffixes: list[bytes], settings: JobSettings
+        self, path: str, outer_root: bytes, suffixes: list[bytes], settings: JobSettings
     ) -> dict[str, bytes]:
-        """Return what covers the large files at suffixes in the other tasks' mounts that lie in the mount at path."""
+        """Return what covers the files at suffixes in the other tasks' mounts that lie in the mount at path.
+
+        outer_root is its real path. Both are empty for files of the host.
+        """
         versions = {}
         for mount in set(settings.task_mounts).difference(settings.mounts) if suffixes else ():
-            if not (root := self._mount_roots.get(mount)) or not (root + b"/").startswith(snapshot.root + b"/"):
+            root = self._mount_roots.get(mount) or os.fsencode(normalize_mount(mount))
+            if not (root + b"/").startswith(outer_root + b"/"):
                 continue
-            prefix = root.removeprefix(snapshot.root)
+            prefix = root.removeprefix(outer_root)
             if not (
                 inner_suffixes := [each[len(prefix) :] for each in suffixes if (each + b"/").startswith(prefix + b"/")]
             ):
@@ -191,7 +212,7 @@ class ToolObserver:
                 continue
             versions[names.name_proxy(path, prefix, mount)] = inner.fingerprint
             for suffix in inner.large_files.keys() & inner_suffixes:
-                if digest := await self._hash_large_file(snapshot, prefix + suffix, False):
+                if digest := await self._hash_large_file(inner, suffix, False):
                     versions[names.name_proxy(path, prefix + suffix, names.name_large_file(mount, suffix))] = digest
         return versions
 
@@ -237,6 +258,10 @@ class ToolObserver:
         earlier_digests = frozenset(bytes.fromhex(each)[:VERSION_BYTES] for each in earlier_answers)
         digest = (await self._read_version(subject, False))[:VERSION_BYTES]
         return await self._calls.run_call(find_changed_path, subject, earlier_digests, digest)
+
+    @cached_property
+    def _mount_table(self) -> MountTable:
+        return self._resources.enter_context(closing(MountTable()))
 
     @cached_property
     def _watcher(self) -> Watcher:

@@ -5,8 +5,12 @@ import shlex
 import shutil
 import struct
 import subprocess
+import time
+from contextlib import nullcontext
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from forerun.messages.worker import ErrorKind
 from forerun.tools.modules import decode_module_names
@@ -23,13 +27,17 @@ from forerun.tools.names import (
     SEARCH_DIRECTORY,
     STAMP,
     TRACING,
+    get_requirement,
     is_generated,
+    resolve_proxy,
     split_host_tool,
 )
+from forerun.tools.sets import decode_tool_set
 from forerun.worker.command.launcher.path_recorder import Trace, read_identity
 from forerun.worker.command.launcher.seccomp import CAN_TRACE
 from forerun.worker.host import used_files
 from forerun.worker.host import versions as host_versions
+from forerun.worker.host.mount_table import MountTable
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import create_command
 from tests.unit.executor.test_mounts import WAIT_FOR_TEST, read_version, replace_link, run_during_change, write_file
@@ -178,6 +186,45 @@ def test_mounted_program_that_the_worker_cannot_read_is_reported_with_its_mtime(
     os.utime(program, (0, 0))
     after = read_tools(worker, str(program), mounts=[str(program.parent)])
     assert list_conflicts(before, after) == [f"{PROGRAM_FILE}{program}"]
+
+
+@pytest.mark.parametrize("is_copy_older", [True, False])
+def test_file_that_an_outdated_copy_of_the_configuration_lacks_replaces_the_result(is_copy_older):
+    changed_ns = os.lstat("/etc/profile").st_ctime_ns
+    trace = Trace({"/etc/profile": ()}, {}, *[set()] * 5, True, {}, {}, set(), changed_ns + (not is_copy_older))
+    reader = used_files.TraceReader(trace, ["/etc"], [], [], time.time_ns())
+    with pytest.raises(ExecutionError, match="/etc/profile changed") if is_copy_older else nullcontext():
+        assert reader.read_tools()[0].keys() == {f"{FILE}/etc/profile"}
+
+
+def test_trace_has_the_time_of_the_last_scan_of_the_configuration(worker, monkeypatch):
+    monkeypatch.setattr("forerun.worker.tools.TraceReader", spy := Mock(wraps=used_files.TraceReader))
+    worker.run_command("touch out")
+    assert 0 < spy.call_args.args[0].configuration_ns < time.time_ns()
+
+
+def test_file_that_a_later_mount_adds_replaces_the_result(harness, worker, system_root, tmp_path, monkeypatch):
+    """The sandbox hides the link's target, as it does the files of a later mount, and no ctime changes."""
+    (tmp_path / "share").mkdir()
+    (path := system_root / "bin/caller").symlink_to(tmp_path / "share")
+    mounts = set()
+    monkeypatch.setattr(MountTable, "list_mounts", lambda _: mounts.copy())
+    worker.run_command(f"[ ! -e {path} ]; touch out")
+    request = create_command(f"[ ! -e {path} ]; touch out; {WAIT_FOR_TEST}")
+    task = run_during_change(harness, worker, request, lambda: mounts.add(("0:1", "", str(path.parent))))
+    assert str(task.exception()) == f"the file {path} changed while the task ran"
+
+
+@pytest.mark.parametrize(("name", "is_mounted"), [("panel/genes", True), ("other", False)])
+def test_host_file_is_also_reported_for_the_mount_of_a_task_with_an_image(worker, system_root, name, is_mounted):
+    for each in "panel/genes", "other":
+        write_file(system_root / each)
+    request, mount = create_command(f"cat {system_root / name} > out"), str(system_root / "panel")
+    settings = replace(request.settings, task_mounts=[mount], image_summaries={b"digest": None})
+    versions = decode_tool_set(worker.run(replace(request, settings=settings)).command.tool_set).versions
+    proxies = [tool for tool in versions if resolve_proxy(tool) == mount]
+    assert [versions[tool] for tool in proxies] == [read_version(worker, mount)] * is_mounted
+    assert list(map(get_requirement, proxies)) == proxies
 
 
 def test_library_name_with_letters_in_its_version_is_reported(worker):

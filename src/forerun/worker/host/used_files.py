@@ -4,7 +4,7 @@ import os
 import re
 import stat
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from functools import cached_property
 from itertools import chain
@@ -71,6 +71,7 @@ class TraceReader:
         private_paths: Iterable[Path],
         started_ns: int,
         unlisted_directories: Iterable[str] = (),
+        changed_mount_points: Collection[str] = (),
     ) -> None:
         self._trace = trace
         self._roots = (*roots, *GENERATED_ROOTS)
@@ -78,6 +79,7 @@ class TraceReader:
         self._private_paths = private_paths
         self._started_ns = started_ns
         self._unlisted_directories = [each for each in unlisted_directories if not is_inside(each, *self._roots)]
+        self._changed_mount_points = changed_mount_points
         self._changed_modules: dict[str, set[str]] = {}  # By search directory.
 
     def read_tools(self) -> tuple[dict[str, bytes], dict[str, Program]]:
@@ -157,7 +159,7 @@ class TraceReader:
                 continue
             is_replaced = is_inside(path, *self._replaced_paths) or is_inside(real_path, *self._replaced_paths)
             is_host_file = is_inside(real_path, *self._roots, *self._mount_roots)
-            if not is_replaced and (is_host_file or is_absent or _was_changed(path, self._started_ns)):
+            if not is_replaced and (is_host_file or is_absent or self._was_changed(path)):
                 real_paths[path] = real_path
         return real_paths
 
@@ -180,6 +182,15 @@ class TraceReader:
         is_package = "__init__" in map(get_module_name, self._trace.listings[path])
         return holds_packages(path) or (path in self._trace.import_directories and not is_package)
 
+    def _was_changed(self, path: str) -> bool:
+        """Return whether path has changed since the sandbox took it from the host. A mount changes no ctime."""
+        started_ns = self._started_ns
+        if self._trace.configuration_ns and is_inside(path, "/etc"):
+            started_ns = min(started_ns, self._trace.configuration_ns)
+        if self._changed_mount_points and is_inside(os.path.realpath(path), *self._changed_mount_points):
+            return True
+        return _was_changed(path, started_ns)
+
     def _has_file_changed(self, path: str, real_path: str) -> bool:
         seen, current = self._trace.identities[path], read_identity(path)
         if current and not seen:  # Its creation has changed one of these, unless the sandbox has hidden it.
@@ -187,11 +198,11 @@ class TraceReader:
             visible = (
                 each for each in parents if each.count("/") > 1 and is_inside(each, *self._roots, *self._mount_roots)
             )
-            return any(_was_changed(each, self._started_ns) for each in visible)
+            return any(self._was_changed(each) for each in visible)
         if seen[:1] == current[:1] == (stat.S_IFDIR,):  # The sandbox's copy of a directory has another inode too.
-            return seen != current and _was_lookup_changed(path, self._started_ns)
+            return seen != current and _was_lookup_changed(path, self._was_changed)
         if is_inside(real_path, "/etc"):
-            is_written = len(current) > 1 and _was_changed(real_path, self._started_ns)
+            is_written = len(current) > 1 and self._was_changed(real_path)
             return is_written or seen[:COPIED_FIELD_COUNT] != current[:COPIED_FIELD_COUNT]
         return seen != current
 
@@ -206,7 +217,7 @@ class TraceReader:
     def _list_changed_modules(self, directory: str) -> set[str]:
         if directory not in self._changed_modules:
             entries = self._trace.listings.get(directory, set()) ^ list_names(directory)
-            is_changed = entries and _was_changed(directory, self._started_ns)  # Otherwise the sandbox hides them.
+            is_changed = entries and self._was_changed(directory)  # Otherwise the sandbox hides them.
             self._changed_modules[directory] = set(map(get_module_name, entries if is_changed else ()))
         return self._changed_modules[directory]
 
@@ -214,7 +225,7 @@ class TraceReader:
         if is_inside(path, "/etc") and not is_inside(path, *self._mount_roots):
             entries = self._trace.listings[path] ^ list_visible_names(path)
             is_visible = any(not is_inside(f"{path}/{name}", *self._replaced_paths) for name in entries)
-            return is_visible and _was_changed(path, self._started_ns)  # Otherwise they are mount points.
+            return is_visible and self._was_changed(path)  # Otherwise they are mount points.
         return self._trace.listings[path] != list_names(path)
 
     def _has_link_changed(self, path: str) -> bool:
@@ -227,7 +238,7 @@ class TraceReader:
 
     def _was_directory_changed(self, path: str) -> bool:
         """If not, an entry that differs from the trace is one that the sandbox hides or replaces."""
-        return _was_changed(os.path.realpath(path), self._started_ns) or _was_lookup_changed(path, self._started_ns)
+        return self._was_changed(os.path.realpath(path)) or _was_lookup_changed(path, self._was_changed)
 
     def _check_missing_paths(self) -> None:
         """Refuse a command that has missed an installed file, a program or a library that its host has."""
@@ -289,7 +300,7 @@ def _list_module_names(path: str, search_directories: Iterable[str]) -> list[str
     return [get_module_name(suffix.partition("/")[0]) for suffix in suffixes]
 
 
-def _was_lookup_changed(path: str, started_ns: int) -> bool:
+def _was_lookup_changed(path: str, was_changed: Callable[[str], bool]) -> bool:
     """Return whether a link or a directory on the way to path, below the first level, has changed."""
     visited_paths = []
 
@@ -300,7 +311,7 @@ def _was_lookup_changed(path: str, started_ns: int) -> bool:
 
     with suppress(ValueError):
         resolve_links(path, visit_path)
-    return any(_was_changed(each, started_ns) for each in visited_paths if each.count("/") > 1)
+    return any(was_changed(each) for each in visited_paths if each.count("/") > 1)
 
 
 def _was_changed(path: str, started_ns: int) -> bool:

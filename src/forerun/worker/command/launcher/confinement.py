@@ -5,6 +5,7 @@ view. A supervisor is PID 1 of a nested PID namespace. Each of its executions is
 capabilities and the view before it starts the command. See journal/command-confinement.md and journal/large-worker.md.
 """
 
+import mmap
 import os
 import resource
 import stat
@@ -61,7 +62,20 @@ class Confinement:
         _create_device_directory(f"{_TEMPLATE}/dev")
         linux.mount_filesystem("tmpfs", CONFIGURATION_COPY, "mode=755")
         self._host_inodes: dict[tuple[int, int], int] = {}  # By the device and inode of each rebuilt directory.
-        self.is_outdated = copy_configuration(configuration_directory, CONFIGURATION_COPY, private_paths)
+        self._configuration_ns = memoryview(mmap.mmap(-1, 8)).cast("q")  # Shared with the supervisors.
+        self._configuration_ns[0] = time.time_ns()
+        self._has_configuration_changed = copy_configuration(configuration_directory, CONFIGURATION_COPY, private_paths)
+
+    def is_outdated(self) -> bool:
+        """Return whether the copy of /etc differs from the host's."""
+        scanned_ns = time.time_ns()
+        if not (has_changed := self._has_configuration_changed()):
+            self._configuration_ns[0] = scanned_ns
+        return has_changed
+
+    def get_configuration_time(self) -> int:
+        """Return Trace.configuration_ns."""
+        return self._configuration_ns[0]
 
     def fork_supervisor(self) -> int:
         """Like os.fork, but the child is PID 1 of a new PID namespace."""

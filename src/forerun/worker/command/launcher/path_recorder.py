@@ -40,6 +40,7 @@ class Trace(NamedTuple):
     link_targets: dict[str, str]
     entry_types: dict[str, dict[str, int]]  # For each of listings: read_entry_types.
     library_paths: set[str]  # Those that were opened, also outside the roots, without resolving any link.
+    configuration_ns: int | None = None  # When the sandbox's copy of /etc was last known to equal the host's.
 
 
 class PathRecorder:

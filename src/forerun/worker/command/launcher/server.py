@@ -196,7 +196,9 @@ class _Session:
         finally:
             self._supervisor = None
         if self._confinement and result.trace:
-            self._confinement.restore_host_inodes(Trace(*result.trace).identities)
+            trace = Trace(*result.trace)._replace(configuration_ns=self._confinement.get_configuration_time())
+            self._confinement.restore_host_inodes(trace.identities)
+            result = result._replace(trace=tuple(trace))
         return result
 
     def _exchange_messages(self, message: tuple[object, ...]) -> tuple[Any, ...]:
