@@ -161,7 +161,13 @@ def test_location_of_a_mounted_library_is_reported_if_the_cache_gives_it(
     assert (f"{LIBRARY_NAME}libm.so.6" in versions) == (opened_directory == "current")
 
 
-def test_used_file_in_a_mounted_directory_that_the_worker_cannot_list_is_reported(worker, tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "confined",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="data is untraced"))],
+)
+def test_used_file_in_a_mounted_directory_that_the_worker_cannot_list_is_reported(
+    worker, tmp_path, monkeypatch, confined
+):
     def scan_directory(path, scandir=os.scandir):
         if path == bytes(panel.parent):
             raise PermissionError
@@ -169,9 +175,9 @@ def test_used_file_in_a_mounted_directory_that_the_worker_cannot_list_is_reporte
 
     write_file(panel := tmp_path / "lab/panels/genes", "v1")
     monkeypatch.setattr(os, "scandir", scan_directory)
-    before = read_tools(worker, f"cat {panel}", mounts=[str(tmp_path / "lab")])
+    before = read_tools(worker, f"cat {panel}", mounts=[str(tmp_path / "lab")], confined=confined)
     panel.write_text("v2")
-    after = read_tools(worker, f"cat {panel}", mounts=[str(tmp_path / "lab")])
+    after = read_tools(worker, f"cat {panel}", mounts=[str(tmp_path / "lab")], confined=confined)
     assert list_conflicts(before, after) == [tool := f"{PROGRAM_FILE}{panel}"]
     assert read_version(worker, tool) == after.versions[tool]
 
