@@ -2,10 +2,11 @@
 
 import pytest
 
-from forerun.tools.names import DIRECTORY
+from forerun.tools.names import DIRECTORY, MODULE_NAME, SEARCH_DIRECTORY
 from forerun.worker.command.launcher.seccomp import CAN_TRACE
-from tests.unit.executor.test_mounts import write_file
-from tests.unit.executor.test_programs import install_program, read_tools
+from tests.unit.executor.harness import create_command
+from tests.unit.executor.test_mounts import WAIT_FOR_TEST, run_during_change, write_file
+from tests.unit.executor.test_programs import install_program, list_conflicts, read_tools
 
 pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
 
@@ -132,3 +133,33 @@ def test_walk_of_the_interpreters_own_library_pins_its_listing(worker, code):
     script = f"import glob, os; print(library := os.path.dirname(os.__file__), end='')\n{code}"
     library = worker.read_stdout(command := f'python3 -BS -c "{script}"')
     assert f"{DIRECTORY}{library}" in read_tools(worker, command).versions
+
+
+def create_site_directories(system_root):
+    """Return the first one, and a command that imports a module of the second."""
+    first, second = (system_root / name / "site-packages" for name in ("first", "second"))
+    write_file(first / "other.py", "")
+    write_file(second / "labtools.py", "")
+    code = f"import site; site.addsitedir('{first}'); site.addsitedir('{second}'); import labtools"
+    return first, f'python3 -BS -c "{code}"'
+
+
+@pytest.mark.parametrize("is_mounted", [False, True])
+@pytest.mark.parametrize("name", ["labtools", "unused"])
+def test_editable_installation_conflicts_only_if_it_shadows_a_module(worker, system_root, tmp_path, name, is_mounted):
+    site, command = create_site_directories(system_root)
+    write_file((source := (tmp_path if is_mounted else system_root) / "source") / f"{name}.py", "")
+    mounts = [str(source)] * is_mounted
+    before = read_tools(worker, command, mounts=mounts)
+    write_file(site / "editable.pth", f"{source}\n")
+    conflicts = list_conflicts(before, read_tools(worker, command, mounts=mounts))
+    assert (f"{MODULE_NAME}{site}/labtools" in conflicts) == (name == "labtools")
+    assert name == "labtools" or conflicts == [f"{SEARCH_DIRECTORY}{site}"]
+
+
+def test_editable_installation_during_a_command_replaces_the_result(harness, worker, system_root):
+    site, command = create_site_directories(system_root)
+    write_file(system_root / "source/labtools.py", "")
+    request = create_command(f"{command} > out; {WAIT_FOR_TEST}")
+    task = run_during_change(harness, worker, request, lambda: write_file(site / "editable.pth", "../../source"))
+    assert f"{site}/labtools changed" in str(task.exception())

@@ -4,7 +4,7 @@ import os
 import re
 import stat
 import time
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from functools import cached_property
 from itertools import chain
@@ -43,7 +43,9 @@ from forerun.worker.host.programs import describe_program
 from forerun.worker.host.versions import (
     COPIED_FIELD_COUNT,
     has_library_moved,
+    index_modules,
     is_cached_library,
+    list_added_directories,
     list_names,
     list_visible_names,
     read_host_version,
@@ -112,6 +114,7 @@ class TraceReader:
         tools.update(
             name_host_tool(MODULE_NAME, f"{path}/{each}") for path in search_directories for each in module_names
         )
+        tools.update(name_host_tool(MODULE_NAME, path) for path in self._list_mounted_modules(search_directories))
         tools.update(name_host_tool(LIBRARY_NAME, name) for name in self._list_cached_libraries())
         tools.update(
             name_host_tool(PROGRAM_FILE, path) for path in filter(self._is_unreadable_in_mount, self._trace.programs)
@@ -162,6 +165,13 @@ class TraceReader:
             if not is_replaced and (is_host_file or is_absent or self._was_changed(path)):
                 real_paths[path] = real_path
         return real_paths
+
+    def _list_mounted_modules(self, search_directories: Iterable[str]) -> Iterator[str]:
+        """Yield those that the .pth files in search_directories add from mounts, where no trace shows their use."""
+        for directory in search_directories:
+            for path in list_added_directories(directory):
+                if is_inside(path, *self._mount_roots) and not is_inside(path, *self._roots):
+                    yield from (f"{directory}/{name}" for name in index_modules(path) if name)
 
     def _list_cached_libraries(self) -> set[str]:
         """Return the names of the opened libraries that the loader's cache has located, perhaps in a mount."""
@@ -219,6 +229,8 @@ class TraceReader:
             entries = self._trace.listings.get(directory, set()) ^ list_names(directory)
             is_changed = entries and self._was_changed(directory)  # Otherwise the sandbox hides them.
             self._changed_modules[directory] = set(map(get_module_name, entries if is_changed else ()))
+            if is_changed and any(each.endswith(".pth") for each in entries):
+                self._changed_modules[directory].update(*map(index_modules, list_added_directories(directory)))
         return self._changed_modules[directory]
 
     def _has_listing_changed(self, path: str) -> bool:

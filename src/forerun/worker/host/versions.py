@@ -13,7 +13,7 @@ from forerun.tools.generated import is_generated_path
 from forerun.tools.modules import encode_module_names, get_module_name
 from forerun.tools.names import ABSENT, VERSION_BYTES
 from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES, is_public
-from forerun.worker.command.launcher.path_recorder import read_entry_types, read_identity
+from forerun.worker.command.launcher.path_recorder import holds_packages, read_entry_types, read_identity
 from forerun.worker.command.sandbox import list_host_roots
 from forerun.worker.host.programs import forget_cached_reads, hash_file, read_cached, run_program
 from forerun.worker.mounts.calls import report_progress
@@ -46,9 +46,14 @@ def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
         return _hash_values(*_read_library_index().get(path, ()))
     if kind == names.MODULE_NAME:
         directory, name = os.path.split(path)
-        return _hash_values(*(read_cached(_index_modules, directory) or {}).get(name, ()))
+        added_entries = (
+            f"{each}/{entry}"
+            for each in list_added_directories(directory)
+            for entry in index_modules(each).get(name, ())
+        )
+        return _hash_values(*index_modules(directory).get(name, ()), *added_entries)
     if kind == names.SEARCH_DIRECTORY:
-        return encode_module_names(read_cached(_index_modules, path) or {})
+        return encode_module_names(index_modules(path))
     if kind == names.PROGRAM_DIRECTORY:
         files = sorted(name for name in list_names(path) if os.path.isfile(f"{path}/{name}"))
         return _hash_values(*((name, _read_file_version(f"{path}/{name}", is_rehash)) for name in files))
@@ -56,6 +61,29 @@ def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
     entries = {name for name in entries if not is_ignored_path(f"{path}/{name}", path)}  # path may be in a mount.
     types = read_entry_types(path)
     return _hash_values(path, *((name, types.get(name)) for name in sorted(entries))) if os.path.isdir(path) else ABSENT
+
+
+def index_modules(directory: str) -> dict[str, list[str]]:
+    """Return the entries of directory by get_module_name."""
+    return read_cached(_index_modules, directory) or {}
+
+
+def list_added_directories(directory: str) -> list[str]:
+    """Return those that the .pth files of a site directory add to Python's search path."""
+    paths = read_cached(_list_path_files, directory) if holds_packages(directory) else None
+    return [each for path in paths or () for each in read_cached(_read_path_file, path) or ()]
+
+
+def _list_path_files(directory: str) -> list[str]:
+    return [f"{directory}/{name}" for name in sorted(list_names(directory)) if name.endswith(".pth")]
+
+
+def _read_path_file(path: str) -> list[str]:
+    with suppress(FileNotFoundError, IsADirectoryError, PermissionError), open(path, "rb") as file:
+        lines = (line.rstrip() for line in file if not line.startswith((b"#", b"import ", b"import\t")))
+        names = (os.fsdecode(line) for line in lines if line and b"\0" not in line)
+        return [os.path.normpath(os.path.join(os.path.dirname(path), name)) for name in names]
+    return []
 
 
 def _read_link_version(path: str) -> bytes:
