@@ -20,6 +20,8 @@ as never retained. It is copied again once there is space, as is one that only a
 
 **Cost.** One index lookup on each store for each retained blob, after each eviction, store restart and takeover. Not measured.
 
-**What remains.** An eviction after a drain, or in the second before its end, still takes the only copies.
+**What remains.** An eviction after a drain, or in the second before its end, still takes the only copies. In a simulated drain of under 1 s, an eviction 0 or 0.05 s
+after its start lost nothing, and one after 0.3, 1 or 2 s failed the consumer, in five runs each. `test_output_survives_an_eviction_during_or_after_a_drain` is an expected
+failure. No fix was built: a last query would only shift the window, and pinning the drained outputs would let them block a result on a full store.
 
 **Tests.** `tests/simulation/test_evicted_outputs.py`, `tests/faults/test_evicted_outputs.py`, and `test_checkpoint_reply_reports_an_eviction` in `tests/cluster/test_retained_eviction.py`.

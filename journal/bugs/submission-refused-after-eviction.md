@@ -6,4 +6,6 @@
 
 **Fix.** A deletion waits for the reads of its files, for at most the 1 s after which a read counts as slow. The cost was not measured.
 
+Afterwards, the test passed in 30 of 30 runs at a load average of 35 to 44 on 32 cores. It was not repeated without the fix.
+
 **Test.** `test_deletion_returns_after_a_concurrent_read_has_closed_the_file`.

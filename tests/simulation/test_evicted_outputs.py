@@ -7,6 +7,7 @@ from tests.simulation.scenarios import start_cluster
 from tests.simulation.test_durability import lose_all_checkpoints, set_available_bytes
 from tests.simulation.test_turnover import drain_all
 from tests.simulation.test_unreproducible import add_wide_workers, commit_dated_outputs, finish_on_new_workers
+from tests.simulation.turnover import drain_workers
 from tests.simulation.worker import WorkerOptions
 
 OUTPUT_COUNT = 3
@@ -99,3 +100,22 @@ def test_uploaded_outputs_beyond_one_request_are_used_and_can_be_evicted_again(m
         cluster.sink.blobs |= saved_blobs
         cluster.run_for(10)
         assert sum(map(parts.outputs.is_published, parts.retained.blobs)) == OUTPUT_COUNT
+
+
+LATE_EVICTION = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the eviction takes the only copies")
+
+
+@pytest.mark.parametrize("delay_s", [0, pytest.param(0.3, marks=LATE_EVICTION), pytest.param(2, marks=LATE_EVICTION)])
+def test_output_survives_an_eviction_during_or_after_a_drain(delay_s):
+    cluster = start_cluster(tick_interval_s=0.1)
+    cluster.can_shift_clock = False
+    job = commit_dated_outputs(cluster, BLOB_BYTES, OUTPUT_COUNT)
+    set_available_bytes(cluster, 0)
+    cluster.run_for(3)
+    drain_workers(cluster, workers := cluster.list_workers(), timeout_s=1000)
+    cluster.run_for(delay_s)
+
+    cluster.sink.evict_blobs(job)
+
+    cluster.run_until(lambda: not any(worker.is_alive for worker in workers), timeout_s=30)
+    finish_on_new_workers(cluster, job)
