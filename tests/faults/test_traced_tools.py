@@ -108,10 +108,10 @@ def test_hosts_that_forbid_tracing_mix_no_versions(cluster, first_can_trace, lat
     assert collect_outputs(cluster, job) == {"v1"}
 
 
-@pytest.mark.parametrize("is_empty", [False, True])
-def test_hosts_that_differ_in_a_generated_directory_take_over(cluster, is_empty):
+@pytest.mark.parametrize("first_files", [{"date": "a"}, {}, {"date": "b"}], ids=["separate", "empty", "clone"])
+def test_hosts_that_differ_in_a_generated_directory_take_over(cluster, first_files):
     def add_host(host):
-        return add_hosts(cluster, host, {} if is_empty and host == "a" else {"date": host}, target="/var/lib/dpkg")[0]
+        return add_hosts(cluster, host, first_files if host == "a" else {"date": host}, target="/var/lib/dpkg")[0]
 
     workers = list(map(add_host, "ab"))
     job = start_job(cluster, "cat /var/lib/dpkg/date || true; echo a4 > output")
