@@ -56,12 +56,15 @@ Each used file takes one pin per worker, which [at first overflowed backups](wor
 A result's audit shows that its two hosts agree, so mixing needs two failure domains of each configuration. Audits across them fail, but nothing forces one, and the first hosts may be gone.
 A new host's format differs from every pinned one in bytes that only TeX can interpret. A scheduler that accepts it accepts another paper size, and one that refuses it refuses another date.
 
+A second attempt pinned for the whole job each file in which an attempt's two hosts agreed. Both cases of the expected failure then passed. But clones of one image agree in their dates too: after one of two clones was lost,
+a separately installed host could not take over, and the job failed with 2 of 10 tasks committed. It was undone. The scheduler sees the same in both cases, two equal digests and a third, so no rule on digests passes both.
+
 | Option, rejected on paper | Problem |
 | --- | --- |
-| Pin for the whole job each file in which the first hosts agree | Clones of one image agree in their dates too, and `ls-R` lists unused packages, so harmless hosts could not take over. |
+| Exclude differing hosts only while two clones are connected | Two clones would run the step alone beside any number of harmless hosts, and it still mixes after one leaves. |
 | Have each new host repeat a committed task | Its inputs may be deleted, and the difference may matter only for the next sample. |
 
 An untraced command pins none of these files.
 
 Tests, in `tests/faults/test_traced_tools.py`: `test_change_of_a_generated_directory_mixes_no_versions` and `test_regeneration_on_every_host_stops_the_job_until_it_is_undone`.
-`test_job_keeps_to_its_version_of_a_directory_that_each_host_generates` is expected to fail. `test_hosts_that_differ_in_a_generated_directory_take_over` fails with pairs.
+`test_job_keeps_to_its_version_of_a_directory_that_each_host_generates` is expected to fail. `test_hosts_that_differ_in_a_generated_directory_take_over` fails with pairs, and its case `clone` with the second attempt.
