@@ -6,6 +6,7 @@ import re
 import signal
 
 from forerun.messages.worker import ErrorKind
+from forerun.worker.command.launcher.external_signals import SHUTDOWN_SIGNALS
 from forerun.worker.command.launcher.protocol import Launch, ProcessResult
 from forerun.worker.command.sandbox import build_unavailable_error
 from forerun.worker.request import ExecutionError
@@ -72,6 +73,8 @@ def classify_failure(result: ProcessResult, launch: Launch) -> ExecutionError:
                 f"the script exited, but left background processes that stayed idle for {launch.idle_timeout_s:g} s "
                 f"or more: {result.detail}. The outputs may be incomplete. `wait` for these processes or `kill` them.",
             )
+        case "signalled":
+            return _build_signal_error(signal.Signals(int(result.detail)))
         case "exited":
             return _classify_exit_status(result, launch)
 
@@ -95,18 +98,18 @@ def _mentions_lack_of_memory(text: str, task_id: str) -> bool:
     )
 
 
+def _build_signal_error(signal_number: signal.Signals) -> ExecutionError:
+    reason = f"the command got a {signal_number.name} that the worker did not send"
+    if signal_number is signal.SIGKILL:
+        return ExecutionError(ErrorKind.OUT_OF_MEMORY, f"probably out of memory: {reason}")
+    return ExecutionError(ErrorKind.TERMINATED, reason)
+
+
 def _classify_exit_status(result: ProcessResult, launch: Launch) -> ExecutionError:
     fatal_signal = _SIGNALS_BY_EXIT_STATUS.get(result.exit_status)
     text = f"{result.stderr_text}\n{result.stdout_text}"  # A script may redirect either stream to the other.
-    if fatal_signal is signal.SIGKILL:
-        return ExecutionError(
-            ErrorKind.OUT_OF_MEMORY,
-            "probably out of memory: the command got a SIGKILL that the worker did not send",
-        )
-    if fatal_signal in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
-        return ExecutionError(
-            ErrorKind.TERMINATED, f"the command got a {fatal_signal.name} that the worker did not send"
-        )
+    if fatal_signal and fatal_signal in (signal.SIGKILL, *SHUTDOWN_SIGNALS):
+        return _build_signal_error(fatal_signal)
     if reason := _describe_full_heap(result, launch):
         return ExecutionError(ErrorKind.OUT_OF_MEMORY, reason)
     if any(message in text for message in FULL_DISK_MESSAGES):  # A quota leaves the disk with space.

@@ -58,6 +58,7 @@ Outcome = Literal[
     "disk-full",  # The disk was full or nearly so while the command ran, whatever its exit status.
     "directory-full",  # Likewise for the filesystem of the directory in detail, such as /dev/shm.
     "shared-write",  # The command wrote to one of its shared_paths, whatever its exit status.
+    "signalled",  # A process got the signal whose number is in detail from outside, whatever the exit status.
     "unmasked",  # The command may have opened a key. The result holds nothing that it wrote.
     "idle",  # The script succeeded, but left processes that made no progress.
     "invalid-outputs",

@@ -51,7 +51,7 @@ EXECUTING_CALLS = (59, 322)
 LISTING_CALLS = (78, 217)  # getdents, getdents64.
 REMAPPING_CALLS = (155, 161, 165, 429)  # After pivot_root, chroot, mount or move_mount, paths name other files.
 PTRACE, MOUNT, FSOPEN, OPENAT2 = 101, 165, 430, 437
-_PRCTL = 157
+PRCTL, PR_SET_PDEATHSIG = 157, 1
 CLONE, CLONE_UNTRACED = 56, 0x80_0000
 _RECORDED_CALLS = sorted({*PATH_CALLS, *LISTING_CALLS, *REMAPPING_CALLS, FSOPEN})
 # Those calls by their numbers on i386, where the paths and flags are the same arguments.
@@ -96,6 +96,8 @@ STATUS_REGISTERS = {4: RSI, 5: RSI, 6: RSI, 262: RDX, STATX: R8}  # The results 
 PIDFD_SEND_SIGNAL = 424
 EXIT_THREAD = 60
 SIGNALLING_CALLS = (62, 129, PIDFD_SEND_SIGNAL)  # kill, rt_sigqueueinfo. Any thread of the target may take the signal.
+_THREAD_SIGNAL_REGISTERS = {200: RSI, 234: RDX, 297: RDX}  # tkill, tgkill, rt_tgsigqueueinfo.
+SIGNAL_REGISTERS = dict.fromkeys(SIGNALLING_CALLS, RSI) | _THREAD_SIGNAL_REGISTERS
 SIGACTION, ALARM, SETITIMER, TIMER_CREATE = 13, 37, 38, 222
 TIMER_CALLS = (ALARM, SETITIMER, TIMER_CREATE)
 TIMER_SIGNALS = (signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF)  # By the first argument of setitimer.
@@ -160,6 +162,16 @@ def _list_timer_rules(action: int) -> list[_Instruction]:
     return [*call_rules, (_JUMP_IF_EQUAL, 0, len(signal_rules), SIGACTION), *signal_rules]
 
 
+def _list_kill_rules(action: int) -> list[_Instruction]:
+    """action applies to the calls other than SIGNALLING_CALLS that can end another process."""
+    conditions = [(number, register, int(signal.SIGKILL)) for number, register in _THREAD_SIGNAL_REGISTERS.items()]
+    instructions: list[_Instruction] = []
+    for number, register, value in [*conditions, (PRCTL, RDI, PR_SET_PDEATHSIG)]:
+        instructions += [(_JUMP_IF_EQUAL, 0, 4, number), (_LOAD, 0, 0, _ARGUMENT_OFFSETS[register])]
+        instructions += [(_JUMP_IF_EQUAL, 0, 1, value), (RETURN, 0, 0, action), (RETURN, 0, 0, _ALLOW)]
+    return instructions
+
+
 def _build_trace_filter(records_paths: bool) -> bytes:
     """With records_paths it also stops every call of another ABI."""
     calls = (
@@ -175,7 +187,7 @@ def _build_trace_filter(records_paths: bool) -> bytes:
     ]
     for number in calls:
         instructions += [(_JUMP_IF_EQUAL, 0, 1, number), trace]
-    instructions += _list_timer_rules(TRACE)
+    instructions += _list_timer_rules(TRACE) + _list_kill_rules(TRACE)
     for number, register in OPEN_FLAGS_REGISTERS.items():
         instructions += [(_JUMP_IF_EQUAL, 0, 4, number), (_LOAD, 0, 0, _ARGUMENT_OFFSETS[register])]
         instructions += [(_JUMP_IF_SET, 0, 1, os.O_TRUNC), trace, allow]
@@ -189,7 +201,7 @@ def build_unconfined_filter(calls: Iterable[int], action: int) -> bytes:
     instructions.append((_LOAD, 0, 0, _NUMBER_OFFSET))
     for number in calls:
         instructions += [(_JUMP_IF_EQUAL, 0, 1, number), act]
-    instructions += _list_timer_rules(action)
+    instructions += _list_timer_rules(action) + _list_kill_rules(action)
     instructions += [(_JUMP_IF_EQUAL, 0, 3, CLONE), (_LOAD, 0, 0, _ARGUMENT_OFFSETS[RDI])]
     return _encode_instructions([*instructions, (_JUMP_IF_SET, 0, 1, CLONE_UNTRACED), act, (RETURN, 0, 0, _ALLOW)])
 
@@ -214,7 +226,7 @@ def _build_dumpable_filter() -> bytes:
     return _encode_instructions(
         [
             *((_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 0, 5, AUDIT_ARCHITECTURES["x86_64"])),
-            *((_LOAD, 0, 0, _NUMBER_OFFSET), (_JUMP_IF_EQUAL, 0, 3, _PRCTL)),
+            *((_LOAD, 0, 0, _NUMBER_OFFSET), (_JUMP_IF_EQUAL, 0, 3, PRCTL)),
             *((_LOAD, 0, 0, _ARGUMENT_OFFSETS[RDI]), (_JUMP_IF_EQUAL, 0, 1, PR_SET_DUMPABLE)),
             *((RETURN, 0, 0, _ERRNO), (RETURN, 0, 0, _ALLOW)),
         ]

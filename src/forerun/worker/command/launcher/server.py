@@ -18,6 +18,7 @@ from forerun.worker.command.launcher import seccomp
 from forerun.worker.command.launcher.collection import OutputCollector
 from forerun.worker.command.launcher.confinement import Confinement
 from forerun.worker.command.launcher.disk_space import DiskMonitor
+from forerun.worker.command.launcher.external_signals import SHUTDOWN_SIGNALS
 from forerun.worker.command.launcher.interception import Interceptor, can_intercept, install_refusing_filter
 from forerun.worker.command.launcher.path_recorder import Trace
 from forerun.worker.command.launcher.protocol import (
@@ -52,7 +53,7 @@ def serve_worker(arguments: list[str]) -> None:
         sys.exit(str(error))
     gc.freeze()  # A collection in a supervisor would copy the pages that it shares with the launcher.
     # A shutdown signals every process. Supervisors inherit these handlers, and so survive to report it.
-    for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+    for signal_number in SHUTDOWN_SIGNALS:
         signal.signal(signal_number, _ignore_signal)
     signal.signal(signal.SIGCHLD, _reap_supervisors)
     with socket.socket(fileno=os.dup(sys.stdin.fileno())) as worker_socket, suppress(ConnectionError):
@@ -124,6 +125,7 @@ class _Session:
         self._wakeup_fd, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, _ignore_signal)
+        signal.pthread_sigmask(signal.SIG_BLOCK, SHUTDOWN_SIGNALS)
         os.setsid()
         for fd in (connection.fileno(), *standard_fds):
             os.set_inheritable(fd, False)

@@ -54,6 +54,7 @@ class Supervisor:
         self._exited_at = 0.0
         self._initial_cpu_s = _measure_children_cpu_s()
         self._tracer = (Tracer if launch.mounts else UnconfinedTracer)(launch, disk)
+        self._signals = self._tracer.external_signals
         self._max_rss_kb = 0
         self._stalled_check_count = 0
         if os.getpid() != 1:
@@ -75,9 +76,11 @@ class Supervisor:
         self._started_at = time.monotonic()
         self._is_shell = bool(standard_fds)
         self._disk.restart()
+        self._signals.discard_pending_signals()
         traced_pid = None if self._is_shell else self._tracer.start_process(self._execute_script)
         if traced_pid is None:  # Nothing tells whether it writes there.
             self._disk.watch_shared_memory()
+            self._signals.allow_all_signals()
         self._script_pid = traced_pid or os.posix_spawn(
             self._launch.arguments[0],
             self._launch.arguments,
@@ -96,6 +99,10 @@ class Supervisor:
         """Return once no descendant is left."""
         try:
             outcome = self._wait_for_outcome()
+            self._signals.take_pending_signals()
+            signal_number = 0 if self._is_shell else self._signals.signal_number  # Before the supervisor kills any.
+            if signal_number and outcome in ("exited", "idle", "timeout", "unfiltered-timeout"):
+                outcome = "signalled"
             if self._disk.check_space() and not self._is_shell:
                 outcome = "directory-full" if self._disk.full_directory else "disk-full"
             detail = self._tree.describe_descendants() if outcome in ("idle", "timeout") else self._disk.full_directory
@@ -116,7 +123,7 @@ class Supervisor:
         stdout_tail, stderr_tail = self._tails.values()
         return ProcessResult(
             outcome,
-            detail,
+            str(int(signal_number)) if outcome == "signalled" else detail,
             self._exit_status,
             stdout_tail,
             stderr_tail,
@@ -170,6 +177,10 @@ class Supervisor:
                 return "shared-write"
             if self._tracer.may_have_opened_key():
                 return "unmasked"
+            self._signals.take_pending_signals()
+            is_signalled = self._signals.signal_number and not self._is_shell
+            if is_signalled and now - self._signals.noticed_at >= _FAILURE_GRACE_PERIOD_S:
+                return "signalled"
             ends_task = self._exit_status is not None and (self._exit_status != 0 or self._is_shell)
             if ends_task and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
                 return "exited"
@@ -191,6 +202,7 @@ class Supervisor:
                     detector.add_sample(self._tree.measure_usage(), now)
                     if not has_ended_sleeps and self._tree.end_orphaned_sleeps(are_others_idle=detector.is_idle):
                         detector, has_ended_sleeps = None, True
+                        self._signals.allow_signal(signal.SIGKILL)
                     elif detector.is_idle:
                         return "idle"
             if not self._handle_events(min(_SAMPLE_INTERVAL_S, self._disk.sample_interval_s)):
@@ -222,6 +234,8 @@ class Supervisor:
                     return True
                 if event.si_code in (os.CLD_EXITED, os.CLD_KILLED, os.CLD_DUMPED):
                     trap_writers_of_parent(event.si_pid)
+                if (event.si_code, event.si_status) == (os.CLD_KILLED, signal.SIGKILL):
+                    self._signals.check_kill(event.si_pid)
                 try:
                     pid, wait_status, usage = os.wait4(event.si_pid, os.WNOHANG | _WAIT_ALL)
                 except ChildProcessError:  # The thread has taken its leader's id in an execve.

@@ -11,6 +11,7 @@ from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.call_recorder import CallRecorder
 from forerun.worker.command.launcher.clock import ShiftedClock
 from forerun.worker.command.launcher.disk_space import SPACE_ERRORS, DiskMonitor
+from forerun.worker.command.launcher.external_signals import ExternalSignals
 from forerun.worker.command.launcher.ignored_timers import IgnoredTimers
 from forerun.worker.command.launcher.interruptions import (
     PTRACE_INTERRUPT,
@@ -47,6 +48,7 @@ class Tracer:
     def __init__(self, launch: Launch, disk: DiskMonitor) -> None:
         """disk is checked before each call that may free space. If it is full, the thread stays stopped."""
         self.can_shift_clock = bool(launch.mounts) and seccomp.CAN_TRACE  # As in ProcessResult.
+        self.external_signals = ExternalSignals()
         self._records_paths = bool(launch.traced_roots)
         self._disk = disk
         self._traces_closing = bool(launch.mounts) and disk.may_have_quota  # Samples can miss an exhausted quota.
@@ -164,6 +166,7 @@ class Tracer:
                 if self._check_call_space(pid, registers):
                     return
                 self._ignored_timers.record_call(pid, registers)
+                self.external_signals.record_call(registers)
                 if linux.is_native_call(registers) and registers[linux.ORIG_RAX] == seccomp.FALLOCATE:
                     self._allocating_threads.add(pid)
                     request = _SYSCALL
@@ -183,7 +186,9 @@ class Tracer:
                         request = _SYSCALL
             elif event == _EVENT_EXEC:
                 self._forget_calls(pid)
-                self.can_shift_clock &= linux.is_native_call(linux.read_registers(pid))
+                if not linux.is_native_call(linux.read_registers(pid)):
+                    self.can_shift_clock = False
+                    self.external_signals.allow_all_signals()
                 if self._clock:
                     self._clock.hide_vdso(pid)
                 if self._records_paths:
@@ -196,6 +201,7 @@ class Tracer:
             elif not event:
                 delivered_signal = signal_number
                 self._ignored_timers.record_signal(pid, signal_number)
+                self.external_signals.check_delivery(pid, signal_number)
                 if self._interrupted_calls.handle_signal(pid, signal_number):
                     request, delivered_signal = _SYSCALL, 0
         except OSError as error:

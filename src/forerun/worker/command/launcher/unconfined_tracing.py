@@ -101,6 +101,7 @@ class UnconfinedTracer(Tracer):
             if registers[RAX] == -errno.ENOSYS:
                 if self._has_filter:
                     self._ignored_timers.record_call(pid, registers)
+                self.external_signals.record_call(registers)
                 self._enter_call(pid, registers)
             elif -registers[RAX] in SPACE_ERRORS:
                 self._record_refusal(pid, registers)
@@ -121,6 +122,7 @@ class UnconfinedTracer(Tracer):
         if request != _SYSCALL and self._must_detach(pid) and self._prepare_detachment(pid):
             self._disk.watch_shared_memory()
             self._has_detached = True
+            self.external_signals.allow_all_signals()
             super()._resume_thread(pid, _DETACH, delivered_signal)
             self.forget_tracee(pid)
         else:

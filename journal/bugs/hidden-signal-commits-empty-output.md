@@ -1,0 +1,27 @@
+# A hidden signal committed an empty output
+
+Found by a model-run check of commands. As Slurm does at a time limit, each process of two workers got SIGTERM. A caller in a process substitution died, both scripts exited with 0,
+and the job succeeded with an empty output. So it did with a cleanup trap and `grep ... || true`, and with a SIGKILL to the caller alone, as on two equal hosts without enough memory.
+
+**Cause.** Only the script's exit status showed a signal. A fault that hits both executions alike passes the audit.
+
+**Fix.** An execution yields no result once SIGTERM, SIGINT, SIGHUP or SIGKILL has reached it from outside. Its traps get 0.5 s. There are two witnesses.
+
+| Witness | Covers |
+| --- | --- |
+| The supervisor gets the signal itself. In a sandbox, a sender's id of 0 tells that from the command's `pkill python`. | A shutdown, also without tracing. |
+| The tracer sees a delivery, or a death by SIGKILL, although the command has not caused that signal. | A single process. |
+
+Linux does not name the sender of a SIGKILL, so the tracer notes which signals the command sends or requests with `PR_SET_PDEATHSIG`. A process with a limit of CPU time or in a PID namespace of
+the command is exempt, as is every process once one is detached or 32-bit. In doubt the result stands, because a working command would otherwise fail each time.
+
+| Option, rejected on paper | Problem |
+| --- | --- |
+| Discard after any death by these signals | `timeout` and watchdogs send them in working scripts. |
+| Compare `oom_kill` in `/proc/vmstat` | It misses `earlyoom` and an operator's `kill`. |
+
+**Still open.** A signal to single processes of a command that is untraced or has sent the same signal (`test_hidden_kill_that_may_be_the_commands_own_yields_no_result`).
+
+**Cost.** A command that would have recovered from such a signal is repeated. `PR_SET_PDEATHSIG` and a `tgkill` with SIGKILL stop; that was not measured.
+
+**Tests.** `tests/unit/executor/test_external_signals.py`.

@@ -1,0 +1,81 @@
+"""Notices signals from outside a command, which it may hide. See journal/bugs/hidden-signal-commits-empty-output.md."""
+
+import os
+import re
+import signal
+import time
+from array import array
+from contextlib import suppress
+
+from forerun.worker.command.launcher import linux, seccomp
+from forerun.worker.command.launcher.interruptions import is_signal_ignored
+from forerun.worker.command.launcher.linux import ORIG_RAX, RDI, RSI
+
+SHUTDOWN_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)  # Every thread of a supervisor blocks these.
+
+_PTRACE_GETSIGINFO = 0x4202
+_SIGINFO_WORD_COUNT, _CODE_INDEX, _SI_USER = 32, 2, 0
+
+
+class ExternalSignals:
+    """Linux does not name the sender of a SIGKILL, so a signal is external if the command has caused none like it."""
+
+    def __init__(self) -> None:
+        self.signal_number = 0  # Of the first external signal.
+        self.noticed_at = 0.0
+        self._own_signals: set[int] = set()
+
+    def discard_pending_signals(self) -> None:
+        """Call this before the command starts."""
+        self.take_pending_signals()
+        self.signal_number = 0
+
+    def take_pending_signals(self) -> None:
+        """A shutdown signals the supervisor too. In a sandbox, only the command's own signals have a sender's id."""
+        while information := signal.sigtimedwait(SHUTDOWN_SIGNALS, 0):
+            if os.getpid() != 1 or information.si_pid == 0:
+                self._record_signal(information.si_signo)
+
+    def record_call(self, registers: list[int]) -> None:
+        """Call this at the entry of each traced call."""
+        if not linux.is_native_call(registers):
+            self.allow_all_signals()
+        elif (register := seccomp.SIGNAL_REGISTERS.get(registers[ORIG_RAX])) is not None:
+            self.allow_signal(registers[register] & 0xFFFF_FFFF)
+        elif (registers[ORIG_RAX], registers[RDI] & 0xFFFF_FFFF) == (seccomp.PRCTL, seccomp.PR_SET_PDEATHSIG):
+            self.allow_signal(registers[RSI] & 0xFFFF_FFFF)
+
+    def allow_signal(self, signal_number: int) -> None:
+        self._own_signals.add(signal_number)
+
+    def allow_all_signals(self) -> None:
+        """Call this if some process of the command can send signals unseen."""
+        self._own_signals.update(SHUTDOWN_SIGNALS, [signal.SIGKILL])
+
+    def check_delivery(self, pid: int, signal_number: int) -> None:
+        """Call this when the tracee pid is stopped before the delivery of signal_number."""
+        if signal_number in SHUTDOWN_SIGNALS and signal_number not in self._own_signals:
+            information = array("i", [0]) * _SIGINFO_WORD_COUNT
+            linux.call_ptrace(_PTRACE_GETSIGINFO, pid, 0, information.buffer_info()[0])
+            if information[_CODE_INDEX] == _SI_USER and not is_signal_ignored(pid, signal_number):
+                self._record_signal(signal_number)
+
+    def check_kill(self, pid: int) -> None:
+        """Call this before pid, which a SIGKILL has ended, is reaped."""
+        with suppress(OSError):
+            if signal.SIGKILL not in self._own_signals and not _may_be_killed_by_kernel(pid):
+                self._record_signal(signal.SIGKILL)
+
+    def _record_signal(self, signal_number: int) -> None:
+        if not self.signal_number:
+            self.signal_number, self.noticed_at = signal_number, time.monotonic()
+
+
+def _may_be_killed_by_kernel(pid: int) -> bool:
+    """Return whether pid has a limit of CPU time, or ends with a PID namespace that the command has created."""
+    has_limit = not re.search(r"^Max cpu time +\S+ +unlimited", linux.read_process_file(pid, "limits"), re.MULTILINE)
+    return has_limit or _count_pid_namespaces(pid) > _count_pid_namespaces(os.getpid())
+
+
+def _count_pid_namespaces(pid: int) -> int:
+    return len(linux.read_process_file(pid, "status").partition("\nNSpid:")[2].partition("\n")[0].split())

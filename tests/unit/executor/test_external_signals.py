@@ -1,0 +1,91 @@
+"""An execution that a signal from outside has disturbed yields no result, even if its script hides that."""
+
+import asyncio
+import shlex
+import signal
+from contextlib import suppress
+
+import psutil
+import pytest
+
+from forerun.messages.worker import ErrorKind
+from forerun.worker.command.launcher.seccomp import CAN_TRACE
+from tests.unit.executor.harness import count_processes, create_command, create_sleep_command
+from tests.unit.executor.test_full_disk import DISABLE_TRACING, patch_launcher
+from tests.unit.executor.test_processes import list_launcher_processes
+
+pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
+
+
+@pytest.fixture(params=["confined", "unconfined", "unfiltered"])
+def is_confined(request, restrict_launcher):
+    restrict_launcher(allows_filter=request.param != "unfiltered")
+    return request.param == "confined"
+
+
+def run_with_signal(harness, script, signal_number, is_confined=True, signals_all=False):
+    """Return the kind of the error, if any. The signal goes to the process that replaces {} in script."""
+    sleep_command = create_sleep_command()
+    request = create_command(script.format(sleep_command), confined=is_confined)
+    task = harness.start_task(harness.start_worker().executor.run_request(request))
+    harness.wait_until(lambda: count_processes(sleep_command) == 1)
+    for process in list_launcher_processes():
+        with suppress(psutil.NoSuchProcess):
+            if process.cmdline() == sleep_command.split() or (signals_all and process.name() != "bwrap"):
+                process.send_signal(signal_number)
+    harness.runner.run(asyncio.wait([task]))
+    return task.exception() and task.exception().kind
+
+
+@pytest.mark.parametrize(
+    ("script", "signal_number", "kind"),
+    [
+        ("touch out; : > >({} || :)", signal.SIGTERM, ErrorKind.TERMINATED),
+        ("touch out; {} || :", signal.SIGKILL, ErrorKind.OUT_OF_MEMORY),
+        ("{} || exit 65", signal.SIGHUP, ErrorKind.TERMINATED),
+    ],
+)
+def test_hidden_signal_to_one_process_yields_no_result(harness, is_confined, script, signal_number, kind):
+    assert run_with_signal(harness, script, signal_number, is_confined) == kind
+
+
+@pytest.mark.parametrize("code", ["pass", DISABLE_TRACING], ids=["traced", "untraced"])
+def test_shutdown_yields_no_result_of_a_script_that_uses_the_same_signal(harness, monkeypatch, confined, code):
+    patch_launcher(monkeypatch, code)
+    script = "trap : TERM; kill $$; touch out; {} || :"
+    assert run_with_signal(harness, script, signal.SIGTERM, confined, signals_all=True) == ErrorKind.TERMINATED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a SIGKILL does not show its sender")
+@pytest.mark.parametrize(
+    ("code", "prefix"), [(DISABLE_TRACING, ""), ("pass", "sh -c 'kill -9 $$' || :;")], ids=["untraced", "own_signal"]
+)
+def test_hidden_kill_that_may_be_the_commands_own_yields_no_result(harness, monkeypatch, code, prefix):
+    patch_launcher(monkeypatch, code)
+    assert run_with_signal(harness, prefix + "touch out; {} || :", signal.SIGKILL) == ErrorKind.OUT_OF_MEMORY
+
+
+def test_signals_that_a_command_causes_leave_its_result(harness, is_confined):
+    parent_death = "import ctypes, os, time; reader, writer = os.pipe()\nif os.fork(): os.read(reader, 1)\n"
+    parent_death += "else: ctypes.CDLL(None).prctl(1, {}); os.write(writer, b'x'); time.sleep(600)"
+    threads = "import os, threading, time; threading.Thread(target=time.sleep, args=[600]).start(); "
+    programs = [
+        *map(parent_death.format, (9, 15)),
+        "import signal; signal.raise_signal(9)",
+        "import os, signal; signal.pidfd_send_signal(os.pidfd_open(os.getpid()), 9)",
+        threads + "os.execl('/bin/true', 'true')",
+        threads + "os._exit(0)",
+    ]
+    scripts = [
+        *(f"python3 -c {shlex.quote(program)}" for program in programs),
+        *(f"timeout -s {name} 0.1 sleep 600" for name in ("TERM", "INT", "HUP", "KILL")),
+        "unshare -Urpf sh -c 'sleep 600 &'",
+        "(ulimit -t 1; while :; do :; done)",
+        "(sleep 600 &)",
+        *["kill -TERM 1"] * is_confined,
+    ]
+    worker = harness.start_worker()
+    requests = [create_command(f"{script} || :; touch out", confined=is_confined) for script in scripts]
+    tasks = [harness.start_task(worker.executor.run_request(request)) for request in requests]
+    harness.runner.run(asyncio.wait(tasks))
+    assert [task.exception() for task in tasks] == [None] * len(scripts)
