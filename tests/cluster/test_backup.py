@@ -1,5 +1,6 @@
 """forerun backup and restore, between real clusters."""
 
+import asyncio
 import errno
 import os
 import re
@@ -10,6 +11,7 @@ import pytest
 from forerun import Client
 from forerun.cli.backup import create_backup
 from forerun.sink.backup_directory import BackupDirectory
+from forerun.sink.client import SinkClient
 from tests.harness.support import find_violations, run_forerun, wait_until, write_job_file
 
 
@@ -73,6 +75,39 @@ def test_backup_is_incremental_and_restores_finished_and_running_jobs(tmp_path, 
         client.delete("files")
         assert "restored 1 jobs from backup 4" in run_command("restore", target, "--job=files")
         assert export_job(client, "files", tmp_path / "undeleted") == expected
+
+
+@pytest.mark.parametrize("is_between_requests", [False, True])
+def test_follower_continues_with_a_job_that_a_restore_replaces(
+    tmp_path, start_cluster, monkeypatch, is_between_requests
+):
+    source, target = start_cluster(slots=3, schedulers=1), start_cluster(slots=1, schedulers=1)
+    tasks = [
+        {"id": "first", "publish": True, "synthetic": {}},
+        {"id": "second", "inputs": ["first"], "cpus": 3, "synthetic": {}},  # Too large for the target.
+    ]
+    with Client(target.directory) as client:
+        client.submit(write_job_file(tmp_path / "job.jsonl", tasks), job_id="night")
+        results = client.iterate_results("night")
+        assert next(results).id == "first"
+        run_forerun("backup", tmp_path / "first", "--cluster", target.directory)
+        run_forerun("restore", tmp_path / "first", "--cluster", source.directory)
+        run_forerun("wait", "night", "--cluster", source.directory)
+        run_forerun("backup", tmp_path / "second", "--cluster", source.directory)
+
+        def restore_job():
+            run_forerun("restore", tmp_path / "second", "--cluster", target.directory)
+
+        async def read_logs_after_restore(*arguments):
+            monkeypatch.undo()
+            await asyncio.to_thread(restore_job)
+            return await SinkClient.read_logs(*arguments)
+
+        if is_between_requests:
+            monkeypatch.setattr(SinkClient, "read_logs", read_logs_after_restore)
+        else:
+            restore_job()
+        assert [result.id for result in results] == ["second"]
 
 
 def test_blob_is_named_only_after_its_own_fsync(client, shared_cluster, tmp_path, monkeypatch, flushed_inodes):

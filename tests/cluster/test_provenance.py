@@ -155,6 +155,21 @@ def test_group_export_masks_other_samples_in_the_header_and_below_a_pair(client,
     assert verify_ledger("crate/ledger.jsonl", "crate/results").passed
 
 
+def test_redacted_line_hashes_to_its_record_digest(client, tmp_path):
+    for name in "bob", "carol", "a":
+        Path(name).mkdir()
+        Path(f"{name}.fq").write_text(name)
+    files = {"case": "carol.fq", "control": "bob.fq"}
+    tasks = [create_task("bob/align", "touch out"), create_task("carol/align", "touch out", files=files)]
+    job = write_job_file(tmp_path / "job.jsonl", tasks, mounts=[str(Path(name).absolute()) for name in ("a", "bob")])
+    client.export_group(client.wait(client.submit(job)).job_id, "carol", ledger="carol.jsonl")
+
+    line = Path("carol.jsonl").read_text()
+    assert line.count('"<other>/1"') == 2
+    hashed_text = line.rpartition(',"record_digest"')[0] + "}"
+    assert sha256(hashed_text.encode()).hexdigest() == json.loads(line)["record_digest"]
+
+
 def test_group_export_removes_what_names_a_sample_that_is_no_ancestor(client, tmp_path):
     for name in "bob", "carol":
         Path(f"{name}.fq").write_text(name)

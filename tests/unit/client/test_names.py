@@ -43,3 +43,13 @@ def test_name_inside_a_word_is_recognized(text, expected):
 )
 def test_name_is_recognized_in_every_encoding(text):
     assert OtherNames(["bob"], NameTable(["bob", "Søren-Å"])).may_occur_in(text)
+
+
+@pytest.mark.parametrize(("own", "other"), [("24-1.10", "24.1-10"), ("Ab7", "aB7"), ("P 1", "P_1"), ("X9", "X9_")])
+def test_name_that_differs_from_the_own_only_in_punctuation_or_case_is_recognized(own, other):
+    names = OtherNames([f"samples/{own}"], NameTable([f"samples/{own}", f"samples/{other}", "samples/third"]))
+
+    assert names.may_occur_in(f"echo {own} {other} affected") and names.occur_in(f"checks/{other}")
+    assert names.may_occur_in(f"echo {own.upper().replace(' ', '.').replace('-', '_').replace('X', 'x')}")
+    assert not names.may_occur_in(f"cat samples/{own}/out") and not names.occur_in(f"checks/{own}")
+    assert names.mask_text(f"{own} third {other}").rstrip("_") == f"{own} <other> <other>"

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from graphlib import TopologicalSorter
 from hashlib import sha256
 from itertools import chain
+from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,6 +15,8 @@ from forerun.client.groups.names import MASK, NameTable, OtherNames
 from forerun.client.reading.index import JobIndex
 from forerun.job.format.paths import INPUTS_DIRECTORY
 from forerun.outputs import OMITTED_DIGEST, OutputFile
+
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -116,7 +119,7 @@ def _redact_own_task(entry: LedgerEntry, other_names: OtherNames) -> None:
     for index, (name, file) in enumerate((entry.external_files or {}).items()):
         is_foreign = any(map(other_names.may_occur_in, (name, file.path or "")))
         sources[f"{MASK}/{index}" if is_foreign else name] = replace(file, path=None) if is_foreign else file
-    entry.external_files = entry.external_files and sources
+    entry.external_files = entry.external_files and _sort_keys(sources)
     paths = chain(entry.files or (), entry.directories or ())
     if not entry.published and any(map(other_names.may_occur_in, paths)):
         entry.files = entry.executables = entry.directories = None
@@ -129,9 +132,9 @@ def _mask_tools(entry: LedgerEntry, other_names: OtherNames) -> None:
     mounts = enumerate(entry.tools.mounts.items())
     entry.tools = replace(
         entry.tools,
-        mounts={
-            f"{MASK}/{index}" if other_names.may_occur_in(path) else path: value for index, (path, value) in mounts
-        },
+        mounts=_sort_keys(
+            {f"{MASK}/{index}" if other_names.may_occur_in(path) else path: value for index, (path, value) in mounts}
+        ),
         large_files={
             path: each for path, each in entry.tools.large_files.items() if not other_names.may_occur_in(path)
         },
@@ -139,6 +142,11 @@ def _mask_tools(entry: LedgerEntry, other_names: OtherNames) -> None:
         image_tag=None if other_names.may_occur_in(entry.tools.image_tag or "") else entry.tools.image_tag,
         environment=[name for name in entry.tools.environment if not other_names.may_occur_in(name)],
     )
+
+
+def _sort_keys(values: dict[str, T]) -> dict[str, T]:
+    """A line hashes to its record_digest only if its keys are sorted."""
+    return {key: values[key] for key in sorted(values)}
 
 
 def _mask_command(

@@ -2,7 +2,8 @@
 
 A name is any segment of a group that the exported group does not have: "008" for "samples/008", if "samples/007" is
 exported. It matches whole words, whatever their case and the punctuation or shell quoting between them. For
-redaction, a part of a word is enough, as in "-sNA12878".
+redaction, a part of a word is enough, as in "-sNA12878". If a name has the same words as one of the exported group's
+segments, only that segment's exact spelling is no name.
 """
 
 import json
@@ -24,7 +25,11 @@ class NameTable:
     """The segments of group names, as tuples of words."""
 
     def __init__(self, groups: Iterable[str]) -> None:
-        self.names = set(map(_split_words, set("/".join(groups).split("/")))) - {()}
+        self.segments: dict[tuple[str, ...], set[str]] = {}  # By name.
+        for segment in set("/".join(groups).split("/")):
+            if name := _split_words(segment):
+                self.segments.setdefault(name, set()).add(segment)
+        self.names = self.segments.keys()
         self.lengths = set(map(len, self.names))
         self.texts = set(map(" ".join, self.names))
         self.text_lengths = set(map(len, self.texts))
@@ -36,12 +41,21 @@ class OtherNames:
         self._table, self._own_texts = table, own_table.texts
         self._names, self._own_names = table.names, own_table.names
         self._lengths = sorted(table.lengths | own_table.lengths, reverse=True)
+        self._is_own_by_homonym = {
+            segment: segment in own_segments
+            for name, own_segments in own_table.segments.items()
+            if table.segments.get(name, own_segments) - own_segments
+            for segment in own_segments | table.segments[name]
+        }
+        self._homonyms = OtherNames([], NameTable(self._is_own_by_homonym)) if self._is_own_by_homonym else None
 
     def occur_in(self, text: str) -> bool:
-        return any(self._find_spans(text))
+        return self.mask_text(text) != text
 
     def may_occur_in(self, text: str) -> bool:
         """Like occur_in, but also inside a word, and with escape sequences as text, as separators and decoded."""
+        if self._homonyms and self._homonyms.may_occur_in(self._blank_own_homonyms(text)):
+            return True
         readings = {text, _ESCAPE.sub(" ", text), _ESCAPE.sub(" ", _decode_escapes(text))}
         forms = {normalize(form, each) for each in readings for form in _NORMAL_FORMS} | readings
         return any(self._contains_name(" ".join(_split_words(each))) for each in forms)
@@ -58,12 +72,15 @@ class OtherNames:
         return any(name in text[max(0, end - len(name)) : start + len(name)] for name in self._own_texts)
 
     def mask_text(self, text: str) -> str:
-        parts: list[str] = []
-        position = 0
-        for start, end in self._find_spans(text):
-            parts += text[position:start], MASK
-            position = end
-        return "".join(parts) + text[position:]
+        text = _mask_spans(text, self._find_spans(text))
+        if self._homonyms:
+            text = _mask_spans(text, self._homonyms._find_spans(self._blank_own_homonyms(text)))
+        return text
+
+    def _blank_own_homonyms(self, text: str) -> str:
+        """Overwrite with spaces each own segment whose words a name shares. The longest spelling wins."""
+        pattern = "|".join(map(re.escape, sorted(self._is_own_by_homonym, key=len, reverse=True)))
+        return re.sub(pattern, lambda each: " " * len(each[0]) if self._is_own_by_homonym[each[0]] else each[0], text)
 
     def _find_spans(self, text: str) -> Iterator[tuple[int, int]]:
         """The longest name wins, so the exported group "P1-tumor" is not taken for the group "P1"."""
@@ -75,6 +92,15 @@ class OtherNames:
                     end = start + len(name)
                     if name not in self._own_names:
                         yield matches[start].start(), matches[end - 1].end()
+
+
+def _mask_spans(text: str, spans: Iterable[tuple[int, int]]) -> str:
+    parts: list[str] = []
+    position = 0
+    for start, end in spans:
+        parts += text[position:start], MASK
+        position = end
+    return "".join(parts) + text[position:]
 
 
 def _decode_escapes(text: str) -> str:

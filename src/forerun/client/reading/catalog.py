@@ -91,7 +91,9 @@ class JobCatalog:
         """Return the job's current record and summaries, after waiting up to timeout_s for it to end."""
         job, summaries = await self._sink.wait_for_job(self.job.id, timeout_s)
         if job.key != self.job.key:
-            raise InvalidInputError(f"job {job.id!r} was deleted while its results were being read")
+            raise InvalidInputError(
+                f"job {job.id!r} was deleted, or replaced by a restore, while its results were being read"
+            )
         return job, summaries
 
     def split_by_partition(self, tasks: NDArray[np.int64]) -> dict[int, NDArray[np.int64]]:

@@ -17,6 +17,7 @@ from forerun.concurrency import split_batches
 from forerun.errors import InvalidInputError
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.outputs import OutputFile
+from forerun.sink.backup_directory import identify_job
 from forerun.sink.client import SinkClient
 from forerun.sink.records import CommitBatch, JobRecord
 
@@ -78,8 +79,22 @@ async def iterate_commits(
             return
         for partition, digests in logs.items():
             known_logs[partition] += digests
-        job, _ = await retry_during_outage(catalog.read_progress, FOLLOW_INTERVAL_S)
-        logs = await retry_during_outage(read_log_tails, sink.read_logs, job, known_logs)
+        job, logs = await retry_during_outage(_poll_logs, sink, job, known_logs)
+
+
+async def _poll_logs(
+    sink: SinkClient, job: JobRecord, known_logs: dict[int, list[bytes]]
+) -> tuple[JobRecord, dict[int, list[bytes]]]:
+    """Return the job's current record and what follows known_logs, also after a restore has given it another key."""
+    while True:
+        current, _ = await sink.wait_for_job(job.id, FOLLOW_INTERVAL_S)
+        if identify_job(current) != identify_job(job):
+            raise InvalidInputError(f"job {job.id!r} was deleted while its results were being read")
+        try:
+            return current, await read_log_tails(sink.read_logs, current, known_logs)
+        except InvalidInputError:
+            if (await sink.get_job(job.id))[0].key == current.key:
+                raise
 
 
 async def read_log_tails(
