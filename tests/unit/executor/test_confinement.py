@@ -358,6 +358,16 @@ def test_directory_above_a_key_counts_as_changed_only_if_it_is_replaced(harness,
     assert ("changed while the task ran" in str(task.exception())) if is_replaced else task.exception() is None
 
 
+def test_sandbox_follows_the_installation_and_removal_of_a_system_directory(harness, method, system_root):
+    shutil.rmtree(system_root)
+    worker, command = harness.start_worker(), f"ls {quote(str(system_root))} || echo absent"
+    assert worker.read_stdout(command) == "absent\n"
+    (system_root / "bin").mkdir(parents=True)
+    assert worker.read_stdout(command) == "bin\n"
+    shutil.rmtree(system_root)
+    assert worker.read_stdout(command) == "absent\n"
+
+
 def test_copy_of_a_key_in_a_mount_below_a_system_directory_is_masked(harness, tmp_path, system_root, monkeypatch):
     monkeypatch.setattr("forerun.worker.mounts.layout.SYSTEM_DIRECTORIES", sandbox.SYSTEM_DIRECTORIES)
     (mount := system_root / "pipeline").mkdir(parents=True)

@@ -286,7 +286,7 @@ class CommandRunner:
                 entries += await run_blocking(list_image_entries, image)
                 layers = [*layers, os.path.relpath(image.root, self._root)] if method.has_overlay else []
             elif method.has_overlay:
-                layers = [*layers, await self._hold_layer("system", self._sandbox.system_entries, holds)]
+                layers = [*layers, await self._hold_layer(self._sandbox.system_entries, holds)]
             else:
                 entries += self._sandbox.system_entries
         input_list_path = f"{visible_root}/{_INPUT_LIST_NAME}"
@@ -314,11 +314,11 @@ class CommandRunner:
             copied_root=image.root if image and not method.has_overlay else "",
         )
 
-    async def _hold_layer(self, key: str, entries: list[Entry], holds: AsyncExitStack) -> str:
+    async def _hold_layer(self, entries: list[Entry], holds: AsyncExitStack) -> str:
         async def build_tree(tree: SharedTree) -> None:
             await run_blocking(create_tree, str(tree.path), entries, raise_if_cancelled)
 
-        return (await self._trees.hold_tree(key, [], build_tree, holds)).name
+        return (await self._trees.hold_tree(tuple(entries), [], build_tree, holds)).name
 
     async def _create_record(
         self, result: ProcessResult, tools: bytes | asyncio.Future[bytes], started_at: float
@@ -353,7 +353,7 @@ class CommandRunner:
         async with AsyncExitStack() as holds:
             holds.callback(self._confined_launcher.retire_process)  # The worker may never get a command.
             holds.push_async_callback(self._trees.remove_unused_trees, is_forced=True)
-            layers = [] if method is StagingMethod.COPY else [await self._hold_layer("trial", TRIAL_ENTRIES, holds)]
+            layers = [] if method is StagingMethod.COPY else [await self._hold_layer(TRIAL_ENTRIES, holds)]
             launch = await self._build_launch(
                 request, method, directory, Staging([] if layers else TRIAL_ENTRIES[1:], layers), "", holds
             )

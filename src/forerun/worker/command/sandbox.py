@@ -4,7 +4,6 @@ import os
 import stat
 from collections.abc import Iterable
 from contextlib import suppress
-from functools import cached_property
 from itertools import islice
 from pathlib import Path
 
@@ -46,29 +45,21 @@ class Sandbox:
         self._private_paths: list[Path] = []
         self._private_fds: dict[tuple[int, int], int] = {}  # By device and inode.
         self._system_mounts: list[Mount] = []
+        self._system_paths: dict[str, str] = {}  # The real paths of the present SYSTEM_DIRECTORIES.
+        self.system_entries: list[Entry] = []  # The root directory for the last result of system_mounts.
         self._resolve_private_paths()
 
     @property
     def system_mounts(self) -> list[Mount]:
-        if self._resolve_private_paths() or not self._system_mounts:
+        system_paths = {path: os.path.realpath(path) for path in SYSTEM_DIRECTORIES if os.path.exists(path)}
+        if self._resolve_private_paths() or system_paths != self._system_paths:
             mounts: list[Mount] = [("read-only", CONFIGURATION_COPY, "/etc")]
-            for path in SYSTEM_DIRECTORIES:
-                if os.path.exists(path) and not _is_root_link(path):
-                    mounts += self._list_host_mounts(Path(path).resolve(), Path(path), is_system=True)
-            self._system_mounts = mounts
+            for path, real_path in system_paths.items():
+                if not _is_root_link(path):
+                    mounts += self._list_host_mounts(Path(real_path), Path(path), is_system=True)
+            self.system_entries = _list_root_entries(mounts)
+            self._system_mounts, self._system_paths = mounts, system_paths
         return self._system_mounts
-
-    @cached_property
-    def system_entries(self) -> list[Entry]:
-        """The root directory of a command without an image."""
-        paths = [path for kind, _, path in self.system_mounts if kind == "read-only"]
-        links = [
-            (path[1:], stat.S_IFLNK, os.readlink(path), None) for path in SYSTEM_DIRECTORIES if _is_root_link(path)
-        ]
-        return [
-            *list_directory_entries(["/proc", "/dev", *(f"/{name}" for name in TEMPORARY_DIRECTORIES), *paths]),
-            *links,
-        ]
 
     def build_launcher_command(self) -> list[str]:
         arguments = [os.path.realpath(CONFIGURATION_DIRECTORY), *map(str, self._private_paths)]
@@ -172,6 +163,16 @@ def list_traced_roots(mounts: list[Mount], unlisted_directories: list[str]) -> t
         if is_inside(each, source)
     ]
     return *roots, *GENERATED_ROOTS, *(path for path in paths if not is_inside(path, *roots))
+
+
+def _list_root_entries(mounts: list[Mount]) -> list[Entry]:
+    """Return the root directory of a command without an image."""
+    paths = [path for kind, _, path in mounts if kind == "read-only"]
+    links = [(path[1:], stat.S_IFLNK, os.readlink(path), None) for path in SYSTEM_DIRECTORIES if _is_root_link(path)]
+    return [
+        *list_directory_entries(["/proc", "/dev", *(f"/{name}" for name in TEMPORARY_DIRECTORIES), *paths]),
+        *links,
+    ]
 
 
 def _list_key_masks(key_paths: list[str], source: str, destination: str) -> list[Mount]:
