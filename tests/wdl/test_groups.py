@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from dataclasses import replace
 from unittest.mock import Mock
 
@@ -668,3 +669,51 @@ def test_filtered_samples_add_no_task_each(run_source):
       scatter (s in select_all(kept)) {{ call echo {{ s }} }} }}""")
 
     assert len(read_ledger(result.directory)) <= 2
+
+
+COUNTS = """
+  task count { input { String s } command <<< echo ~{s} > name; [ ~{s} = bob ] && echo 0 > n || echo 5 > n >>>
+    output { String name = read_string("name") Int n = read_int("n") OUTPUT } }
+  workflow w { Int? given = 5 Array[String] samples = ["ann", "bob"]
+    scatter (s in samples) { call count { s } INNER } OUTER output {} }"""
+
+
+@pytest.mark.parametrize(
+    ("position", "text"),
+    [
+        ("INNER", "Int scale = select_first([given, 10 / count.n])"),
+        ("INNER", "Int scale = length([if true then 10 / count.n else 0])"),
+        ("INNER", "Array[Int] scales = [count.n, (1, 10 / count.n).left]"),
+        ("OUTPUT", "Int scale = select_first([5, 10 / n])"),
+        ("OUTER", "scatter (row in zip(samples, count.n)) { Int scale = 10 / row.right }"),
+        ("OUTER", "scatter (row in zip(count.name, count.n)) { Int scale = 10 / row.right }"),
+        ("OUTER", "scatter (row in as_pairs(as_map(zip(samples, count.n)))) { Int scale = 10 / row.right }"),
+    ],
+)
+def test_sample_is_not_released_before_a_pending_division_fails(list_releases, position, text):
+    releases = list_releases(re.sub("INNER|OUTER|OUTPUT", lambda match: text * (match[0] == position), COUNTS))
+
+    assert set(releases[-1]) == {"ann"} and not any("bob" in each for each in releases)
+
+
+def test_safe_operands_and_scatters_without_calls_cost_no_job(list_releases):
+    releases = list_releases(
+        COUNTS.replace("OUTPUT", "Int scale = select_first([5, n])")
+        .replace("INNER", "Int scale = if true then select_first([given, count.n + 1]) else [10 / count.n][0]")
+        .replace("OUTER", "scatter (name in select_all(count.name)) { String copy = name }")
+    )
+
+    assert list(map(set, releases)) == [{"ann", "bob"}]
+
+
+def test_names_with_equal_id_segments_keep_their_groups(run_source, client, tmp_path):
+    result = run_source("""task copy { input { File f } command <<< >>> }
+      task pedigree { command <<< echo Håie affected > f >>> output { File f = "f" } }
+      workflow w { call pedigree scatter (s in ["Høie", "Håie", "H_ie_2"]) { call copy { f = pedigree.f } }
+        scatter (s in ["Håie"]) { call copy as check { f = pedigree.f } } }""")
+
+    client.export_group(result.job_ids[-1], "Høie", ledger=tmp_path / "ledger")
+
+    groups = {task_id: line["group"] for task_id, line in read_ledger(result.directory).items() if "group" in line}
+    assert groups == {"H_ie/copy": "Høie", "H_ie_2/copy": "Håie", "H_ie_2/check": "Håie", "H_ie_2_2/copy": "H_ie_2"}
+    assert "Håie" not in str([json.loads(line) for line in (tmp_path / "ledger").read_text().splitlines()])

@@ -139,7 +139,13 @@ class TaskCall:
     @property
     def has_unchecked_outputs(self) -> bool:
         """Whether an output that is still unknown can fail although the task commits. Follows evaluate_outputs."""
-        return any(isinstance(self._scope.get_value(name), Unknown) for name in self._unchecked_names)
+        scope = self._scope
+        return any(
+            isinstance(value := scope.get_value(each.name), Unknown)
+            or can_fail(self._evaluator, scope, each.expr, value, each.type)
+            for each in self._task.outputs
+            if each.expr and each.name in self._unchecked_names
+        )
 
     def has_unchecked_declarations(self) -> bool:
         """Return whether a declaration that did not delay the call can still fail."""
@@ -240,6 +246,8 @@ class TaskCall:
             assert declaration.expr
             if not isinstance(value := scope.get_value(declaration.name), Unknown):
                 preconditions += list_path_preconditions(evaluator, scope, value, declaration.type)
+                if can_fail(evaluator, scope, declaration.expr, value, declaration.type):
+                    self._unchecked_names.add(declaration.name)
                 continue
             try:
                 preconditions += list_preconditions(evaluator, scope, declaration.expr, declaration.type)

@@ -198,6 +198,14 @@ def _list_children(expression: Expr.Base) -> list[Expr.Base]:
 
 
 @cache_by_identity
+def _can_skip_operand(expression: Expr.Base) -> bool:
+    """Return whether Evaluator may know the value of expression before that of a part which is not a name."""
+    children = [each for each in _list_children(expression) if not isinstance(each, _Name | Expr.Ident)]
+    is_selection = getattr(expression, "function_name", "") in ("_at", "defined", "length", "select_first")
+    return bool(children) if is_selection or isinstance(expression, Expr.Get) else any(map(_can_skip_operand, children))
+
+
+@cache_by_identity
 def _find_first_candidate(expression: Expr.Base) -> Expr.Base | None:
     """Return `name` in `select_first([name, ...])`, if it is a collection that needs no coercion."""
     match expression:
@@ -270,6 +278,24 @@ class Evaluator:
         with self.files.discard_reads(), suppress(Error.RuntimeError, FileNotFoundError):
             return self.evaluate(expression, scope)
         return Unknown()
+
+    def iterate_pending_operands(self, expression: Expr.Base, scope: Scope) -> Iterator[Expr.Base]:
+        """Yield the Unknown parts of an expression with a known value that a later expansion will evaluate."""
+        if not _can_skip_operand(expression):
+            return
+        children, name = _list_children(expression), getattr(expression, "function_name", "")
+        first = _find_first_candidate(expression)
+        if first and not isinstance(self.evaluate_operand(first, scope), Value.Null):
+            return
+        if isinstance(expression, Expr.IfThenElse) or name in ("_land", "_lor"):
+            is_true = bool(getattr(self.evaluate_operand(children[0], scope), "value", False))
+            is_second_used = is_true != (name == "_lor")
+            children = children[:2] if is_second_used else children[::2]
+        for child in children:
+            if isinstance(self.evaluate_operand(child, scope), Unknown):
+                yield child
+            else:
+                yield from self.iterate_pending_operands(child, scope)
 
     def find_entry_index(self, scope: Scope, expression: Expr.Base, key: Value.Base) -> int | None:
         """Return the index of key among the entries or partial items of the map expression, if it is known."""

@@ -22,12 +22,12 @@ from forerun.wdl.dependencies import (
 from forerun.wdl.document import describe_error
 from forerun.wdl.evaluation import Evaluator, Scope, iterate_nodes, list_items
 from forerun.wdl.files import RunFiles
-from forerun.wdl.labels import LabelTable, can_name_group, find_names, format_segment, list_item_names
+from forerun.wdl.labels import LabelTable, can_name_group, find_names, list_item_names
 from forerun.wdl.ordering import BLOCKED, SATISFIED, UNVERIFIED, Prerequisites, TaskGraph, merge_prerequisites
 from forerun.wdl.origins import Origins, find_item_origins
 from forerun.wdl.partial_collections import PartialUses, create_partial_array, has_partial_items, list_partial_items
 from forerun.wdl.paths import CallOutput, resolve_host_path
-from forerun.wdl.preconditions import can_fail
+from forerun.wdl.preconditions import can_fail, is_fallible
 from forerun.wdl.references import can_embed_path, can_return_reference
 from forerun.wdl.task_scope import has_source_relative_paths
 from forerun.wdl.values import (
@@ -57,6 +57,7 @@ class Position(NamedTuple):
 
     calls: tuple[str, ...] = ()  # Through subworkflows.
     group: str | None = None
+    segment: str = ""  # The group's form in task ids.
     indices: tuple[int, ...] = ()  # In the scatters inside the outermost one.
     predecessor_ids: tuple[str, ...] = ()  # The tasks that `after` clauses name.
     prerequisites: Prerequisites = SATISFIED  # Of the enclosing sections and calls.
@@ -69,7 +70,7 @@ class Position(NamedTuple):
     @property
     def task_id(self) -> str:
         name = "-".join([self.step, *map(str, self.indices)])
-        return f"{format_segment(self.group)}/{name}" if self.group else name
+        return f"{self.segment}/{name}" if self.group else name
 
     def add_prerequisites(self, *added: Prerequisites) -> "Position":
         return self._replace(prerequisites=merge_prerequisites([self.prerequisites, *added]))
@@ -121,6 +122,7 @@ class Expansion:
         self.is_complete = True  # Every call has a line.
         self.gap_count = 0  # The evaluations that failed or are pending.
         self.has_unexpanded_scatter = False  # An outermost one that may add calls to any named group.
+        self.has_unnamed_failures = False  # A pending iteration of a scatter without calls may fail any named group.
         self.scatters: list[ScatterGroups] = []
         self.incomplete_scatters: list[tuple[ScatterGroups, Set[str]]] = []  # With the nodes that yield their items.
         self.name_lists: list[list[str]] = []  # Of the arrays over which outermost scatters without calls iterate.
@@ -279,6 +281,16 @@ def _has_named_scatter(node: Error.SourceNode) -> bool:
     if isinstance(node, Tree.Call):
         return isinstance(node.callee, Tree.Workflow) and _has_named_scatter(node.callee)
     return isinstance(node, Tree.Workflow | Tree.Conditional) and any(map(_has_named_scatter, node.body))
+
+
+@cache_by_identity
+def _can_fail_named_group(node: Error.SourceNode) -> bool:
+    """Return whether node is or contains an outermost scatter without calls that can fail the group of an item."""
+    if isinstance(node, Tree.Scatter):
+        return not _has_call(node) and can_name_group(*node.expr.type.parameters) and any(map(is_fallible, node.body))
+    if isinstance(node, Tree.Call):
+        return isinstance(node.callee, Tree.Workflow) and _can_fail_named_group(node.callee)
+    return isinstance(node, Tree.Workflow | Tree.Conditional) and any(map(_can_fail_named_group, node.body))
 
 
 @cache_by_identity
@@ -570,6 +582,8 @@ class _WorkflowScope(Scope):
     def _record_unexpanded_node(self, node: Tree.WorkflowNode) -> None:
         if self._position.group is None and _has_named_scatter(node):
             self._expansion.has_unexpanded_scatter = True
+        if self._position.group is None and _can_fail_named_group(node):
+            self._expansion.has_unnamed_failures = True
 
     def _get_iterations(self, section: Tree.WorkflowSection) -> "list[_WorkflowScope] | None":
         if id(section) not in self._iterations:
@@ -606,7 +620,8 @@ class _WorkflowScope(Scope):
         if position.group is not None:
             positions = [position._replace(indices=(*position.indices, index)) for index in items]
         else:
-            positions = [position._replace(group=label) for label in self._list_labels(section, items)]
+            labels, get_segment = self._list_labels(section, items), self._expansion.labels.get_segment
+            positions = [position._replace(group=label, segment=get_segment(label)) for label in labels]
         return list(map(create_scope, positions, items, items.values()))
 
     def _list_labels(self, scatter: Tree.Scatter, items: Mapping[int, PartialValue]) -> list[str]:
@@ -617,6 +632,8 @@ class _WorkflowScope(Scope):
             if names := find_names(list(items.values())):
                 expansion.name_lists.append(names)
                 return names  # A failed declaration fails that group, but the name stays free for a scatter with calls.
+            if any(isinstance(item, Unknown) for item in items.values()) and _can_fail_named_group(scatter):
+                expansion.has_unnamed_failures = True
             operands = (self.get_value(each.name) for each in iterate_nodes(scatter.expr) if type(each) is Expr.Ident)
             for operand in operands:
                 if isinstance(operand, Value.Array):

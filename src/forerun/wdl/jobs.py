@@ -31,7 +31,7 @@ from forerun.wdl.exports import archive_job, replace_export
 from forerun.wdl.files import JobResults, RunFiles
 from forerun.wdl.image_search import ImageSearch
 from forerun.wdl.input_versions import InputVersions
-from forerun.wdl.labels import LabelTable, format_segment
+from forerun.wdl.labels import LabelTable
 from forerun.wdl.manifests import iterate_referenced_outputs
 from forerun.wdl.paths import CallOutput
 from forerun.wdl.publications import Publications, list_publisher_ids
@@ -141,7 +141,7 @@ class JobSeries:
         failed_groups = {line.get("group") for line in lines if self._find_failure(line)}
         incomplete_groups = self.expansion.list_incomplete_groups() - failed_groups
         groups = {line["group"] for line in lines if "group" in line} - failed_groups
-        if not self.expansion.has_undecided_outputs:
+        if not (self.expansion.has_undecided_outputs or self.expansion.has_unnamed_failures):
             groups &= self.expansion.unverified_groups
         deferred_groups = incomplete_groups | groups
         if not deferred_groups:
@@ -150,14 +150,14 @@ class JobSeries:
             return self._rename_groups(lines, deferred_groups)
         for group in sorted(incomplete_groups):
             message = "A call or an expression that this group needs has failed."
-            lines.append(_create_failing_line(_create_placeholder(group), message))
+            lines.append(_create_failing_line(_create_placeholder(group, self._labels.get_segment(group)), message))
         return lines
 
     def _rename_groups(self, lines: list[TaskLine], deferred_groups: set[str]) -> list[TaskLine]:
         """An export redacts only the names of the job's groups, so a deferred group without a call gets a task."""
         groups = {line["group"] for line in lines if "group" in line}
         if groups - deferred_groups:
-            lines = _add_placeholders(lines, sorted(deferred_groups - groups))
+            lines = _add_placeholders(lines, sorted(deferred_groups - groups), self._labels)
         names = {group: self._labels.get_incomplete_label(group) for group in deferred_groups}
         return [line | {"group": names[line["group"]]} if line.get("group") in names else line for line in lines]
 
@@ -382,19 +382,19 @@ def _omit_fields(line: TaskLine, *names: str) -> TaskLine:
     return {name: value for name, value in line.items() if name not in names}
 
 
-def _create_placeholder(group: str, segment_suffix: str = "") -> TaskLine:
-    task_id = f"{format_segment(group)}{segment_suffix}/{_UNEXPANDED_STEP}"
+def _create_placeholder(group: str, segment: str) -> TaskLine:
+    task_id = f"{segment}/{_UNEXPANDED_STEP}"
     return {"id": task_id, "step": _UNEXPANDED_STEP, "group": group, "publish": False, "command": ":"}
 
 
-def _add_placeholders(lines: list[TaskLine], groups: list[str]) -> list[TaskLine]:
+def _add_placeholders(lines: list[TaskLine], groups: list[str], labels: LabelTable) -> list[TaskLine]:
     """The name of a filtered sample is no label, so its segment may equal another's. No segment contains "+"."""
     segment_counts = Counter({line["id"].partition("/")[0]: 1 for line in lines if "group" in line})
     lines = list(lines)
     for group in groups:
-        segment_counts[segment := format_segment(group)] += 1
+        segment_counts[segment := labels.get_segment(group)] += 1
         number = segment_counts[segment]
-        lines.append(_create_placeholder(group, f"+{number}" if number > 1 else ""))
+        lines.append(_create_placeholder(group, f"{segment}+{number}" if number > 1 else segment))
     return lines
 
 

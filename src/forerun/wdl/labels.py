@@ -2,7 +2,7 @@
 
 import posixpath
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from WDL import Type, Value
@@ -22,7 +22,9 @@ class LabelTable:
 
     def __init__(self) -> None:
         self._indexed_scatters: set[tuple[str, str, int]] = set()  # Expanded while some items were Unknown.
-        self._owners: dict[str, tuple[str, str, PartialValue | None]] = {}  # Step, scatter id and item, by segment.
+        self._owners: dict[str, tuple[str, str, PartialValue | None]] = {}  # Step, scatter id and item, by label.
+        self._segments: dict[str, str] = {}  # By label.
+        self._segment_counts = Counter[str]()  # The labels that have asked for each segment.
         self.origins: dict[tuple[str, str], Origins] = {}  # By step and scatter id.
         self.equal_groups: defaultdict[str, set[str]] = defaultdict(set)  # By label: the others with an equal item.
 
@@ -42,12 +44,16 @@ class LabelTable:
             for index, item in items.items()
         ]
 
+    def get_segment(self, name: str) -> str:
+        """Return the form of name in task ids, which is unique among labels."""
+        return self._segments.get(name) or format_segment(name)
+
     def is_indexed(self, step: str, scatter_id: str, item_count: int) -> bool:
         return (step, scatter_id, item_count) in self._indexed_scatters
 
     def is_shareable(self, label: str) -> bool:
         """Return whether another scatter can add calls to the group."""
-        return self._owners[format_segment(label)][2] is not None
+        return self._owners[label][2] is not None
 
     def include_equal_groups(self, labels: Iterable[str]) -> set[str]:
         """Return labels and the labels of the separate groups whose items equal theirs."""
@@ -56,7 +62,7 @@ class LabelTable:
     def get_incomplete_label(self, label: str) -> str:
         """Return the group of a sample that a further job completes. Exports redact each segment of a group's name."""
         label = f"{label}/incomplete"
-        while format_segment(label) in self._owners:
+        while label in self._owners:
             label += "+"
         return label
 
@@ -64,8 +70,8 @@ class LabelTable:
         """Another scatter's label is shared only for an equal item in one workflow, or for that group's outputs."""
         label, number, equal_labels = name, 1, set[str]()
         while True:
-            segment = format_segment(label)
-            owner_step, owner_id, owner_item = self._owners.setdefault(segment, (step, f"{scatter_id} {name}", item))
+            segment = self._claim_segment(label)
+            owner_step, owner_id, owner_item = self._owners.setdefault(label, (step, f"{scatter_id} {name}", item))
             if (owner_step, owner_id) == (step, f"{scatter_id} {name}"):
                 break
             if isinstance(item, Value.Base) and isinstance(owner_item, Value.Base):
@@ -86,6 +92,15 @@ class LabelTable:
             self.equal_groups[other].add(label)
         return label
 
+    def _claim_segment(self, label: str) -> str:
+        segment = format_segment(label)
+        while label not in self._segments:
+            self._segment_counts[segment] += 1
+            if (number := self._segment_counts[segment]) == 1:
+                self._segments[label] = segment
+            segment += f"_{number}"
+        return self._segments[label]
+
 
 def can_name_group(item_type: Type.Base) -> bool:
     return has_type(item_type, (Type.String, Type.File, Type.Directory, Type.Any, Type.Object))
@@ -99,7 +114,7 @@ def format_segment(label: str) -> str:
 def find_names(items: Sequence[PartialValue]) -> list[str]:
     """Use the first text that tells the items apart, so that reuse survives an inserted sample; else return []."""
     for column in zip(*map(_iterate_texts, items), strict=False):
-        if len(set(map(format_segment, column))) == len(column) and all(
+        if len(set(column)) == len(column) and all(
             0 < len(each) <= MAX_SEGMENT_LENGTH and each.isprintable() for each in column
         ):
             return list(column)
@@ -116,10 +131,15 @@ def _iterate_texts(value: PartialValue) -> Iterator[str]:
         yield posixpath.basename(value.value).partition(".")[0]
     elif isinstance(value, Value.String):
         yield value.value
-    elif isinstance(value, Value.Struct):
-        members = {name.lower().replace("_", ""): member for name, member in value.value.items()}
-        for name in _NAME_MEMBERS:
-            if isinstance(members.get(name), Value.String):
-                yield members[name].value
+    elif isinstance(value, Unknown) and (value.items or value.members.keys() == {"left", "right"}):
+        yield from _iterate_texts(value.items[0] if value.items else value.members["left"])
+    elif isinstance(value, Value.Struct | Unknown):
+        parts = value.members if isinstance(value, Unknown) else value.value
+        members = {name.lower().replace("_", ""): member for name, member in parts.items()}
+        for member in map(members.get, _NAME_MEMBERS):
+            if isinstance(member, Unknown):  # It may be the first text.
+                return
+            if isinstance(member, Value.String):
+                yield member.value
     elif isinstance(value, Value.Pair | Value.Array) and value.value:
         yield from _iterate_texts(value.value[0])

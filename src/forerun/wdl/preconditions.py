@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from WDL import Error, Expr, Tree, Type, Value
 
-from forerun.wdl.evaluation import Evaluator, Scope, list_items, list_unconditional_reads
+from forerun.wdl.evaluation import Evaluator, Scope, iterate_nodes, list_items
 from forerun.wdl.kept_files import list_literal_parts
 from forerun.wdl.paths import WORK_DIRECTORY, CallOutput, select_match
 from forerun.wdl.task_scope import TaskScope
@@ -32,6 +32,7 @@ CONTENT_SYNTAX = {
 }
 _FILE_FUNCTIONS = {*CONTENT_SYNTAX, "read_string", "read_lines", "size"}
 _TOTAL_FUNCTIONS = {"defined", "flatten", "length", "select_all", "basename"}
+_TOTAL_OPERATORS = {"_interpolation_add", "_eqeq", "_neq", "_lt", "_lte", "_gt", "_gte", "_land", "_lor", "_negate"}
 _ARITHMETIC_FUNCTIONS = {"_add", "_sub", "_mul", "_div", "min", "max", "ceil", "floor", "round"}
 
 
@@ -53,6 +54,8 @@ def list_preconditions(
     """Return the conditions under which expression has a value of value_type, or raise UncheckableError."""
     try:
         if not isinstance(value := evaluator.evaluate(expression, scope), Unknown):
+            if _can_operand_fail(evaluator, scope, expression):
+                raise UncheckableError
             return list_path_preconditions(evaluator, scope, value.coerce(value_type), value_type)
         if _can_repeat_key(evaluator, scope, expression):
             raise UncheckableError
@@ -94,7 +97,23 @@ def can_fail(
     """
     if isinstance(value, Unknown):
         return _can_part_fail(evaluator, scope, expression, value_type)
-    return any(_can_part_fail(evaluator, scope, read, read.type) for read in list_unconditional_reads(expression))
+    return _can_operand_fail(evaluator, scope, expression)
+
+
+def is_fallible(node: Error.SourceNode) -> bool:
+    """Return whether a node without calls may fail for some values of its names."""
+    return any(
+        (isinstance(each, Expr.Apply) and each.function_name not in _TOTAL_FUNCTIONS | _TOTAL_OPERATORS)
+        or isinstance(each, Expr.Map | Expr.Struct)
+        or (isinstance(each, Tree.Decl) and each.expr is not None and not _is_safe_coercion(each.expr.type, each.type))
+        for each in iterate_nodes(node)
+    )
+
+
+def _can_operand_fail(evaluator: Evaluator, scope: Scope, expression: Expr.Base) -> bool:
+    """Like can_fail, for an expression whose value is known."""
+    operands = evaluator.iterate_pending_operands(expression, scope)
+    return any(_can_part_fail(evaluator, scope, each, each.type) for each in operands)
 
 
 def _can_repeat_key(evaluator: Evaluator, scope: Scope, expression: Expr.Base) -> bool:
@@ -111,7 +130,7 @@ def _can_part_fail(evaluator: Evaluator, scope: Scope, expression: Expr.Base, va
 
     try:
         if not isinstance(evaluate(expression), Unknown):
-            return False
+            return _can_operand_fail(evaluator, scope, expression)
         if _can_repeat_key(evaluator, scope, expression):
             return True
         parts = list_literal_parts(expression, value_type)
