@@ -35,9 +35,11 @@ With such a mount each `open` stops twice, also in an image. That was not measur
 
 **Without a tracer** no further mechanism was found. The supervisor looks at the masks once more after the last process has ended, so what a command has read reaches no output or log.
 
+Landlock was tried outside the worker, with a rule for each entry beside the key's path. It refused a new key. But a rule covers everything below its directory, so no ancestor of the key can have one:
+the process could not read a file that it had created in the stand-in for `/`, and its `mount` failed with `EPERM`. Working commands would fail to prevent a read that reaches no output.
+
 | Rejected on paper | Reason |
 | --- | --- |
-| Landlock, only on such hosts | A rule covers everything below its directory, so no ancestor of the key can have one. A command could not read the files that it creates in `/`. |
 | Seccomp notifications for `open` | A handled signal then fails an `open` with `EINTR`, and a host that forbids ptrace does not let the supervisor read the path. |
 
 **A worse variant** turned up in writing this. After `mv keys previous` or `mv worker.json worker.json.old`, every later command could read the old key, which is still valid, and commit it.

@@ -25,9 +25,12 @@ Where a quota is possible, the tracer now also stops `close`, `dup2`, `dup3`, `c
 
 **Still open.** No probe precedes a deletion by an untraced command (`test_untraced_command_that_hides_a_briefly_full_disk_yields_no_result`).
 
+A prototype with a seccomp notification for `unlink` noticed the full disk without samples. But in a Perl script that handles SIGCHLD and forks before each deletion, 301 of 2,000 deletions then failed,
+on a disk with plenty of space, and none without it. Linux lets a signal end the wait for a notification with `EINTR`. That is a wrong result in plain use, so it was undone.
+
 | Option, rejected on paper | Problem |
 | --- | --- |
-| Seccomp notifications for the calls that free space | A handled signal then fails `unlink`, `rename` and a redirection with `EINTR`, on a disk with plenty of space. |
+| Compare the bytes that the command has written between two samples with the free space | The count includes pipes, and says nothing about a quota, inodes or other writers. |
 | inotify | Its event follows the deletion. |
 | Keep each new file open in the supervisor | That also races with the deletion, and holds space that the command has freed. |
 

@@ -27,4 +27,10 @@ the first's output, or all three failed, the wait ended. The wrong guess was tha
 
 Hours of silent waiting in plain use are worse than the bug, so the change was reverted.
 
+## Failed attempt: shift the command's clock
+
+The tracer can [shift a recomputation's clock](loss-committed-intermediate-with-date.md), so a prototype started such a join's clock after its newest input. With 500 inputs, `date` was 500 s ahead, which would put
+wrong dates into results. The inputs' times also changed between two `stat` calls 4 s apart: the tracer shifts every time between the command's real start and now, and cannot tell an input's, or that of its `cp -p`,
+from a new file's. That was worse than the bug, and undone.
+
 **Tests.** In `tests/unit/executor/test_staging.py`, `test_many_inputs_of_one_size_are_not_dated_in_the_future` is expected to fail. The two tests after it show that a large join does not wait.

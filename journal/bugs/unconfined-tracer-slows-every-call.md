@@ -31,6 +31,10 @@ program, it is killed and the timeout stands. This costs one timeout for each su
 The `EINTR` of a detached process stays open. Linux waits interruptibly until the supervisor has received a notification, and only a tracer can restart the call, but a debugged process has another tracer.
 Adding `SA_RESTART` to its handlers would keep signals from ending its reads. The supervisor is not told of a withdrawn notification, so it cannot discard the execution either.
 
+After a FUSE mount the tracer could stay attached and only defer its lookups. A prototype passed `test_handled_signal_does_not_fail_a_lookup_of_a_detached_process`, but a command that read from its own FUSE server
+under a timer then hung until its timeout, and finished without the prototype. By reading, the tracer examines the file of an interrupted call, while the server's reply waits in a stop. It also opens a thread's program and
+checks the file of a refused write. Each such lookup would have to be avoided, and a debugged process would keep the bug, so the prototype was undone.
+
 A detached process's own filter with `SECCOMP_RET_TRACE` would silently lose to the
 notifications, so it is refused, and `strace --seccomp-bpf` fails. Plain `strace`, `gdb` and LeakSanitizer ran.
 
