@@ -67,6 +67,27 @@ def test_value_that_cannot_be_quoted_is_refused(template):
     assert decode_tasks(job.compile())["t"].spec.command == template.replace("{v}", "12")
 
 
+@pytest.mark.parametrize(
+    "prefix",
+    [r": \;#'", r": \ #'", ": a\\\n#'", "[[ a =~ a|#'", "[[ a =~ (a|#'", "[[ a =~ a|(#'", "shopt -s extglob\n: @(#'"],
+)
+def test_hash_that_may_start_no_comment_does_not_hide_a_quote(prefix):
+    with pytest.raises(InvalidInputError, match="task 't': cannot quote"):
+        Job().add_command("t", f"{prefix}\n{{v}}'", v="$(touch created)")
+
+
+def test_value_is_quoted_after_a_hash_whose_reading_does_not_matter(tmp_path):
+    for text in TEXTS:
+        job = Job()
+        job.add_command("t", '[[ "#" =~ ^(#|@) ]] && : "it\'s a header"\nprintf %s [{v}]', v=text)
+        assert run_command(job, "t", tmp_path) == f"[{text}]"
+
+
+def test_set_of_outputs_is_refused():
+    with pytest.raises(InvalidInputError, match=r"task 't': outputs: .* set"):
+        Job().add_command("t", "touch tumor normal", outputs={"tumor", "normal"})
+
+
 def test_number_before_a_redirection_stays_an_argument(tmp_path):
     job = Job()
     job.add_command("t", "echo {count}>out; cat out", count=2)

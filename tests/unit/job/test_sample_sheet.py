@@ -496,6 +496,7 @@ def test_lone_value_that_is_no_id_is_skipped(read_sheet, title):
         *((f"sample,lane,fastq\nA,1,a.fq\nA,{lane},a.fq\n", "line 3: .* line 2") for lane in ("01", "1.0", "L001")),
         *((f"sample;x\nA;1\n{error};2\n", "line 3: .* spreadsheet error") for error in ("#I/T", "#¡REF!", "#YOK")),
         ("sample,x\nA,1\n#GETTING_DATA,2\n", "line 3: .* spreadsheet error"),
+        *((f"sample,lane,fastq\n{id},1,a.fq\n{id},2,b.fq\n", "line 3: .* missing") for id in ("NA", "nan", "None")),
         ("date,sample\n2027-01-01,A\n########,B\n", "line 3: .* too narrow"),
         ("[Data],\nsample,fastq\nA1,a.fq\n[Plate 2],\nNTC,b.fq\n", "line 4: cannot tell whether the rows below"),
         ("[Data]\nsample,index\nA1,AC\n[Notes]\nrepeated\n[empty]\nA2,GT\n", "line 6: cannot tell whether the rows"),

@@ -240,6 +240,8 @@ def _convert_outputs(outputs: OutputArgument | Sequence[OutputArgument]) -> _Out
         return _describe_outputs(outputs)
     if type(outputs) is not list and isinstance(outputs, Mapping):
         outputs = [outputs]
+    if isinstance(outputs, (set, frozenset)) and len(outputs) > 1:
+        raise ValueError("outputs: the order of a set differs between processes, and so would the commands; use a list")
     entries = list_items("outputs", outputs)
     return _describe_outputs(*[each if isinstance(each, str) else _convert_entry(each) for each in entries])
 

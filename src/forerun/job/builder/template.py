@@ -17,6 +17,7 @@ _TOKEN = re.compile(
 match_plain_word = re.compile(r"[A-Za-z0-9_@%+=:,./-]+").fullmatch  # What shlex.quote returns unchanged.
 _find_operator = re.compile(r"[+,.]").search  # Plain, except in a brace expansion or a regular expression.
 _find_open_pattern = re.compile(r"(?:(?<!\$)\{\S*|\s=~\s(?:(?!\s\]\]).)*)\Z").search
+_match_ambiguous_hash = re.compile(r"(?:(?<=[|(])|(?<=\\.))#", re.DOTALL).match
 _MARKER = "\0"  # Stands for a placeholder while a script is scanned.
 _UNKNOWN = "?"
 
@@ -130,8 +131,15 @@ def _separate_placeholder(literals: list[str], index: int, quote: str | None, in
 def _find_contexts(script: str) -> list[tuple[str | None, str]]:
     """Return Placeholder.quote and the opening token of the innermost construct for each _MARKER.
 
-    The scan ends at the first construct that needs a full parser.
+    A "#" after "|", "(" or an escaped character starts a comment or is part of a word or a pattern, which only a full
+    parser can tell. The quote is known where both readings agree.
     """
+    readings = zip(_scan_contexts(script, True), _scan_contexts(script, False), strict=True)
+    return [first if first[0] == second[0] else (None, _UNKNOWN) for first, second in readings]
+
+
+def _scan_contexts(script: str, is_ambiguous_hash_comment: bool) -> list[tuple[str | None, str]]:
+    """The scan ends at the first construct that needs a full parser."""
     contexts: list[tuple[str | None, str]] = []
     stack = [""]  # The opening token of each enclosing construct.
     position = 0
@@ -142,7 +150,7 @@ def _find_contexts(script: str) -> list[tuple[str | None, str]]:
         elif token == _MARKER:
             is_plain = all(opener in ("", "(", "'", '"') for opener in stack)
             contexts.append((context.strip("(") if is_plain else None, context))
-        else:
+        elif is_ambiguous_hash_comment or not _match_ambiguous_hash(script, match.start()):
             _apply_token(stack, token)
             if token == ")" and script.startswith("#", position) and stack[-1] in ("", "("):
                 stack.append(_UNKNOWN)  # A comment after a subshell, but part of the word after a substitution.

@@ -7,7 +7,7 @@ from functools import lru_cache
 
 is_single_word = re.compile(r"[\w.+-]+").fullmatch
 _list_tokens = re.compile(r"[^\W_]+").findall
-_is_missing_value = re.compile(r"(?i)#?n/?a|nan|none|null|\W+").fullmatch
+is_missing_value = re.compile(r"(?i)#?n/?a|nan|none|null|\W+").fullmatch
 _is_date = re.compile(r"\d+([-/.])\d+\1\d+").fullmatch
 _cache_by_cell = lru_cache(maxsize=4096)  # The comparison of one row uses each of its cells several times.
 
@@ -75,7 +75,7 @@ class ColumnProfiles:
     def _fits_column(self, cell: str, index: int) -> bool:
         if _is_date(cell):
             return any(_is_date(cells[index]) for cells in self._rows if index < len(cells))
-        return bool(_is_missing_value(cell)) or _classify_cell(cell) in {"path", *self._kinds[index]}
+        return bool(is_missing_value(cell)) or _classify_cell(cell) in {"path", *self._kinds[index]}
 
     def _compute_gain(self, cells: list[str], index: int, offset: int) -> int:
         return self._score_cell(cells, index, index + offset) - self._score_cell(cells, index, index)

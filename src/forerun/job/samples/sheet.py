@@ -11,7 +11,7 @@ from unicodedata import normalize
 from forerun.errors import InvalidInputError
 from forerun.job.format.paths import find_path_violation
 from forerun.job.format.schema import LineError, quote_value
-from forerun.job.samples.resemblance import describe_shape, is_single_word
+from forerun.job.samples.resemblance import describe_shape, is_missing_value, is_single_word
 from forerun.job.samples.rows import Row, is_formula_error, normalize_column, remove_comment_marker
 from forerun.job.samples.table import read_table
 
@@ -153,6 +153,11 @@ def read_sample_sheet(
     constant_columns = list(constant_columns or ())
     samples = []
     for sample_id, lanes in lanes_by_sample.items():
+        if len(lanes) > 1 and is_missing_value(sample_id):
+            raise lanes[1]._create_error(
+                f"{sample_column} {sample_id!r} may stand for a missing value, which would merge this row with "
+                f"line {lanes[0].line_number}; fill in the ids, or rename the sample"
+            )
         lane_ids = _list_lane_ids(sample_id, lanes, lane_column, flowcell_columns, library_columns)
         samples.append(Sample(sample_id, [replace(lane, id=id) for lane, id in zip(lanes, lane_ids, strict=True)]))
         if lane_column and len(lanes) > 1:
