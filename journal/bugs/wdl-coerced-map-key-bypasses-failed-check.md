@@ -10,3 +10,6 @@ Rejected on paper: only making a missing key depend on the whole map, which woul
 **Cost.** In a choice between two maps, an item depends on the entry with the same index, not the same key, of the map that was not chosen. The time was not measured.
 
 **Test.** `test_item_of_a_map_with_coerced_keys_depends_on_its_sample` in `tests/wdl/test_ordering.py`.
+
+The same check found that a scatter over `keys` of a struct with a gathered output ended in a traceback, because the struct was unpacked like a map's entries. Indices fixed that too.
+The test is `test_scatter_over_the_keys_of_a_struct_with_a_gathered_output`.

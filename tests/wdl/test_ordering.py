@@ -339,3 +339,10 @@ def test_pending_collection_is_indexed_once_for_all_lookups(write_workflow, monk
 
     assert len(simulate_jobs(write_workflow(body))[-1]) == 20
     assert iterate_sources.call_count == 1
+
+
+def test_scatter_over_the_keys_of_a_struct_with_a_gathered_output(write_workflow):
+    body = """scatter (i in range(2)) { call library.t as align { tag = "inner" } }
+      Holder holder = Holder { n: 1, files: align.f } scatter (tag in keys(holder)) { call library.t { tag } }"""
+
+    assert simulate_jobs(write_workflow(body))[-1] == {"f", "n", "files"}

@@ -330,3 +330,15 @@ def test_none_selects_the_default_without_an_input_section(client, tmp_path):
       workflow w { Int? depth String mode = "strict" call t { input: depth = depth, mode = mode } }""")
 
     assert run_wdl(path, {"w.mode": None}, tmp_path / "runs", client=client).outputs == {"w.t.s": "10 strict"}
+
+
+def test_name_in_an_output_section_does_not_permit_the_clients_file(client, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "r.txt").write_text("stale")
+    (path := tmp_path / "main.wdl").write_text("""version 1.1
+      task t { command <<< echo new > r.txt >>> output { String name = "r.txt" } }
+      task show { input { File f } command <<< cat ~{f} >>> output { String text = read_string(stdout()) } }
+      workflow w { call t call show { input: f = t.name } }""")
+
+    with pytest.raises(ForerunError, match="neither among the workflow's inputs"):
+        run_wdl(path, {}, tmp_path / "runs", client=client)

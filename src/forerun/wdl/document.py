@@ -87,7 +87,10 @@ def _iterate_strings(node: Error.SourceNode | Value.Base) -> Iterator[str]:
     elif isinstance(node, Expr.String) and not node.command and (literal := node.literal):
         yield literal.value
     for child in node.children:
-        yield from _iterate_strings(child)
+        strings = _iterate_strings(child)
+        # A relative path in a task's output section names a file of its working directory.
+        is_output = isinstance(node, Tree.Task) and any(child is each for each in node.outputs)
+        yield from filter(os.path.isabs, strings) if is_output else strings
 
 
 def _iterate_documents(document: Tree.Document) -> Iterator[Tree.Document]:
