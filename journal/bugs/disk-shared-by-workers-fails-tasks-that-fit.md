@@ -18,7 +18,7 @@ for its repetition: otherwise one that needs 80% would meet its audit in each of
 | Raise the job's share after blame | One oversized sample would make all others run singly. |
 
 Workers in separate containers or of different users share no lock. They still use no attempt until their share has doubled up to 1. A command that hangs while it holds
-the whole disk now also delays the limited commands of the other workers on that disk.
+the whole disk now also delays the limited commands of the other workers on that disk, [until it is preempted](hung-share-holder-blocks-other-workers-audit.md).
 
 **Cost.** None until a disk has been full.
 

@@ -100,7 +100,8 @@ class Cluster:
         if name in self.scheduler_names:
             self.nodes[name] = SchedulerProcess(self, name)
         else:
-            address = previous.hello.blob_address if previous and reuse_address else f"{name}:{len(self._blob_servers)}"
+            new_address = f"{self.worker_options[name].address_host or name}:{len(self._blob_servers)}"
+            address = previous.hello.blob_address if previous and reuse_address else new_address
             worker = WorkerProcess(self, name, self.worker_options[name], address)
             if previous and keeps_cache:
                 worker.executor.keep_cache(previous.executor)

@@ -150,3 +150,44 @@ def test_audit_with_a_slot_preempts_only_for_disk_space(is_blocked, scheduler_co
 
     cluster.run_for(150)
     assert (job.record.state == "succeeded") == bool(cluster.counts["preemptions"]) == is_blocked
+
+
+def delay_starts(worker, holder):
+    """From now on, the executions of worker wait in their slots while holder runs one."""
+    execute_request = worker._execute_request
+
+    def execute_when_disk_is_free(execution):
+        worker.slots.set_blocked(execution, True)
+        try:
+            while internals.list_running_executions(holder.slots):
+                yield 0.25
+        finally:
+            worker.slots.set_blocked(execution, False)
+        yield from execute_request(execution)
+
+    worker._execute_request = execute_when_disk_is_free
+
+
+@pytest.mark.parametrize(
+    ("address_host", "has_filler"),
+    [("machine", False), ("machine", True), ("other", False)],
+    ids=["the audit waits for the disk", "another task waits in its slot", "another machine"],
+)
+def test_audit_preempts_the_holder_of_a_disk_share_on_its_machine(address_host, has_filler):
+    cluster = start_cluster(make_workers(2, slots=1, memory_mb=8000, address_host="machine"), tick_interval_s=0.25)
+    lines = [
+        make_command("a", [], Program(), corrupt_attempts=1, audit_delay_ms=15_000),
+        make_command("b", ["a"], Program(Behavior.HANGS_ON_CORRUPT_INPUT), memory_mb=8000),
+    ]
+    job = cluster.submit_job(lines)
+    holder, auditor = wait_for_dispatch(cluster, job["a"])
+    cluster.run_for(5)
+    if has_filler:
+        cluster.submit_job([make_command("filler", [], Program())], priority=1)
+    cluster.kill_node(auditor)
+    name = cluster.add_worker(WorkerOptions("new", slots=1, address_host=address_host))
+    delay_starts(cluster.nodes[name], cluster.nodes[holder])
+
+    cluster.run_for(150)
+
+    assert bool(job["a"].committed_attempt) == bool(cluster.counts["preemptions"]) == (address_host == "machine")

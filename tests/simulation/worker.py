@@ -52,6 +52,7 @@ class WorkerOptions:
     slowdown: float = 1.0
     max_blob_count: float = inf  # The disk budget.
     disk_blob_count: float = inf  # Writes beyond this fail.
+    address_host: str = ""  # In its blob address. By default its name.
 
 
 class WorkerProcess(Process):

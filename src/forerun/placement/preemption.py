@@ -11,6 +11,7 @@ from forerun.messages.peer import Preempt
 from forerun.messages.worker import AUDIT, PRIMARY, RECOMPUTE, PartitionKey
 from forerun.partition.state.attempts import AWAITS_BOTH, Attempt
 from forerun.placement.executions import Execution, iterate_duplicates
+from forerun.placement.registry import Worker
 from forerun.placement.stragglers import BRIEF_SILENCE_S, STRAGGLER_FACTOR
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.placement.waiting import SubqueueKey
@@ -59,8 +60,14 @@ class Preemptor:
         waits: dict[int, dict[str, float]] = {}
         for waited_s, partition_key, workers in sorted(starved):
             priority = self._partitions[partition_key].reactor.claim.job.priority
-            waits.setdefault(priority, {}).update(dict.fromkeys(workers, waited_s))
+            waits.setdefault(priority, {}).update(dict.fromkeys(self._add_disk_sharers(workers), waited_s))
         return Preempt(waits) if waits else None
+
+    def _add_disk_sharers(self, names: list[str]) -> list[str]:
+        """Return names and the workers whose executions may hold a share of a disk that one of them waits for."""
+        workers = self._tables.registry.workers
+        hosts = {_get_address_host(workers[name]) for name in names if workers[name].awaits_disk_share}
+        return names + [name for name, each in workers.items() if _get_address_host(each) in hosts] if hosts else names
 
     def _iterate_blocked(self) -> Iterator[Execution]:
         """Yield the decisive executions that have a worker, and wait for disk space there."""
@@ -132,3 +139,8 @@ class Preemptor:
         if longest_s := reactor.parts.costs.estimate_duration_quantile_s(attempt.vertex, 1):
             return elapsed_s > STRAGGLER_FACTOR * longest_s
         return waited_s >= max(elapsed_s - waited_s, MIN_WAIT_S) * (1 + self._repetition_counts[reactor.key])
+
+
+def _get_address_host(worker: Worker) -> str:
+    """Unlike Hello.host, this is equal for the workers of a machine that has several failure domains."""
+    return worker.hello.blob_address.rpartition(":")[0]

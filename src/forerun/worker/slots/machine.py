@@ -188,6 +188,7 @@ class WorkerSlots:
             effects.get_transfer_speeds(),
             effects.has_disk_shortage(),
             self._first_result_count,
+            any(each in self._running for each in self._blocked),
         )
         self._results.add_message(scheduler, pong)
 
