@@ -120,6 +120,18 @@ def test_version_of_a_library_name_is_its_path_in_the_cache_of_the_loader(worker
     assert ABSENT != found_versions[0] == found_versions[1] != found_versions[2]
 
 
+def test_version_of_a_library_name_covers_its_builds_for_processor_models(tmp_path, monkeypatch):
+    monkeypatch.setattr(host_versions, "_LOADER_CACHE", cache := str(tmp_path / "cache"))
+    write_file(tmp_path / "conf", f"{tmp_path}/lib\n")
+    versions = set()
+    for name in "lib", "lib/glibc-hwcaps/x86-64-v2":
+        (tmp_path / name).mkdir(parents=True)
+        shutil.copy("/lib/x86_64-linux-gnu/libm.so.6", tmp_path / name)
+        subprocess.run(["/sbin/ldconfig", "-X", "-i", "-C", cache, "-f", tmp_path / "conf"], check=True)
+        versions.add(host_versions.read_host_version(f"{LIBRARY_NAME}libm.so.6"))
+    assert len(versions) == 2
+
+
 def test_new_cache_of_the_loader_replaces_the_result_only_if_it_moves_a_used_library(tmp_path, monkeypatch):
     for module in host_versions, used_files:
         monkeypatch.setattr(module, "_LOADER_CACHE", cache := str(tmp_path / "cache"))

@@ -123,3 +123,8 @@ def test_pin_binds_a_mount_of_the_same_or_an_outer_directory(pins, mount, expect
 def test_link_does_not_bind_a_directory_to_which_it_leads_only_on_other_hosts(pins):
     hosts = {"abc": {"/current": "/opt/1", "/opt/1": b"v1"}, "de": {"/current": "/opt/2", "/opt/2": b"v2"}}
     assert pin_mounts(["/current", "/opt/2"], hosts, pins) == [b"v1", b"v2"]
+
+
+def test_two_spellings_of_a_mount_have_one_version():
+    hosts = {names: dict.fromkeys(["/opt", "/opt/"], names.encode()) for names in ("ab", "cde")}
+    assert pin_mounts(["/opt", "/opt/"], hosts, {"/opt/": b"ab"}) == [b"ab", b"ab"]

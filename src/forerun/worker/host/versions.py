@@ -22,7 +22,7 @@ from forerun.worker.mounts.layout import get_denied_access, is_inside
 from forerun.worker.mounts.tree import is_ignored_path
 
 _LOADER_CACHE = "/etc/ld.so.cache"
-_CACHED_LIBRARY = re.compile(rb"^\t(\S+) \(libc6,x86-64(?:, OS ABI[^)]*)?\) => (.*)$", re.MULTILINE)
+_CACHED_LIBRARY = re.compile(rb"^\t(\S+) \(libc6,x86-64(, hwcap: [^,)]*)?(?:, OS ABI[^)]*)?\) => (.*)$", re.MULTILINE)
 _CONFIGURATION_DIRECTORY = "/etc"
 _MIN_SHARED_DIGEST_BYTES = 64 << 20  # The workers of a host hash a larger file only once.
 _GENERATED_SUFFIXES = (".jsa", ".uuid")
@@ -188,9 +188,12 @@ def _hash_values(*values: object) -> bytes:
 
 
 def _index_libraries(cache_path: str) -> dict[str, list[bytes]]:
-    """Return, by a library's name, the path that the loader takes from its cache."""
+    """Return, by a library's name, the path that the loader takes from its cache for each processor model."""
     entries = _CACHED_LIBRARY.findall(run_program(["/sbin/ldconfig", "-p", "-C", cache_path]).stdout)
-    return {os.fsdecode(name): [path] for name, path in reversed(entries)}
+    paths = defaultdict[str, dict[bytes, bytes]](dict)
+    for name, processor_model, path in entries:
+        paths[os.fsdecode(name)].setdefault(processor_model, path)
+    return {name: list(each.values()) for name, each in paths.items()}
 
 
 def _index_modules(directory: str) -> dict[str, list[str]]:
