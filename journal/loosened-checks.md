@@ -182,3 +182,8 @@ test could not see. Its replacement changes the workers' fingerprints before eve
 
 A sample `1` whose call prints `1` now continues in `1+2`, as `chromosomes_of_a_sample` demands. Five cases used such names and expected one group. Three in `test_partial_collections.py` now expect
 the suffix, one there takes the name from the samples' array, and `test_group_waits_for_a_second_scatter_over_its_sample` names its sample `alice` instead of `a`.
+
+## An injected SIGKILL that counted as external
+
+`test_child_that_is_killed_in_a_group_stop_fails_no_command` makes the supervisor send a SIGKILL at an exact moment, in place of the command. Such a signal [now discards the execution](bugs/hidden-signal-commits-empty-output.md).
+Its set-up turns that check off. The command, the moment and the assertion are unchanged.

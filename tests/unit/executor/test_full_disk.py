@@ -341,7 +341,8 @@ def call_ptrace(request, pid, *arguments, call=linux.call_ptrace, os=tracing.os)
         os.kill(pid, 9)
         os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
     return call(request, pid, *arguments)
-linux.call_ptrace = call_ptrace"""
+linux.call_ptrace = call_ptrace
+tracing.ExternalSignals.check_kill = lambda *_: None  # That SIGKILL stands for one of the command."""
     patch_launcher(monkeypatch, code)
     command = "perl -e 'fork or kill STOP => $$; wait; print $?'"
     assert start_worker(harness).read_stdout(command) == "9"

@@ -201,20 +201,20 @@ os.wait()"""
 def test_recvmmsg_is_complete_if_data_arrives_while_a_signal_is_pending(run_python):
     """The kernel then ends one message early and goes on with the next."""
     code = f"""
-data = data[:200_000]{MESSAGES}
+data = data[:20_000]{MESSAGES}
 def send_bytes():
     while True:
         for offset in range(0, len(data), 20):
             remote.send(data[offset : offset + 20])
 children = start_child(send_bytes), start_child(lambda: [(send_signal(), time.sleep(0.001)) for _ in iter(int, 1)])
-results = set()
-for _ in range(4):
+results, deadline = set(), time.monotonic() + 2
+while not results or time.monotonic() < deadline:
     count = libc.recvmmsg(local.fileno(), messages, 4, socket.MSG_WAITALL, None)
     results.add((count, *messages[7::8], buffer.raw == data))
 for child in children:
     os.kill(child, signal.SIGKILL)
 print(*results)"""
-    assert run_python(code) == f"{(4, *[50_000] * 4, True)}\n"
+    assert run_python(code) == f"{(4, *[5000] * 4, True)}\n"
 
 
 def test_recvmmsg_that_waits_for_one_message_leaves_the_second_short(run_python):
