@@ -17,7 +17,7 @@ from forerun.images.archive import (
     normalize_member_path,
     open_archive,
 )
-from forerun.images.paths import resolve_path
+from forerun.images.paths import read_link, resolve_links, resolve_path
 from forerun.images.unpack import DESCRIPTION_NAME, Image
 from forerun.machine import ARCHITECTURE
 
@@ -36,15 +36,18 @@ class _RootDirectory:
 
     def apply_layer(self, entries: Iterator[LayerEntry]) -> None:
         self._layer_paths = {self._root}
+        deferred_whiteouts = []  # A later entry may replace a link on their way.
         for entry in entries:
-            if entry.is_opaque:
-                self._add_layer_path(path := self._resolve_directory(entry.path))
-                self._remove_lower_entries(path)
+            if entry.is_whiteout and self._list_followed_links(entry):
+                deferred_whiteouts.append(entry)
             elif entry.is_whiteout:
-                self._remove_lower_entries(self._resolve_parent(entry.path))
+                self._apply_whiteout(entry)
             elif entry.path:
                 self._add_layer_path(path := self._resolve_parent(entry.path))
                 self._create_entry(path, entry)
+        for entry in deferred_whiteouts:
+            if self._layer_paths.isdisjoint(self._list_followed_links(entry)):  # Otherwise it hid a replaced entry.
+                self._apply_whiteout(entry)
 
     def write_file(self, image_path: str, text: str) -> None:
         _clear_path(path := self._resolve_parent(image_path))
@@ -55,6 +58,25 @@ class _RootDirectory:
         """A directory without an entry of its own must be equally old on every worker too."""
         for path, _, _ in os.walk(self._root):
             _set_mtime(path, self._directory_mtimes.get(path, 0))
+
+    def _apply_whiteout(self, entry: LayerEntry) -> None:
+        if entry.is_opaque:
+            self._add_layer_path(path := self._resolve_directory(entry.path))
+            self._remove_lower_entries(path)
+        else:
+            self._remove_lower_entries(self._resolve_parent(entry.path))
+
+    def _list_followed_links(self, whiteout: LayerEntry) -> list[str]:
+        """Return the links on the way to the directory that holds whiteout."""
+        links = []
+
+        def get_target(image_path: str) -> str | None:
+            if target := read_link(path := self._root + image_path):
+                links.append(path)
+            return target
+
+        resolve_links(whiteout.path if whiteout.is_opaque else os.path.dirname(whiteout.path), get_target)
+        return links
 
     def _create_entry(self, path: str, entry: LayerEntry) -> None:
         """Device nodes and FIFOs are left out, as are hard links to them."""

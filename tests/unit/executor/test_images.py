@@ -164,6 +164,28 @@ def test_script_runs_in_the_working_directory_after_an_entry_point_that_leaves_i
     assert worker.read_stdout("pwd", image=image, entrypoint=True) == "/forerun/work\n"
 
 
+@pytest.mark.parametrize(
+    ("statement", "expected"), [("export SHELLOPTS", "none\n"), ("export POSIXLY_CORRECT=1", "1\n")]
+)
+def test_only_the_entry_point_can_put_the_script_in_posix_mode(harness, worker, statement, expected):
+    image = store_image(harness, Entrypoint=["/bin/bash", "-c", f'{statement}; exec "$@"', "entrypoint"])
+    assert worker.read_stdout("echo ${POSIXLY_CORRECT-none}", image=image, entrypoint=True) == expected
+
+
+@pytest.mark.parametrize(
+    ("lower", "upper", "expected"),
+    [
+        ({"t/old/kept": b""}, {"t/old": "new", "t/old/.wh.kept": b""}, "new/kept old/kept"),
+        ({"t/old/x": b""}, {"t/old": "new", "t/old/.wh..wh..opq": b""}, "new/kept old/kept"),
+        ({"t/old": "new"}, {"t/old/.wh..wh..opq": b"", "t/old": 0o755, "t/old/x": b""}, "new/kept old/x"),
+        ({"t/old": "new", "t/new/x": b""}, {"t/old/.wh.x": b""}, "new/kept old/kept"),
+    ],
+)
+def test_whiteout_follows_no_link_that_its_layer_creates_or_replaces(harness, worker, lower, upper, expected):
+    image = store_image(harness, {"t/new/kept": b""} | lower, upper)
+    assert worker.read_stdout("cd /t; echo */*", image=image) == f"{expected}\n"
+
+
 def test_scratch_purge_by_access_time_finds_nothing_of_an_image(harness):
     worker = harness.start_worker(disk_mb=None)
     worker.run_command(": > out", image=store_image(harness, {"unread": b"", "link": "unread"}))

@@ -11,7 +11,9 @@ from forerun.worker.request import ExecutionError
 
 _WRAPPER_NAME = f"{TASK_DIRECTORY}/start.sh"
 _MARKER_NAME = f"{TASK_DIRECTORY}/succeeded"
-_WRAPPER_SCRIPT = f'cd /{WORKING_DIRECTORY} && "$@" && : > /{_MARKER_NAME}'
+# An exported SHELLOPTS would pass the option --posix on. Turning it off would also unset an exported POSIXLY_CORRECT.
+_LEAVE_POSIX_MODE = '[[ $(export -p) == *"export POSIXLY_CORRECT="* ]] || set +o posix'
+_WRAPPER_SCRIPT = f'{_LEAVE_POSIX_MODE}; cd /{WORKING_DIRECTORY} && "$@" && : > /{_MARKER_NAME}'
 
 WRAPPER_ENTRY: Entry = (_WRAPPER_NAME, FILE_MODES[False], _WRAPPER_SCRIPT.encode(), None)
 
@@ -19,7 +21,15 @@ WRAPPER_ENTRY: Entry = (_WRAPPER_NAME, FILE_MODES[False], _WRAPPER_SCRIPT.encode
 def list_entrypoint_arguments(image: Image) -> list[str]:
     """The shell looks the entry point up on the command's PATH. In POSIX mode, it reads no BASH_ENV."""
     shell = [image.shell, "--posix"]
-    return [*shell, "-c", 'exec "$@"', "entrypoint", *image.entrypoint, *shell, f"/{_WRAPPER_NAME}"]
+    return [
+        *shell,
+        "-c",
+        f'{_LEAVE_POSIX_MODE}; exec "$@"',
+        "entrypoint",
+        *image.entrypoint,
+        *shell,
+        f"/{_WRAPPER_NAME}",
+    ]
 
 
 def check_script_success(launch: Launch) -> None:
