@@ -87,7 +87,10 @@ Synthetic tasks and confined, traced commands copy nothing more, except those th
 | A reused command wrote its input's modification time, as `gzip` does | The reuse plan and the log carry the `input_time` of each job that executed a reused result. |
 
 Using only the original `input_time` was rejected unbuilt. An external file that was touched since would be newer than the inputs, and a command that compares the two can be recomputed only with the present job's time.
-So a reused command tries each clock with both. Starting 12 hours earlier and later was built first for the local day, and passed its test. It was removed, because the end of the original covers that case too.
+The first version alternated between both, starting with the original. A model-run check of that fix showed a command that exits with 1 if its index is older than its reference: an error is no mismatch, so the present time was never tried.
+Now every clock is tried with the present time first, so whatever could be recomputed before still is. That costs an output with its input's time 14 recomputations in vain. The test is `test_every_clock_is_tried_with_the_present_input_time_before_the_original_one`.
+
+Starting 12 hours earlier and later was built first for the local day, and passed its test. It was removed, because the end of the original covers that case too.
 
 **Cost.** `commit-batch` 7 and `reuse-plan` 5: 9 more bytes for each task in an entry with a command. An output that cannot be restored fails its consumers after 14 recomputations instead of 12, and after 28 if it is reused and has inputs.
 

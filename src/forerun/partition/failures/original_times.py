@@ -38,14 +38,16 @@ class OriginalTimes:
         durations_s = history.recomputation_durations_s
         duration_s = durations_s.get(worker, next(reversed(durations_s.values()), 0))
         start_times, input_times = self._list_start_times(vertex, duration_s), self._list_input_times(vertex)
-        start_index = history.mismatch_count // len(input_times)
-        input_index = (history.mismatch_count + start_index) % len(input_times)  # Two alternating workers try each.
-        return start_times[start_index % len(start_times)], input_times[input_index]
+        input_index, start_index = divmod(history.mismatch_count, len(start_times))
+        return start_times[start_index], input_times[input_index % len(input_times)]
 
     def _list_input_times(self, vertex: int) -> list[float]:
-        """0 stands for this job's time, which keeps the inputs newer than external files that were touched since."""
+        """0 stands for this job's time.
+
+        The original one is last, because a command may fail if its inputs are older than a touched external file.
+        """
         input_time = self._input_times.item(vertex)
-        return [input_time, 0] if input_time and len(self._tasks.get_inputs(vertex)) else [0]
+        return [0, input_time] if input_time and len(self._tasks.get_inputs(vertex)) else [0]
 
     def _list_start_times(self, vertex: int, duration_s: float) -> list[float]:
         """0 stands for the real clock. duration_s is what the recomputation is expected to take.
