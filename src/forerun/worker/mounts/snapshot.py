@@ -80,8 +80,8 @@ def build_snapshot(
 ) -> MountSnapshot:
     """The workers of a host share what they have hashed. With is_rehash, the files are read from the disk again."""
     budget = HashBudget(file for batch in walk() for file in batch.files)
-    link_paths, possible_keys = list[str](), list[Path]()
-    links = MountLinks(link_paths, possible_keys=possible_keys)
+    link_paths, possible_keys, unlisted_directories = list[str](), list[Path](), list[str]()
+    links = MountLinks(link_paths, possible_keys=possible_keys, unlisted_directories=unlisted_directories)
     snapshot = MountSnapshot(root=root, image_id=image_id, is_cacheable=True, links=links)
     hasher, versions = sha256(), array("q")
     listing = bytearray()  # What commands can see, but may differ between equal copies.
@@ -99,7 +99,7 @@ def build_snapshot(
                 is_kept = mtime_ns == status.st_mtime_ns or saved_names != names  # As after a new __pycache__.
                 scan.directories[path] = status.st_mtime_ns, names, age_ns if is_kept else status.st_mtime_ns
             if batch.unlisted_directory:
-                links.unlisted_directories.append(os.fsdecode(batch.unlisted_directory))
+                unlisted_directories.append(os.fsdecode(batch.unlisted_directory))
             if batch.files:
                 hasher.update(add_files(batch, _SavedScan() if is_rehash else saved, scan))
         directories = defaultdict(list)  # By parent. Their order by age is what `ls -td` shows.
