@@ -17,4 +17,4 @@ filesystems that were mounted before the open of `/dev/fuse`. None of those can 
 
 **Cost.** Each path call after that open costs one `openat2` per component, and a read of the mount table per mount point; the time was not measured. A program on a filesystem that is mounted later, also by an automounter, is still checked only at the end.
 
-**Tests.** `test_lookup_through_a_second_path_of_a_fuse_mount_does_not_block_its_server` in `tests/unit/executor/test_unconfined_programs.py`. The two tests after it show the gap.
+**Tests.** `test_lookup_through_a_second_path_of_a_fuse_mount_does_not_block_its_server` in `tests/unit/executor/test_unconfined_programs.py`. The two tests after it fail without the second attempt. `test_change_of_a_program_in_a_later_mount_replaces_the_result` is expected to fail.

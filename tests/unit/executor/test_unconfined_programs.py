@@ -219,6 +219,16 @@ def test_change_of_a_program_after_a_fuse_mount_replaces_the_result(harness, fil
     assert "the program file" in str(error)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later mount is looked up only after the command")
+def test_change_of_a_program_in_a_later_mount_replaces_the_result(harness, filtering_worker, tmp_path):
+    install_program(path := tmp_path / "software/tool", "#!/bin/sh")
+    (view := tmp_path / "view").mkdir()
+    script = f"(: < /dev/fuse) || true; mount --bind {path.parent} {view}; {view}/tool > out; umount -l {view}"
+    request = create_command(f"{script}; {WAIT_FOR_TEST}", confined=False)
+    assert run_during_change(harness, filtering_worker, request, lambda: path.write_text("#!/bin/bash")).exception()
+
+
 def test_own_programs_after_a_fuse_mount_are_no_tools(filtering_worker, tmp_path):
     script = "cp /bin/true x; ./x; cp /bin/false x; ! ./x; mv x y; ! ./y; rm y; [ -e mkdir ] || mkdir mkdir"
     command = f"(: < /dev/fuse) || true; (cd {tmp_path}; {script})"
