@@ -18,3 +18,11 @@ loses its disk before the third has copied the marker, the blob is reported as l
 
 **Tests.** `test_backup_reports_the_loss_of_a_blob_that_only_one_store_evicted`, `test_loss_after_a_minority_eviction_is_reported_by_stores_and_by_each_backup`,
 `test_store_decides_on_an_evicted_blob_once_an_absent_store_returns`.
+
+**The fix caused a bug.** In a model-run test, all three stores evicted an output, two lost their disks, and `recover` continued from the third. The empty
+stores counted as a majority without the marker, so the output was reported as lost, and every backup exited with status 3.
+
+Letting an empty store copy any marker was rejected by reading: it would hide the loss when the two lost disks had the only copies. Instead each store records, in a second
+blob, that it has seen the marker on a majority. That doubles the markers' space, and a store asks the others every 2 s for the markers that it has not confirmed.
+The false report remains if the majority of disks is lost within those 2 s, or if the surviving store has been full since.
+Test: `test_loss_of_the_other_stores_files_is_no_loss_of_a_blob_that_all_had_evicted`.

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 from array import array
 from contextlib import ExitStack, asynccontextmanager
 
@@ -13,7 +14,7 @@ from forerun.sink.backup import back_up_sink
 from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.blob_protocol import CheckSpace, FindMissingBlobs, StoreFullError
 from forerun.sink.restore import restore_sink
-from forerun.sink.retained import map_eviction_markers
+from forerun.sink.retained import map_confirmations, map_eviction_markers
 from forerun.store.recovery.salvage import SalvagedSink
 from forerun.store.space import EVICTION_DELAY_S
 from tests.cluster.test_full_disks import MEGABYTE, mount_small_disk
@@ -509,8 +510,8 @@ async def test_result_evicts_only_the_unlogged_blob_whose_owner_was_replaced(tmp
             assert not await cluster.scheduler.blobs.publish_blobs(
                 job, {digest: (1, sources)}, [digest], (partition, 1)
             )
+            await wait_until(lambda digest=digest: count_copies(disks, digest) == 3)  # No repair covers it.
         await writers[0].append_batch({pinned: sources}, retained_digests=frozenset([pinned]), pinned_digests=[pinned])
-        await wait_until(lambda: [count_copies(disks, digest) for digest in digests] == [3, 3, 3])
         await cluster.claim_partition(job, 0, epoch=1)
 
         await append_blobs(cluster, writers[1], [20 * MEGABYTE])
@@ -563,3 +564,26 @@ async def test_restore_creates_a_deferred_job_after_the_last_job_has_filled_the_
         summary = await restore_sink(cluster.client, tmp_path / "backup")
 
         assert (summary.job_count, summary.evicted_count) == (2, 1)
+
+
+@run_async
+async def test_loss_of_the_other_stores_files_is_no_loss_of_a_blob_that_all_had_evicted(tmp_path):
+    async with run_small_stores(tmp_path, 60) as (cluster, disks):
+        writer = await cluster.claim_partition(job := await cluster.submit_job("job"))
+        (digest,) = await append_blobs(cluster, writer, [20 * MEGABYTE], 0)
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+        await evict_blobs(cluster, writer, cluster.stores)
+
+        async def has_blobs(name, digests):
+            return not await cluster.scheduler._pool.links[name].call(FindMissingBlobs(list(digests)), list[bytes])
+
+        await wait_until(lambda: has_blobs("store-0", map_confirmations(job, [digest])))
+        await cluster.kill_stores("store-1", "store-2")
+        for disk in disks[1:]:
+            shutil.rmtree(disk.root / "blobs")
+        cluster.start_nodes("store-1", "store-2")
+        await cluster.wait_until_ready()
+
+        await wait_until(lambda: has_blobs("store-1", map_eviction_markers(job, [digest])))
+        assert not any("no store holds" in store.detail for store in await cluster.client.get_store_statuses())
+        await back_up_sink(cluster.client, tmp_path / "backup")

@@ -34,6 +34,16 @@ def build_eviction_markers(job: JobRecord, digests: Iterable[bytes]) -> dict[byt
     return {key: build_eviction_marker(job, digest) for key, digest in map_eviction_markers(job, digests).items()}
 
 
+def map_confirmations(job: JobRecord, digests: Iterable[bytes]) -> dict[bytes, bytes]:
+    """Return digests by the digest of their confirmations."""
+    return {sha256(build_confirmation(job, digest)).digest(): digest for digest in digests}
+
+
+def build_confirmation(job: JobRecord, digest: bytes) -> bytes:
+    """Return the blob that a store writes once no majority lacks the eviction marker of job's blob with digest."""
+    return b"confirmed " + build_eviction_marker(job, digest)
+
+
 class RetainedBlobs:
     """Several partitions can retain an equal blob. It is freed once all of them have freed it."""
 

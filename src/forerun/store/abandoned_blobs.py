@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from forerun.sink.blob_protocol import PublishBlobs, get_owning_bucket, get_result_bucket, get_retained_bucket
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import RetainedBlobs, map_eviction_markers
+from forerun.sink.retained import RetainedBlobs, map_confirmations, map_eviction_markers
 from forerun.store.catalog import Catalog
 from forerun.store.disk.storage import BlobStorage
 
@@ -33,6 +33,7 @@ class AbandonedBlobs:
         digests = await self._storage.list_digests(get_retained_bucket(bucket)) - retained.partitions.keys()
         if digests:
             digests -= map_eviction_markers(job, retained.partitions).keys()
+            digests -= map_confirmations(job, retained.partitions).keys()
             epochs = dict(enumerate(await self._catalog.list_epochs(job)))
             for (partition, epoch), published in self._published_digests.get(bucket, {}).items():
                 if partition in epochs and epoch >= epochs[partition]:

@@ -27,7 +27,7 @@ from forerun.sink.blob_protocol import (
 from forerun.sink.copy_counts import CopyCounts
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import RetainedBlobFollower, map_eviction_markers
+from forerun.sink.retained import RetainedBlobFollower, map_confirmations, map_eviction_markers
 from forerun.store.abandoned_blobs import AbandonedBlobs
 from forerun.store.catalog import Catalog, RetainedJob
 from forerun.store.collection import Collector
@@ -119,7 +119,12 @@ class Maintenance:
             self._replica.incarnation = await self._catch_up()
             self._excluded_stores.clear()
             logger.info("ready as incarnation %d", self._replica.incarnation)
-            await run_until_first(self._repair_continuously(), self._collect_continuously(), self._scrub_continuously())
+            await run_until_first(
+                self._repair_continuously(),
+                self._collect_continuously(),
+                self._scrub_continuously(),
+                self._confirm_evictions_continuously(),
+            )
         finally:
             self._replica.incarnation = None
             self._next_collection.set()
@@ -168,6 +173,22 @@ class Maintenance:
     async def _evict_continuously(self) -> NoReturn:
         while True:
             await self._evict_for_result(await self._storage.space.wait_for_lasting_shortage())
+
+    async def _confirm_evictions_continuously(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(REPAIR_INTERVAL_S)
+            for job in self._markers.list_unconfirmed_jobs():
+                with self._record_errors():
+                    await self._confirm_evictions(job)
+
+    async def _confirm_evictions(self, job: JobRecord) -> None:
+        async with self._fence_lock:
+            markers = map_eviction_markers(job, await self._markers.find_unconfirmed(job))
+        await (counts := CopyCounts(self._pool)).query_stores(markers)
+        digests = [markers[each] for each in filter(counts.is_present_in_every_majority, markers)]
+        if digests and not self._storage.space.is_full:
+            async with self._replica.open_bucket(get_retained_bucket(get_result_bucket(job))), self._fence_lock:
+                await self._markers.write_confirmations(job, digests[:_MAX_EVICTION_BATCH_BLOBS])
 
     async def _evict_for_result(self, shortage_bytes: int) -> bool:
         is_evicted = False
@@ -404,11 +425,16 @@ class Maintenance:
     async def _exclude_evicted_by_majority(self, job: JobRecord, digests: list[bytes]) -> list[bytes]:
         """Return those of digests, which no store supplied, that eviction markers do not explain.
 
-        A marker is copied only if no majority can lack it. Its blob is deferred while that depends on an absent store.
+        A marker is copied only if a store has its confirmation, or no majority can lack it. Its blob is deferred while
+        that depends on an absent store.
         """
         bucket, markers = get_result_bucket(job), map_eviction_markers(job, digests)
-        await (counts := CopyCounts(self._pool)).query_stores(markers)
-        confirmed = dict.fromkeys(filter(counts.is_present_in_every_majority, markers), ())
+        confirmations = map_confirmations(job, digests)
+        await (counts := CopyCounts(self._pool)).query_stores(markers | confirmations)
+        confirmed_digests = {digest for key, digest in confirmations.items() if counts.is_present(key)}
+        confirmed = {
+            key: () for key in markers if counts.is_present_in_every_majority(key) or markers[key] in confirmed_digests
+        }
         absent = await self._replica.pull_blobs(get_retained_bucket(bucket), confirmed, is_repair=True)
         marked = await self._markers.find_marked(job, digests)
         lost = []
