@@ -10,6 +10,7 @@ import pytest
 
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
+from forerun.net.tls import Role
 from forerun.sink.backup import back_up_sink
 from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.blob_protocol import CheckSpace, FindMissingBlobs, StoreFullError
@@ -587,3 +588,47 @@ async def test_loss_of_the_other_stores_files_is_no_loss_of_a_blob_that_all_had_
         await wait_until(lambda: has_blobs("store-1", map_eviction_markers(job, [digest])))
         assert not any("no store holds" in store.detail for store in await cluster.client.get_store_statuses())
         await back_up_sink(cluster.client, tmp_path / "backup")
+
+
+@run_async
+async def test_restore_counts_the_blobs_that_a_later_job_evicts(tmp_path):
+    async with run_stores(tmp_path / "source") as source:
+        for job_id in "ab":
+            await append_blobs(
+                source, await source.claim_partition(await source.submit_job(job_id)), [25 * MEGABYTE], 0
+            )
+            await source.client.cancel_job(job_id)
+        await back_up_sink(source.client, tmp_path / "backup")
+    async with run_small_stores(tmp_path / "target", 40) as (cluster, _):
+        await cluster.kill_stores("store-2")  # Both uploads then go to the same stores.
+
+        summary = await restore_sink(cluster.client, tmp_path / "backup")
+
+        assert (summary.job_count, summary.evicted_count) == (2, 1)
+
+
+@run_async
+async def test_restore_omits_a_blob_that_one_store_refuses_while_another_is_down(tmp_path):
+    async with run_stores(tmp_path / "source") as source:
+        await append_blobs(source, await source.claim_partition(await source.submit_job("job")), [20 * MEGABYTE], 0)
+        await back_up_sink(source.client, tmp_path / "backup")
+    async with run_small_stores(tmp_path / "target", 10) as (cluster, disks):
+        await cluster.kill_stores("store-2")
+        await cluster.submit_job("other")
+        disks[1].free_space()
+        cluster.client.blobs = cluster.connect(Role.CLIENT, outage_timeout_s=3).blobs
+
+        summary = await restore_sink(cluster.client, tmp_path / "backup", job_ids=["job"])
+
+        assert (summary.job_count, summary.evicted_count) == (1, 1)
+
+
+@run_async
+async def test_download_names_every_blob_that_no_store_holds(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        digests = {tmp_path / f"blob-{index}": bytes([index]) * 32 for index in range(100)}
+
+        with pytest.raises(BlobUnavailableError) as raised:
+            await cluster.client.blobs.download_blobs(digests)
+
+        assert set(raised.value.digests) == set(digests.values())

@@ -85,9 +85,20 @@ class SinkBlobs:
             except DiskFullError as error:  # The client's own disk.
                 raise OSError(errno.ENOSPC, str(error)) from error
 
-        await run_for_each(
-            lambda batch: self._retry_read(partial(download_batch, batch)), _split_streams(list(paths)), _STREAM_COUNT
-        )
+        errors: list[BlobUnavailableError] = []
+
+        async def download_or_record_error(batch: list[bytes]) -> None:
+            try:
+                await self._retry_read(partial(download_batch, batch))
+            except BlobUnavailableError as error:
+                if self._lacks_majority(error):
+                    raise
+                errors.append(error)
+
+        await run_for_each(download_or_record_error, _split_streams(list(paths)), _STREAM_COUNT)
+        if errors:  # A caller that can do without some blobs would otherwise need a call for each batch.
+            errors[0].digests = [digest for error in errors for digest in error.digests]
+            raise errors[0]
 
     def create_uploader(self, job_id: str) -> EarlyUploader:
         return EarlyUploader(self._pool, self._blob_client, self._chains, job_id)
@@ -229,13 +240,10 @@ class SinkBlobs:
 
     async def _retry_read(self, read: Callable[[], Awaitable[T]]) -> T:
         """Like other calls, wait for a majority of stores. Any majority includes a holder of a durable blob."""
+        return await retry_operation(read, self._outage_timeout_s, STORE_RETRY_INTERVAL_S, self._lacks_majority)
 
-        def lacks_majority(error: ForerunError) -> bool:
-            return isinstance(error, BlobUnavailableError) and 2 * len(error.unreachable_sources) >= len(
-                self._pool.links
-            )
-
-        return await retry_operation(read, self._outage_timeout_s, STORE_RETRY_INTERVAL_S, lacks_majority)
+    def _lacks_majority(self, error: ForerunError) -> bool:
+        return isinstance(error, BlobUnavailableError) and 2 * len(error.unreachable_sources) >= len(self._pool.links)
 
     async def _read_batch(self, digests: list[bytes], first_link: StoreLink) -> dict[bytes, bytes]:
         """The read may turn to any store, so another starts beside it when the set of suspected stores changes."""

@@ -201,6 +201,7 @@ class StorePool:
         """Return the results of the first majority of tasks, one per store name. The others keep running.
 
         Raises BlobUnavailableError if a majority raised it and none succeeded, or else ClusterUnavailableError.
+        Its __cause__ is a StoreFullError if a minority raised one.
         """
         pending = {task: name for name, task in tasks.items()}
         results: dict[str, T] = {}
@@ -215,7 +216,8 @@ class StorePool:
                     f"not enough space on a majority of stores; delete jobs or free space ({'; '.join(shortages)})"
                 )
             if len(pending) + (len(results) or len(blob_errors)) < self.majority:
-                raise _create_outage_error(errors.items())
+                cause = next((error for error in errors.values() if isinstance(error, StoreFullError)), None)
+                raise _create_outage_error(errors.items()) from cause
             for task in await _wait_for_first(pending, None):
                 name = pending.pop(task)
                 try:

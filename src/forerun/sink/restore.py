@@ -10,7 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from forerun.errors import BlobUnavailableError, InvalidInputError
+from forerun.errors import BlobUnavailableError, ClusterUnavailableError, InvalidInputError
 from forerun.sink.backup_directory import BackupDirectory, DamagedBackupError, Index, identify_job, list_direct_digests
 from forerun.sink.blob_protocol import StoreFullError
 from forerun.sink.client import SinkClient
@@ -29,6 +29,9 @@ class RestoreSummary:
     unchanged_count: int = 0  # Of those jobs, the ones of which the cluster already had everything.
     evicted_count: int = 0  # Of the evictable retained blobs that did not fit.
     skipped_numbers: list[int] = field(default_factory=list)  # Of the searched backups whose index is damaged.
+    evictable_digests: set[bytes] = field(
+        default_factory=set
+    )  # Restored for ended jobs. Any later upload may evict them.
 
 
 class _JobQueue:
@@ -106,6 +109,7 @@ async def restore_sink(
     if errors:
         heading = f"restored {summary.job_count} of {summary.job_count + len(errors)} jobs"
         raise error_type("\n".join([heading, *errors]))
+    summary.evicted_count += len(await sink.blobs.find_minority_digests(summary.evictable_digests))
     return summary
 
 
@@ -222,6 +226,8 @@ async def _restore_unfreed_blobs(
     is_written = await sink.blobs.restore_lost_blobs(job, required, are_retained=True)
     is_evictable_written, uploaded = await _restore_evictable_blobs(sink, job, evictable)
     summary.evicted_count += len(evictable.keys() - uploaded.keys())
+    if job.state != "running":
+        summary.evictable_digests |= evictable.keys() & uploaded.keys()
     return is_written or is_evictable_written
 
 
@@ -231,7 +237,9 @@ async def _restore_evictable_blobs(
     """Return whether a write was needed, and blobs. Eviction markers replace the missing ones if those do not fit."""
     try:
         return await sink.blobs.restore_lost_blobs(job, blobs, are_retained=True), blobs
-    except StoreFullError:
+    except ClusterUnavailableError as error:  # Beside an absent store, one refusal prevents a majority.
+        if not (isinstance(error, StoreFullError) or isinstance(error.__cause__, StoreFullError)):
+            raise
         incomplete, _ = await sink.blobs.find_incomplete_blobs(job, blobs)
         markers = build_eviction_markers(job, incomplete)
         is_written = await sink.blobs.restore_lost_blobs(job, markers, are_retained=True)
