@@ -12,7 +12,7 @@ and the job succeeded with an empty output. So it did with a cleanup trap and `g
 | The supervisor gets the signal itself. In a sandbox, a sender's id of 0 tells that from the command's `pkill python`. | A shutdown, also without tracing. |
 | The tracer sees a delivery, or a death by SIGKILL, although the command has not caused that signal. | A single process. |
 
-Linux does not name the sender of a SIGKILL, so the tracer notes which signals the command sends or requests with `PR_SET_PDEATHSIG`. A process with a limit of CPU time or in a PID namespace of
+Linux does not name the sender of a SIGKILL, so the tracer notes which signals the command sends or requests with `PR_SET_PDEATHSIG`. A process with a limit of CPU time or a PID namespace from
 the command is exempt, as is every process once one is detached or 32-bit. In doubt the result stands, because a working command would otherwise fail each time.
 
 | Option, rejected on paper | Problem |
@@ -20,7 +20,10 @@ the command is exempt, as is every process once one is detached or 32-bit. In do
 | Discard after any death by these signals | `timeout` and watchdogs send them in working scripts. |
 | Compare `oom_kill` in `/proc/vmstat` | It misses `earlyoom` and an operator's `kill`. |
 
-**Still open.** A signal to single processes of a command that is untraced or has sent the same signal (`test_hidden_kill_that_may_be_the_commands_own_yields_no_result`).
+A model-run check of the first version found three working scripts that failed in every attempt: an unconfined `pkill -s 0`, which reaches the supervisor, a `timer_create` with SIGKILL, and the SIGHUP of `TIOCNOTTY`.
+The sender's id is now compared with the command's processes, and a timer's signal is noted. It also found that a CPU limit of the worker itself exempted every process; only the command's own limit does now.
+
+**Still open.** A signal to single processes that are exempt or take it with `sigwait`, or whose command is untraced or has sent the same signal (`test_hidden_kill_that_may_be_the_commands_own_yields_no_result`).
 
 **Cost.** A command that would have recovered from such a signal is repeated. `PR_SET_PDEATHSIG` and a `tgkill` with SIGKILL stop; that was not measured.
 

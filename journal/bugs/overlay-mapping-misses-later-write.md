@@ -26,3 +26,6 @@ Concurrent commands no longer share the page cache of a reference. The copies at
 
 **Tests.** `test_earlier_mapping_of_a_large_input_shows_a_write` and `test_script_starts_once_whatever_it_does_to_its_files` in `tests/unit/executor/test_staging.py`,
 and `test_mapping_of_a_small_file_in_a_large_directory_shows_a_write` in `test_shared_trees.py`.
+
+**Open lead.** On a loaded machine, `test_earlier_mapping_of_a_large_input_shows_a_write[overlay-True]` once missed the write through a new hard link after the old name's deletion. The cause is unknown.
+A guess: if the kernel evicts the link's directory entry, the next lookup gives the copied file another inode of the overlay, which has no watch.

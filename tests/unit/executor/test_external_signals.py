@@ -58,11 +58,23 @@ def test_shutdown_yields_no_result_of_a_script_that_uses_the_same_signal(harness
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a SIGKILL does not show its sender")
 @pytest.mark.parametrize(
-    ("code", "prefix"), [(DISABLE_TRACING, ""), ("pass", "sh -c 'kill -9 $$' || :;")], ids=["untraced", "own_signal"]
+    ("code", "prefix"),
+    [(DISABLE_TRACING, ""), ("pass", "sh -c 'kill -9 $$' || :;"), ("pass", "ulimit -t 86400;")],
+    ids=["untraced", "own_signal", "own_limit"],
 )
 def test_hidden_kill_that_may_be_the_commands_own_yields_no_result(harness, monkeypatch, code, prefix):
     patch_launcher(monkeypatch, code)
     assert run_with_signal(harness, prefix + "touch out; {} || :", signal.SIGKILL) == ErrorKind.OUT_OF_MEMORY
+
+
+def test_untraced_command_may_signal_its_supervisor(harness, monkeypatch, confined):
+    patch_launcher(monkeypatch, DISABLE_TRACING)
+    harness.start_worker().run_command("sh -c 'kill -TERM $0' $PPID; touch out", confined=confined)
+
+
+def test_cpu_limit_of_the_worker_hides_no_kill(harness, monkeypatch):
+    patch_launcher(monkeypatch, "import resource; resource.setrlimit(resource.RLIMIT_CPU, (86400, 86400))")
+    assert run_with_signal(harness, "touch out; {} || :", signal.SIGKILL) == ErrorKind.OUT_OF_MEMORY
 
 
 def test_signals_that_a_command_causes_leave_its_result(harness, is_confined):
@@ -75,6 +87,11 @@ def test_signals_that_a_command_causes_leave_its_result(harness, is_confined):
         "import os, signal; signal.pidfd_send_signal(os.pidfd_open(os.getpid()), 9)",
         threads + "os.execl('/bin/true', 'true')",
         threads + "os._exit(0)",
+        # timer_create with SIGKILL, and timer_settime.
+        "import ctypes, struct, time; call = ctypes.CDLL(None).syscall\n"
+        "call(222, 1, struct.pack('8xi52x', 9), bytes(4))\n"
+        "call(223, 0, 0, struct.pack('24xq', 1), None); time.sleep(600)",
+        "import fcntl, os, pty, termios; os.wait() if pty.fork()[0] else fcntl.ioctl(0, termios.TIOCNOTTY)",
     ]
     scripts = [
         *(f"python3 -c {shlex.quote(program)}" for program in programs),
@@ -82,7 +99,7 @@ def test_signals_that_a_command_causes_leave_its_result(harness, is_confined):
         "unshare -Urpf sh -c 'sleep 600 &'",
         "(ulimit -t 1; while :; do :; done)",
         "(sleep 600 &)",
-        *["kill -TERM 1"] * is_confined,
+        "sh -c 'kill -TERM $0' $PPID",
     ]
     worker = harness.start_worker()
     requests = [create_command(f"{script} || :; touch out", confined=is_confined) for script in scripts]

@@ -166,7 +166,7 @@ class Tracer:
                 if self._check_call_space(pid, registers):
                     return
                 self._ignored_timers.record_call(pid, registers)
-                self.external_signals.record_call(registers)
+                self.external_signals.record_call(pid, registers)
                 if linux.is_native_call(registers) and registers[linux.ORIG_RAX] == seccomp.FALLOCATE:
                     self._allocating_threads.add(pid)
                     request = _SYSCALL

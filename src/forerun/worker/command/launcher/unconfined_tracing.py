@@ -101,7 +101,7 @@ class UnconfinedTracer(Tracer):
             if registers[RAX] == -errno.ENOSYS:
                 if self._has_filter:
                     self._ignored_timers.record_call(pid, registers)
-                self.external_signals.record_call(registers)
+                self.external_signals.record_call(pid, registers)
                 self._enter_call(pid, registers)
             elif -registers[RAX] in SPACE_ERRORS:
                 self._record_refusal(pid, registers)
