@@ -4,6 +4,7 @@ import asyncio
 import errno
 import os
 import re
+from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
 
 import pytest
@@ -84,11 +85,18 @@ def test_follower_continues_with_a_job_that_a_restore_replaces(
     source, target = start_cluster(slots=3, schedulers=1), start_cluster(slots=1, schedulers=1)
     tasks = [
         {"id": "first", "publish": True, "synthetic": {}},
-        {"id": "second", "inputs": ["first"], "cpus": 3, "synthetic": {}},  # Too large for the target.
+        {
+            "id": "second",
+            "group": "sample",
+            "inputs": ["first"],
+            "cpus": 3,
+            "synthetic": {},
+        },  # Too large for the target.
     ]
-    with Client(target.directory) as client:
+    with Client(target.directory) as client, ThreadPoolExecutor() as executor:
         client.submit(write_job_file(tmp_path / "job.jsonl", tasks), job_id="night")
         results = client.iterate_results("night")
+        group_status = executor.submit(client.wait_for_group, "night", "sample", timeout_s=120)
         assert next(results).id == "first"
         run_forerun("backup", tmp_path / "first", "--cluster", target.directory)
         run_forerun("restore", tmp_path / "first", "--cluster", source.directory)
@@ -108,6 +116,7 @@ def test_follower_continues_with_a_job_that_a_restore_replaces(
         else:
             restore_job()
         assert [result.id for result in results] == ["second"]
+        assert group_status.result().state == "released"
 
 
 def test_blob_is_named_only_after_its_own_fsync(client, shared_cluster, tmp_path, monkeypatch, flushed_inodes):

@@ -523,6 +523,16 @@ def test_number_shares_a_group_only_if_both_scatters_have_one_source(run_source,
     assert {line["group"] for line in read_ledger(result.directory).values()} == {"1", "S2"} | added_groups
 
 
+@pytest.mark.parametrize(("member", "expected_groups"), [("left", {"1"}), ("right", {"1", "1+2"})])
+def test_origin_of_a_member_does_not_depend_on_the_scatters_variable(run_source, member, expected_groups):
+    text = f"""{ECHO} workflow w {{ input {{ Array[Pair[String, String]] rows }}
+      scatter (row in rows) {{ String id = row.left }} scatter (other in rows) {{ String cell = other.{member} }}
+      scatter (s in id) {{ call echo {{ s }} }} scatter (s in cell) {{ call echo as check {{ s }} }} }}"""
+    result = run_source(text, {"rows": [{"left": "1", "right": "1"}]})
+
+    assert {line["group"] for line in read_ledger(result.directory).values()} == expected_groups
+
+
 @pytest.mark.parametrize(
     ("samples", "declaration", "array", "is_shared"),
     [
@@ -534,6 +544,12 @@ def test_number_shares_a_group_only_if_both_scatters_have_one_source(run_source,
         ("pair.left", "if (size(echo.f) > 0) { String kept = s }", "select_all(kept)", True),
         ("read_lines(sheet)", "", "flatten([read_lines(sheet)])", True),
         ('["1"]', "String name = s", "name", True),
+        ("ids", "", "unzip(zip(ids, chromosomes)).left", True),
+        ("ids", "", "unzip(zip(ids, chromosomes)).right", False),
+        ("ids", "", "keys(as_map(zip(ids, chromosomes)))", True),
+        ("ids", "", "[as_map(zip(ids, chromosomes))[ids[0]]]", False),
+        ("ids", "scatter (row in zip(ids, chromosomes)) { String cell = row.left }", "flatten(cell)", True),
+        ("ids", "scatter (row in cross(ids, chromosomes)) { String cell = row.right }", "flatten(cell)", False),
     ],
 )
 def test_number_shares_a_group_only_if_its_text_has_one_origin(run_source, samples, declaration, array, is_shared):
@@ -704,6 +720,22 @@ def test_safe_operands_and_scatters_without_calls_cost_no_job(list_releases):
     )
 
     assert list(map(set, releases)) == [{"ann", "bob"}]
+
+
+def test_concatenation_in_a_pending_scatter_without_calls_costs_no_job(list_releases):
+    outer = 'scatter (name in select_all(count.name)) { String plot = name + ".png" }'
+    releases = list_releases(re.sub("INNER|OUTPUT", "", COUNTS).replace("OUTER", outer))
+
+    assert list(map(set, releases)) == [{"ann", "bob"}]
+
+
+def test_failed_declarations_of_names_with_equal_id_segments_withhold_no_other_sample(list_releases):
+    releases = list_releases("""workflow w { Array[String] samples = ["ann", "Høie", "Håie"]
+      call echo as first { s = "30" } Map[String, Int] depths = {"ann": read_int(first.f)}
+      scatter (s in samples) { Int depth = depths[s] }
+      scatter (row in zip(samples, depth)) { call echo { s = "~{row.right}" } Int n = read_json(echo.f) } }""")
+
+    assert len(releases[-1]) == 1
 
 
 def test_names_with_equal_id_segments_keep_their_groups(run_source, client, tmp_path):

@@ -253,6 +253,17 @@ def test_item_of_a_map_with_coerced_keys_depends_on_its_sample(write_workflow, m
     assert simulate_jobs(write_workflow(body))[-1] == {"a", "c"}
 
 
+@pytest.mark.parametrize("choice", ["if false then other else own", "select_first([own, other])"])
+@pytest.mark.parametrize(("keys", "expected"), [('["b", "a"]', {"a", "c"}), ('["c", "z"]', {"a"})])
+def test_item_of_a_chosen_map_depends_on_its_key_in_each_map(write_workflow, choice, keys, expected):
+    body = f"""{ALIGN} scatter (tag in ["fails", "inner"]) {{ call library.t as realign {{ tag }} }}
+      Map[String, File] own = as_map(zip(ids, align.f)) Map[String, File] other = as_map(zip({keys}, realign.f))
+      Map[String, File] files = {choice}
+      scatter (i in range(3)) {{ call library.t {{ tag = ids[i], ready = defined(files[ids[i]]) }} }}"""
+
+    assert simulate_jobs(write_workflow(body))[-1] == expected
+
+
 @pytest.mark.parametrize(
     ("declarations", "columns"),
     [
@@ -263,6 +274,7 @@ def test_item_of_a_map_with_coerced_keys_depends_on_its_sample(write_workflow, m
         ("", "collect_by_key(zip([1, 1], columns))[1]"),
         ("", "transpose(transpose([columns]))[0]"),
         ("scatter (k in range(2)) { Array[String] copy = columns[k] }", "copy"),
+        ("scatter (column in columns) { scatter (text in column) { String cell = text } }", "cell"),
         ("scatter (k in range(2)) { scatter (i in range(3)) { String cell = columns[k][i] } }", "cell"),
     ],
 )
@@ -281,6 +293,7 @@ def test_transposed_row_depends_on_each_cell_of_its_sample(write_workflow, decla
         ("", "copy"),
         ("scatter (i in range(3)) { Array[File] row = [shard.f[i][0], shard.f[i][1]] }", "row"),
         ("scatter (files in shard.f) { Array[File] row = files }", "row"),
+        ("scatter (files in shard.f) { scatter (file in files) { File cell = file } }", "cell"),
     ],
 )
 def test_transposed_samples_stay_independent(write_workflow, declarations, rows):

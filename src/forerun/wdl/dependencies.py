@@ -112,9 +112,10 @@ def find_dependencies(
             keys = merge_prerequisites(each.total for each in operands[::2])
             return merged._replace(get_part=lambda key: merged).add_prerequisites(keys)
         case Expr.IfThenElse():
-            return merge_dependencies(operands[1:]).add_prerequisites(operands[0].total)
+            return _merge_choices(expression, children[1:], operands[1:], evaluate).add_prerequisites(operands[0].total)
         case Expr.Apply(function_name="select_first", arguments=[Expr.Array(items=items), *_]):
-            return merge_dependencies([*map(operands[0].select_part, range(len(items))), *operands[1:]])
+            choices = [*map(operands[0].select_part, range(len(items))), *operands[1:]]
+            return _merge_choices(expression, [*items, *children[1:]], choices, evaluate)
         case Expr.Apply(function_name="_at") if isinstance(key := evaluate(children[1]), Value.Base):
             if not isinstance(children[0].type, Type.Map):
                 part = operands[0].select_part(key.value)
@@ -152,6 +153,37 @@ def list_itemized_names(workflow: Tree.Workflow) -> set[str]:
         names |= added
         roots = [declarations[name] for name in added & declarations.keys()]
     return names
+
+
+def _merge_choices(
+    expression: Expr.Base, choices: Sequence[Expr.Base], operands: Sequence[Dependencies], evaluate: Evaluate
+) -> Dependencies:
+    """expression has the value of one of choices. An entry of a map depends on the entry with its key in each."""
+    merged = merge_dependencies(operands)
+    if not (isinstance(expression.type, Type.Map) and merged.get_part):
+        return merged
+
+    @cache
+    def list_entry_indices() -> list[list[int | None]] | None:
+        """By the result's entry and choice. None unless all maps are known, and one has the result's keys in order."""
+        values = list(map(evaluate, [expression, *choices]))
+        if not all(isinstance(value, Value.Map | Value.Null) for value in values):
+            return None
+        keys, *choice_keys = ([_encode_key(key) for key, _ in require_value(each).value or ()] for each in values)
+        tables = [{key: index for index, key in enumerate(each)} for each in choice_keys]
+        return [[table.get(key) for table in tables] for key in keys] if keys in choice_keys else None
+
+    def get_part(index: object) -> Dependencies:
+        if (rows := list_entry_indices()) is None or not isinstance(index, int) or index >= len(rows):
+            return merged.select_part(index)
+        entries = zip(operands, rows[index], strict=True)
+        return merge_dependencies([operand.select_part(entry) for operand, entry in entries if entry is not None])
+
+    return merged._replace(get_part=get_part)
+
+
+def _encode_key(key: Value.Base) -> str:
+    return json.dumps(key.json, sort_keys=True)
 
 
 def _combine_parts(parts: Mapping[Any, Dependencies]) -> Dependencies:
@@ -266,7 +298,7 @@ def _iterate_sources(name: str, operand: Dependencies, value: PartialValue) -> I
     if name == "unzip":
         return ((member, part.select_part(member)) for _, part in items for member in ("left", "right"))
     if name in ("as_map", "collect_by_key"):
-        keys = [json.dumps(require_value(item).value[0].json, sort_keys=True) for item, _ in items]
+        keys = [_encode_key(require_value(item).value[0]) for item, _ in items]
         indices = {key: index for index, key in enumerate(dict.fromkeys(keys))}
         return ((indices[key], part.select_part("right")) for key, (_, part) in zip(keys, items, strict=True))
     cells = ((column, part.select_part(column)) for row, part in items for column in range(len(_require_items(row))))

@@ -1,5 +1,6 @@
 """Expands a workflow into the calls whose commands are known, given the results of one job."""
 
+import math
 import os
 import re
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Set
@@ -506,7 +507,9 @@ class _WorkflowScope(Scope):
         items = [each.get_dependencies(name).add_prerequisites(each._position.prerequisites) for each in iterations]
         if isinstance(section, Tree.Conditional):
             return merge_dependencies(items).add_prerequisites(own.total)
-        depth = self._position.scatter_depth
+        # Without calls, the iterations over a gathered array belong to those of the scatter that has gathered it.
+        is_inherited = own.scatter_depth < math.inf and not _has_call(section)
+        depth = own.scatter_depth if is_inherited else self._position.scatter_depth
         if indices := self._partial_scatters.get(id(section)):
             partial_items = dict(zip(indices, items, strict=True))
             return gather_partial_dependencies(partial_items, depth).add_prerequisites(own.common)

@@ -148,16 +148,15 @@ class JobSeries:
             return lines
         if not _has_same_calls(lines, submitted):
             return self._rename_groups(lines, deferred_groups)
-        for group in sorted(incomplete_groups):
-            message = "A call or an expression that this group needs has failed."
-            lines.append(_create_failing_line(_create_placeholder(group, self._labels.get_segment(group)), message))
-        return lines
+        message = "A call or an expression that this group needs has failed."
+        placeholders = _create_placeholders(lines, sorted(incomplete_groups), self._labels)
+        return lines + [_create_failing_line(each, message) for each in placeholders]
 
     def _rename_groups(self, lines: list[TaskLine], deferred_groups: set[str]) -> list[TaskLine]:
         """An export redacts only the names of the job's groups, so a deferred group without a call gets a task."""
         groups = {line["group"] for line in lines if "group" in line}
         if groups - deferred_groups:
-            lines = _add_placeholders(lines, sorted(deferred_groups - groups), self._labels)
+            lines = lines + _create_placeholders(lines, sorted(deferred_groups - groups), self._labels)
         names = {group: self._labels.get_incomplete_label(group) for group in deferred_groups}
         return [line | {"group": names[line["group"]]} if line.get("group") in names else line for line in lines]
 
@@ -387,15 +386,18 @@ def _create_placeholder(group: str, segment: str) -> TaskLine:
     return {"id": task_id, "step": _UNEXPANDED_STEP, "group": group, "publish": False, "command": ":"}
 
 
-def _add_placeholders(lines: list[TaskLine], groups: list[str], labels: LabelTable) -> list[TaskLine]:
+def _create_placeholders(lines: list[TaskLine], groups: list[str], labels: LabelTable) -> list[TaskLine]:
     """The name of a filtered sample is no label, so its segment may equal another's. No segment contains "+"."""
-    segment_counts = Counter({line["id"].partition("/")[0]: 1 for line in lines if "group" in line})
-    lines = list(lines)
+    owners = {line["id"].partition("/")[0]: line["group"] for line in lines if "group" in line}
+    numbers: dict[str, int] = {}  # The last suffix, by segment.
+    placeholders = []
     for group in groups:
-        segment_counts[segment := labels.get_segment(group)] += 1
-        number = segment_counts[segment]
-        lines.append(_create_placeholder(group, f"{segment}+{number}" if number > 1 else segment))
-    return lines
+        segment = base = labels.get_segment(group)
+        while owners.setdefault(segment, group) != group:
+            numbers[base] = numbers.get(base, 1) + 1
+            segment = f"{base}+{numbers[base]}"
+        placeholders.append(_create_placeholder(group, segment))
+    return placeholders
 
 
 def _set_placeholder_images(lines: list[TaskLine]) -> list[TaskLine]:

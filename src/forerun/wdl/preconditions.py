@@ -103,11 +103,16 @@ def can_fail(
 def is_fallible(node: Error.SourceNode) -> bool:
     """Return whether a node without calls may fail for some values of its names."""
     return any(
-        (isinstance(each, Expr.Apply) and each.function_name not in _TOTAL_FUNCTIONS | _TOTAL_OPERATORS)
+        (isinstance(each, Expr.Apply) and not _is_total_for_all_values(each))
         or isinstance(each, Expr.Map | Expr.Struct)
         or (isinstance(each, Tree.Decl) and each.expr is not None and not _is_safe_coercion(each.expr.type, each.type))
         for each in iterate_nodes(node)
     )
+
+
+def _is_total_for_all_values(expression: Expr.Apply) -> bool:
+    is_concatenation = expression.function_name == "_add" and isinstance(expression.type, Type.String)
+    return is_concatenation or expression.function_name in _TOTAL_FUNCTIONS | _TOTAL_OPERATORS
 
 
 def _can_operand_fail(evaluator: Evaluator, scope: Scope, expression: Expr.Base) -> bool:

@@ -7,12 +7,15 @@ from typing import Literal
 
 from msgspec import Struct
 
+from forerun.client.reading.catalog import JobCatalog
 from forerun.client.reading.index import JobIndex
 from forerun.client.retry import retry_during_outage
 from forerun.client.status.explain import TaskStatus, query_owners
 from forerun.client.status.monitor import ClusterMonitor
 from forerun.client.status.release import read_release_state
 from forerun.client.status.report import Failure
+from forerun.errors import InvalidInputError
+from forerun.sink.backup_directory import identify_job
 
 MAX_LISTED_TASKS = 50
 GROUP_POLL_INTERVAL_S = 0.25
@@ -77,9 +80,21 @@ async def wait_for_group(monitor: ClusterMonitor, index: JobIndex, group: str, t
             async with asyncio.timeout(
                 None if timeout_s is None else deadline - time.monotonic() + GROUP_POLL_INTERVAL_S
             ):
-                index = await retry_during_outage(index.revalidate_cache)
-                status = await retry_during_outage(get_group_status, monitor, index, group)
+                index, status = await retry_during_outage(_poll_group, monitor, index, group)
         except TimeoutError:
             break
         duration_s = time.thread_time() - started_at
     return status
+
+
+async def _poll_group(monitor: ClusterMonitor, index: JobIndex, group: str) -> tuple[JobIndex, GroupStatus]:
+    """Return the status and the index that it is from, which is a new one if a restore has replaced the job."""
+    while True:
+        index = await index.revalidate_cache()
+        try:
+            return index, await get_group_status(monitor, index, group)
+        except InvalidInputError:
+            job, _ = await index.sink.get_job(index.catalog.job.id)
+            if job.key == index.catalog.job.key or identify_job(job) != identify_job(index.catalog.job):
+                raise
+            index = JobIndex(index.sink, await JobCatalog.load(index.sink, job))
