@@ -180,7 +180,7 @@ As `test_pins_of_workers_do_not_displace_the_other_pins_of_a_backup`, it asserts
 `test_second_upgrade_releases_no_sample` added a reason to a plan that reused everything, and expected one more deferred job. The fix reuses the results instead, which that
 test could not see. Its replacement changes the workers' fingerprints before every job, and asserts that the samples are released and that no job which releases one executes the check.
 
-A sample `1` whose call prints `1` now continues in `1+2`, as `chromosomes_of_a_sample` demands. Five cases used such names and expected one group. Three in `test_partial_collections.py` now expect
+A sample `1` whose call prints `1` now continues in `1+2`, as `chromosomes_of_a_sample` demands. Six cases used such names and expected one group. Four in `test_partial_collections.py` now expect
 the suffix, one there takes the name from the samples' array, and `test_group_waits_for_a_second_scatter_over_its_sample` names its sample `alice` instead of `a`.
 
 ## An injected SIGKILL that counted as external

@@ -25,3 +25,7 @@ continues in the group `1+2`: nothing tells that from a chromosome. The test is 
 **That split numbered samples**, as the next model-run check suspected: with a second input that lists the samples to check, `1` was released although `1+2` failed. So was any sample whose check lay in
 a subworkflow's own scatter. No rule tells a sample from a chromosome, so the groups keep separate exports, and each counts as incomplete until the other has succeeded. That costs a further job, which only reuses
 results, and such groups are released no earlier; not measured. The test is `test_groups_of_equal_items_wait_for_each_other`.
+
+**Origins by an expression's text split samples again.** A model-run check found that `sample.id` and `candidate.id` over one array were two origins, and that `pair.left` of `zip(samples, depths)`, the usual
+filter, was a third. The export of `11` lacked its second stage, and one failure withheld unrelated scatters. An origin is now a declaration with a path of members, which is followed through pairs, structs and
+maps. The tests are `test_origin_of_a_member_does_not_depend_on_the_scatters_variable` and six more cases of `test_number_shares_a_group_only_if_its_text_has_one_origin`.

@@ -10,3 +10,6 @@ Rejected on paper: the group `Håie+2`, whose redaction would miss `Håie`; and 
 **Cost.** Which name gets the number depends on their order, so an inserted sample can prevent reuse for a similar one. Not measured.
 
 **Test.** `test_names_with_equal_id_segments_keep_their_groups` in `tests/wdl/test_groups.py`.
+
+**The fix made a job invalid.** A model-run check of it let a declaration fail for both names in a scatter without calls, which claims no label. Their two failing placeholders had one id, so
+the last job was refused and no deferred sample was released. All placeholders now get their ids from one function. The test is `test_failed_declarations_of_names_with_equal_id_segments_withhold_no_other_sample`.

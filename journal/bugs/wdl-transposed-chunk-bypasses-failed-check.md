@@ -12,3 +12,7 @@ Rejected on paper: inverting the flag, which again needs a list of functions, no
 **Cost.** The cells of a row of `transpose(chunk(bams, 2))` now depend on each other, because it has the form of `transpose(chunk(flatten([a, b]), n))`. The time was not measured.
 
 **Test.** The case `transposed_chunks`, `test_transposed_row_depends_on_each_cell_of_its_sample` and `test_transposed_samples_stay_independent` in `tests/wdl/test_ordering.py`.
+
+**The depth was too coarse for scatters without calls.** A model-run check of the fix copied a member out of a matrix of samples and chromosomes with two nested scatters. Both had the depth of their
+position, so one failed sample blocked every cell. Such a scatter now has the depth of the gathered array that it iterates over. Counting it as a level of its own was rejected on paper: a scatter over
+columns would then look like one over samples. The same check saw that an inner scatter with calls over a gathered array joins its cells. That stays, because its items may be the samples; in that check it only cost a further job.

@@ -85,13 +85,7 @@ def test_follower_continues_with_a_job_that_a_restore_replaces(
     source, target = start_cluster(slots=3, schedulers=1), start_cluster(slots=1, schedulers=1)
     tasks = [
         {"id": "first", "publish": True, "synthetic": {}},
-        {
-            "id": "second",
-            "group": "sample",
-            "inputs": ["first"],
-            "cpus": 3,
-            "synthetic": {},
-        },  # Too large for the target.
+        {"id": "second", "group": "sample", "inputs": ["first"], "cpus": 3, "synthetic": {}},  # Too large for target.
     ]
     with Client(target.directory) as client, ThreadPoolExecutor() as executor:
         client.submit(write_job_file(tmp_path / "job.jsonl", tasks), job_id="night")

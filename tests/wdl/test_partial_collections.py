@@ -42,7 +42,7 @@ def list_reports(run_source, tmp_path):
         ("", "flatten(lines)", "x", "_2"),
         ("Map[String, Int] m = as_map(zip(names, n))", "as_pairs(m)", '"~{x.right}"', "_2"),
         ("Map[String, Int] m = as_map(zip(text, n))", "keys(m)", '"~{m[x]}"', "_2"),
-        ("Map[String, String] m = as_map(zip(names, n))", "values(m)", "x", ""),
+        ("Map[String, String] m = as_map(zip(names, n))", "values(m)", "x", "_2"),
         ("Map[String, String] m = as_map(zip(names, text))", "names", "m[x]", ""),
         ("scatter (f in select_all(passed)) { call echo as b { s = read_string(f) } }", "b.f", "read_string(x)", ""),
     ],
