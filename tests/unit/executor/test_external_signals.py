@@ -67,6 +67,23 @@ def test_hidden_kill_that_may_be_the_commands_own_yields_no_result(harness, monk
     assert run_with_signal(harness, prefix + "touch out; {} || :", signal.SIGKILL) == ErrorKind.OUT_OF_MEMORY
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the end of a PID namespace sends SIGKILL too")
+def test_hidden_kill_in_a_nested_pid_namespace_yields_no_result(harness):
+    script = "touch out; unshare -Upf sh -c '{} || :'"
+    assert run_with_signal(harness, script, signal.SIGKILL) == ErrorKind.OUT_OF_MEMORY
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sigwait takes a signal without a stop of the tracee")
+def test_hidden_signal_that_sigwait_takes_yields_no_result(harness):
+    """Python blocks SIGTERM, and then executes a script that waits for it under the command line of the sleep."""
+    code = """import os, pathlib, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+pathlib.Path(sys.argv[2]).write_text("import signal; signal.sigwait([signal.SIGTERM])")
+os.execv(sys.executable, sys.argv[1:])"""
+    script = f"touch out; python3 -c {shlex.quote(code)} {{}}"
+    assert run_with_signal(harness, script, signal.SIGTERM) == ErrorKind.TERMINATED
+
+
 def test_untraced_command_may_signal_its_supervisor(harness, monkeypatch, confined):
     patch_launcher(monkeypatch, DISABLE_TRACING)
     harness.start_worker().run_command("sh -c 'kill -TERM $0' $PPID; touch out", confined=confined)

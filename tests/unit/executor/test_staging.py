@@ -3,10 +3,14 @@
 import asyncio
 import os
 import shutil
+import subprocess
+import sys
 import time
+from contextlib import suppress
 from itertools import chain
 from pathlib import Path
 
+import psutil
 import pytest
 
 from forerun.job.format.spec import ExternalFile, OutputRule
@@ -15,6 +19,7 @@ from forerun.worker.request import ExecutionError
 from tests.harness.programs import require_programs
 from tests.images import create_base_layer, create_image
 from tests.unit.executor.harness import SUBMITTED_AT, create_command, create_inline_input
+from tests.unit.executor.test_processes import list_launcher_processes
 
 LARGE_DATA = b"ACGT\n" * 900_000  # Above MIN_LAYER_BYTES.
 
@@ -309,6 +314,58 @@ def test_earlier_mapping_of_a_large_input_shows_a_write(harness, worker, request
     ):
         command = f'python3 -c "import mmap, os; {code}; print(m[:1])" < a'
         assert worker.read_stdout(command, files=files) == "b'x'\n", code
+
+
+def evict_dentries(pid):
+    """Reconfigure the root filesystem of the sandboxed pid. That evicts its unused dentries, as memory pressure does."""
+    code = f"""from forerun.worker.command.launcher import linux
+import ctypes, os
+for fd in [os.open(f"/proc/{pid}/ns/{{name}}", os.O_RDONLY) for name in ("user", "mnt")]:
+    linux.enter_namespace(fd)
+fd = ctypes.CDLL(None).syscall(433, -100, b"/", 0)  # fspick.
+linux.call_kernel(431, fd, 7, 0, 0, 0)  # fsconfig with FSCONFIG_CMD_RECONFIGURE."""
+    subprocess.run([sys.executable, "-c", code], check=True)
+
+
+@pytest.mark.parametrize(("before", "after"), [("", ""), ("rm a", ""), ("", "rm b"), ("", "rm a b")])
+@pytest.mark.parametrize("method", ["overlay"], indirect=True)
+def test_mapping_shows_a_write_through_a_link_with_an_evicted_dentry(
+    harness, worker, share_large_files, tmp_path, before, after
+):
+    require_programs("python3")
+    (tmp_path / "mount").mkdir()
+    os.mkfifo(fifo := tmp_path / "mount" / "resume")
+    code = f"""import mmap, os
+view = mmap.mmap(0, 0, prot=1); os.system("ln a b; {before}")
+open("{fifo}").read()
+open("b", "r+b", 0).write(b"x"); os.system("{after}"); print(view[:1])"""
+    options = {"files": [harness.store_file("a", bytes(5_000_000))], "mounts": [str(fifo.parent)]}
+    task = harness.start_task(worker.executor.run_request(create_command(f"python3 -c '{code}' < a > out", **options)))
+    resumed_pids = set()
+
+    def resume_execution():
+        for process in list_launcher_processes():
+            with suppress(psutil.NoSuchProcess, OSError):  # The FIFO has no reader yet.
+                is_script = process.cmdline()[-1:] == [code] and process.pid not in resumed_pids
+                if is_script and process.parent().cmdline()[-1:] != [code]:  # Not a child of os.system.
+                    with open(os.open(fifo, os.O_WRONLY | os.O_NONBLOCK), "wb"):
+                        evict_dentries(process.pid)
+                        resumed_pids.add(process.pid)
+        return task.done()
+
+    harness.wait_until(resume_execution)
+    assert task.result().output.files[0].data == b"b'x'\n"
+
+
+@pytest.mark.parametrize("change", ["rm a", "chmod +x a", "ln a b", "mv a b", "chmod +x a; rm a", "sed -i 1d a"])
+@pytest.mark.parametrize("method", ["overlay"], indirect=True)
+def test_script_that_writes_no_shared_file_starts_once(harness, worker, share_large_files, tmp_path, change):
+    (tmp_path / "mount").mkdir()
+    os.mkfifo(fifo := tmp_path / "mount" / "starts")
+    options = {"files": [harness.store_file("a", LARGE_DATA)], "mounts": [str(fifo.parent)]}
+    with open(fifo, "r+b", buffering=0) as starts:
+        worker.run_command(f'echo start > "$FIFO"; {change}; touch out', environment={"FIFO": str(fifo)}, **options)
+        assert starts.read(4096) == b"start\n"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="distinct seconds do not fit after the external file")

@@ -7,28 +7,35 @@ from contextlib import suppress
 from forerun.worker.command.launcher import linux
 
 _WRITE_EVENTS = 0x2 | 0x8  # IN_MODIFY, IN_CLOSE_WRITE.
-_IN_Q_OVERFLOW = 0x4000
+_IN_ATTRIB, _IN_DELETE_SELF, _IN_Q_OVERFLOW = 0x4, 0x400, 0x4000
 _EVENT = struct.Struct("iI8x")  # The wd and mask of a struct inotify_event without a name.
 _MAX_EVENT_COUNT = 256
 
 
 class SharedWriteDetector:
-    """Create this in the sandbox. A watch follows its file through renames and links, and needs no tracer."""
+    """Create this in the sandbox. A watch follows its file through renames, and needs no tracer.
+
+    It can miss a write through a new hard link, which gets another inode of the overlay once its dentry is evicted.
+    """
 
     def __init__(self, shared_paths: tuple[str, ...]) -> None:
         self.written_paths: set[str] = set()
         self._fd: int | None = None
-        self._unwatched_versions: dict[str, tuple[int, ...]] = {}
+        self._versions = {path: _read_version(path) for path in shared_paths}
+        self._unwatched_paths: set[str] = set()  # Of the files that may be written without an event.
+        event_mask = _WRITE_EVENTS | _IN_ATTRIB | _IN_DELETE_SELF
         try:
-            self._fd, self._paths = linux.watch_files(shared_paths, _WRITE_EVENTS) if shared_paths else (None, {})
+            self._fd, self._paths = linux.watch_files(shared_paths, event_mask) if shared_paths else (None, {})
         except OSError:  # The user's inotify instances or watches are exhausted.
-            self._unwatched_versions = {path: _read_version(path) for path in shared_paths}
+            self._unwatched_paths.update(shared_paths)
 
     def check_unwatched_files(self) -> None:
-        """Call this after the command. A file that is gone or has another ctime may have been written."""
-        self.written_paths.update(
-            path for path, each in self._unwatched_versions.items() if _read_version(path) != each
-        )
+        """Call this after the command. An unwatched file that is gone or has another version may have been written."""
+        self.has_write()
+        field_count = None if self._fd is None else 2  # The copy for a link or chmod changes the other fields.
+        for path in self._unwatched_paths:
+            if _read_version(path)[:field_count] != self._versions[path][:field_count]:
+                self.written_paths.add(path)
 
     def has_write(self) -> bool:
         """Update written_paths. A write through a mapping shows only once the file is closed."""
@@ -40,12 +47,17 @@ class SharedWriteDetector:
                         self.written_paths = self.written_paths or set(self._paths.values())
                     elif mask & _WRITE_EVENTS:
                         self.written_paths.add(self._paths[watch])
+                    elif mask & _IN_ATTRIB:  # Among other causes, the link count has changed.
+                        self._unwatched_paths.add(self._paths[watch])
+                    elif mask & _IN_DELETE_SELF:  # The link count is 0, so no link has had another inode.
+                        self._unwatched_paths.discard(self._paths[watch])
                 if len(data) < size:
                     break
         return bool(self.written_paths)
 
 
 def _read_version(path: str) -> tuple[int, ...]:
+    """Return the size, mtime, inode number and ctime, or () if path is gone."""
     with suppress(OSError):
-        return (status := os.lstat(path)).st_ino, status.st_mtime_ns, status.st_ctime_ns
+        return (status := os.lstat(path)).st_size, status.st_mtime_ns, status.st_ino, status.st_ctime_ns
     return ()
