@@ -187,3 +187,4 @@ the suffix, one there takes the name from the samples' array, and `test_group_wa
 
 `test_child_that_is_killed_in_a_group_stop_fails_no_command` makes the supervisor send a SIGKILL at an exact moment, in place of the command. Such a signal [now discards the execution](bugs/hidden-signal-commits-empty-output.md).
 Its set-up turns that check off. The command, the moment and the assertion are unchanged.
+A second reading found it as strict as before: without the tracer's handling of `EIO` from `PTRACE_LISTEN`, it fails on that error. `test_external_signals.py` covers the check that is turned off.

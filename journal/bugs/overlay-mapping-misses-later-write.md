@@ -6,7 +6,7 @@ A documented difference, which [a model-run check](sandbox-differs-from-plain-ba
 
 **Fix.** Staged files are private copies or reflinks. Directories of many small files, which had the same fault under `reflink` too, are no longer layers.
 Large files are shared only once their copies would take half of the free space, or after their task has filled the disk. An inotify watch on each shared file then shows
-any write, under any name and without a tracer. That execution is discarded and repeated with copies.
+a write, also after a rename and without a tracer. That execution is discarded and repeated with copies.
 
 | Attempt | Result |
 | --- | --- |
@@ -15,7 +15,7 @@ any write, under any name and without a tracer. That execution is discarded and 
 | Copy at the `mmap` | Rejected on paper: the tracer would have to open and close a second descriptor in the process, and that drops its POSIX locks. |
 | Compare the change times of open descriptors at the end | Rejected on paper: a join can have more shared files than a process has descriptors. |
 
-By reading, one gap remains on a nearly full disk: if the kernel evicts the dentry of a new hard link to a shared file, the link gets an inode that is not watched. It was not reproduced.
+The watch at first [missed a write through a new hard link](shared-write-through-evicted-link.md).
 
 Adapting a test showed another bug. If a shared directory had one large blob under two names, a failed audit rehashed the cached file but kept the copy under the second name, damaged or not.
 Such a tree is now rebuilt (`test_failed_audit_replaces_the_copies_in_a_tree`).
@@ -26,6 +26,3 @@ Concurrent commands no longer share the page cache of a reference. The copies at
 
 **Tests.** `test_earlier_mapping_of_a_large_input_shows_a_write` and `test_script_starts_once_whatever_it_does_to_its_files` in `tests/unit/executor/test_staging.py`,
 and `test_mapping_of_a_small_file_in_a_large_directory_shows_a_write` in `test_shared_trees.py`.
-
-**Open lead.** On a loaded machine, `test_earlier_mapping_of_a_large_input_shows_a_write[overlay-True]` once missed the write through a new hard link after the old name's deletion. The cause is unknown.
-A guess: if the kernel evicts the link's directory entry, the next lookup gives the copied file another inode of the overlay, which has no watch.
