@@ -327,7 +327,9 @@ linux.call_kernel(431, fd, 7, 0, 0, 0)  # fsconfig with FSCONFIG_CMD_RECONFIGURE
     subprocess.run([sys.executable, "-c", code], check=True)
 
 
-@pytest.mark.parametrize(("before", "after"), [("", ""), ("rm a", ""), ("", "rm b"), ("", "rm a b")])
+@pytest.mark.parametrize(
+    ("before", "after"), [("", ""), ("rm a", ""), ("", "rm a b"), ("touch -r a t", "touch -cr t b; rm b")]
+)
 @pytest.mark.parametrize("method", ["overlay"], indirect=True)
 def test_mapping_shows_a_write_through_a_link_with_an_evicted_dentry(
     harness, worker, share_large_files, tmp_path, before, after
@@ -357,9 +359,9 @@ open("b", "r+b", 0).write(b"x"); os.system("{after}"); print(view[:1])"""
     assert task.result().output.files[0].data == b"b'x'\n"
 
 
-@pytest.mark.parametrize("change", ["rm a", "chmod +x a", "ln a b", "mv a b", "chmod +x a; rm a", "sed -i 1d a"])
+@pytest.mark.parametrize("change", ["rm a", "mv a b", "chmod +x a; rm a", "sed -i 1d a"])
 @pytest.mark.parametrize("method", ["overlay"], indirect=True)
-def test_script_that_writes_no_shared_file_starts_once(harness, worker, share_large_files, tmp_path, change):
+def test_script_that_moves_or_deletes_a_shared_file_starts_once(harness, worker, share_large_files, tmp_path, change):
     (tmp_path / "mount").mkdir()
     os.mkfifo(fifo := tmp_path / "mount" / "starts")
     options = {"files": [harness.store_file("a", LARGE_DATA)], "mounts": [str(fifo.parent)]}

@@ -30,12 +30,9 @@ class SharedWriteDetector:
             self._unwatched_paths.update(shared_paths)
 
     def check_unwatched_files(self) -> None:
-        """Call this after the command. An unwatched file that is gone or has another version may have been written."""
+        """Call this after the command. An unwatched file that is gone or has another ctime may have been written."""
         self.has_write()
-        field_count = None if self._fd is None else 2  # The copy for a link or chmod changes the other fields.
-        for path in self._unwatched_paths:
-            if _read_version(path)[:field_count] != self._versions[path][:field_count]:
-                self.written_paths.add(path)
+        self.written_paths.update(path for path in self._unwatched_paths if _read_version(path) != self._versions[path])
 
     def has_write(self) -> bool:
         """Update written_paths. A write through a mapping shows only once the file is closed."""
@@ -57,7 +54,6 @@ class SharedWriteDetector:
 
 
 def _read_version(path: str) -> tuple[int, ...]:
-    """Return the size, mtime, inode number and ctime, or () if path is gone."""
     with suppress(OSError):
-        return (status := os.lstat(path)).st_size, status.st_mtime_ns, status.st_ino, status.st_ctime_ns
+        return (status := os.lstat(path)).st_ino, status.st_mtime_ns, status.st_ctime_ns
     return ()
