@@ -1,5 +1,9 @@
 """Whatever happens to the record file, a store loads a copy that it once had, or nothing."""
 
+import errno
+from pathlib import Path
+from unittest.mock import Mock
+
 import pytest
 
 from forerun.store.ordering import files
@@ -88,3 +92,15 @@ def test_records_of_another_cluster_are_never_replaced(written_file):
     with pytest.raises(OSError, match="another cluster"):
         RecordFile(file.path.parent).write_snapshot(Snapshot(Head(2).start_generation(1, 1)))
     assert file.path.read_bytes() == content
+
+
+@pytest.mark.parametrize("code", [errno.EMFILE, errno.ENFILE, errno.ENOMEM])
+def test_resource_shortage_is_neither_a_damaged_copy_nor_an_absent_promise(written_file, code, monkeypatch):
+    file, _, _ = written_file
+    write_promise(file.path.parent, 7)
+    monkeypatch.setattr(Path, "read_bytes", Mock(side_effect=OSError(code, "shortage")))
+
+    with pytest.raises(OSError, match="shortage"):
+        file.load_copy()
+    with pytest.raises(OSError, match="shortage"):
+        read_promise(file.path.parent)

@@ -41,7 +41,11 @@ class BlobDamageLog:
         return buckets
 
 
+def is_resource_shortage(error: OSError) -> bool:
+    return error.errno in _RESOURCE_ERRORS
+
+
 def raise_unless_damage(error: OSError) -> None:
     """Raise an error that says nothing about the file that was being read."""
-    if error.errno in _RESOURCE_ERRORS:
+    if is_resource_shortage(error):
         raise error

@@ -15,6 +15,7 @@ from typing import BinaryIO
 
 from forerun.formats import StoredFormat
 from forerun.spare_files import replace_file
+from forerun.store.disk.damage import raise_unless_damage
 from forerun.store.ordering.position import Head, LegacyLog
 from forerun.store.ordering.table import Changes, DamagedRecordsError, Snapshot, apply_changes, verify_head
 from forerun.store.set_aside import set_copy_aside
@@ -82,6 +83,7 @@ class RecordFile:
         except FileNotFoundError:
             return StoredCopy()
         except OSError as error:
+            raise_unless_damage(error)
             return StoredCopy(None, f"cannot read {self.path}: {error.strerror}")
         snapshot, end_offset, allocated_bytes = None, 0, 0
         peer_revisions: dict[str, int] = {}
@@ -170,9 +172,11 @@ class RecordFile:
 
 def read_promise(data_dir: Path) -> int:
     """Return the promised generation, or 0 if its file is missing or damaged, as it would be on an empty disk."""
-    with suppress(OSError):
+    try:
         for payload in _parse_frames((data_dir / "generation").read_bytes()):
             return _PROMISE_FORMAT.decode(payload)
+    except OSError as error:
+        raise_unless_damage(error)
     return 0
 
 

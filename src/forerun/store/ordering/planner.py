@@ -97,7 +97,10 @@ class StartPlanner:
             await asyncio.sleep(POLL_INTERVAL_S)
         if self._exchange.report.phase in ("stopped", "proposing"):
             return self._exchange.report, self._snapshot
-        copy = await self._access_disk(self._file.load_copy)
+        try:
+            copy = await self._access_disk(self._file.load_copy)
+        except OSError as error:
+            raise ClusterUnavailableError(f"cannot read {self._file.path}: {error.strerror}") from error
         return self._build_report(copy, 0), copy.snapshot
 
     async def retire_legacy_copy(self, successor: Head) -> None:

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from forerun.blocking import run_blocking
+from forerun.store.disk.damage import is_resource_shortage
 from forerun.store.ordering.damage import RecordDamageLog
 from forerun.store.ordering.files import RecordFile
 from forerun.store.ordering.notifier import Notifier
@@ -59,7 +60,10 @@ class RecordWriter:
             try:
                 await self._append_continuously(copy, position, on_flushed)
             except OSError as error:
-                self._damage_log.record_damage(str(error))
+                if is_resource_shortage(error):
+                    logger.warning("cannot access the records: %s", error)
+                else:
+                    self._damage_log.record_damage(str(error))
 
     async def _append_continuously(
         self, copy: RecordCopy, position: Position, on_flushed: Callable[[Position], None]
