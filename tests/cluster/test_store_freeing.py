@@ -95,3 +95,29 @@ async def test_all_jobs_share_the_space_for_retained_blobs(tmp_path):
         assert await reserve_space({b"a" * 32: size})
         assert not await reserve_space({b"b" * 32: size})
         assert await reserve_space({b"a" * 32: size})
+
+
+@run_async
+async def test_backup_copies_a_blob_that_was_freed_and_retained_again_meanwhile(tmp_path, monkeypatch):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        (digest,) = await retain_blobs(cluster, writer, contents := [os.urandom(2 << 20)])
+        download_blobs = cluster.client.blobs.download_blobs
+
+        async def download_while_freed(digests):
+            if digest not in digests.values():
+                return await download_blobs(digests)
+            monkeypatch.undo()
+            await writer.append_batch(freed_digests=[digest])
+            await wait_until(lambda: not count_copies(cluster, [digest]))
+            try:
+                await download_blobs(digests)
+            finally:
+                await retain_blobs(cluster, writer, contents)
+
+        monkeypatch.setattr(cluster.client.blobs, "download_blobs", download_while_freed)
+
+        await back_up_sink(cluster.client, tmp_path / "backup")
+
+        assert len(writer.batches) == 3
+        assert BackupDirectory(tmp_path / "backup").is_blob_intact(digest)

@@ -118,6 +118,7 @@ class _BackupWriter:
                     return previous_digest
         self._intact_digests.clear()
         evicted: set[bytes] = set()
+        unexplained: set[bytes] = set()  # The digests of the last failure that no markers explained.
         while True:
             longer_logs = await self._sink.read_log_entries(job, dict.fromkeys(range(job.partition_count), 0))
             logs = [longer_logs[partition][:length] for partition, length in enumerate(image.log_lengths)]
@@ -125,9 +126,12 @@ class _BackupWriter:
             await self._copy_blobs(list_direct_digests(job, entries))
             retained = await asyncio.to_thread(directory.load_retained_blobs, image.assignment.job, logs)
             if failure and retained.partitions.keys() >= set(failure.digests):
-                if not await self._copy_eviction_markers(job, failure.digests):
+                if await self._copy_eviction_markers(job, failure.digests):
+                    evicted.update(failure.digests)
+                elif unexplained == set(failure.digests):
                     raise failure
-                evicted.update(failure.digests)
+                else:  # The job may have retained a freed or evicted blob again since the download.
+                    unexplained = set(failure.digests)
             try:
                 await self._copy_blobs(retained.partitions.keys() - evicted)
                 break
