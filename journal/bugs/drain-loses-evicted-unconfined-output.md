@@ -22,6 +22,15 @@ as never retained. It is copied again once there is space, as is one that only a
 
 **What remains.** An eviction after a drain, or in the second before its end, still takes the only copies. In a simulated drain of under 1 s, an eviction 0 or 0.05 s
 after its start lost nothing, and one after 0.3, 1 or 2 s failed the consumer, in five runs each. `test_output_survives_an_eviction_during_or_after_a_drain` is an expected
-failure. No fix was built: a last query would only shift the window, and pinning the drained outputs would let them block a result on a full store.
+failure. A last query would only shift the window, and was not built.
+
+**Failed attempt.** A drain pinned each needed, unreplayable output that it would leave with fewer than two holders, and waited until the log had the pin.
+That took 11 lines. The expected failure then passed at 0.3 and 2 s, and no other test of five simulation modules on retention changed its outcome. It was undone for two findings in the simulator:
+
+- A job that was cancelled after the drain kept its pin on an output without any date: the stores could evict 0 blobs instead of 1. Another job's result would
+  wait until that job is deleted. Nearly all unreplayable outputs hold no date, so the pin turns a successful recomputation into a hang more often than it prevents a loss.
+- A job that was cancelled before the drain has no partition that could log a pin. Its output stayed evictable, so the loss remained there.
+
+A fix needs a pin that can be withdrawn without an owner, which the log's format lacks.
 
 **Tests.** `tests/simulation/test_evicted_outputs.py`, `tests/faults/test_evicted_outputs.py`, and `test_checkpoint_reply_reports_an_eviction` in `tests/cluster/test_retained_eviction.py`.
