@@ -25,4 +25,5 @@ stores counted as a majority without the marker, so the output was reported as l
 Letting an empty store copy any marker was rejected by reading: it would hide the loss when the two lost disks had the only copies. Instead each store records, in a second
 blob, that it has seen the marker on a majority. That doubles the markers' space, and a store asks the others every 2 s for the markers that it has not confirmed.
 The false report remains if the majority of disks is lost within those 2 s, or if the surviving store has been full since.
+The second case was reproduced on real stores, and `test_eviction_is_no_loss_after_the_disks_beside_a_full_store_are_lost` is an expected failure. The first has no test.
 Test: `test_loss_of_the_other_stores_files_is_no_loss_of_a_blob_that_all_had_evicted`.

@@ -16,6 +16,7 @@ would then wait for the space that the result took. Evicting after a timeout: it
 **Cost.** `PublishBlobs` has another field, and a store keeps each published digest of a retained output in memory until the job succeeds or is deleted.
 A restarted store has forgotten the owners, so it may evict its copy of a blob that is about to be logged. The entry then pulls it again.
 A blob that a current owner publishes and never logs stays until the next takeover, or until the job ends. Time was not measured.
+`test_result_evicts_a_blob_that_its_current_owner_never_logs` is an expected failure: on real stores, a result still waits after 25 s. The test publishes the blob in a scheduler's place.
 
 **Tests.** `test_result_evicts_a_retained_blob_that_was_never_logged`, `test_result_evicts_only_the_unlogged_blob_whose_owner_was_replaced`,
 `test_submission_evicts_an_unlogged_blob_of_an_ended_job_but_no_marker`. The first version of the first test passed without the fix, because inline

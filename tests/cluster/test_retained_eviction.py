@@ -632,3 +632,94 @@ async def test_download_names_every_blob_that_no_store_holds(tmp_path):
             await cluster.client.blobs.download_blobs(digests)
 
         assert set(raised.value.digests) == set(digests.values())
+
+
+@pytest.mark.parametrize("full_stores", [(0, 1, 2), (0,)], ids=["majority", "minority"])
+@run_async
+async def test_restore_evicts_nothing_for_evictable_blobs(tmp_path, full_stores):
+    async with run_stores(tmp_path / "source") as source:
+        await append_blobs(source, await source.claim_partition(await source.submit_job("saved")), [25 * MEGABYTE], 0)
+        await back_up_sink(source.client, tmp_path / "backup")
+    async with run_small_stores(tmp_path / "target", 40) as (cluster, disks):
+        writer = await cluster.claim_partition(await cluster.submit_job("live"))
+        (digest,) = await append_blobs(cluster, writer, [25 * MEGABYTE], 0)
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+        await cluster.client.cancel_job("live")
+        for disk in disks[len(full_stores) :]:
+            disk.free_space()
+
+        summary = await restore_sink(cluster.client, tmp_path / "backup", job_ids=["saved"])
+
+        assert count_copies(disks, digest) >= 2
+        assert (summary.job_count, summary.evicted_count) == (1, int(len(full_stores) == 3))
+
+
+@pytest.mark.parametrize("job_ids", [("ended", "running"), ("running", "ended"), ("ended", "running", "last")])
+@run_async
+async def test_restore_gives_space_to_a_running_job_before_ended_ones(tmp_path, job_ids):
+    digests = {}
+    async with run_stores(tmp_path / "source") as source:
+        for job_id in job_ids:
+            writer = await source.claim_partition(await source.submit_job(job_id))
+            digests[job_id] = await append_blobs(source, writer, [25 * MEGABYTE], 0)
+            if job_id != "running":
+                await source.client.cancel_job(job_id)
+        await back_up_sink(source.client, tmp_path / "backup")
+    async with run_small_stores(tmp_path / "target", 40) as (cluster, _):
+        for name in cluster.stores:
+            await cluster.wait_for_status(name, lambda status: status.disk.available_bytes < 41 * MEGABYTE)
+        await cluster.kill_stores("store-2")  # All uploads then go to the same stores.
+
+        summary = await restore_sink(cluster.client, tmp_path / "backup")
+
+        assert (summary.job_count, summary.evicted_count) == (len(job_ids), len(job_ids) - 1)
+        assert not await cluster.client.blobs.find_minority_digests(digests["running"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full store writes no confirmation")
+@run_async
+async def test_eviction_is_no_loss_after_the_disks_beside_a_full_store_are_lost(tmp_path):
+    async with run_small_stores(tmp_path, 60) as (cluster, disks):
+        writer = await cluster.claim_partition(job := await cluster.submit_job("job"))
+        (digest,) = await append_blobs(cluster, writer, [20 * MEGABYTE], 0)
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+        await evict_blobs(cluster, writer, ["store-0"])  # One marker is not confirmed.
+        (disks[0].root / "other").write_bytes(bytes(disks[0].get_free_bytes() - (RESERVE_MB - 1) * MEGABYTE))
+        await cluster.wait_for_status("store-0", lambda status: status.state == "full")
+        await cluster.client.cancel_job("job")
+        for name in "store-1", "store-2":
+            await cluster.client._pool.links[name].call(CheckSpace(50 * MEGABYTE), None)
+        request = FindMissingBlobs(list(map_confirmations(job, [digest])))
+
+        async def is_confirmed():
+            return not await cluster.scheduler._pool.links["store-1"].call(request, list[bytes])
+
+        await wait_until(is_confirmed)
+        await cluster.kill_stores("store-1", "store-2")
+        for disk in disks[1:]:
+            shutil.rmtree(disk.root / "blobs")
+        cluster.start_nodes("store-1", "store-2")
+        await cluster.wait_until_ready("store-1", "store-2")
+
+        assert not any("no store holds" in store.detail for store in await cluster.client.get_store_statuses())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its owner may still log it")
+@run_async
+async def test_result_evicts_a_blob_that_its_current_owner_never_logs(tmp_path):
+    async with (
+        run_small_stores(tmp_path, 40) as (cluster, disks),
+        serve_worker_blobs(cluster, [os.urandom(20 * MEGABYTE)]) as (sources, (unlogged,)),
+    ):
+        writer = await cluster.claim_partition(job := await cluster.submit_job("job"))
+        owner = 0, writer.ownership.epoch
+        await cluster.scheduler.blobs.publish_blobs(job, {unlogged: (1, sources)}, [unlogged], owner)
+        await wait_until(lambda: count_copies(disks, unlogged) == 3)
+        await writer.append_batch()
+
+        append = asyncio.create_task(append_blobs(cluster, writer, [25 * MEGABYTE]))
+        done, _ = await asyncio.wait([append], timeout=EVICTION_DELAY_S + 10)
+        append.cancel()
+        await asyncio.gather(append, return_exceptions=True)
+
+        assert done

@@ -68,6 +68,7 @@ class CheckSpace(Struct, tag=True):
     """Raises StoreFullError unless the store has room for a submission that adds byte_count bytes."""
 
     byte_count: Annotated[int, Meta(ge=0)]
+    may_evict: bool = True  # Whether the retained outputs of ended jobs yield their space.
 
 
 class CopyBlobs(Struct, tag=True):

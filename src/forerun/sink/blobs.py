@@ -142,14 +142,17 @@ class SinkBlobs:
         return staged
 
     async def restore_lost_blobs(
-        self, job: JobRecord, blobs: Mapping[bytes, bytes | Path], are_retained: bool = False
+        self, job: JobRecord, blobs: Mapping[bytes, bytes | Path], are_retained: bool = False, may_evict: bool = True
     ) -> bool:
-        """Make each of a job's blobs intact on a majority, and return whether a majority lacked one."""
+        """Make each of a job's blobs intact on a majority, and return whether a majority lacked one.
+
+        may_evict is as in CheckSpace.
+        """
         bucket = get_submission_bucket(job.id, job.bucket_key)
         bucket = get_staging_bucket(bucket) if are_retained else bucket
         incomplete, is_any_lost = await self.find_incomplete_blobs(job, blobs)
         if incomplete:
-            upload = partial(self._upload_blobs, bucket, incomplete, get_result_bucket(job))
+            upload = partial(self._upload_blobs, bucket, incomplete, get_result_bucket(job), may_evict)
             await retry_write(self._outage_timeout_s, upload)
         return is_any_lost
 
@@ -291,10 +294,15 @@ class SinkBlobs:
         if len(digests) > MAX_LISTED_UPLOADS:
             contents = map(UPLOAD_LIST_FORMAT.encode, split_batches(digests, MAX_LISTED_UPLOADS))
             lists = {sha256(data).digest(): data for data in contents}
-        await retry_write(self._outage_timeout_s, lambda: self._upload_blobs(bucket, {**blobs, **lists}))
+        may_evict = not is_staging  # restore_lost_blobs has made space for those that are required.
+        await retry_write(
+            self._outage_timeout_s, partial(self._upload_blobs, bucket, {**blobs, **lists}, "", may_evict)
+        )
         return BlobSet(upload_lists=list(lists)) if lists else BlobSet(uploaded=digests)
 
-    async def _upload_blobs(self, bucket: str, blobs: Mapping[bytes, bytes | Path], result_bucket: str = "") -> None:
+    async def _upload_blobs(
+        self, bucket: str, blobs: Mapping[bytes, bytes | Path], result_bucket: str, may_evict: bool
+    ) -> None:
         """A store skips the blobs of which the job of result_bucket has an intact copy."""
         # The first majority to answer receives the upload, and another store replaces one that fails.
         upload_limit = asyncio.Semaphore(self._pool.majority)
@@ -329,7 +337,8 @@ class SinkBlobs:
 
             await run_for_each(prepare_batch, _split_streams(list(blobs)), _STREAM_COUNT)
             if missing and not is_result_bucket(bucket):
-                await link.call(CheckSpace(await asyncio.to_thread(_sum_sizes, map(blobs.__getitem__, missing))), None)
+                byte_count = await asyncio.to_thread(_sum_sizes, map(blobs.__getitem__, missing))
+                await link.call(CheckSpace(byte_count, may_evict), None)
             await run_for_each(upload_batch, _split_streams(missing), _STREAM_COUNT)
 
         async def upload_to_store(link: StoreLink) -> None:

@@ -228,7 +228,10 @@ class BlobService:
             await self.space.check_submission(request.byte_count)
         except StoreFullError:  # Deleted jobs and abandoned uploads may still occupy the space.
             await self._maintenance.wait_for_collection()
-            await self._evict_for_submission(request.byte_count)
+            if request.may_evict:
+                await self._evict_for_submission(request.byte_count)
+            else:
+                await self.space.check_submission(request.byte_count)
 
     async def _evict_for_submission(self, byte_count: int) -> None:
         while True:
