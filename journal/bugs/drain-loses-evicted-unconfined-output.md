@@ -25,7 +25,7 @@ after its start lost nothing, and one after 0.3, 1 or 2 s failed the consumer, i
 failure. A last query would only shift the window, and was not built.
 
 **Failed attempt.** A drain pinned each needed, unreplayable output that it would leave with fewer than two holders, and waited until the log had the pin.
-That took 11 lines. The expected failure then passed at 0.3 and 2 s, and no other test of five simulation modules on retention changed its outcome. It was undone for two findings in the simulator:
+That took about ten lines. The expected failure then passed at 0.3 and 2 s, and no other test of five simulation modules on retention changed its outcome. It was undone for two findings in the simulator:
 
 - A job that was cancelled after the drain kept its pin on an output without any date: the stores could evict 0 blobs instead of 1. Another job's result would
   wait until that job is deleted. Nearly all unreplayable outputs hold no date, so the pin turns a successful recomputation into a hang more often than it prevents a loss.

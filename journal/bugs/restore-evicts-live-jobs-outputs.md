@@ -14,4 +14,4 @@ ended jobs in the same backup. The order of the uploads now does that.
 By reading, a store that refused an upload which a majority took can still evict its own copies of other outputs when it repairs that blob.
 
 **Tests.** `test_restore_evicts_nothing_for_evictable_blobs`, and `test_restore_gives_space_to_a_running_job_before_ended_ones` for the order, which passed before the fix too.
-The latter first failed in one of three cases, because it did not wait until the stores reported their reduced space.
+The latter first failed in one of three cases. It has passed since it waits until the stores report their reduced space.
