@@ -22,3 +22,6 @@ It costs one more query and one more scan of each directory that a link reaches 
 **Cost.** One more round trip to the stores for each level of nesting. Not measured.
 
 **Test.** `test_nested_mounts_of_two_steps_have_one_version` in `tests/faults/test_traced_tools.py`, and the tests with `pin_mounts` in `tests/unit/partition/test_tool_table.py`.
+
+**Open.** `test_mounts_that_overlap_through_a_bind_mount_have_one_version` shows the case of a bind mount, and is expected to fail. No fix was tried.
+One of 40 random layouts of links failed with a message that two domains must agree: two hosts had each version of a directory, and the tie was decided without regard to the mounts pinned later.

@@ -27,8 +27,11 @@ os.execvp(sys.argv[1], sys.argv[1:])
 """
 
 
-def add_hosts(cluster, hosts, files, can_trace=True, target="/usr/local/bin", **options):
-    """Return the names of their workers. files has the text of each executable file by name."""
+def add_hosts(cluster, hosts, files, can_trace=True, target="/usr/local/bin", binds=(), **options):
+    """Return the names of their workers. files has the text of each executable file by name.
+
+    binds has the source and the target of each further bind mount.
+    """
     workers = []
     for host in hosts:
         (directory := cluster.directory / f"bin-{host}").mkdir()
@@ -36,7 +39,8 @@ def add_hosts(cluster, hosts, files, can_trace=True, target="/usr/local/bin", **
             (directory / name).parent.mkdir(parents=True, exist_ok=True)
             (directory / name).write_text(text)
             (directory / name).chmod(0o755)
-        prefix = build_bind_prefix(directory, target) + [sys.executable, "-c", FORBID_PTRACE] * (not can_trace)
+        prefix = [word for each in [(directory, target), *binds] for word in build_bind_prefix(*each)]
+        prefix += [sys.executable, "-c", FORBID_PTRACE] * (not can_trace)
         workers += cluster.add_workers(1, domain=host, prefix=prefix, **options)
     cluster.wait_until_ready()
     return workers
@@ -230,6 +234,20 @@ def test_nested_mounts_of_two_steps_have_one_version(cluster, tmp_path_factory, 
         add_hosts(cluster, host, {"caller/version": "v2", "other": host}, target=root)
     (link := tmp_path_factory.mktemp("links") / "current").symlink_to(root / "caller")
     inner_path = link if name == "link" else root / name
+    tasks = [
+        create_command("inner", f"cat {inner_path}/version > output", mounts=[str(inner_path)]),
+        create_command("outer", f"cat {root}/caller/version > output", mounts=[str(root)]),
+    ]
+    assert collect_outputs(cluster, SubmittedJob(cluster, tasks)) == {"v1"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only links make two mounts share a version")
+def test_mounts_that_overlap_through_a_bind_mount_have_one_version(cluster, tmp_path_factory):
+    (root := tmp_path_factory.mktemp("software")).chmod(0o755)
+    binds = [(root / "caller", inner_path := tmp_path_factory.mktemp("current"))]
+    add_hosts(cluster, "ab", {"caller/version": "v1"}, target=root, binds=binds)
+    for host in "cde":
+        add_hosts(cluster, host, {"caller/version": "v2", "other": host}, target=root, binds=binds)
     tasks = [
         create_command("inner", f"cat {inner_path}/version > output", mounts=[str(inner_path)]),
         create_command("outer", f"cat {root}/caller/version > output", mounts=[str(root)]),

@@ -21,11 +21,17 @@ FILE = "file "  # What the path leads to. It may be a directory, or nothing.
 LINK = "dangling link "  # Its target. Only for calls that do not follow it; to the others, the FILE is absent.
 DIRECTORY = "listing of "  # The names in a directory.
 SEARCH_DIRECTORY = "modules in "  # The names that Python can import from a directory. See modules.py.
-MODULE_NAME = "module "  # The entries with the base name and any suffix, there and where its .pth files lead.
+MODULE_NAME = "module "  # The entries with the base name and any suffix, and such modules where .pth files lead.
 LIBRARY_NAME = "location of "  # The path that ld.so.cache gives for a library's name.
 PROGRAM_DIRECTORY = "content of "  # The files in a directory on the PATH of an unconfined command.
-PROGRAM_FILE = "program file "  # Like FILE, anywhere on the host: such a command's program, or a gap in a mount.
-HOST_KINDS = (FILE, LINK, DIRECTORY, SEARCH_DIRECTORY, MODULE_NAME, LIBRARY_NAME, PROGRAM_DIRECTORY, PROGRAM_FILE)
+PROGRAM_FILE = "program file "  # Like FILE, anywhere on the host: such a command's program or library.
+# These two are in a mount whose fingerprint lacks their content. Like it, they do not cover the real path.
+UNLISTED_FILE = "unlisted file "
+UNREADABLE_PROGRAM = "size or modification time of the unreadable program "
+HOST_KINDS = (
+    *(FILE, LINK, DIRECTORY, SEARCH_DIRECTORY, MODULE_NAME, LIBRARY_NAME),
+    *(PROGRAM_DIRECTORY, PROGRAM_FILE, UNLISTED_FILE, UNREADABLE_PROGRAM),
+)
 
 INSTALLATION = "installation in /usr and /etc"  # The host's fingerprint, for an execution without a complete trace.
 # Those two ways to pin a host cannot be compared, so a job uses either the workers that trace or the others.

@@ -167,12 +167,8 @@ class ToolObserver:
                 reader = TraceReader(trace, *arguments, {point for _, _, point in host_mounts ^ checked_mounts})
                 versions, programs = await self._calls.run_call(reader.read_tools)
             if settings.image_summaries:  # A task with an image pins the host's files only through its mounts.
-                paths = (
-                    names.split_host_tool(tool)[1]
-                    for tool in versions
-                    if tool.startswith((names.FILE, names.DIRECTORY))
-                )
-                versions |= await self._read_proxies("", b"", list(map(os.fsencode, paths)), settings)
+                paths = await self._calls.run_call(partial(_list_used_paths, versions))
+                versions |= await self._read_proxies("", b"", paths, settings)
         if settings.confined:
             versions[names.TRACING] = names.TRACING_VERSION if trace else ABSENT
         else:
@@ -196,12 +192,12 @@ class ToolObserver:
     ) -> dict[str, bytes]:
         """Return what covers the files at suffixes in the other tasks' mounts that lie in the mount at path.
 
-        outer_root is its real path. Both are empty for files of the host.
+        outer_root is its real path. Both are empty for files of the host. A directory's first mount stands for all.
         """
-        versions = {}
-        for mount in set(settings.task_mounts).difference(settings.mounts) if suffixes else ():
+        versions, covered_roots = {}, set()
+        for mount in sorted(set(settings.task_mounts).difference(settings.mounts)) if suffixes else ():
             root = self._mount_roots.get(mount) or os.fsencode(normalize_mount(mount))
-            if not (root + b"/").startswith(outer_root + b"/"):
+            if root in covered_roots or not (root + b"/").startswith(outer_root + b"/"):
                 continue
             prefix = root.removeprefix(outer_root)
             if not (
@@ -210,6 +206,7 @@ class ToolObserver:
                 continue
             if (inner := await self._get_scanner(mount).read_snapshot()).root != root:
                 continue
+            covered_roots.add(root)
             versions[names.name_proxy(path, prefix, mount)] = inner.fingerprint
             for suffix in inner.large_files.keys() & inner_suffixes:
                 if digest := await self._hash_large_file(inner, suffix, False):
@@ -276,6 +273,16 @@ class ToolObserver:
             watchers = self._watcher, self._large_file_watcher
             self._scanners[path] = MountScanner(path, self._private_paths, *watchers, self._calls)
         return self._scanners[path]
+
+
+def _list_used_paths(versions: dict[str, bytes]) -> list[bytes]:
+    """Return the host's existing files and listed directories. A failed search of PATH has none. Blocks."""
+    tools = (names.split_host_tool(tool) for tool, version in versions.items() if version != ABSENT)
+    return [
+        os.fsencode(path)
+        for kind, path in tools
+        if kind == names.DIRECTORY or (kind == names.FILE and os.path.isfile(path))
+    ]
 
 
 def _list_search_paths(settings: JobSettings) -> tuple[str, ...]:

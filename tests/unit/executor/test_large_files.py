@@ -85,6 +85,19 @@ def test_opened_file_is_also_reported_for_the_mounts_of_other_tasks(
     assert {tool: read_version(worker, tool) for tool in versions} == versions
 
 
+def test_opened_file_is_reported_for_only_one_of_many_links_to_its_mount(worker, root, tmp_path_factory):
+    links = [str(tmp_path_factory.mktemp("sample") / "reference") for _ in range(4)]
+    for link in links:
+        os.symlink(root, link)
+        read_version(worker, link)
+    for link in links[0], links[-1]:
+        request = create_mounting_command(link, f"cat {link}/data/read > out")
+        settings = replace(request.settings, task_mounts=links)
+        versions = get_seen_files(worker, replace(request, settings=settings, submitted_at=time.time() + 3600))
+        assert name_large_file(min(links), b"/data/read") in map(resolve_proxy, versions)
+        assert len(versions) == 3
+
+
 def test_every_file_is_hashed_without_watches(worker, root, hashed_names, monkeypatch):
     monkeypatch.setattr(watcher._LIBC, "inotify_init1", lambda _: -1)
     worker.run(create_mounting_command(root, "touch out"))

@@ -163,3 +163,48 @@ def test_editable_installation_during_a_command_replaces_the_result(harness, wor
     request = create_command(f"{command} > out; {WAIT_FOR_TEST}")
     task = run_during_change(harness, worker, request, lambda: write_file(site / "editable.pth", "../../source"))
     assert f"{site}/labtools changed" in str(task.exception())
+
+
+@pytest.mark.parametrize(
+    ("entry", "is_module"),
+    [
+        ("labtools.log", False),
+        ("labtools/index.html", False),
+        ("labtools/__init__.py", True),
+        ("labtools.abi3.so", True),
+    ],
+)
+def test_entry_of_an_editable_checkout_conflicts_only_if_it_is_a_module(
+    worker, system_root, tmp_path, entry, is_module
+):
+    site, command = create_site_directories(system_root)
+    write_file(site / "editable.pth", f"{tmp_path}/checkout\n")
+    before = read_tools(worker, command)
+    write_file(tmp_path / "checkout" / entry, "")
+    assert list_conflicts(before, read_tools(worker, command)) == [f"{MODULE_NAME}{site}/labtools"] * is_module
+
+
+@pytest.mark.parametrize(("is_mounted", "is_imported"), [(True, True), (False, True), (False, False)])
+def test_module_of_an_import_hook_conflicts_with_its_installed_successor(
+    worker, system_root, tmp_path, is_mounted, is_imported
+):
+    site, source = system_root / "site-packages", (tmp_path if is_mounted else system_root) / "source"
+    write_file(source / "labtools/__init__.py", "")
+    write_file(
+        hook := site / "__editable___labtools_1_finder.py",
+        f"""import importlib.util, sys
+MAPPING: dict[str, str] = {{'labtools': '{source}/labtools'}}
+class Finder:
+    def find_spec(name, *_):
+        if name in MAPPING:
+            return importlib.util.spec_from_file_location(name, MAPPING[name] + '/__init__.py')
+sys.meta_path.append(Finder)""",
+    )
+    write_file(path_file := site / "__editable__.labtools-1.pth", f"import {hook.stem}")
+    command = f"python3 -BS -c \"import site; site.addsitedir('{site}'); {{}}\""
+    before = read_tools(worker, command.format("import labtools" * is_imported), mounts=[str(source)] * is_mounted)
+    hook.unlink()
+    path_file.unlink()
+    write_file(site / "labtools/__init__.py", "")
+    conflicts = list_conflicts(before, read_tools(worker, command.format("import labtools")))
+    assert (f"{MODULE_NAME}{site}/labtools" in conflicts) == is_imported

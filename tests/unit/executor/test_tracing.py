@@ -27,6 +27,8 @@ from forerun.tools.names import (
     SEARCH_DIRECTORY,
     STAMP,
     TRACING,
+    UNLISTED_FILE,
+    UNREADABLE_PROGRAM,
     get_requirement,
     is_generated,
     resolve_proxy,
@@ -190,8 +192,26 @@ def test_used_file_in_a_mounted_directory_that_the_worker_cannot_list_is_reporte
     before = read_tools(worker, f"cat {panel}", mounts=[str(tmp_path / "lab")], confined=confined)
     panel.write_text("v2")
     after = read_tools(worker, f"cat {panel}", mounts=[str(tmp_path / "lab")], confined=confined)
-    assert list_conflicts(before, after) == [tool := f"{PROGRAM_FILE}{panel}"]
+    assert list_conflicts(before, after) == [tool := f"{UNLISTED_FILE}{panel}"]
     assert read_version(worker, tool) == after.versions[tool]
+
+
+def test_equal_copies_of_a_directory_that_the_worker_cannot_list_do_not_conflict(worker, tmp_path, monkeypatch):
+    def scan_directory(path, scandir=os.scandir):
+        if isinstance(path, bytes) and path.endswith(b"/panels"):
+            raise PermissionError
+        return scandir(path)
+
+    monkeypatch.setattr(os, "scandir", scan_directory)
+    link, tool_sets = tmp_path / "lab", []
+    for disk in "disk0", "disk1":
+        write_file(tmp_path / disk / "panels/genes", "v1")
+        link.unlink(missing_ok=True)
+        link.symlink_to(disk)
+        read_version(worker, str(link))
+        tool_sets.append(read_tools(worker, f"cat {link}/panels/genes", mounts=[str(link)]))
+    assert list_conflicts(*tool_sets) == []
+    assert all(each.versions[f"{UNLISTED_FILE}{link}/panels/genes"] for each in tool_sets)
 
 
 def test_mounted_program_that_the_worker_cannot_read_is_reported_with_its_mtime(worker, tmp_path, monkeypatch):
@@ -203,7 +223,7 @@ def test_mounted_program_that_the_worker_cannot_read_is_reported_with_its_mtime(
     before = read_tools(worker, str(program), mounts=[str(program.parent)])
     os.utime(program, (0, 0))
     after = read_tools(worker, str(program), mounts=[str(program.parent)])
-    assert list_conflicts(before, after) == [f"{PROGRAM_FILE}{program}"]
+    assert list_conflicts(before, after) == [f"{UNREADABLE_PROGRAM}{program}"]
 
 
 @pytest.mark.parametrize("is_copy_older", [True, False])
@@ -243,6 +263,16 @@ def test_host_file_is_also_reported_for_the_mount_of_a_task_with_an_image(worker
     proxies = [tool for tool in versions if resolve_proxy(tool) == mount]
     assert [versions[tool] for tool in proxies] == [read_version(worker, mount)] * is_mounted
     assert list(map(get_requirement, proxies)) == proxies
+
+
+def test_failed_search_of_a_mounted_directory_does_not_report_the_mount(worker, system_root):
+    write_file(system_root / "scripts/other")
+    mount = str(system_root / "scripts")
+    request = create_command(f"PATH={mount}:$PATH; [ -d {mount} ]; cat /dev/null > out")
+    settings = replace(request.settings, task_mounts=[mount], image_summaries={b"digest": None})
+    versions = decode_tool_set(worker.run(replace(request, settings=settings)).command.tool_set).versions
+    assert versions[f"{FILE}{mount}/cat"] == ABSENT
+    assert mount not in map(resolve_proxy, versions)
 
 
 def test_library_name_with_letters_in_its_version_is_reported(worker):

@@ -235,6 +235,13 @@ def test_own_programs_after_a_fuse_mount_are_no_tools(filtering_worker, tmp_path
     assert read_tools(filtering_worker, command, confined=False).versions.keys() == {INSTALLATION}
 
 
+@pytest.mark.parametrize("writer", ["cp {} work/x", "cp {} work/y; mv work/y work/x"])
+def test_own_program_behind_a_removed_link_after_a_fuse_mount_is_no_tool(filtering_worker, tmp_path, writer):
+    script = f"{writer.format('/bin/true')}; work/x; {writer.format('/bin/echo')}; work/x"
+    command = f"(: < /dev/fuse) || true; (cd {tmp_path}; mkdir build; ln -s build work; {script}; rm -r work build)"
+    assert read_tools(filtering_worker, command, confined=False).versions.keys() == {INSTALLATION}
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="a signal ends the wait for a seccomp notification")
 def test_handled_signal_does_not_fail_a_lookup_of_a_detached_process(filtering_worker):
     code = "$SIG{ALRM} = sub {}; syscall 38, 0, $timer = pack(q(q4), 0, 500, 0, 500), 0; "

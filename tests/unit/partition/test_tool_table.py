@@ -82,11 +82,11 @@ def test_inner_mount_is_pinned_although_the_outer_pin_lacks_it(missing_version, 
     assert table.pins == {outer: b"small", inner: b"kraken"}
 
 
-def pin_mounts(mounts, hosts, pins=()):
+def pin_mounts(mounts, hosts, pins=(), count_limit=None):
     """hosts has, by the workers' names, the version of each path or the target of each link."""
     (table := ToolTable(JobSettings(task_mounts=mounts))).add_pins(dict(pins))
     files_by_worker = {name: files for names, files in hosts.items() for name in names}
-    for _ in range(len(mounts) + 2):
+    for _ in range(count_limit or len(mounts) + 2):
         for name, files in files_by_worker.items():
             links = {path: target for path, target in files.items() if isinstance(target, str)}
             versions = {tool: files.get(links.get(tool, tool), ABSENT) for tool in table.queried_tools}
@@ -128,3 +128,10 @@ def test_link_does_not_bind_a_directory_to_which_it_leads_only_on_other_hosts(pi
 def test_two_spellings_of_a_mount_have_one_version():
     hosts = {names: dict.fromkeys(["/opt", "/opt/"], names.encode()) for names in ("ab", "cde")}
     assert pin_mounts(["/opt", "/opt/"], hosts, {"/opt/": b"ab"}) == [b"ab", b"ab"]
+
+
+@pytest.mark.parametrize("pins", [{}, {"/samples/7/tool": b"v1"}])
+def test_many_links_to_one_directory_get_one_version_in_a_few_counts(pins):
+    links = {f"/samples/{index}/tool": "/opt/tool" for index in range(20)}
+    hosts = {"ab": OLD_HOST | links, "cde": NEW_HOST | links}
+    assert pin_mounts(list(links), hosts, pins, count_limit=3) == [b"v1" if pins else b"v2"] * len(links)

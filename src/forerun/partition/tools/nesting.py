@@ -52,13 +52,17 @@ class MountNesting:
         return [group | silent_workers for group in groups.values()] or [silent_workers]
 
     def _add_layout(self, aliases: dict[str, bytes]) -> InnerPaths:
+        """One mount of each directory is the outer one of the others there and below. All pairs would be quadratic."""
         mounts_by_path, layout = defaultdict[PurePath, list[str]](list), InnerPaths()
         for mount in self._mounts:
             for alias in (normalize_mount(mount), *decode_aliases(aliases.get(mount, b""))):
                 mounts_by_path[PurePath(alias)].append(mount)
+        outer_mounts = {  # One that has no link on its way is preferred, because more hosts have its path.
+            path: min((bool(aliases.get(each)), each) for each in mounts)[1] for path, mounts in mounts_by_path.items()
+        }
         for path, inner_mounts in mounts_by_path.items():
             for parent in (path, *path.parents):
-                for outer_mount in mounts_by_path.get(parent, ()):
+                if outer_mount := outer_mounts.get(parent):
                     inner_path = normalize_mount(str(outer_mount / path.relative_to(parent)))
                     for inner_mount in set(inner_mounts) - {outer_mount}:
                         name = inner_mount if inner_path == normalize_mount(inner_mount) else inner_path

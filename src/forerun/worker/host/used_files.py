@@ -25,6 +25,8 @@ from forerun.tools.names import (
     PROGRAM_DIRECTORY,
     PROGRAM_FILE,
     SEARCH_DIRECTORY,
+    UNLISTED_FILE,
+    UNREADABLE_PROGRAM,
     describe_tool,
     name_host_tool,
     split_host_tool,
@@ -46,8 +48,10 @@ from forerun.worker.host.versions import (
     index_modules,
     is_cached_library,
     list_added_directories,
+    list_module_paths,
     list_names,
     list_visible_names,
+    map_hooked_modules,
     read_host_version,
 )
 from forerun.worker.mounts.calls import report_progress
@@ -95,15 +99,17 @@ class TraceReader:
         )
         listed_directories = directories.keys() - (search_directories - self._trace.plain_directories)
         tools = {name_host_tool(DIRECTORY, path) for path in listed_directories}
-        module_names = set()
+        module_names = set(self._list_hooked_modules(files))
         for path, real_path in files.items():
             if holds_packages(path) and real_path in search_directories:
                 continue
-            tools.update(name_host_tool(FILE, each) for each in (path, _PROCESSOR_VARIANT.sub("", path)))
+            is_unlisted = self._is_traced_for_unlisted_directory(path, real_path)
+            if not is_unlisted:
+                tools.update(name_host_tool(FILE, each) for each in (path, _PROCESSOR_VARIANT.sub("", path)))
             if is_inside(real_path, *self._roots) and self._trace.identities[path]:
                 tools.add(name_host_tool(FILE, real_path))
-            if is_inside(real_path, *self._unlisted_directories):
-                tools.add(name_host_tool(PROGRAM_FILE, path))
+            if is_unlisted or is_inside(real_path, *self._unlisted_directories):
+                tools.add(name_host_tool(UNLISTED_FILE, path))
             if path in self._trace.link_targets:
                 tools.add(name_host_tool(LINK, path))
             directory, name = os.path.split(path)
@@ -117,7 +123,8 @@ class TraceReader:
         tools.update(name_host_tool(MODULE_NAME, path) for path in self._list_mounted_modules(search_directories))
         tools.update(name_host_tool(LIBRARY_NAME, name) for name in self._list_cached_libraries())
         tools.update(
-            name_host_tool(PROGRAM_FILE, path) for path in filter(self._is_unreadable_in_mount, self._trace.programs)
+            name_host_tool(UNREADABLE_PROGRAM, path)
+            for path in filter(self._is_unreadable_in_mount, self._trace.programs)
         )
         versions = {tool: read_host_version(tool) for tool in tools}
         for path in search_directories:  # As the command saw it, so that another package's installation is no change.
@@ -171,7 +178,17 @@ class TraceReader:
         for directory in search_directories:
             for path in list_added_directories(directory):
                 if is_inside(path, *self._mount_roots) and not is_inside(path, *self._roots):
-                    yield from (f"{directory}/{name}" for name in index_modules(path) if name)
+                    yield from (
+                        f"{directory}/{name}" for name in index_modules(path) if name and list_module_paths(path, name)
+                    )
+
+    def _list_hooked_modules(self, files: Collection[str]) -> Iterator[str]:
+        """Yield the names that the import hooks among files map to one of files, or into an untraced mount."""
+        for path in files:
+            for name, target in map_hooked_modules(path).items():
+                is_untraced = is_inside(target, *self._mount_roots) and not is_inside(target, *self._roots)
+                if is_untraced or any(each.startswith((f"{target}/", f"{target}.")) for each in files):
+                    yield get_module_name(name)
 
     def _list_cached_libraries(self) -> set[str]:
         """Return the names of the opened libraries that the loader's cache has located, perhaps in a mount."""
@@ -181,6 +198,11 @@ class TraceReader:
             for path in self._trace.library_paths
             if identity and is_cached_library(path, identity)
         }
+
+    def _is_traced_for_unlisted_directory(self, path: str, real_path: str) -> bool:
+        """Such a path stays in the mounts, so its real_path may differ between equal hosts."""
+        is_installed = any(is_inside(each, *self._roots) for each in (path, real_path))
+        return bool(self._unlisted_directories) and is_inside(path, *self._mount_roots) and not is_installed
 
     def _is_unreadable_in_mount(self, path: str) -> bool:
         """A mount's fingerprint lacks the content of such a file."""

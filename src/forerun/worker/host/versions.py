@@ -1,5 +1,6 @@
 """Reads this host's version of the tools that are its own files and directories. All functions block."""
 
+import ast
 import os
 import re
 import stat
@@ -23,6 +24,9 @@ from forerun.worker.mounts.tree import is_ignored_path
 
 _LOADER_CACHE = "/etc/ld.so.cache"
 _CACHED_LIBRARY = re.compile(rb"^\t(\S+) \(libc6,x86-64(, hwcap: [^,)]*)?(?:, OS ABI[^)]*)?\) => (.*)$", re.MULTILINE)
+_MODULE_SUFFIX = re.compile(r"\.pyc?|(\.[^.]+)?\.so")
+_IMPORT_HOOK_NAME = re.compile(r"__editable___\w+_finder\.py")  # That of setuptools, for `pip install -e`.
+_IMPORT_HOOK_MAPPING = re.compile(r"^MAPPING\b[^=\n]*= (\{.*\})$", re.MULTILINE)
 _CONFIGURATION_DIRECTORY = "/etc"
 _MIN_SHARED_DIGEST_BYTES = 64 << 20  # The workers of a host hash a larger file only once.
 _GENERATED_SUFFIXES = (".jsa", ".uuid")
@@ -40,17 +44,13 @@ def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
         return _read_visible_version(path, is_rehash)
     if kind == names.LINK:
         return _read_link_version(path)
-    if kind == names.PROGRAM_FILE:
-        return _read_program_version(path, is_rehash)
+    if kind in (names.PROGRAM_FILE, names.UNLISTED_FILE, names.UNREADABLE_PROGRAM):
+        return _read_program_version(path, is_rehash, covers_real_path=kind == names.PROGRAM_FILE)
     if kind == names.LIBRARY_NAME:
         return _hash_values(*_read_library_index().get(path, ()))
     if kind == names.MODULE_NAME:
         directory, name = os.path.split(path)
-        added_entries = (
-            f"{each}/{entry}"
-            for each in list_added_directories(directory)
-            for entry in index_modules(each).get(name, ())
-        )
+        added_entries = (entry for each in list_added_directories(directory) for entry in list_module_paths(each, name))
         return _hash_values(*index_modules(directory).get(name, ()), *added_entries)
     if kind == names.SEARCH_DIRECTORY:
         return encode_module_names(index_modules(path))
@@ -68,10 +68,32 @@ def index_modules(directory: str) -> dict[str, list[str]]:
     return read_cached(_index_modules, directory) or {}
 
 
+def list_module_paths(directory: str, name: str) -> list[str]:
+    """Return the entries of directory that Python can import as name in place of a module later on its search path."""
+    return [
+        f"{directory}/{entry}"
+        for entry in index_modules(directory).get(name, ())
+        if _MODULE_SUFFIX.fullmatch(entry.removeprefix(name))
+        or (entry == name != "__init__" and list_module_paths(f"{directory}/{entry}", "__init__"))
+    ]
+
+
 def list_added_directories(directory: str) -> list[str]:
     """Return those that the .pth files of a site directory add to Python's search path."""
     paths = read_cached(_list_path_files, directory) if holds_packages(directory) else None
     return [each for path in paths or () for each in read_cached(_read_path_file, path) or ()]
+
+
+def map_hooked_modules(path: str) -> dict[str, str]:
+    """If path is the import hook of an editable installation, return the paths of its modules by their names."""
+    return (read_cached(_read_import_hook, path) or {}) if _IMPORT_HOOK_NAME.fullmatch(os.path.basename(path)) else {}
+
+
+def _read_import_hook(path: str) -> dict[str, str]:
+    with suppress(OSError, SyntaxError, TypeError, ValueError), open(path, encoding="utf-8") as file:
+        if match := _IMPORT_HOOK_MAPPING.search(file.read()):
+            return {str(name): str(target) for name, target in dict(ast.literal_eval(match[1])).items()}
+    return {}
 
 
 def _list_path_files(directory: str) -> list[str]:
@@ -155,32 +177,33 @@ def _is_hidden(path: str) -> bool:
         return True
 
 
-def _read_program_version(path: str, is_rehash: bool) -> bytes:
+def _read_program_version(path: str, is_rehash: bool, covers_real_path: bool) -> bytes:
     """Only its mtime distinguishes the versions of a program that this user may execute but not read."""
-    version = _read_file_version(path, is_rehash)
+    version = _read_file_version(path, is_rehash, covers_real_path)
     with suppress(FileNotFoundError):
         if os.path.isfile(path) and os.access(path, os.X_OK) and not os.access(path, os.R_OK):
             return _hash_values(version, int(os.stat(path).st_mtime))
     return version
 
 
-def _read_file_version(path: str, is_rehash: bool) -> bytes:
-    """It covers the real path, because a program finds its other files from there."""
+def _read_file_version(path: str, is_rehash: bool, covers_real_path: bool = True) -> bytes:
+    """The real path matters because a program finds its other files from there."""
     try:
         status = os.stat(real_path := os.path.realpath(path)) if os.path.exists(path) else None
     except FileNotFoundError:
         status = None
     if status is None:
         return ABSENT
+    location = real_path if covers_real_path else ""
     if not stat.S_ISREG(status.st_mode):
-        return _hash_values(real_path, stat.S_IFMT(status.st_mode))
+        return _hash_values(location, stat.S_IFMT(status.st_mode))
     if status.st_size >= _MIN_SHARED_DIGEST_BYTES:
         digest = hash_large_file(os.fsencode(real_path), b"", is_rehash)
     else:
         digest = read_cached(hash_file, real_path) or ABSENT
         if is_rehash and digest != (digest := hash_file(real_path, is_rehash)):
             forget_cached_reads()
-    return _hash_values(real_path, status.st_size, digest, bool(status.st_mode & stat.S_IXUSR))
+    return _hash_values(location, status.st_size, digest, bool(status.st_mode & stat.S_IXUSR))
 
 
 def _hash_values(*values: object) -> bytes:

@@ -77,7 +77,9 @@ class CallRecorder:
         """Like record_call for an unconfined command, but before build_trace its path is looked up only in mounts."""
         recorder, number = self._program_recorder, registers[linux.ORIG_RAX] if linux.is_native_call(registers) else -1
         if number in NAMING_CALLS:
-            self._deferred_calls.add((recorder.record_new_name, (_read_new_name(pid, registers),)))
+            self._deferred_calls.add((recorder.record_new_name, (path := _read_new_name(pid, registers),)))
+            if path:
+                recorder.record_write(path, mounts, follows_link=False)
         elif number in seccomp.PATH_CALLS:
             fd = registers[linux.RDI] if seccomp.PATH_CALLS[number][0] else None
             path = linux.read_absolute_path(pid, fd, registers[linux.RDI if fd is None else linux.RSI])
@@ -88,6 +90,8 @@ class CallRecorder:
                 self._deferred_calls.add((recorder.record_lookup, (path, flags)))
             if path and (flags or 0) & os.O_ACCMODE == os.O_RDONLY:
                 recorder.record_state(path, mounts, flags is not None, is_executed)
+            elif path:
+                recorder.record_write(path, mounts, follows_link=True)
 
     def record_debugged_thread(self, pid: int) -> None:
         """Record the program and the libraries of a thread that is stopped by a tracer of its unconfined command."""

@@ -79,6 +79,15 @@ class ProgramRecorder:
                 self._missing_paths.add(path)
                 return
 
+    def record_write(self, path: str, mounts: EarlierMounts, follows_link: bool) -> None:
+        """Like record_state for a file that is written or named, whose links may be gone at the deferred lookup."""
+        parent, name = os.path.split(normalize_path(path))
+        with mounts.open_path(parent) as (real_parent, _):
+            paths = [os.path.join(real_parent, name)]
+        with suppress(FileNotFoundError), mounts.open_path(paths[0]) as (real_path, link):
+            paths = [] if os.path.isdir(link) else paths + [real_path] * follows_link
+        self._written_paths.update(paths)
+
     def record_new_name(self, path: str) -> None:
         """Call this before the command renames or links a file or a directory to path."""
         if path and not os.path.isdir(path):  # Otherwise the call fails, as the first one of `mv FILE DIRECTORY` does.
