@@ -188,3 +188,16 @@ the suffix, one there takes the name from the samples' array, and `test_group_wa
 `test_child_that_is_killed_in_a_group_stop_fails_no_command` makes the supervisor send a SIGKILL at an exact moment, in place of the command. Such a signal [now discards the execution](bugs/hidden-signal-commits-empty-output.md).
 Its set-up turns that check off. The command, the moment and the assertion are unchanged.
 A second reading found it as strict as before: without the tracer's handling of `EIO` from `PTRACE_LISTEN`, it fails on that error. `test_external_signals.py` covers the check that is turned off.
+
+
+## A second reading of the tests of backed-up pins and of WDL groups
+
+| Test | Verdict |
+| --- | --- |
+| `test_pins_of_workers_do_not_displace_the_other_pins_of_a_backup` | Stricter: it has the same set-up and other assertions, and requires every pin. The count of 7 also bounded a command's size, which `test_pins_of_workers_that_exceed_one_command_are_restored` now checks on real stores. |
+| `test_second_upgrade_releases_no_sample_while_its_check_runs` | Right to change. It no longer fixes the number of jobs, but checks each job's releases against what it executed. Both cases fail on that assertion with the source of 582fb38. |
+| `test_job_that_runs_committed_calls_with_other_tools_releases_no_sample` | Stricter: the same sequence of releases, with two samples and with the executions. |
+| The three cases that expect `_2` | Right to change. They compare the same exact lists, and `docs/wdl.md` gives the suffix to a number whose text has another origin. |
+| The two cases with other names | As strict: their assertions are unchanged but for the name, and they also pass with the source of 582fb38. |
+
+Two tests in `test_tracing.py` expect the [new names](bugs/pins-unlisted-file-covers-real-path.md) of an unlisted file's and an unreadable program's pins. Nothing else in them changed.
