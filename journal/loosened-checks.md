@@ -189,7 +189,6 @@ the suffix, one there takes the name from the samples' array, and `test_group_wa
 Its set-up turns that check off. The command, the moment and the assertion are unchanged.
 A second reading found it as strict as before: without the tracer's handling of `EIO` from `PTRACE_LISTEN`, it fails on that error. `test_external_signals.py` covers the check that is turned off.
 
-
 ## A second reading of the tests of backed-up pins and of WDL groups
 
 | Test | Verdict |
