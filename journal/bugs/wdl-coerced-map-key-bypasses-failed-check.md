@@ -8,10 +8,15 @@ A model-run check of the clients declared `Map[String, File] bams = as_map(zip(a
 Rejected on paper: only making a missing key depend on the whole map, which would let one failed sample block all others.
 
 **That cost healthy samples their results.** In `if c then first else second`, an index of the result is another key in the map that was not chosen. This was first accepted as a
-cost, until a model-run check of the fix showed Ann blocked by Bob's failure. A choice now translates each index into the key's index in every map. It keeps to the index where
-a map's values are unknown, or where maps are nested in the choices; the chosen map's entry is right in each case. The time was not measured.
+cost, until a model-run check of the fix showed Ann blocked by Bob's failure. The first repair translated each index into the key's index in every map, and took a map with the result's keys for the chosen one.
+The next check broke that twice: with coerced keys, only the map that was not chosen had the result's keys, so a failed check was bypassed again; and maps with read values, which a failure leaves
+partial, were not translated. Now the condition, or the first defined value, says which map is chosen. That one is always addressed by index, and only the others by their coerced keys, or as a whole
+where a key is unknown. The time was not measured.
 
-**Tests.** `test_item_of_a_map_with_coerced_keys_depends_on_its_sample` and `test_item_of_a_chosen_map_depends_on_its_key_in_each_map` in `tests/wdl/test_ordering.py`.
+**Open.** Maps that are nested in the choices, as in a pair, are still matched by index, which can block a healthy sample. The chosen map's entry is right there. No fix was built; the case
+`nested_maps` is the expected failure.
+
+**Tests.** `test_item_of_a_map_with_coerced_keys_depends_on_its_sample` in `tests/wdl/test_ordering.py`, and those with `chosen_map` in their names.
 
 The same check found that a scatter over `keys` of a struct with a gathered output ended in a traceback, because the struct was unpacked like a map's entries. Indices fixed that too.
 The test is `test_scatter_over_the_keys_of_a_struct_with_a_gathered_output`.

@@ -29,3 +29,6 @@ results, and such groups are released no earlier; not measured. The test is `tes
 **Origins by an expression's text split samples again.** A model-run check found that `sample.id` and `candidate.id` over one array were two origins, and that `pair.left` of `zip(samples, depths)`, the usual
 filter, was a third. The export of `11` lacked its second stage, and one failure withheld unrelated scatters. An origin is now a declaration with a path of members, which is followed through pairs, structs and
 maps. The tests are `test_origin_of_a_member_does_not_depend_on_the_scatters_variable` and six more cases of `test_number_shares_a_group_only_if_its_text_has_one_origin`.
+
+The next check split `11` again, with `transpose(rows)[0]` against `row[0]`, and with a pair against its members: origins were compared for equality. Two now count as one if either is part of the other.
+The cost is that a row selected from a literal, as in `[ids, chromosomes][0]`, counts as part of both arrays.

@@ -544,6 +544,7 @@ def test_origin_of_a_member_does_not_depend_on_the_scatters_variable(run_source,
         ("pair.left", "if (size(echo.f) > 0) { String kept = s }", "select_all(kept)", True),
         ("read_lines(sheet)", "", "flatten([read_lines(sheet)])", True),
         ('["1"]', "String name = s", "name", True),
+        ("flatten([ids])", "", "transpose([ids])[0]", True),
         ("ids", "", "unzip(zip(ids, chromosomes)).left", True),
         ("ids", "", "unzip(zip(ids, chromosomes)).right", False),
         ("ids", "", "keys(as_map(zip(ids, chromosomes)))", True),
@@ -720,6 +721,24 @@ def test_safe_operands_and_scatters_without_calls_cost_no_job(list_releases):
     )
 
     assert list(map(set, releases)) == [{"ann", "bob"}]
+
+
+@pytest.mark.parametrize(
+    ("others", "expected_groups"),
+    [
+        ('zip(["bad", "ann"], ["bad", "2"])', {"ann", "cyd"}),
+        ('zip(["cyd", "ann"], ["bad", "2"])', {"ann"}),
+    ],
+)
+def test_read_value_of_a_chosen_map_depends_on_its_key_in_each_map(list_releases, others, expected_groups):
+    releases = list_releases(f"""workflow w {{ Array[String] names = ["ann", "bad", "cyd"]
+      scatter (s in names) {{ call echo {{ s }} String text = read_string(echo.f) }}
+      scatter (i in range(2)) {{ Pair[String, String] row = {others}[i] String key = row.left
+        call echo as other {{ s = row.right }} String other_text = read_string(other.f) }}
+      Map[String, String] texts = if false then as_map(zip(key, other_text)) else as_map(zip(names, text))
+      scatter (s in names) {{ call echo as report {{ s = texts[s] }} }} }}""")
+
+    assert set(releases[-1]) - {"i-1"} == expected_groups
 
 
 def test_concatenation_in_a_pending_scatter_without_calls_costs_no_job(list_releases):

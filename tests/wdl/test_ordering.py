@@ -264,6 +264,39 @@ def test_item_of_a_chosen_map_depends_on_its_key_in_each_map(write_workflow, cho
     assert simulate_jobs(write_workflow(body))[-1] == expected
 
 
+@pytest.mark.parametrize("key_type", ["String", "Float"])
+def test_item_of_a_chosen_map_with_coerced_keys_depends_on_its_sample(write_workflow, key_type):
+    body = f"""{ALIGN} Map[{key_type}, String] defaults = as_map(zip([7, 8, 9], ids))
+      Map[{key_type}, String]? given = None
+      Map[{key_type}, String] paths = select_first([given, as_map(zip([7, 8, 9], prefix("", align.f))), defaults])
+      scatter (i in range(3)) {{ call library.t {{ tag = ids[i], ready = defined(paths[i + 7]) }} }}"""
+
+    assert simulate_jobs(write_workflow(body))[-1] == {"a", "c"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parts are matched by position")
+@pytest.mark.parametrize(
+    ("declarations", "file"),
+    [
+        (
+            """scatter (tag in ["fails", "inner"]) { call library.t as realign { tag } }
+            Pair[Int, Map[String, File]] other = (1, as_map(zip(["b", "a"], realign.f)))""",
+            "(if false then other else (2, as_map(zip(ids, align.f)))).right[ids[i]]",
+        ),
+        (
+            "scatter (f in align.f) { scatter (j in range(2)) { File copy = f } }",
+            "transpose(copy)[0][i]",
+        ),
+    ],
+    ids=["nested_maps", "transposed_copies"],
+)
+def test_rearranged_item_is_not_blocked_by_another_sample(write_workflow, declarations, file):
+    body = f"""{ALIGN} {declarations}
+      scatter (i in range(3)) {{ call library.t {{ tag = ids[i], ready = defined({file}) }} }}"""
+
+    assert simulate_jobs(write_workflow(body))[-1] == {"a", "c"}
+
+
 @pytest.mark.parametrize(
     ("declarations", "columns"),
     [

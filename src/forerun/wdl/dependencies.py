@@ -7,15 +7,22 @@ iterations, also after a function has rearranged the array.
 import json
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from functools import cache
 from typing import Any, NamedTuple
 
-from WDL import Expr, Tree, Type, Value
+from WDL import Error, Expr, Tree, Type, Value
 
 from forerun.wdl.evaluation import iterate_nodes, list_items
 from forerun.wdl.ordering import BLOCKED, SATISFIED, Prerequisites, merge_prerequisites
-from forerun.wdl.partial_collections import PARTIAL_FUNCTIONS, DerivedItem, derive_items, has_partial_items
-from forerun.wdl.values import PartialValue, PendingError, cache_by_identity, require_value
+from forerun.wdl.partial_collections import (
+    PARTIAL_FUNCTIONS,
+    DerivedItem,
+    derive_items,
+    has_partial_items,
+    list_partial_items,
+)
+from forerun.wdl.values import PartialValue, PendingError, Unknown, cache_by_identity, require_value
 
 Evaluate = Callable[[Expr.Base], PartialValue]
 PartGetter = Callable[[Any], "Dependencies"]  # Takes an index or a member's name, since a coercion can change a key.
@@ -160,26 +167,53 @@ def _merge_choices(
 ) -> Dependencies:
     """expression has the value of one of choices. An entry of a map depends on the entry with its key in each."""
     merged = merge_dependencies(operands)
-    if not (isinstance(expression.type, Type.Map) and merged.get_part):
+    if not (isinstance(map_type := expression.type, Type.Map) and merged.get_part):
         return merged
 
     @cache
-    def list_entry_indices() -> list[list[int | None]] | None:
-        """By the result's entry and choice. None unless all maps are known, and one has the result's keys in order."""
-        values = list(map(evaluate, [expression, *choices]))
-        if not all(isinstance(value, Value.Map | Value.Null) for value in values):
-            return None
-        keys, *choice_keys = ([_encode_key(key) for key, _ in require_value(each).value or ()] for each in values)
-        tables = [{key: index for index, key in enumerate(each)} for each in choice_keys]
-        return [[table.get(key) for table in tables] for key in keys] if keys in choice_keys else None
+    def list_values() -> list[PartialValue]:
+        return list(map(evaluate, choices))
+
+    @cache
+    def list_keys() -> list[str | None]:
+        return _list_keys(evaluate(expression), map_type)
+
+    @cache
+    def list_tables() -> list[dict[str | None, int]]:
+        return [{key: index for index, key in enumerate(_list_keys(each, map_type))} for each in list_values()]
+
+    @cache
+    def find_chosen_position() -> int:
+        if isinstance(expression, Expr.IfThenElse):
+            return 0 if require_value(evaluate(expression.condition)).value else 1
+        return [isinstance(each, Value.Null) for each in list_values()].index(False)
 
     def get_part(index: object) -> Dependencies:
-        if (rows := list_entry_indices()) is None or not isinstance(index, int) or index >= len(rows):
-            return merged.select_part(index)
-        entries = zip(operands, rows[index], strict=True)
-        return merge_dependencies([operand.select_part(entry) for operand, entry in entries if entry is not None])
+        if not isinstance(index, int) or index >= len(list_keys()) or (key := list_keys()[index]) is None:
+            raise PendingError
+        parts = []
+        for position, (operand, value, table) in enumerate(zip(operands, list_values(), list_tables(), strict=True)):
+            if (entry := index if position == find_chosen_position() else table.get(key)) is not None:
+                parts.append(operand.select_item(value, entry))
+            elif None in table:
+                parts.append(create_dependencies(operand.total))
+        return merge_dependencies(parts)
 
-    return merged._replace(get_part=get_part)
+    return merged._replace(get_part=get_part, get_partial_item=get_part)
+
+
+def _list_keys(value: PartialValue, map_type: Type.Map) -> list[str | None]:
+    """Return the encoded key of each entry or partial item of value as a map_type, or None where it is unknown."""
+
+    def encode_entry(entry: PartialValue) -> str | None:
+        key = entry.members.get("left") if isinstance(entry, Unknown) else entry.value[0]
+        with suppress(Error.RuntimeError, FileNotFoundError):
+            return _encode_key(key.coerce(map_type.item_type[0])) if isinstance(key, Value.Base) else None
+        return None
+
+    if isinstance(value, Value.Map):
+        return [encode_entry(Value.Pair(Type.Any(), Type.Any(), entry)) for entry in value.value]
+    return [] if isinstance(value, Value.Null) else list(map(encode_entry, list_partial_items(value)))
 
 
 def _encode_key(key: Value.Base) -> str:

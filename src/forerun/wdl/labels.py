@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from WDL import Type, Value
 
 from forerun.client.groups.names import GENERIC_NAME
-from forerun.wdl.origins import Origins
+from forerun.wdl.origins import Origins, have_common_origin
 from forerun.wdl.values import PartialValue, PathValue, Unknown, has_type, iterate_outputs
 
 MAX_SEGMENT_LENGTH = 100
@@ -78,8 +78,8 @@ class LabelTable:
                 sources = {output.task_id.rpartition("/")[0] for output in iterate_outputs(item)}
                 is_equal = owner_step == step and owner_item.json == item.json
                 if is_equal and GENERIC_NAME.fullmatch(name):  # "1" can be both a sample and a chromosome.
-                    is_equal = not self.origins[step, owner_id.partition(" ")[0]].isdisjoint(
-                        self.origins[step, scatter_id]
+                    is_equal = have_common_origin(
+                        self.origins[step, owner_id.partition(" ")[0]], self.origins[step, scatter_id]
                     )
                 if sources == {segment} or is_equal:
                     break

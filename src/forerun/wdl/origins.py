@@ -1,19 +1,43 @@
 """Finds where the text in a scatter's items comes from, since equal text of unrelated arrays is no common sample."""
 
 from collections.abc import Hashable, Iterable
+from typing import NamedTuple
 
 from WDL import Expr, Tree, Type
 
 from forerun.wdl.values import cache_by_identity, has_paths, has_text
 
-Origins = frozenset[Hashable]
 # Selects a part of a value, whatever arrays lie between. A map counts as an array of pairs.
 MemberPath = tuple[str, ...]
 
 
+class Origin(NamedTuple):
+    """A part of a declaration, of a call's output, of a literal, or of what a function reads from a file."""
+
+    root: Hashable
+    path: MemberPath
+    indices: tuple[str, ...] = ()  # The expressions that select nested collections, which can list different things.
+
+
+Origins = frozenset[Origin]
+
+
+def have_common_origin(first: Origins, second: Origins) -> bool:
+    """Return whether an origin among first equals, contains or is part of one among second."""
+    return any(
+        left.root == right.root and _is_nested(left.path, right.path) and _is_nested(left.indices, right.indices)
+        for left in first
+        for right in second
+    )
+
+
+def _is_nested(first: tuple[str, ...], second: tuple[str, ...]) -> bool:
+    return first[: len(second)] == second[: len(first)]
+
+
 def find_item_origins(scatter: Tree.Scatter, path: MemberPath = ()) -> Origins:
     """Return the declarations, outputs of calls, files' contents and members whose text the items can repeat."""
-    return _find_origins(scatter.expr, path) or frozenset([(str(scatter.expr), path)])
+    return _find_origins(scatter.expr, path) or frozenset([Origin(str(scatter.expr), path)])
 
 
 def _find_origins(expression: Expr.Base, path: MemberPath) -> Origins:
@@ -38,7 +62,7 @@ def _compute_origins(expression: Expr.Base, path: MemberPath) -> Origins:
         case Expr.Ident(name=name, referee=referee), _:
             node = referee.final_referee if isinstance(referee, Tree.Gather) else referee
             definition = node.expr if isinstance(node, Tree.Decl) else None
-            return (definition and _find_origins(definition, path)) or frozenset([(name, path)])
+            return (definition and _find_origins(definition, path)) or frozenset([Origin(name, path)])
         case Expr.Get(member=str(member)), _:
             return _find_origins(children[0], (member, *path))
         case Expr.Struct(members=members), [member, *_] if member in members:
@@ -51,15 +75,13 @@ def _compute_origins(expression: Expr.Base, path: MemberPath) -> Origins:
             origins = _find_origins(children[0], ("right", *path))
         case _:
             origins = _merge_origins(children, path)
-    return frozenset([(str(expression), origins, path)]) if _is_separate_origin(expression) else origins
+    function_name = expression.function_name if isinstance(expression, Expr.Apply) else ""
+    if function_name.startswith("read_"):
+        return frozenset([Origin((str(expression), _merge_origins(children, ())), path)])
+    if function_name == "_at" and isinstance(expression.type, Type.Array | Type.Map):
+        return frozenset(each._replace(indices=(*each.indices, str(children[1]))) for each in origins)
+    return origins
 
 
 def _merge_origins(expressions: Iterable[Expr.Base], path: MemberPath) -> Origins:
-    return frozenset[Hashable]().union(*(_find_origins(each, path) for each in expressions))
-
-
-def _is_separate_origin(expression: Expr.Base) -> bool:
-    """Two reads of one file, or two collections in one value, can list different things."""
-    is_collection = isinstance(expression.type, Type.Array | Type.Map)
-    name = expression.function_name if isinstance(expression, Expr.Apply) else ""
-    return name.startswith("read_") or (name == "_at" and is_collection)
+    return frozenset[Origin]().union(*(_find_origins(each, path) for each in expressions))
