@@ -23,6 +23,10 @@ the command is exempt, as is every process once one is detached or 32-bit. In do
 A model-run check of the first version found three working scripts that failed in every attempt: an unconfined `pkill -s 0`, which reaches the supervisor, a `timer_create` with SIGKILL, and the SIGHUP of `TIOCNOTTY`.
 The sender's id is now compared with the command's processes, and a timer's signal is noted. It also found that a CPU limit of the worker itself exempted every process; only the command's own limit does now.
 
+A second check found that this comparison took any sender that had exited, such as `/bin/kill`, for an untraced unconfined command's own. A shutdown then committed an empty output again.
+The launcher now keeps these signals pending, and such a sender counts as external if the launcher has one (`test_shutdown_by_a_sender_that_has_exited_yields_no_result`).
+Counting it as external in every case was rejected: an untraced `pkill -s 0` would fail. It still does on a worker whose launcher has survived such a signal, until the worker restarts.
+
 **Still open.** A signal to single processes that are exempt or take it with `sigwait`, or whose command is untraced or has sent the same signal (`test_hidden_kill_that_may_be_the_commands_own_yields_no_result`,
 `test_hidden_kill_in_a_nested_pid_namespace_yields_no_result`, `test_hidden_signal_that_sigwait_takes_yields_no_result`). No fix was tried for the last two. One needs a stop at the exit of each `rt_sigtimedwait`,
 and the other the state of a namespace's init at the time of the kill.

@@ -3,6 +3,7 @@
 import asyncio
 import shlex
 import signal
+import subprocess
 from contextlib import suppress
 
 import psutil
@@ -23,6 +24,12 @@ def is_confined(request, restrict_launcher):
     return request.param == "confined"
 
 
+def has_command_line(process, command):
+    with suppress(psutil.NoSuchProcess):
+        return process.cmdline() == command.split()
+    return False
+
+
 def run_with_signal(harness, script, signal_number, is_confined=True, signals_all=False):
     """Return the kind of the error, if any. The signal goes to the process that replaces {} in script."""
     sleep_command = create_sleep_command()
@@ -31,7 +38,7 @@ def run_with_signal(harness, script, signal_number, is_confined=True, signals_al
     harness.wait_until(lambda: count_processes(sleep_command) == 1)
     for process in list_launcher_processes():
         with suppress(psutil.NoSuchProcess):
-            if process.cmdline() == sleep_command.split() or (signals_all and process.name() != "bwrap"):
+            if has_command_line(process, sleep_command) or (signals_all and process.name() != "bwrap"):
                 process.send_signal(signal_number)
     harness.runner.run(asyncio.wait([task]))
     return task.exception() and task.exception().kind
@@ -54,6 +61,26 @@ def test_shutdown_yields_no_result_of_a_script_that_uses_the_same_signal(harness
     patch_launcher(monkeypatch, code)
     script = "trap : TERM; kill $$; touch out; {} || :"
     assert run_with_signal(harness, script, signal.SIGTERM, confined, signals_all=True) == ErrorKind.TERMINATED
+
+
+def test_shutdown_by_a_sender_that_has_exited_yields_no_result(harness, monkeypatch):
+    """The supervisor is stopped until the sender has been reaped."""
+    patch_launcher(monkeypatch, DISABLE_TRACING)
+    sleep_command = create_sleep_command()
+    request = create_command(f"trap : TERM; touch out; {sleep_command} || :", confined=False)
+    task = harness.start_task(harness.start_worker().executor.run_request(request))
+    harness.wait_until(lambda: count_processes(sleep_command) == 1)
+    (sleeper,) = (each for each in list_launcher_processes() if has_command_line(each, sleep_command))
+    script, supervisor, launcher = sleeper.parents()[:3]
+    supervisor.suspend()
+    try:
+        harness.wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+        pids = [str(each.pid) for each in (launcher, supervisor, script, sleeper)]
+        subprocess.run(["sh", "-c", 'kill -TERM "$@"', "sh", *pids], check=True)
+    finally:
+        supervisor.resume()
+    harness.runner.run(asyncio.wait([task]))
+    assert (task.exception() and task.exception().kind) == ErrorKind.TERMINATED
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a SIGKILL does not show its sender")

@@ -8,11 +8,11 @@ from array import array
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.interruptions import is_signal_ignored, read_process_id
+from forerun.worker.command.launcher.interruptions import is_signal_ignored, is_signal_pending, read_process_id
 from forerun.worker.command.launcher.linux import ORIG_RAX, RDI, RSI
 from forerun.worker.command.launcher.process_tree import ProcessTree
 
-SHUTDOWN_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)  # Every thread of a supervisor blocks these.
+SHUTDOWN_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)  # Launchers and supervisors block these.
 
 _PTRACE_GETSIGINFO = 0x4202
 _SIGINFO_WORD_COUNT, _CODE_INDEX, _PID_INDEX, _SI_USER = 32, 2, 4, 0
@@ -28,6 +28,7 @@ class ExternalSignals:
         self._own_signals: set[int] = set()
         self._sender_ids: set[int] = set()  # Of the command's processes that have sent a signal.
         self._has_unseen_senders = False
+        self._launcher_pid = os.getppid()
 
     def discard_pending_signals(self) -> None:
         """Call this before the command starts."""
@@ -83,7 +84,14 @@ class ExternalSignals:
             return False
         if os.getpid() == 1 or sender_id in self._sender_ids or sender_id in ProcessTree().list_descendants():
             return True
-        return self._has_unseen_senders and not os.path.exists(f"/proc/{sender_id}")
+        return self._has_unseen_senders and not os.path.exists(f"/proc/{sender_id}") and not self._is_shutdown()
+
+    def _is_shutdown(self) -> bool:
+        """Return whether the launcher, which is outside the command's session, has been signalled or has ended."""
+        with suppress(OSError):
+            is_signalled = any(is_signal_pending(self._launcher_pid, each) for each in SHUTDOWN_SIGNALS)
+            return is_signalled or os.getppid() != self._launcher_pid
+        return True
 
     def _record_signal(self, signal_number: int) -> None:
         if not self.signal_number:

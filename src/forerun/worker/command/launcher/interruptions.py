@@ -210,6 +210,11 @@ def _has_signal(status: str, name: str, signal_number: int) -> bool:
     return bool(int(_read_field(status, name), 16) >> (signal_number - 1) & 1)
 
 
+def is_signal_pending(pid: int, signal_number: int) -> bool:
+    """Return whether signal_number is pending for the whole process pid."""
+    return _has_signal(linux.read_process_file(pid, "status"), "ShdPnd", signal_number)
+
+
 def is_signal_ignored(pid: int, signal_number: int) -> bool:
     status = linux.read_process_file(pid, "status")
     is_ignored, is_caught = (_has_signal(status, name, signal_number) for name in ("SigIgn", "SigCgt"))

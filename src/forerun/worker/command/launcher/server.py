@@ -55,6 +55,7 @@ def serve_worker(arguments: list[str]) -> None:
     # A shutdown signals every process. Supervisors inherit these handlers, and so survive to report it.
     for signal_number in SHUTDOWN_SIGNALS:
         signal.signal(signal_number, _ignore_signal)
+    signal.pthread_sigmask(signal.SIG_BLOCK, SHUTDOWN_SIGNALS)  # ExternalSignals reads the launcher's pending ones.
     signal.signal(signal.SIGCHLD, _reap_supervisors)
     with socket.socket(fileno=os.dup(sys.stdin.fileno())) as worker_socket, suppress(ConnectionError):
         with open(os.devnull, "rb") as null_device:
@@ -125,7 +126,6 @@ class _Session:
         self._wakeup_fd, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, _ignore_signal)
-        signal.pthread_sigmask(signal.SIG_BLOCK, SHUTDOWN_SIGNALS)
         os.setsid()
         for fd in (connection.fileno(), *standard_fds):
             os.set_inheritable(fd, False)
