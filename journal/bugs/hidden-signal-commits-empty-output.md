@@ -32,5 +32,7 @@ Counting it as external in every case was rejected: an untraced `pkill -s 0` wou
 and the other the state of a namespace's init at the time of the kill.
 
 **Cost.** A command that would have recovered from such a signal is repeated. `PR_SET_PDEATHSIG` and a `tgkill` with SIGKILL stop; that was not measured.
+A SIGTERM to all of forerun's own processes, as from `pkill -f forerun`, discards the running executions instead of draining (`test_signal_to_the_supervisor_alone_leaves_the_result`).
+Trusting the tracer alone was rejected on paper: a shutdown that a command takes with `sigwait` would then commit its output.
 
 **Tests.** `tests/unit/executor/test_external_signals.py`.

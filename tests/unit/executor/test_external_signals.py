@@ -111,6 +111,20 @@ os.execv(sys.executable, sys.argv[1:])"""
     assert run_with_signal(harness, script, signal.SIGTERM) == ErrorKind.TERMINATED
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the supervisor's signal counts as the command's")
+def test_signal_to_the_supervisor_alone_leaves_the_result(harness):
+    sleep_command = create_sleep_command()
+    request = create_command(f"touch out; {sleep_command} || :")
+    task = harness.start_task(harness.start_worker().executor.run_request(request))
+    harness.wait_until(lambda: count_processes(sleep_command) == 1)
+    (sleeper,) = (each for each in list_launcher_processes() if has_command_line(each, sleep_command))
+    sleeper.parents()[1].terminate()
+    with suppress(psutil.NoSuchProcess):
+        sleeper.send_signal(signal.SIGUSR1)
+    harness.runner.run(asyncio.wait([task]))
+    assert task.exception() is None
+
+
 def test_untraced_command_may_signal_its_supervisor(harness, monkeypatch, confined):
     patch_launcher(monkeypatch, DISABLE_TRACING)
     harness.start_worker().run_command("sh -c 'kill -TERM $0' $PPID; touch out", confined=confined)
