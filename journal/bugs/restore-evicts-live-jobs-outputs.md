@@ -7,11 +7,13 @@
 
 **Cause.** Every upload of a restore checked the space like a submission, which evicts the outputs of ended jobs.
 
-**Fix.** `CheckSpace` says whether it may evict, and does not for evictable outputs. Eviction had also given a running job's outputs precedence over those of
-ended jobs in the same backup. The order of the uploads now does that.
+**Fix.** `CheckSpace` says whether it may evict, and does not for the evictable outputs of a failed or cancelled job.
 
-**Cost.** `CheckSpace` has another field. A running job's outputs are omitted where they used to displace those of an ended job of the cluster.
+**The first fix caused a bug.** It evicted nothing for any evictable output, and uploaded those of running jobs first. In a model-run test, a restored running job
+then failed, because its dated output was omitted to keep a cancelled job's. A running job's outputs evict like a submission again, and the ordering is gone.
+
+**Cost.** `CheckSpace` has another field. Like a submission, a restore does not count what it evicts from the cluster's other jobs.
 By reading, a store that refused an upload which a majority took can still evict its own copies of other outputs when it repairs that blob.
 
-**Tests.** `test_restore_evicts_nothing_for_evictable_blobs`, and `test_restore_gives_space_to_a_running_job_before_ended_ones` for the order, which passed before the fix too.
-The latter first failed in one of three cases. It has passed since it waits until the stores report their reduced space.
+**Tests.** `test_restore_evicts_nothing_for_evictable_blobs_of_an_ended_job`, `test_restore_evicts_an_ended_jobs_blob_for_that_of_a_running_job`,
+and `test_restore_gives_space_to_a_running_job_before_ended_ones`, which passed before the fix too.

@@ -634,11 +634,30 @@ async def test_download_names_every_blob_that_no_store_holds(tmp_path):
         assert set(raised.value.digests) == set(digests.values())
 
 
+@run_async
+async def test_restore_evicts_an_ended_jobs_blob_for_that_of_a_running_job(tmp_path):
+    async with run_stores(tmp_path / "source") as source:
+        writer = await source.claim_partition(await source.submit_job("saved"))
+        digests = await append_blobs(source, writer, [25 * MEGABYTE], 0)
+        await back_up_sink(source.client, tmp_path / "backup")
+    async with run_small_stores(tmp_path / "target", 40) as (cluster, disks):
+        writer = await cluster.claim_partition(await cluster.submit_job("live"))
+        (digest,) = await append_blobs(cluster, writer, [25 * MEGABYTE], 0)
+        await wait_until(lambda: count_copies(disks, digest) == 3)
+        await cluster.client.cancel_job("live")
+
+        summary = await restore_sink(cluster.client, tmp_path / "backup", job_ids=["saved"])
+
+        assert summary.evicted_count == 0
+        assert not await cluster.client.blobs.find_minority_digests(digests)
+
+
 @pytest.mark.parametrize("full_stores", [(0, 1, 2), (0,)], ids=["majority", "minority"])
 @run_async
-async def test_restore_evicts_nothing_for_evictable_blobs(tmp_path, full_stores):
+async def test_restore_evicts_nothing_for_evictable_blobs_of_an_ended_job(tmp_path, full_stores):
     async with run_stores(tmp_path / "source") as source:
         await append_blobs(source, await source.claim_partition(await source.submit_job("saved")), [25 * MEGABYTE], 0)
+        await source.client.cancel_job("saved")
         await back_up_sink(source.client, tmp_path / "backup")
     async with run_small_stores(tmp_path / "target", 40) as (cluster, disks):
         writer = await cluster.claim_partition(await cluster.submit_job("live"))

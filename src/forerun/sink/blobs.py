@@ -294,7 +294,7 @@ class SinkBlobs:
         if len(digests) > MAX_LISTED_UPLOADS:
             contents = map(UPLOAD_LIST_FORMAT.encode, split_batches(digests, MAX_LISTED_UPLOADS))
             lists = {sha256(data).digest(): data for data in contents}
-        may_evict = not is_staging  # restore_lost_blobs has made space for those that are required.
+        may_evict = not is_staging  # restore_lost_blobs has evicted what it may for these.
         await retry_write(
             self._outage_timeout_s, partial(self._upload_blobs, bucket, {**blobs, **lists}, "", may_evict)
         )

@@ -35,16 +35,12 @@ class RestoreSummary:
 
 
 class _JobQueue:
-    """A job whose evictable blobs could take the space of later jobs is deferred: a second pass uploads them.
-
-    Those of running jobs come first, because such an upload evicts nothing.
-    """
+    """A job whose evictable blobs could take the space of later jobs is deferred: a second pass uploads them."""
 
     def __init__(self, sink: SinkClient, directory: BackupDirectory, index: Index) -> None:
         self.is_current_deferred = False
         self.repeated: Index = []
         self.upload_holds = ExitStack()  # Of the deferred jobs that only the second pass creates.
-        self._is_current_running = False
         self._sink = sink
         self._directory = directory
         self._remaining = deque(index)
@@ -53,19 +49,12 @@ class _JobQueue:
     def iterate_jobs(self) -> Iterator[tuple[JobRecord, bytes]]:
         while self._remaining or self.repeated:
             self.is_current_deferred = False
-            if not self._remaining:
-                self.repeated.sort(key=lambda item: item[0].state != "running")
-            job, digest = self._remaining.popleft() if self._remaining else self.repeated.pop(0)
-            self._is_current_running = job.state == "running"
-            yield job, digest
+            yield self._remaining.popleft() if self._remaining else self.repeated.pop(0)
 
     async def defer_if_space_is_short(self, digest: bytes) -> bool:
         """Return whether the current job, which has digest, and the later ones may not all fit a majority of stores."""
-        later = list(self._remaining)
-        if not self._is_current_running:
-            later += [(job, each) for job, each in self.repeated if job.state == "running"]
-        if later:
-            digests = [digest, *(each for _, each in later)]
+        if self._remaining:
+            digests = [digest, *(each for _, each in self._remaining)]
             byte_count = await asyncio.to_thread(lambda: sum(map(self._measure_job, digests)))
             stores = await self._sink.get_store_statuses()
             fitting_count = sum(bool(each.disk and each.disk.available_bytes >= byte_count) for each in stores)
@@ -246,8 +235,9 @@ async def _restore_evictable_blobs(
     sink: SinkClient, job: JobRecord, blobs: Mapping[bytes, Path]
 ) -> tuple[bool, Mapping[bytes, bytes | Path]]:
     """Return whether a write was needed, and blobs. Eviction markers replace the missing ones if those do not fit."""
+    may_evict = job.state == "running"  # It fails if it needs an omitted output that holds a date.
     try:
-        return await sink.blobs.restore_lost_blobs(job, blobs, are_retained=True, may_evict=False), blobs
+        return await sink.blobs.restore_lost_blobs(job, blobs, are_retained=True, may_evict=may_evict), blobs
     except ClusterUnavailableError as error:  # Beside an absent store, one refusal prevents a majority.
         if not (isinstance(error, StoreFullError) or isinstance(error.__cause__, StoreFullError)):
             raise
