@@ -203,3 +203,8 @@ Two tests in `test_tracing.py` expect the [new names](bugs/pins-unlisted-file-co
 
 `test_restore_evicts_nothing_for_evictable_blobs` restored a running job, and so required the omission that makes such a job fail. It now restores a cancelled job, with the
 same assertions and the suffix `_of_an_ended_job`. `test_restore_evicts_an_ended_jobs_blob_for_that_of_a_running_job` covers the running one.
+
+## A test that released its command with SIGKILL
+
+`test_the_job_uses_the_output_of_its_early_executions` ended a `sleep ... || true` from outside with SIGKILL, which now [discards the execution](bugs/hidden-signal-commits-empty-output.md).
+It sends SIGUSR1, like the barrier of the fault tests. Its assertions and timeouts are unchanged.

@@ -17,3 +17,6 @@ tumors' names still spares the normals. The test is `test_unknown_string_withhol
 
 **Open: no known string names a group.** Nothing is then withheld. Such a scatter cannot be told from one over the read groups or lanes that each sample prints, where the only safe rule
 would let one failed sample withhold all others. It was rejected on paper for that reason. The case `known_string_names_no_sample` is the expected failure.
+
+**An edited name counted as a repetition.** A model-run check derived a patient's name with `sub(sample, "_relapse$", "")`. `Bob_relapse` failed, and `Bob` was released without its report. An origin now records
+each expression that does more than select text, so such names withhold every group that they could name. The cost is that a failure then withholds unrelated groups of strings. Two more cases of the same test show it.

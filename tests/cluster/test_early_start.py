@@ -3,6 +3,7 @@
 import json
 import os
 import secrets
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -48,13 +49,13 @@ def test_the_job_uses_the_output_of_its_early_executions(two_worker_client, tmp_
     with start_submission(client, tmp_path / "job.jsonl", job_id) as (file, submission, list_processes):
         processes = list_processes()
         for process in processes if ends_before_acknowledgement else ():
-            process.kill()
+            process.send_signal(signal.SIGUSR1)
         assert client.get_status(ended_job_limit=0).jobs == []
         consumer = {"id": "size", "inputs": ["source"], "command": "wc -c < inputs/source/reference > size"}
         print(json.dumps(consumer | {"outputs": ["size"]}), file=file)
     submission.result()
     for process in () if ends_before_acknowledgement else processes:
-        process.kill()
+        process.send_signal(signal.SIGUSR1)
 
     report = client.wait(job_id, timeout_s=60)
 

@@ -637,6 +637,12 @@ def test_export_names_no_filtered_sample_with_an_equal_id_segment(run_source, cl
         ("String names = read_string(tumor.f)", "names", {"T1"}),
         ("Array[String] names = read_lines(tumor.f)", "flatten(names)", {"T1"}),
         ("if (size(tumor.f) > 0) { String kept = s }", "select_all(kept)", {"T1", "N1"}),
+        ('if (size(tumor.f) > 0) { String kept = sub(s, "bad", "N1") }', "select_all(kept)", {"T1"}),
+        (
+            """if (size(tumor.f) > 0) { String kept = "~{s}~{if s == 'T1' then '' else 1}" }""",
+            "select_all(kept)",
+            {"T1"},
+        ),
         pytest.param(
             'String names = sub(read_string(tumor.f), "T1", "pool")',
             "names",

@@ -392,3 +392,13 @@ def test_scatter_over_the_keys_of_a_struct_with_a_gathered_output(write_workflow
       Holder holder = Holder { n: 1, files: align.f } scatter (tag in keys(holder)) { call library.t { tag } }"""
 
     assert simulate_jobs(write_workflow(body))[-1] == {"f", "n", "files"}
+
+
+def test_keys_of_chosen_maps_are_encoded_once_for_all_lookups(write_workflow, monkeypatch):
+    monkeypatch.setattr(dependencies, "_encode_key", encode_key := Mock(wraps=dependencies._encode_key))
+    body = """scatter (i in range(50)) { call library.t as align { tag = "inner" } }
+      Map[Int, File] first = as_map(zip(range(50), align.f)) Map[Int, File] second = as_map(zip(range(50), align.f))
+      scatter (i in range(50)) { call library.t { tag = "a", file = (if i < 9 then first else second)[i] } }"""
+
+    assert simulate_jobs(write_workflow(body))[-1] == {"a"}
+    assert encode_key.call_count < 50 * 50

@@ -27,6 +27,7 @@ from forerun.wdl.values import PartialValue, PendingError, Unknown, cache_by_ide
 Evaluate = Callable[[Expr.Base], PartialValue]
 PartGetter = Callable[[Any], "Dependencies"]  # Takes an index or a member's name, since a coercion can change a key.
 FindEntry = Callable[[Expr.Base, Value.Base], int | None]  # Takes a map and a key, and returns its entry's index.
+_KeyIndex = tuple[list[str | None], dict[str | None, int]]
 
 # Item i of the result stems from item i of each operand. That makes item i of `range(length(x))` stand for `x[i]`.
 _ITEMWISE_FUNCTIONS = {"prefix", "suffix", "quote", "squote", "range", "length", "_add", "_sub", "min", "max"}
@@ -175,31 +176,41 @@ def _merge_choices(
         return list(map(evaluate, choices))
 
     @cache
-    def list_keys() -> list[str | None]:
-        return _list_keys(evaluate(expression), map_type)
-
-    @cache
-    def list_tables() -> list[dict[str | None, int]]:
-        return [{key: index for index, key in enumerate(_list_keys(each, map_type))} for each in list_values()]
-
-    @cache
     def find_chosen_position() -> int:
         if isinstance(expression, Expr.IfThenElse):
             return 0 if require_value(evaluate(expression.condition)).value else 1
-        return [isinstance(each, Value.Null) for each in list_values()].index(False)
+        return next((position for position, each in enumerate(list_values()) if not isinstance(each, Value.Null)), 0)
 
     def get_part(index: object) -> Dependencies:
-        if not isinstance(index, int) or index >= len(list_keys()) or (key := list_keys()[index]) is None:
+        if not isinstance(index, int):
+            raise PendingError
+        keys, _ = _index_keys(list_values()[find_chosen_position()], map_type)
+        if index >= len(keys) or keys[index] is None:
             raise PendingError
         parts = []
-        for position, (operand, value, table) in enumerate(zip(operands, list_values(), list_tables(), strict=True)):
-            if (entry := index if position == find_chosen_position() else table.get(key)) is not None:
+        for position, (operand, value) in enumerate(zip(operands, list_values(), strict=True)):
+            _, indices = _index_keys(value, map_type)
+            if (entry := index if position == find_chosen_position() else indices.get(keys[index])) is not None:
                 parts.append(operand.select_item(value, entry))
-            elif None in table:
+            elif None in indices:
                 parts.append(create_dependencies(operand.total))
         return merge_dependencies(parts)
 
     return merged._replace(get_part=get_part, get_partial_item=get_part)
+
+
+def _index_keys(value: PartialValue, map_type: Type.Map) -> _KeyIndex:
+    """Return _list_keys and the index of each key. Each iteration of a scatter may ask for the same value."""
+    indexes, cache_key = _get_key_indexes(value), (id(value), str(map_type))  # A copy of value shares the cache.
+    if cache_key not in indexes:
+        keys = _list_keys(value, map_type)
+        indexes[cache_key] = value, (keys, {key: index for index, key in enumerate(keys)})
+    return indexes[cache_key][1]
+
+
+@cache_by_identity
+def _get_key_indexes(value: PartialValue) -> dict[tuple[int, str], tuple[PartialValue, _KeyIndex]]:
+    return {}
 
 
 def _list_keys(value: PartialValue, map_type: Type.Map) -> list[str | None]:

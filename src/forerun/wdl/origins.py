@@ -5,10 +5,16 @@ from typing import NamedTuple
 
 from WDL import Expr, Tree, Type
 
+from forerun.wdl.partial_collections import PARTIAL_FUNCTIONS
 from forerun.wdl.values import cache_by_identity, has_paths, has_text
 
 # Selects a part of a value, whatever arrays lie between. A map counts as an array of pairs.
 MemberPath = tuple[str, ...]
+# These return their operands' texts unchanged.
+_SELECTING_FUNCTIONS = {
+    *PARTIAL_FUNCTIONS,
+    *("_at", "select_first", "zip", "unzip", "cross", "transpose", "chunk", "collect_by_key"),
+}
 
 
 class Origin(NamedTuple):
@@ -17,13 +23,14 @@ class Origin(NamedTuple):
     root: Hashable
     path: MemberPath
     indices: tuple[str, ...] = ()  # The expressions that select nested collections, which can list different things.
+    edits: tuple[str, ...] = ()  # The expressions that have made another text of it.
 
 
 Origins = frozenset[Origin]
 
 
 def have_common_origin(first: Origins, second: Origins) -> bool:
-    """Return whether an origin among first equals, contains or is part of one among second."""
+    """Return whether an origin among first equals, contains or is part of one among second, whatever the edits."""
     return any(
         left.root == right.root and _is_nested(left.path, right.path) and _is_nested(left.indices, right.indices)
         for left in first
@@ -78,6 +85,8 @@ def _compute_origins(expression: Expr.Base, path: MemberPath) -> Origins:
     function_name = expression.function_name if isinstance(expression, Expr.Apply) else ""
     if function_name.startswith("read_"):
         return frozenset([Origin((str(expression), _merge_origins(children, ())), path)])
+    if isinstance(expression, Expr.String) or (function_name and function_name not in _SELECTING_FUNCTIONS):
+        return frozenset(each._replace(edits=(*each.edits, str(expression))) for each in origins)
     if function_name == "_at" and isinstance(expression.type, Type.Array | Type.Map):
         return frozenset(each._replace(indices=(*each.indices, str(children[1]))) for each in origins)
     return origins
