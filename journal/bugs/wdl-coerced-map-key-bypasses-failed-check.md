@@ -11,7 +11,7 @@ Rejected on paper: only making a missing key depend on the whole map, which woul
 cost, until a model-run check of the fix showed Ann blocked by Bob's failure. The first repair translated each index into the key's index in every map, and took a map with the result's keys for the chosen one.
 The next check broke that twice: with coerced keys, only the map that was not chosen had the result's keys, so a failed check was bypassed again; and maps with read values, which a failure leaves
 partial, were not translated. Now the condition, or the first defined value, says which map is chosen. That one is always addressed by index, and only the others by their coerced keys, or as a whole
-where a key is unknown. The first repair also encoded all keys for each lookup, 21.6 s instead of 4.7 s for 1,500 samples, so each map now keeps its index.
+where a key is unknown. The first repair also encoded all keys for each lookup, 21.6 s instead of 4.7 s for 1,500 samples, so each map now keeps its index, which gave 8.0 s on a loaded machine.
 
 **Open.** Maps that are nested in the choices, as in a pair, are still matched by index, which can block a healthy sample. The chosen map's entry is right there. No fix was built; the case
 `nested_maps` is the expected failure.

@@ -301,7 +301,7 @@ class Evaluator:
         """Return the index of key among the entries or partial items of the map expression, if it is known."""
         if not isinstance(value := self.evaluate_operand(expression, scope), Value.Map | Unknown):
             return None
-        index = self._index_map(value) if isinstance(expression, Expr.Get) else _create_map_index(value)
+        index = self._index_map(value) if _is_stored_value(expression) else _create_map_index(value)
         with suppress(Error.RuntimeError, FileNotFoundError, KeyError):
             return index[_get_index_key(key.coerce(next(iter(expression.type.parameters))))][0]
         return None
@@ -464,6 +464,13 @@ class Evaluator:
     def _call_output_function(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
         arguments = [self._require(argument, scope).value for argument in expression.arguments]
         return scope.call_output_function(expression.function_name, *arguments)
+
+
+def _is_stored_value(expression: Expr.Base) -> bool:
+    """Return whether expression only selects an existing value, so that an index of it can be used again."""
+    if isinstance(expression, Expr.IfThenElse):
+        return _is_stored_value(expression.consequent) and _is_stored_value(expression.alternative)
+    return isinstance(expression, Expr.Get)
 
 
 def _create_map_index(value: Value.Map | Unknown) -> _MapIndex:
