@@ -83,6 +83,27 @@ def test_shutdown_by_a_sender_that_has_exited_yields_no_result(harness, monkeypa
     assert (task.exception() and task.exception().kind) == ErrorKind.TERMINATED
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exited sender counts as the command's own")
+def test_shutdown_that_signals_the_launcher_last_yields_no_result(harness, monkeypatch):
+    """Each process has its own sender, and the command ends before the launcher is signalled."""
+    patch_launcher(monkeypatch, DISABLE_TRACING)
+    sleep_command = create_sleep_command()
+    request = create_command(f"trap : TERM; touch out; {sleep_command} || :", confined=False)
+    task = harness.start_task(harness.start_worker().executor.run_request(request))
+    harness.wait_until(lambda: count_processes(sleep_command) == 1)
+    (sleeper,) = (each for each in list_launcher_processes() if has_command_line(each, sleep_command))
+    script, supervisor = sleeper.parents()[:2]
+    supervisor.suspend()
+    try:
+        harness.wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+        for process in supervisor, script, sleeper:
+            subprocess.run(["sh", "-c", f"kill -TERM {process.pid}"], check=True)
+    finally:
+        supervisor.resume()
+    harness.runner.run(asyncio.wait([task]))
+    assert (task.exception() and task.exception().kind) == ErrorKind.TERMINATED
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a SIGKILL does not show its sender")
 @pytest.mark.parametrize(
     ("code", "prefix"),

@@ -98,6 +98,26 @@ def test_opened_file_is_reported_for_only_one_of_many_links_to_its_mount(worker,
         assert len(versions) == 3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each host reports a proxy for its first link only")
+def test_large_file_is_compared_between_hosts_with_different_sets_of_links(worker, peer, root, tmp_path_factory):
+    links = sorted(str(tmp_path_factory.mktemp("sample") / "reference") for _ in range(4))
+    for link in links:
+        os.symlink(root, link)
+
+    def read_versions(host, link):
+        for each in links:
+            read_version(host, each)
+        request = create_mounting_command(link, f"cat {link}/data/read > out")
+        versions = get_seen_files(host, replace(request, settings=replace(request.settings, task_mounts=links)))
+        return {resolve_proxy(tool): version for tool, version in versions.items()}
+
+    before = read_versions(worker, links[3])
+    os.unlink(links[0])
+    rewrite_file(root / "data/read", "v1", "v2")
+    after = read_versions(peer, links[2])
+    assert any(after.get(tool, version) != version for tool, version in before.items())
+
+
 def test_every_file_is_hashed_without_watches(worker, root, hashed_names, monkeypatch):
     monkeypatch.setattr(watcher._LIBC, "inotify_init1", lambda _: -1)
     worker.run(create_mounting_command(root, "touch out"))

@@ -208,3 +208,34 @@ sys.meta_path.append(Finder)""",
     write_file(site / "labtools/__init__.py", "")
     conflicts = list_conflicts(before, read_tools(worker, command.format("import labtools")))
     assert (f"{MODULE_NAME}{site}/labtools" in conflicts) == is_imported
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the import hook of setuptools is read")
+def test_module_of_another_build_tools_import_hook_conflicts_with_its_successor(worker, system_root, tmp_path):
+    site, source = system_root / "site-packages", tmp_path / "source"
+    write_file(source / "labtools/__init__.py", "")
+    write_file(
+        hook := site / "_labtools_editable_loader.py",
+        f"""import importlib.util, sys
+class Finder:
+    def find_spec(name, *_):
+        if name == 'labtools':
+            return importlib.util.spec_from_file_location(name, '{source}/labtools/__init__.py')
+sys.meta_path.insert(0, Finder)""",
+    )
+    write_file(path_file := site / "labtools-editable.pth", f"import {hook.stem}")
+    command = f"python3 -BS -c \"import site; site.addsitedir('{site}'); import labtools\""
+    before = read_tools(worker, command, mounts=[str(source)])
+    hook.unlink()
+    path_file.unlink()
+    write_file(site / "labtools/__init__.py", "")
+    assert f"{MODULE_NAME}{site}/labtools" in list_conflicts(before, read_tools(worker, command))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a module's version does not depend on the task's mounts")
+def test_module_in_an_unmounted_checkout_does_not_conflict(worker, system_root, tmp_path):
+    site, command = create_site_directories(system_root)
+    write_file(site / "editable.pth", f"{tmp_path}/checkout\n")
+    before = read_tools(worker, command)
+    write_file(tmp_path / "checkout/labtools.py", "raise SystemExit(1)")
+    assert list_conflicts(before, read_tools(worker, command)) == []

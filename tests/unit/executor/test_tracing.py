@@ -42,7 +42,15 @@ from forerun.worker.host import versions as host_versions
 from forerun.worker.host.mount_table import MountTable
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import create_command
-from tests.unit.executor.test_mounts import WAIT_FOR_TEST, read_version, replace_link, run_during_change, write_file
+from tests.unit.executor.test_images import store_image
+from tests.unit.executor.test_mounts import (
+    WAIT_FOR_TEST,
+    get_seen_versions,
+    read_version,
+    replace_link,
+    run_during_change,
+    write_file,
+)
 from tests.unit.executor.test_programs import DEFAULT_PATH, install_program, list_conflicts, read_tools
 
 pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
@@ -226,6 +234,20 @@ def test_mounted_program_that_the_worker_cannot_read_is_reported_with_its_mtime(
     assert list_conflicts(before, after) == [f"{UNREADABLE_PROGRAM}{program}"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its mtime stands for an unreadable program's content")
+def test_equal_unreadable_programs_with_different_mtimes_do_not_conflict(worker, tmp_path, monkeypatch):
+    def check_access(path, mode, access=os.access, **options):
+        return (path, mode) != (str(program), os.R_OK) and access(path, mode, **options)
+
+    program, tool_sets = tmp_path / "lab/caller", []
+    monkeypatch.setattr(os, "access", check_access)
+    for mtime in 1000, 2000:
+        install_program(program, "#!/bin/sh")
+        os.utime(program, (mtime, mtime))
+        tool_sets.append(read_tools(worker, str(program), mounts=[str(program.parent)]))
+    assert list_conflicts(*tool_sets) == []
+
+
 @pytest.mark.parametrize("is_copy_older", [True, False])
 def test_file_that_an_outdated_copy_of_the_configuration_lacks_replaces_the_result(is_copy_older):
     changed_ns = os.lstat("/etc/profile").st_ctime_ns
@@ -273,6 +295,24 @@ def test_failed_search_of_a_mounted_directory_does_not_report_the_mount(worker, 
     versions = decode_tool_set(worker.run(replace(request, settings=settings)).command.tool_set).versions
     assert versions[f"{FILE}{mount}/cat"] == ABSENT
     assert mount not in map(resolve_proxy, versions)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed lookup reports no proxy of the mount")
+def test_missing_host_file_conflicts_with_an_image_tasks_mount_that_has_it(harness, worker, system_root):
+    write_file(system_root / "panel/other")
+    mount, image = str(system_root / "panel"), store_image(harness)
+
+    def read_versions(command, **options):
+        request = create_command(f"{command}; : > out", **options)
+        settings = replace(request.settings, task_mounts=[mount], image_summaries={image.digest: None})
+        versions = get_seen_versions(worker, replace(request, settings=settings))
+        return {resolve_proxy(tool): version for tool, version in versions.items()}
+
+    before = read_versions(f"[ ! -e {mount}/genes ]")
+    write_file(system_root / "panel/genes")
+    read_version(worker, mount)
+    after = read_versions(f"cat {mount}/genes", image=image, mounts=[mount])
+    assert any(after.get(tool, version) != version for tool, version in before.items())
 
 
 def test_library_name_with_letters_in_its_version_is_reported(worker):

@@ -135,3 +135,9 @@ def test_many_links_to_one_directory_get_one_version_in_a_few_counts(pins):
     links = {f"/samples/{index}/tool": "/opt/tool" for index in range(20)}
     hosts = {"ab": OLD_HOST | links, "cde": NEW_HOST | links}
     assert pin_mounts(list(links), hosts, pins, count_limit=3) == [b"v1" if pins else b"v2"] * len(links)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first answer decides a tie")
+def test_tie_between_versions_of_a_mount_goes_to_the_hosts_that_have_every_mount():
+    hosts = {"ab": NEW_HOST, "cd": OLD_HOST | LINK}
+    assert pin_mounts(["/current", "/opt/tool"], hosts) == [b"v1", b"v1"]
