@@ -208,3 +208,11 @@ same assertions and the suffix `_of_an_ended_job`. `test_restore_evicts_an_ended
 
 `test_the_job_uses_the_output_of_its_early_executions` ended a `sleep ... || true` from outside with SIGKILL, which now [discards the execution](bugs/hidden-signal-commits-empty-output.md).
 It sends SIGUSR1, like the barrier of the fault tests. Its assertions and timeouts are unchanged.
+
+## A second reading of the tests of pin names, early executions and a map's values
+
+| Test | Verdict |
+| --- | --- |
+| The two in `test_tracing.py` that expect `UNLISTED_FILE` and `UNREADABLE_PROGRAM` | As strict. Each still requires exactly one conflict, on the same path, after the same change. |
+| `test_the_job_uses_the_output_of_its_early_executions` | Right to change, and as strict. A SIGKILL from outside must now discard the execution, which `test_external_signals.py` asserts. SIGUSR1 ends the same `sleep` at the same moments, and the test still requires four executions and no recomputation. |
+| The case `values(m)` of `test_other_samples_are_processed` | Right to change, and as strict: it compares the same exact list. The values come from `read_int`, not from `names`, so `docs/wdl.md` gives their groups the suffix, as in the case `flatten(lines)`. |

@@ -30,6 +30,7 @@ Counting it as external in every case was rejected: an untraced `pkill -s 0` wou
 **Still open.** A signal to single processes that are exempt or take it with `sigwait`, or whose command is untraced or has sent the same signal (`test_hidden_kill_that_may_be_the_commands_own_yields_no_result`,
 `test_hidden_kill_in_a_nested_pid_namespace_yields_no_result`, `test_hidden_signal_that_sigwait_takes_yields_no_result`). No fix was tried for the last two. One needs a stop at the exit of each `rt_sigtimedwait`,
 and the other the state of a namespace's init at the time of the kill.
+An untraced, unconfined command also misses a shutdown that has one sender for each process and reaches the launcher last (`test_shutdown_that_signals_the_launcher_last_yields_no_result`).
 
 **Cost.** A command that would have recovered from such a signal is repeated. `PR_SET_PDEATHSIG` and a `tgkill` with SIGKILL stop; that was not measured.
 A SIGTERM to all of forerun's own processes, as from `pkill -f forerun`, discards the running executions instead of draining (`test_signal_to_the_supervisor_alone_leaves_the_result`).

@@ -8,6 +8,6 @@
 
 **Fix.** The names in the `MAPPING` of a loaded hook are pinned in each search directory, if they lead into a mount or to a used file.
 
-**Cost.** Not measured. The hooks of other build tools are not read; they are pinned only as files.
+**Cost.** Not measured. The hooks of other build tools are not read; they are pinned only as files (`test_module_of_another_build_tools_import_hook_conflicts_with_its_successor`, expected to fail, with a stand-in for such a hook).
 
 **Test.** `test_module_of_an_import_hook_conflicts_with_its_installed_successor` in `tests/unit/executor/test_python_listings.py`.

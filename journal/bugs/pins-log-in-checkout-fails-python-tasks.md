@@ -8,6 +8,6 @@
 
 **Fix.** There it covers only what can replace a module: a source, bytecode or extension file, or a directory with an `__init__` module.
 
-**Cost.** A real module of a used name in an unmounted checkout still counts as a difference, because a worker's answer does not depend on a task's mounts.
+**Cost.** A real module of a used name in an unmounted checkout still counts as a difference, because a worker's answer does not depend on a task's mounts (`test_module_in_an_unmounted_checkout_does_not_conflict`, expected to fail).
 
 **Test.** `test_entry_of_an_editable_checkout_conflicts_only_if_it_is_a_module` in `tests/unit/executor/test_python_listings.py`.

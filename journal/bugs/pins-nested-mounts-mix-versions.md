@@ -25,3 +25,4 @@ It costs one more query and one more scan of each directory that a link reaches 
 
 **Open.** `test_mounts_that_overlap_through_a_bind_mount_have_one_version` shows the case of a bind mount, and is expected to fail. No fix was tried.
 One of 40 random layouts of links failed with a message that two domains must agree: two hosts had each version of a directory, and the tie was decided without regard to the mounts pinned later.
+`test_tie_between_versions_of_a_mount_goes_to_the_hosts_that_have_every_mount` has a smaller layout and is expected to fail. It passes if the other two hosts answer first.

@@ -8,6 +8,6 @@
 
 **Fix.** Only an existing file or a listing counts.
 
-**Cost.** A file that one task has missed is not compared with the mount of a task with an image.
+**Cost.** A file that one task has missed is not compared with the mount of a task with an image (`test_missing_host_file_conflicts_with_an_image_tasks_mount_that_has_it`, expected to fail).
 
 **Test.** `test_failed_search_of_a_mounted_directory_does_not_report_the_mount` in `tests/unit/executor/test_tracing.py`.

@@ -9,5 +9,7 @@
 **Fix.** Such a file, and a mounted program that the worker cannot read, have their own kinds of tool without the real path.
 
 **Cost.** Equal copies of an unreadable program with different modification times still fail a job, since nothing else distinguishes its versions. The message now names that cause.
+`test_equal_unreadable_programs_with_different_mtimes_do_not_conflict` is expected to fail. A fix needs the program's content, and must then replace
+`test_mounted_program_that_the_worker_cannot_read_is_reported_with_its_mtime`, which requires that conflict.
 
 **Test.** `test_equal_copies_of_a_directory_that_the_worker_cannot_list_do_not_conflict` in `tests/unit/executor/test_tracing.py`.
