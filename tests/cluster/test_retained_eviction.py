@@ -13,7 +13,7 @@ from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
 from forerun.net.tls import Role
 from forerun.sink.backup import back_up_sink
 from forerun.sink.backup_directory import BackupDirectory
-from forerun.sink.blob_protocol import CheckSpace, FindMissingBlobs, StoreFullError
+from forerun.sink.blob_protocol import CheckSpace, FindMissingBlobs, PublishBlobs, StoreFullError, get_result_bucket
 from forerun.sink.restore import restore_sink
 from forerun.sink.retained import map_confirmations, map_eviction_markers
 from forerun.store.recovery.salvage import SalvagedSink
@@ -742,3 +742,33 @@ async def test_result_evicts_a_blob_that_its_current_owner_never_logs(tmp_path):
         await asyncio.gather(append, return_exceptions=True)
 
         assert done
+
+
+@run_async
+async def test_store_repairs_a_committed_result_before_it_takes_a_waiting_one(tmp_path):
+    async with (
+        run_small_stores(tmp_path, 40) as (cluster, disks),
+        serve_worker_blobs(cluster, [os.urandom(25 * MEGABYTE)]) as (sources, (waiting,)),
+    ):
+        writer = await cluster.claim_partition(job := await cluster.submit_job("job"))
+        (committed,) = await append_blobs(cluster, writer, [25 * MEGABYTE])
+        await wait_until(lambda: count_copies(disks, committed) == 3)
+        await cluster.kill_stores(*cluster.stores)
+        next(disks[0].root.rglob(committed.hex())).unlink()
+        cluster.start_nodes("store-0")  # It cannot catch up alone.
+        request = PublishBlobs(get_result_bucket(job), {waiting: sources})
+
+        async def is_publication_answered():
+            try:
+                await cluster.call_store(Role.SCHEDULER, request, list[bytes])
+            except ClusterUnavailableError as error:
+                return "has not caught up" in str(error)
+            return True
+
+        await wait_until(is_publication_answered)
+
+        cluster.start_nodes("store-1", "store-2")
+        await cluster.wait_until_ready()
+
+        link = cluster.scheduler._pool.links["store-0"]
+        assert await link.call(FindMissingBlobs([committed, waiting]), list[bytes]) == [waiting]

@@ -12,7 +12,7 @@ from forerun.blobs.server import register_blob_handlers
 from forerun.blobs.uploads import register_upload_handlers
 from forerun.concurrency import BackgroundTasks, discard_tasks, run_until_first
 from forerun.config import ClusterConfig, NodeConfig
-from forerun.errors import InvalidInputError
+from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.messages.checkpoints import HeldCheckpoints, SyncCheckpoints
 from forerun.metrics import Sample
 from forerun.net.rpc import RpcServer
@@ -201,6 +201,8 @@ class BlobService:
             return await self._run_while_disk_works(self._replica.store_blobs, bucket, blobs)
 
     async def _publish_blobs(self, request: PublishBlobs) -> list[bytes]:
+        if not self.has_caught_up:  # Uncommitted blobs must not take the space that its repair needs.
+            raise ClusterUnavailableError("the store has not caught up")
         self._maintenance.abandoned_blobs.record_publication(request)
         return await self._replica.pull_blobs(request.bucket, request.sources)
 
