@@ -32,3 +32,4 @@ maps. The tests are `test_origin_of_a_member_does_not_depend_on_the_scatters_var
 
 The next check split `11` again, with `transpose(rows)[0]` against `row[0]`, and with a pair against its members: origins were compared for equality. Two now count as one if either is part of the other.
 The cost is that a row selected from a literal, as in `[ids, chromosomes][0]`, counts as part of both arrays.
+A third check split `rows[i][0]` from `rows[j][0]`: the same mistake with an index. One that varies with a scatter now matches any other (`test_origin_of_a_cell_does_not_depend_on_the_scatters_index`).

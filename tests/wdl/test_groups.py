@@ -533,6 +533,14 @@ def test_origin_of_a_member_does_not_depend_on_the_scatters_variable(run_source,
     assert {line["group"] for line in read_ledger(result.directory).values()} == expected_groups
 
 
+def test_origin_of_a_cell_does_not_depend_on_the_scatters_index(run_source):
+    result = run_source(f"""{ECHO} workflow w {{ Array[Array[String]] rows = [["1"]]
+      scatter (i in range(1)) {{ String id = rows[i][0] }} scatter (j in range(1)) {{ String cell = rows[j][0] }}
+      scatter (s in id) {{ call echo {{ s }} }} scatter (s in cell) {{ call echo as check {{ s }} }} }}""")
+
+    assert {line["group"] for line in read_ledger(result.directory).values()} == {"1"}
+
+
 @pytest.mark.parametrize(
     ("samples", "declaration", "array", "is_shared"),
     [

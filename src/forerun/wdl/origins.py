@@ -5,11 +5,13 @@ from typing import NamedTuple
 
 from WDL import Expr, Tree, Type
 
+from forerun.wdl.evaluation import iterate_nodes
 from forerun.wdl.partial_collections import PARTIAL_FUNCTIONS
 from forerun.wdl.values import cache_by_identity, has_paths, has_text
 
 # Selects a part of a value, whatever arrays lie between. A map counts as an array of pairs.
 MemberPath = tuple[str, ...]
+_ANY_INDEX = ""  # Varies with a scatter's variable.
 # These return their operands' texts unchanged.
 _SELECTING_FUNCTIONS = {
     *PARTIAL_FUNCTIONS,
@@ -39,7 +41,12 @@ def have_common_origin(first: Origins, second: Origins) -> bool:
 
 
 def _is_nested(first: tuple[str, ...], second: tuple[str, ...]) -> bool:
-    return first[: len(second)] == second[: len(first)]
+    return all(left == right or _ANY_INDEX in (left, right) for left, right in zip(first, second, strict=False))
+
+
+def _describe_index(index: Expr.Base) -> str:
+    referees = (each.referee for each in iterate_nodes(index) if isinstance(each, Expr.Ident))
+    return _ANY_INDEX if any(isinstance(each, Tree.Scatter) for each in referees) else str(index)
 
 
 def find_item_origins(scatter: Tree.Scatter, path: MemberPath = ()) -> Origins:
@@ -88,7 +95,7 @@ def _compute_origins(expression: Expr.Base, path: MemberPath) -> Origins:
     if isinstance(expression, Expr.String) or (function_name and function_name not in _SELECTING_FUNCTIONS):
         return frozenset(each._replace(edits=(*each.edits, str(expression))) for each in origins)
     if function_name == "_at" and isinstance(expression.type, Type.Array | Type.Map):
-        return frozenset(each._replace(indices=(*each.indices, str(children[1]))) for each in origins)
+        return frozenset(each._replace(indices=(*each.indices, _describe_index(children[1]))) for each in origins)
     return origins
 
 
