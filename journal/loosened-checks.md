@@ -202,7 +202,7 @@ A second reading found it as strict as before: without the tracer's handling of 
 Two tests in `test_tracing.py` expect the [new names](bugs/pins-unlisted-file-covers-real-path.md) of an unlisted file's and an unreadable program's pins. Nothing else in them changed.
 
 `test_restore_evicts_nothing_for_evictable_blobs` restored a running job, and so required the omission that makes such a job fail. It now restores a cancelled job, with the
-same assertions and the suffix `_of_an_ended_job`. `test_restore_evicts_an_ended_jobs_blob_for_that_of_a_running_job` covers the running one.
+same assertions and the suffix `_of_an_ended_job`. `test_restore_evicts_an_ended_jobs_blob_for_that_of_a_running_job` covers the running one. A second reading agrees: the old expectation was the bug.
 
 ## A test that released its command with SIGKILL
 

@@ -14,7 +14,8 @@ partial, were not translated. Now the condition, or the first defined value, say
 where a key is unknown. The first repair also encoded all keys for each lookup, 21.6 s instead of 4.7 s for 1,500 samples, so each map now keeps its index, which gave 8.0 s on a loaded machine.
 
 **Open.** Maps that are nested in the choices, as in a pair, are still matched by index, which can block a healthy sample. The chosen map's entry is right there. No fix was built; the case
-`nested_maps` is the expected failure.
+`nested_maps` is the expected failure. A last check found that `select_first` drops the known entries of a map that a failure leaves partial, so that all samples are blocked,
+as before these fixes. No fix was built for that either (`test_read_value_of_a_selected_map_is_not_blocked_by_another_sample`).
 
 **Tests.** `test_item_of_a_map_with_coerced_keys_depends_on_its_sample` in `tests/wdl/test_ordering.py`, and those with `chosen_map` in their names.
 

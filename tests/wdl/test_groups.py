@@ -755,6 +755,16 @@ def test_read_value_of_a_chosen_map_depends_on_its_key_in_each_map(list_releases
     assert set(releases[-1]) - {"i-1"} == expected_groups
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="select_first drops the partial items")
+def test_read_value_of_a_selected_map_is_not_blocked_by_another_sample(list_releases):
+    releases = list_releases("""workflow w { Array[String] names = ["ann", "bad"] Map[String, String]? given = None
+      scatter (s in names) { call echo { s } String text = read_string(echo.f) }
+      Map[String, String] texts = select_first([given, as_map(zip(names, text))])
+      scatter (s in names) { call echo as report { s = texts[s] } } }""")
+
+    assert set(releases[-1]) == {"ann"}
+
+
 def test_concatenation_in_a_pending_scatter_without_calls_costs_no_job(list_releases):
     outer = 'scatter (name in select_all(count.name)) { String plot = name + ".png" }'
     releases = list_releases(re.sub("INNER|OUTPUT", "", COUNTS).replace("OUTER", outer))

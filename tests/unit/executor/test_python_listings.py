@@ -157,6 +157,17 @@ def test_editable_installation_conflicts_only_if_it_shadows_a_module(worker, sys
     assert name == "labtools" or conflicts == [f"{SEARCH_DIRECTORY}{site}"]
 
 
+def test_mounted_namespace_package_conflicts_with_its_installed_successor(worker, system_root, tmp_path):
+    site, source = system_root / "site-packages", tmp_path / "source"
+    write_file(source / "labtools/cli.py", "")
+    write_file(path_file := site / "editable.pth", f"{source}\n")
+    command = f"python3 -BS -c \"import site; site.addsitedir('{site}'); import labtools.cli\""
+    before = read_tools(worker, command, mounts=[str(source)])
+    path_file.unlink()
+    write_file(site / "labtools/cli.py", "")
+    assert f"{MODULE_NAME}{site}/labtools" in list_conflicts(before, read_tools(worker, command, mounts=[str(source)]))
+
+
 def test_editable_installation_during_a_command_replaces_the_result(harness, worker, system_root):
     site, command = create_site_directories(system_root)
     write_file(system_root / "source/labtools.py", "")

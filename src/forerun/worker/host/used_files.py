@@ -178,9 +178,10 @@ class TraceReader:
         for directory in search_directories:
             for path in list_added_directories(directory):
                 if is_inside(path, *self._mount_roots) and not is_inside(path, *self._roots):
-                    yield from (
-                        f"{directory}/{name}" for name in index_modules(path) if name and list_module_paths(path, name)
-                    )
+                    for name in filter(None, index_modules(path)):
+                        # Any directory can be imported, as a namespace package.
+                        if os.path.isdir(f"{path}/{name}") or list_module_paths(path, name):
+                            yield f"{directory}/{name}"
 
     def _list_hooked_modules(self, files: Collection[str]) -> Iterator[str]:
         """Yield the names that the import hooks among files map to one of files, or into an untraced mount."""

@@ -1,0 +1,12 @@
+# An editable namespace package mixed two versions
+
+A model-run check of the pins replaced a mounted editable package without `__init__.py` by an installed one between two steps. The job committed both versions.
+
+**Cause.** No trace shows which modules of a mount a command uses, so every name that a `.pth` file adds from a mount is pinned. The fix for log files in a checkout had narrowed
+those names to files and regular packages, but Python imports any directory.
+
+**Fix.** Every directory's name counts there. The narrower rule stays for the version of a name, where it is right: a namespace package never shadows a module.
+
+**Cost.** A mounted checkout with a directory such as `tests` pins that name in `site-packages` too, so hosts must agree in it. Not measured.
+
+**Test.** `test_mounted_namespace_package_conflicts_with_its_installed_successor`.
