@@ -243,6 +243,17 @@ sys.meta_path.insert(0, Finder)""",
     assert f"{MODULE_NAME}{site}/labtools" in list_conflicts(before, read_tools(worker, command))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trace shows which modules of a mount are imported")
+def test_unused_directory_of_a_mounted_checkout_does_not_conflict(worker, system_root, tmp_path):
+    (site, command), checkout = create_site_directories(system_root), tmp_path / "checkout"
+    write_file(checkout / "tests/test_cli.py", "")
+    write_file(site / "editable.pth", f"{checkout}\n")
+    before = read_tools(worker, command, mounts=[str(checkout)])
+    write_file(site / "tests/__init__.py", "")
+    after = read_tools(worker, command, mounts=[str(checkout)])
+    assert f"{MODULE_NAME}{site}/tests" not in list_conflicts(before, after)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a module's version does not depend on the task's mounts")
 def test_module_in_an_unmounted_checkout_does_not_conflict(worker, system_root, tmp_path):
     site, command = create_site_directories(system_root)
