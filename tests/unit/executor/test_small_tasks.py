@@ -78,6 +78,19 @@ def test_released_outputs_are_kept_unless_the_disk_is_busy(harness, monkeypatch,
     assert worker.executor._cache.blobs.select_missing(digests) == (digests[1:] if is_disk_busy else [])
 
 
+def test_free_space_is_still_polled_after_a_shortage_of_file_descriptors(harness, monkeypatch):
+    polls = []
+
+    def raise_descriptor_shortage():
+        polls.append(None)
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    monkeypatch.setattr(cache, "is_writeback_behind", raise_descriptor_shortage)
+    monkeypatch.setattr(packs.PackStore, "has_high_write_rate", lambda _: True)
+    harness.start_worker()
+    harness.wait_until(lambda: len(polls) > 1)
+
+
 def test_inputs_of_many_executions_share_one_request(harness, worker, peer, monkeypatch):
     requests = [create_task(100 + index, [each]) for index, each in enumerate(produce_outputs(harness, peer, 40))]
     calls, call = [], RpcClient.call

@@ -102,8 +102,9 @@ class BlobCache:
         """Evict as commands and other programs fill the disk, until cancelled."""
         while True:
             self._may_evict.clear()
-            self._is_disk_busy = self.packs.has_high_write_rate() and is_writeback_behind()
-            await self._evict_excess(counts_reservations=False)  # Their blobs may already be in byte_count.
+            with suppress(OSError):  # A shortage of descriptors or memory passes, and the next poll tries again.
+                self._is_disk_busy = self.packs.has_high_write_rate() and is_writeback_behind()
+                await self._evict_excess(counts_reservations=False)  # Their blobs may already be in byte_count.
             timer = asyncio.get_running_loop().call_later(_FREE_SPACE_POLL_INTERVAL_S, self._may_evict.set)
             await self._may_evict.wait()
             timer.cancel()
