@@ -14,8 +14,8 @@ from pathlib import Path
 
 from forerun.job.format.spec import JobSettings
 from forerun.programs import find_program
+from forerun.sandbox.protocol import Launch
 from forerun.worker.command.directory import ExecutionDirectory
-from forerun.worker.command.launcher.protocol import Launch
 from forerun.worker.command.process import Launcher
 from forerun.worker.command.sandbox import Sandbox
 

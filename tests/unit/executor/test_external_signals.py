@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from forerun.messages.worker import ErrorKind
-from forerun.worker.command.launcher.seccomp import CAN_TRACE
+from forerun.sandbox.seccomp import CAN_TRACE
 from tests.unit.executor.harness import count_processes, create_command, create_sleep_command
 from tests.unit.executor.test_full_disk import DISABLE_TRACING, patch_launcher
 from tests.unit.executor.test_processes import list_launcher_processes

@@ -71,7 +71,7 @@ def test_command_that_hides_a_full_disk_yields_no_result(harness, confined, fill
 @pytest.mark.parametrize("has_image", [False, True])
 def test_full_disk_is_noticed_however_briefly_it_lasts(harness, monkeypatch, release, has_image):
     """Sampling is turned off, as if the supervisor got no CPU time."""
-    code = "from forerun.worker.command.launcher import disk_space; disk_space.DiskMonitor.sample_space = int\n"
+    code = "from forerun.sandbox import disk_space; disk_space.DiskMonitor.sample_space = int\n"
     launcher_code = sys.modules["forerun.worker.command.process"]._LAUNCHER_CODE
     monkeypatch.setattr("forerun.worker.command.process._LAUNCHER_CODE", launcher_code.replace("from ", f"{code}from "))
     code_layer = create_base_layer("rm", "mv", "truncate")
@@ -172,7 +172,7 @@ def test_share_of_a_disk_blocks_others_only_while_its_holder_runs(tmp_path, monk
 
 
 def patch_launcher(monkeypatch, code):
-    imports = "from forerun.worker.command.launcher import confinement, disk_space, linux, tracing"
+    imports = "from forerun.sandbox import confinement, disk_space, linux, tracing"
     launcher_code = sys.modules["forerun.worker.command.process"]._LAUNCHER_CODE
     launcher_code = launcher_code.replace("serve_worker(sys", f"{imports}\n{code}\nserve_worker(sys")
     monkeypatch.setattr("forerun.worker.command.process._LAUNCHER_CODE", launcher_code)

@@ -4,7 +4,7 @@ import shlex
 
 import pytest
 
-from forerun.worker.command.launcher.seccomp import CAN_TRACE
+from forerun.sandbox.seccomp import CAN_TRACE
 
 pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
 

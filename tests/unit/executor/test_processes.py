@@ -11,9 +11,9 @@ import psutil
 import pytest
 
 from forerun.messages.worker import ErrorKind
+from forerun.sandbox.idleness import IdlenessDetector
+from forerun.sandbox.process_tree import Usage
 from forerun.worker.command import runner
-from forerun.worker.command.launcher.idleness import IdlenessDetector
-from forerun.worker.command.launcher.process_tree import Usage
 from tests.harness.programs import require_programs
 from tests.unit.executor.harness import Harness, count_processes, create_command, create_sleep_command
 

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from forerun.lru import LruCache
+from forerun.sandbox.disk_space import measure_free_space
 from forerun.worker.cache.blobs import BlobCache
-from forerun.worker.command.launcher.disk_space import measure_free_space
 from forerun.worker.command.share_lock import ShareLock
 
 # Shares of the free bytes or inodes that a command had taken when the disk was full.

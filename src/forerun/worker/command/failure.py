@@ -6,8 +6,8 @@ import re
 import signal
 
 from forerun.messages.worker import ErrorKind
-from forerun.worker.command.launcher.external_signals import SHUTDOWN_SIGNALS
-from forerun.worker.command.launcher.protocol import Launch, ProcessResult
+from forerun.sandbox.external_signals import SHUTDOWN_SIGNALS
+from forerun.sandbox.protocol import Launch, ProcessResult
 from forerun.worker.command.sandbox import build_unavailable_error
 from forerun.worker.request import ExecutionError
 

@@ -1,6 +1,6 @@
 """Decides whether the processes that outlive a script are still working. See journal/command-processes.md."""
 
-from forerun.worker.command.launcher.process_tree import Usage
+from forerun.sandbox.process_tree import Usage
 
 SAMPLES_PER_TIMEOUT = 10
 

@@ -8,10 +8,10 @@ from array import array
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from forerun.worker.command.launcher import linux
-from forerun.worker.command.launcher.call_conventions import prepare_call
-from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RIP
-from forerun.worker.command.launcher.transfers import Call
+from forerun.sandbox import linux
+from forerun.sandbox.call_conventions import prepare_call
+from forerun.sandbox.linux import ORIG_RAX, RAX, RIP
+from forerun.sandbox.transfers import Call
 
 _SYSCALL, _GET_SIGNAL_MASK, _SET_SIGNAL_MASK = 24, 0x420A, 0x420B
 _WAIT_ALL = 0x4000_0000

@@ -7,12 +7,12 @@ import struct
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 
-from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.earlier_mounts import EarlierMounts
-from forerun.worker.command.launcher.path_recorder import PathRecorder, Trace
-from forerun.worker.command.launcher.program_recorder import ProgramRecorder, ProgramTrace
-from forerun.worker.command.launcher.protocol import Launch
-from forerun.worker.command.launcher.remapped_paths import RemappedPaths, list_unconfined_paths
+from forerun.sandbox import linux, seccomp
+from forerun.sandbox.earlier_mounts import EarlierMounts
+from forerun.sandbox.path_recorder import PathRecorder, Trace
+from forerun.sandbox.program_recorder import ProgramRecorder, ProgramTrace
+from forerun.sandbox.protocol import Launch
+from forerun.sandbox.remapped_paths import RemappedPaths, list_unconfined_paths
 
 _AT_SYMLINK_NOFOLLOW = 0x100
 _AT_EXECFN = 31  # The entry of the auxiliary vector that points to the path that execve got.

@@ -8,16 +8,16 @@ import signal
 import time
 from contextlib import suppress
 
-from forerun.worker.command.launcher import linux
-from forerun.worker.command.launcher.disk_space import DiskMonitor
-from forerun.worker.command.launcher.idleness import IdlenessDetector
-from forerun.worker.command.launcher.interception import Interceptor
-from forerun.worker.command.launcher.interruptions import trap_writers_of_parent
-from forerun.worker.command.launcher.process_tree import ProcessTree
-from forerun.worker.command.launcher.protocol import Launch, Outcome, ProcessResult
-from forerun.worker.command.launcher.shared_writes import SharedWriteDetector
-from forerun.worker.command.launcher.tracing import Tracer
-from forerun.worker.command.launcher.unconfined_tracing import UnconfinedTracer
+from forerun.sandbox import linux
+from forerun.sandbox.disk_space import DiskMonitor
+from forerun.sandbox.idleness import IdlenessDetector
+from forerun.sandbox.interception import Interceptor
+from forerun.sandbox.interruptions import trap_writers_of_parent
+from forerun.sandbox.process_tree import ProcessTree
+from forerun.sandbox.protocol import Launch, Outcome, ProcessResult
+from forerun.sandbox.shared_writes import SharedWriteDetector
+from forerun.sandbox.tracing import Tracer
+from forerun.sandbox.unconfined_tracing import UnconfinedTracer
 
 _WAIT_ALL = 0x4000_0000  # __WALL: also threads.
 _MAX_STOP_BATCH_SIZE = 64  # Busy tracees must not keep the supervisor from enforcing limits.

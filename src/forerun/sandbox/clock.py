@@ -6,9 +6,9 @@ import re
 import struct
 import time
 
-from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.linux import ORIG_RAX, R8, RAX, RDI, RSI
-from forerun.worker.command.launcher.seccomp import CLOCK_GETTIME, GETTIMEOFDAY, TIME
+from forerun.sandbox import linux, seccomp
+from forerun.sandbox.linux import ORIG_RAX, R8, RAX, RDI, RSI
+from forerun.sandbox.seccomp import CLOCK_GETTIME, GETTIMEOFDAY, TIME
 
 _R9, _RSP = 8, 19
 _WORD_BYTES = 8

@@ -9,10 +9,10 @@ from array import array
 from contextlib import suppress
 from functools import cache
 
-from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.disk_space import SPACE_ERRORS, DiskMonitor
-from forerun.worker.command.launcher.interruptions import read_process_id
-from forerun.worker.command.launcher.protocol import Launch
+from forerun.sandbox import linux, seccomp
+from forerun.sandbox.disk_space import SPACE_ERRORS, DiskMonitor
+from forerun.sandbox.interruptions import read_process_id
+from forerun.sandbox.protocol import Launch
 
 RECEIVE, SEND, _SET_FLAGS = 0xC050_2100, 0xC018_2101, 0x4008_2104  # SECCOMP_IOCTL_NOTIF_*.
 _SYNCHRONOUS_WAKE_UP = 1

@@ -7,9 +7,9 @@ import struct
 import time
 from contextlib import suppress
 
-from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.interruptions import is_signal_ignored, read_process_id, trap_other_threads
-from forerun.worker.command.launcher.linux import ORIG_RAX, RDI, RSI
+from forerun.sandbox import linux, seccomp
+from forerun.sandbox.interruptions import is_signal_ignored, read_process_id, trap_other_threads
+from forerun.sandbox.linux import ORIG_RAX, RDI, RSI
 
 _ITIMERVAL = struct.Struct("4q")  # Its it_interval and it_value, each in seconds and microseconds.
 _SIGEVENT = struct.Struct("8x2i")  # Its sigev_signo and sigev_notify.

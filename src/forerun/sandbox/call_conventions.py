@@ -3,9 +3,9 @@
 import ctypes
 import struct
 
-from forerun.worker.command.launcher import linux
-from forerun.worker.command.launcher.linux import ORIG_RAX, R8, R10, RAX, RDI, RDX, RIP, RSI
-from forerun.worker.command.launcher.transfers import Call
+from forerun.sandbox import linux
+from forerun.sandbox.linux import ORIG_RAX, R8, R10, RAX, RDI, RDX, RIP, RSI
+from forerun.sandbox.transfers import Call
 
 _RBP, _RBX, _R9, _RCX = 4, 5, 8, 11
 _NATIVE_REGISTERS = (RDI, RSI, RDX, R10, R8, _R9)

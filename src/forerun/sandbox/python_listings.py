@@ -4,7 +4,7 @@ import os
 import re
 from collections import defaultdict
 
-from forerun.worker.command.launcher.python_stack import read_python_stack
+from forerun.sandbox.python_stack import read_python_stack
 
 STANDARD_LIBRARY_OR_CHILD = re.compile(r"/python\d\.\d+(/[^/]+)?$")
 _STANDARD_LIBRARY = re.compile(r"/python\d\.\d+$")

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from forerun.job.format.limits import MAX_OUTPUT_COUNT
 from forerun.job.format.paths import INPUTS_DIRECTORY, find_path_violation
 from forerun.job.format.patterns import PathPattern
-from forerun.worker.command.launcher.protocol import TEMPORARY_DIRECTORIES, Launch
+from forerun.sandbox.protocol import TEMPORARY_DIRECTORIES, Launch
 
 _MAX_QUOTED_NAME_COUNT = 20
 

@@ -7,10 +7,10 @@ import time
 from array import array
 from contextlib import suppress
 
-from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.interruptions import is_signal_ignored, is_signal_pending, read_process_id
-from forerun.worker.command.launcher.linux import ORIG_RAX, RDI, RSI
-from forerun.worker.command.launcher.process_tree import ProcessTree
+from forerun.sandbox import linux, seccomp
+from forerun.sandbox.interruptions import is_signal_ignored, is_signal_pending, read_process_id
+from forerun.sandbox.linux import ORIG_RAX, RDI, RSI
+from forerun.sandbox.process_tree import ProcessTree
 
 SHUTDOWN_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)  # Launchers and supervisors block these.
 

@@ -7,25 +7,25 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
-from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.call_recorder import CallRecorder
-from forerun.worker.command.launcher.clock import ShiftedClock
-from forerun.worker.command.launcher.disk_space import SPACE_ERRORS, DiskMonitor
-from forerun.worker.command.launcher.external_signals import ExternalSignals
-from forerun.worker.command.launcher.ignored_timers import IgnoredTimers
-from forerun.worker.command.launcher.interruptions import (
+from forerun.sandbox import linux, seccomp
+from forerun.sandbox.call_recorder import CallRecorder
+from forerun.sandbox.clock import ShiftedClock
+from forerun.sandbox.disk_space import SPACE_ERRORS, DiskMonitor
+from forerun.sandbox.external_signals import ExternalSignals
+from forerun.sandbox.ignored_timers import IgnoredTimers
+from forerun.sandbox.interruptions import (
     PTRACE_INTERRUPT,
     InterruptedCalls,
     may_be_interrupted,
     prepare_signal,
     read_process_id,
 )
-from forerun.worker.command.launcher.mask_guard import MaskGuard
-from forerun.worker.command.launcher.path_recorder import Trace
-from forerun.worker.command.launcher.program_recorder import ProgramTrace
-from forerun.worker.command.launcher.protocol import Launch
-from forerun.worker.command.launcher.renames import DirectoryRenames
-from forerun.worker.command.launcher.write_calls import (
+from forerun.sandbox.mask_guard import MaskGuard
+from forerun.sandbox.path_recorder import Trace
+from forerun.sandbox.program_recorder import ProgramTrace
+from forerun.sandbox.protocol import Launch
+from forerun.sandbox.renames import DirectoryRenames
+from forerun.sandbox.write_calls import (
     is_short_write,
     may_free_space,
     measure_closed_bytes,

@@ -6,10 +6,10 @@ import sys
 from contextlib import suppress
 from itertools import islice
 
-from forerun.worker.command.launcher import linux, seccomp, transfers
-from forerun.worker.command.launcher.call_conventions import build_registers, read_call
-from forerun.worker.command.launcher.call_recorder import NAMING_CALLS
-from forerun.worker.command.launcher.linux import ORIG_RAX, R10, RAX, RDI, RSI
+from forerun.sandbox import linux, seccomp, transfers
+from forerun.sandbox.call_conventions import build_registers, read_call
+from forerun.sandbox.call_recorder import NAMING_CALLS
+from forerun.sandbox.linux import ORIG_RAX, R10, RAX, RDI, RSI
 
 _TRUNCATE, _CREAT, _OPENAT = 76, 85, 257
 # The calls that allocate space, with the register of the file's descriptor.

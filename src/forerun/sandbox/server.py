@@ -14,14 +14,14 @@ from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from typing import Any
 
-from forerun.worker.command.launcher import seccomp
-from forerun.worker.command.launcher.collection import OutputCollector
-from forerun.worker.command.launcher.confinement import Confinement
-from forerun.worker.command.launcher.disk_space import DiskMonitor
-from forerun.worker.command.launcher.external_signals import SHUTDOWN_SIGNALS
-from forerun.worker.command.launcher.interception import Interceptor, can_intercept, install_refusing_filter
-from forerun.worker.command.launcher.path_recorder import Trace
-from forerun.worker.command.launcher.protocol import (
+from forerun.sandbox import seccomp
+from forerun.sandbox.collection import OutputCollector
+from forerun.sandbox.confinement import Confinement
+from forerun.sandbox.disk_space import DiskMonitor
+from forerun.sandbox.external_signals import SHUTDOWN_SIGNALS
+from forerun.sandbox.interception import Interceptor, can_intercept, install_refusing_filter
+from forerun.sandbox.path_recorder import Trace
+from forerun.sandbox.protocol import (
     END,
     INTERCEPTING_MESSAGE,
     LENGTH_BYTES,
@@ -32,8 +32,8 @@ from forerun.worker.command.launcher.protocol import (
     ProcessResult,
     encode_message,
 )
-from forerun.worker.command.launcher.supervisor import Supervisor
-from forerun.worker.command.launcher.trees import copy_tree, create_tree, remove_directory
+from forerun.sandbox.supervisor import Supervisor
+from forerun.sandbox.trees import copy_tree, create_tree, remove_directory
 
 _TIOCSCTTY = 0x540E
 _CONFIGURATION_SCAN_INTERVAL_S = 2

@@ -9,11 +9,11 @@ import struct
 from contextlib import suppress
 from typing import Literal, NamedTuple
 
-from forerun.worker.command.launcher import linux, seccomp, transfers
-from forerun.worker.command.launcher.call_conventions import prepare_call, read_blocked_call, read_call
-from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
-from forerun.worker.command.launcher.process_tree import ProcessTree
-from forerun.worker.command.launcher.transfers import Call
+from forerun.sandbox import linux, seccomp, transfers
+from forerun.sandbox.call_conventions import prepare_call, read_blocked_call, read_call
+from forerun.sandbox.linux import ORIG_RAX, RAX, RDI, RSI
+from forerun.sandbox.process_tree import ProcessTree
+from forerun.sandbox.transfers import Call
 
 _ERESTARTSYS, _ERESTARTNOINTR = 512, 513  # The first restarts a call only for a handler with SA_RESTART.
 _ERESTARTNOHAND = 514  # Restarts the call, unless a handler runs first.

@@ -8,7 +8,7 @@ import struct
 from contextlib import suppress
 from typing import NamedTuple
 
-from forerun.worker.command.launcher import linux
+from forerun.sandbox import linux
 
 _CALLEE_SAVED_REGISTER_COUNT = 6  # They come first.
 _RSP, _FS_BASE = 19, 21  # The latter equals pthread_self(), and so PyThreadState.thread_id.

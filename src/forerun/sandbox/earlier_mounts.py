@@ -11,9 +11,9 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
 from forerun.images.paths import resolve_links
-from forerun.worker.command.launcher import linux
-from forerun.worker.command.launcher.path_recorder import is_kernel_path
-from forerun.worker.command.launcher.remapped_paths import read_mounts
+from forerun.sandbox import linux
+from forerun.sandbox.path_recorder import is_kernel_path
+from forerun.sandbox.remapped_paths import read_mounts
 
 
 class EarlierMounts:

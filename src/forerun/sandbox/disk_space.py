@@ -5,8 +5,8 @@ import os
 import time
 from contextlib import suppress
 
-from forerun.worker.command.launcher import linux
-from forerun.worker.command.launcher.trees import write_file
+from forerun.sandbox import linux
+from forerun.sandbox.trees import write_file
 
 SPACE_ERRORS = (errno.EDQUOT, errno.ENOSPC)
 MARKER_NAME = "disk-full"  # Beside the scratch directory. A supervisor that finds the disk full sets its mtime.

@@ -6,10 +6,10 @@ from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha256
 
-from forerun.worker.command.launcher.output_listing import Node, OutputError, OutputLister
-from forerun.worker.command.launcher.protocol import ROOT_NAME, CollectedFile, Launch, ProcessResult
-from forerun.worker.command.launcher.staged_files import StagedFiles
-from forerun.worker.command.launcher.trees import hash_file, write_file
+from forerun.sandbox.output_listing import Node, OutputError, OutputLister
+from forerun.sandbox.protocol import ROOT_NAME, CollectedFile, Launch, ProcessResult
+from forerun.sandbox.staged_files import StagedFiles
+from forerun.sandbox.trees import hash_file, write_file
 
 _EMPTY_DIGEST = sha256().digest()  # This also initializes OpenSSL, before the forks.
 

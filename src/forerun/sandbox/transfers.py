@@ -8,7 +8,7 @@ import struct
 from collections.abc import Callable
 from typing import NamedTuple
 
-from forerun.worker.command.launcher import linux
+from forerun.sandbox import linux
 
 _READ, _WRITE, _SENDTO, _RECVFROM, _SENDMSG, _RECVMSG = 0, 1, 44, 45, 46, 47
 _PWRITE, _SPLICE, _RECVMMSG, _SENDMMSG, _PWRITEV2 = 18, 275, 299, 307, 328

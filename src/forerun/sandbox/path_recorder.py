@@ -8,9 +8,9 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from forerun.images.paths import read_link
-from forerun.worker.command.launcher import linux
-from forerun.worker.command.launcher.protocol import TEMPORARY_DIRECTORIES
-from forerun.worker.command.launcher.python_listings import STANDARD_LIBRARY_OR_CHILD, PythonListings
+from forerun.sandbox import linux
+from forerun.sandbox.protocol import TEMPORARY_DIRECTORIES
+from forerun.sandbox.python_listings import STANDARD_LIBRARY_OR_CHILD, PythonListings
 
 MAX_TRACED_PATH_COUNT = 60_000  # Their pins fit a backup. See journal/bugs/pins-incomplete-trace-mixes-versions.md.
 _MAX_LOOKUP_COUNT = 40_000  # The remaining paths are reserved for the files that the command reads or executes.

@@ -6,7 +6,7 @@ import signal
 import struct
 from collections.abc import Iterable
 
-from forerun.worker.command.launcher.linux import PR_SET_DUMPABLE, R8, R10, RDI, RDX, RSI
+from forerun.sandbox.linux import PR_SET_DUMPABLE, R8, R10, RDI, RDX, RSI
 
 AUDIT_ARCHITECTURES = {"x86_64": 0xC000_003E, "aarch64": 0xC000_00B7}
 _MACHINE = os.uname().machine

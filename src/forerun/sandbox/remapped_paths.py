@@ -6,8 +6,8 @@ from collections.abc import Iterator
 from contextlib import ExitStack
 from functools import cached_property
 
-from forerun.worker.command.launcher import linux
-from forerun.worker.command.launcher.path_recorder import MAX_LINK_COUNT, normalize_path
+from forerun.sandbox import linux
+from forerun.sandbox.path_recorder import MAX_LINK_COUNT, normalize_path
 
 _MOUNTINFO_ESCAPE = re.compile(r"\\([0-7]{3})")
 

@@ -15,10 +15,10 @@ from collections.abc import Callable, Iterable
 from contextlib import ExitStack, suppress
 from functools import partial
 
-from forerun.worker.command.launcher import interception, linux, seccomp
-from forerun.worker.command.launcher.call_conventions import build_registers
-from forerun.worker.command.launcher.injection import inject_calls
-from forerun.worker.command.launcher.interruptions import read_process_id
+from forerun.sandbox import interception, linux, seccomp
+from forerun.sandbox.call_conventions import build_registers
+from forerun.sandbox.injection import inject_calls
+from forerun.sandbox.interruptions import read_process_id
 
 _CLOSE, _MMAP, _MUNMAP, _PRCTL = 3, 9, 11, 157
 _PR_SET_SECCOMP = 22

@@ -11,20 +11,20 @@ import signal
 from collections.abc import Callable
 from contextlib import suppress
 
-from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.call_conventions import postpone_call
-from forerun.worker.command.launcher.call_recorder import NAMING_CALLS, convert_i386_call
-from forerun.worker.command.launcher.detached_calls import DetachedCalls, can_filter_calls
-from forerun.worker.command.launcher.disk_space import SPACE_ERRORS, DiskMonitor
-from forerun.worker.command.launcher.earlier_mounts import EarlierMounts
-from forerun.worker.command.launcher.interruptions import PTRACE_INTERRUPT
-from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
-from forerun.worker.command.launcher.path_recorder import Trace
-from forerun.worker.command.launcher.process_tree import ProcessTree
-from forerun.worker.command.launcher.program_recorder import ProgramTrace, grants_privileges
-from forerun.worker.command.launcher.protocol import Launch
-from forerun.worker.command.launcher.tracing import Tracer
-from forerun.worker.command.launcher.write_calls import (
+from forerun.sandbox import linux, seccomp
+from forerun.sandbox.call_conventions import postpone_call
+from forerun.sandbox.call_recorder import NAMING_CALLS, convert_i386_call
+from forerun.sandbox.detached_calls import DetachedCalls, can_filter_calls
+from forerun.sandbox.disk_space import SPACE_ERRORS, DiskMonitor
+from forerun.sandbox.earlier_mounts import EarlierMounts
+from forerun.sandbox.interruptions import PTRACE_INTERRUPT
+from forerun.sandbox.linux import ORIG_RAX, RAX, RDI, RSI
+from forerun.sandbox.path_recorder import Trace
+from forerun.sandbox.process_tree import ProcessTree
+from forerun.sandbox.program_recorder import ProgramTrace, grants_privileges
+from forerun.sandbox.protocol import Launch
+from forerun.sandbox.tracing import Tracer
+from forerun.sandbox.write_calls import (
     ALLOCATING_CALLS,
     may_free_space,
     read_allocation,

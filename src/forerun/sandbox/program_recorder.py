@@ -5,9 +5,8 @@ import stat
 from contextlib import suppress
 from typing import NamedTuple
 
-from forerun.tools.generated import is_generated_path
-from forerun.worker.command.launcher.earlier_mounts import EarlierMounts
-from forerun.worker.command.launcher.path_recorder import (
+from forerun.sandbox.earlier_mounts import EarlierMounts
+from forerun.sandbox.path_recorder import (
     MAX_INTERPRETER_DEPTH,
     is_kernel_path,
     list_executed_files,
@@ -15,6 +14,7 @@ from forerun.worker.command.launcher.path_recorder import (
     read_identity,
     read_interpreter,
 )
+from forerun.tools.generated import is_generated_path
 
 _PROGRAM_SIGNATURES = (b"\x7fELF", b"#!")
 _CHANGED_IDENTITY = (0, 0)  # Replaces that of a path whose uses found different files. No file has it.
