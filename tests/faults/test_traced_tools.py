@@ -20,7 +20,7 @@ OPTIONAL_IMPORT = f"{PYTHON} -c 'import fast' 2> /dev/null && echo fast > output
 # Installs a seccomp filter that fails ptrace with EPERM, as a container's profile may.
 FORBID_PTRACE = """
 import os, struct, sys
-from forerun.worker.command.launcher import linux, seccomp
+from forerun.sandbox import linux, seccomp
 instructions = [(0x20, 0, 0, 0), (0x15, 0, 1, 101), (6, 0, 0, 0x50001), (6, 0, 0, 0x7FFF0000)]
 linux.install_trace_filter(seccomp.SECCOMP_NUMBER, b"".join(struct.pack("HBBI", *each) for each in instructions))
 os.execvp(sys.argv[1], sys.argv[1:])

@@ -13,7 +13,7 @@ LAYERS = [
     ["host_cache", "tools"],
     ["images"],
     ["job", "lineage.tags"],
-    ["lineage", "net"],
+    ["lineage", "net", "sandbox"],
     ["config", "costs", "messages", "metrics"],
     ["blobs", "cluster"],
     ["sink"],

@@ -17,13 +17,13 @@ from forerun.job.format.paths import normalize_mount
 from forerun.job.format.spec import CommandSpec, JobSettings
 from forerun.lru import LruCache
 from forerun.messages.worker import ErrorKind
+from forerun.sandbox.path_recorder import Trace
+from forerun.sandbox.program_recorder import ProgramTrace
 from forerun.sink.records import CommandRecord
 from forerun.tools import names
 from forerun.tools.installation import is_installed
 from forerun.tools.names import ABSENT, VERSION_BYTES, describe_tool
 from forerun.tools.sets import Program, ToolSet, encode_tool_set
-from forerun.worker.command.launcher.path_recorder import Trace
-from forerun.worker.command.launcher.program_recorder import ProgramTrace
 from forerun.worker.command.sandbox import list_host_roots
 from forerun.worker.host.mount_table import MountTable
 from forerun.worker.host.scan import HostPrograms

@@ -1,6 +1,6 @@
 """On a worker's PYTHONPATH, this makes every nonempty file a lower layer, as only large ones otherwise are."""
 
-from forerun.worker.command.launcher import trees
+from forerun.sandbox import trees
 
 trees.MIN_LAYER_BYTES = 1
 trees.MAX_COPY_FRACTION = 0

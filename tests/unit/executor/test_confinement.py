@@ -16,8 +16,8 @@ from forerun.cluster.provision import create_cluster_files, issue_certificates
 from forerun.config import get_config_path
 from forerun.messages.worker import ErrorKind
 from forerun.net.tls import RENEWAL_POLL_INTERVAL_S, Role
+from forerun.sandbox.seccomp import CALL_NUMBERS
 from forerun.worker.command import process, sandbox
-from forerun.worker.command.launcher.seccomp import CALL_NUMBERS
 from tests.images import create_base_layer, create_image
 from tests.unit.executor.harness import WAIT_FOR_TEST, create_command
 from tests.unit.executor.test_full_disk import DISABLE_TRACING, mount_disk, patch_launcher, use_small_disk
@@ -445,7 +445,7 @@ def test_key_file_in_a_mount_is_masked_in_a_rebuilt_directory(harness, tmp_path)
 @pytest.mark.parametrize("has_notifications", [True, False])
 def test_keyrings_are_refused_in_both_abis(harness, monkeypatch, has_notifications):
     if not has_notifications:
-        code = "from forerun.worker.command.launcher import server; server.can_intercept = bool\nserve_worker(sys"
+        code = "from forerun.sandbox import server; server.can_intercept = bool\nserve_worker(sys"
         monkeypatch.setattr(process, "_LAUNCHER_CODE", process._LAUNCHER_CODE.replace("serve_worker(sys", code))
     # keyctl(KEYCTL_GET_KEYRING_ID, KEY_SPEC_USER_KEYRING, 1) through `syscall`, and through `int 0x80`.
     native, compatible = "b8fa00000031ffbefcffffffba010000000f05c3", "53b82001000031dbb9fcffffffba01000000cd805bc3"

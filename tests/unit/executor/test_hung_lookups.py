@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from forerun.worker.command.launcher.seccomp import CAN_TRACE
+from forerun.sandbox.seccomp import CAN_TRACE
 from tests.unit.executor.harness import create_command
 from tests.unit.executor.test_programs import install_program
 

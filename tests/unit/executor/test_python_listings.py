@@ -2,8 +2,8 @@
 
 import pytest
 
+from forerun.sandbox.seccomp import CAN_TRACE
 from forerun.tools.names import DIRECTORY, MODULE_NAME, SEARCH_DIRECTORY
-from forerun.worker.command.launcher.seccomp import CAN_TRACE
 from tests.unit.executor.harness import create_command
 from tests.unit.executor.test_mounts import WAIT_FOR_TEST, run_during_change, write_file
 from tests.unit.executor.test_programs import install_program, list_conflicts, read_tools

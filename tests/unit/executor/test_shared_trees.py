@@ -8,8 +8,8 @@ import pytest
 from forerun.job.format.directories import DIRECTORY_FORMAT, DirectoryManifest
 from forerun.job.format.spec import ExternalDirectory, OutputRule
 from forerun.messages.worker import ErrorKind
+from forerun.sandbox.trees import MIN_LAYER_BYTES
 from forerun.worker.command import shared_trees, staging
-from forerun.worker.command.launcher.trees import MIN_LAYER_BYTES
 from forerun.worker.command.trial import METHOD_VARIABLE
 from tests.unit.executor.harness import JOB_KEY, create_command, create_inline_input
 

@@ -318,7 +318,7 @@ def test_earlier_mapping_of_a_large_input_shows_a_write(harness, worker, request
 
 def evict_dentries(pid):
     """Evict the unused dentries of the root filesystem of the sandboxed pid, by reconfiguring it."""
-    code = f"""from forerun.worker.command.launcher import linux
+    code = f"""from forerun.sandbox import linux
 import ctypes, os
 for fd in [os.open(f"/proc/{pid}/ns/{{name}}", os.O_RDONLY) for name in ("user", "mnt")]:
     linux.enter_namespace(fd)

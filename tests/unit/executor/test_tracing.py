@@ -13,6 +13,8 @@ import pytest
 from msgspec.structs import replace
 
 from forerun.messages.worker import ErrorKind
+from forerun.sandbox.path_recorder import Trace, read_identity
+from forerun.sandbox.seccomp import CAN_TRACE
 from forerun.tools.modules import decode_module_names
 from forerun.tools.names import (
     ABSENT,
@@ -35,8 +37,6 @@ from forerun.tools.names import (
     split_host_tool,
 )
 from forerun.tools.sets import decode_tool_set
-from forerun.worker.command.launcher.path_recorder import Trace, read_identity
-from forerun.worker.command.launcher.seccomp import CAN_TRACE
 from forerun.worker.host import used_files
 from forerun.worker.host import versions as host_versions
 from forerun.worker.host.mount_table import MountTable

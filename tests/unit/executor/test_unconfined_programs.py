@@ -6,8 +6,8 @@ import shutil
 import pytest
 
 from forerun.messages.worker import ErrorKind
+from forerun.sandbox.seccomp import CAN_TRACE
 from forerun.tools.names import INSTALLATION, PROGRAM_FILE
-from forerun.worker.command.launcher.seccomp import CAN_TRACE
 from tests.unit.executor.harness import create_command
 from tests.unit.executor.test_mounts import WAIT_FOR_TEST, replace_link, run_during_change, write_file
 from tests.unit.executor.test_programs import install_program, list_conflicts, read_tools

@@ -7,8 +7,8 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from forerun.worker.command.launcher.process_tree import BLOCK_BYTES
-from forerun.worker.command.launcher.trees import remove_directory
+from forerun.sandbox.process_tree import BLOCK_BYTES
+from forerun.sandbox.trees import remove_directory
 
 _FS_IOC_GETFLAGS, _FS_IOC_SETFLAGS, _FS_TOPDIR_FL = 0x8008_6601, 0x4008_6602, 0x2_0000
 _FLAGS = struct.Struct("I")

@@ -4,7 +4,7 @@ import os
 
 from forerun.images.unpack import Image
 from forerun.messages.worker import ErrorKind
-from forerun.worker.command.launcher.protocol import ROOT_NAME, Entry, Launch
+from forerun.sandbox.protocol import ROOT_NAME, Entry, Launch
 from forerun.worker.command.layout import FILE_MODES
 from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY
 from forerun.worker.request import ExecutionError

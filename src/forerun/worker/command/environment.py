@@ -6,7 +6,7 @@ from forerun.blocking import read_chunks
 from forerun.images.unpack import Image
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import OutputFile
-from forerun.worker.command.launcher.protocol import SANDBOX_USER_NAME, SHELL
+from forerun.sandbox.protocol import SANDBOX_USER_NAME, SHELL
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
 # nproc, OpenBLAS and MKL follow OMP_NUM_THREADS too.

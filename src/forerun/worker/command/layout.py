@@ -11,8 +11,8 @@ from forerun.job.format.paths import INPUTS_DIRECTORY, find_path_violation, iter
 from forerun.job.format.spec import ExternalDirectory, ExternalFile
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet
-from forerun.worker.command.launcher.protocol import Entry
-from forerun.worker.command.launcher.trees import MIN_LAYER_BYTES
+from forerun.sandbox.protocol import Entry
+from forerun.sandbox.trees import MIN_LAYER_BYTES
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
 DIRECTORY_MODE = stat.S_IFDIR | 0o755

@@ -16,8 +16,7 @@ import forerun
 from forerun.blocking import run_blocking, wait_for_completion
 from forerun.concurrency import TaskSet
 from forerun.errors import ForerunError
-from forerun.worker.command.directory import remove_tree
-from forerun.worker.command.launcher.protocol import (
+from forerun.sandbox.protocol import (
     CONTINUE,
     END,
     INTERCEPTING_MESSAGE,
@@ -27,6 +26,7 @@ from forerun.worker.command.launcher.protocol import (
     ProcessResult,
     encode_message,
 )
+from forerun.worker.command.directory import remove_tree
 
 # A worker without commands keeps no second Python process and no copy of /etc in memory.
 LAUNCHER_IDLE_TIMEOUT_S = 30.0
@@ -40,7 +40,7 @@ _RECEIVE_BYTES = 1 << 16
 _LAUNCHER_CODE = """
 import sys
 sys.path.append(sys.argv[1])
-from forerun.worker.command.launcher.server import serve_worker
+from forerun.sandbox.server import serve_worker
 serve_worker(sys.argv[2:])
 """
 

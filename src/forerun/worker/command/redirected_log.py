@@ -9,7 +9,7 @@ from fnmatch import fnmatchcase
 from itertools import islice
 
 from forerun.images.paths import resolve_path
-from forerun.worker.command.launcher.protocol import ROOT_NAME, Launch, ProcessResult
+from forerun.sandbox.protocol import ROOT_NAME, Launch, ProcessResult
 
 MAX_LOG_BYTES = 4096
 MAX_TARGET_COUNT = 64

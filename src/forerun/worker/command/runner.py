@@ -18,6 +18,8 @@ from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec, JobSettings, l
 from forerun.lru import LruCache
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet, OutputFile
+from forerun.sandbox.protocol import ROOT_NAME, SHELL, Entry, Launch, Mount, ProcessResult
+from forerun.sandbox.trees import MAX_COPY_FRACTION, create_tree
 from forerun.sink.records import CommandRecord
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
@@ -28,8 +30,6 @@ from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_succes
 from forerun.worker.command.environment import build_environment, build_jvm_options, check_no_jvm_announcement
 from forerun.worker.command.failure import classify_failure, format_failure
 from forerun.worker.command.images import hold_image, list_image_entries
-from forerun.worker.command.launcher.protocol import ROOT_NAME, SHELL, Entry, Launch, Mount, ProcessResult
-from forerun.worker.command.launcher.trees import MAX_COPY_FRACTION, create_tree
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
 from forerun.worker.command.process import Launcher, SupervisorConnection, build_launcher_command
 from forerun.worker.command.redirected_log import append_redirected_log

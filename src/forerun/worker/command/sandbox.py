@@ -1,4 +1,4 @@
-"""Decides what a confined command sees of the host. launcher/confinement.py carries it out."""
+"""Decides what a confined command sees of the host. forerun.sandbox.confinement carries it out."""
 
 import os
 import stat
@@ -10,15 +10,15 @@ from pathlib import Path
 from forerun.images.unpack import Image
 from forerun.messages.worker import ErrorKind
 from forerun.programs import find_program
-from forerun.tools.generated import GENERATED_ROOTS
-from forerun.worker.command.launcher.confinement import CONFIGURATION_COPY
-from forerun.worker.command.launcher.protocol import (
+from forerun.sandbox.confinement import CONFIGURATION_COPY
+from forerun.sandbox.protocol import (
     SANDBOX_HOST_NAME,
     SANDBOX_USER_ID,
     TEMPORARY_DIRECTORIES,
     Entry,
     Mount,
 )
+from forerun.tools.generated import GENERATED_ROOTS
 from forerun.worker.command.layout import list_directory_entries
 from forerun.worker.command.process import build_launcher_command
 from forerun.worker.mounts.keys import select_cluster_keys

@@ -2,7 +2,7 @@
 
 import os
 
-from forerun.worker.command.launcher.protocol import Launch
+from forerun.sandbox.protocol import Launch
 
 
 def replace_script(launch: Launch, stdin_fd: int) -> Launch:

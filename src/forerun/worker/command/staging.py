@@ -21,10 +21,10 @@ from forerun.job.format.paths import INPUTS_DIRECTORY
 from forerun.job.format.spec import CommandSpec
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet
+from forerun.sandbox.protocol import Entry
+from forerun.sandbox.trees import MIN_LAYER_BYTES, create_tree, date_entries, write_file
 from forerun.worker.cache.blobs import MAX_FILES_ON_LOOP, BlobCache
 from forerun.worker.cache.disk import MOUNT_REMEDY
-from forerun.worker.command.launcher.protocol import Entry
-from forerun.worker.command.launcher.trees import MIN_LAYER_BYTES, create_tree, date_entries, write_file
 from forerun.worker.command.layout import (
     DIRECTORY_MODE,
     DirectoryLayout,

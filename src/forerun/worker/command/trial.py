@@ -4,8 +4,8 @@ import os
 from pathlib import Path
 from tempfile import TemporaryFile
 
-from forerun.worker.command.launcher.protocol import Entry
-from forerun.worker.command.launcher.trees import clone_file
+from forerun.sandbox.protocol import Entry
+from forerun.sandbox.trees import clone_file
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES
 from forerun.worker.command.sandbox import build_unavailable_error
 from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, StagingMethod

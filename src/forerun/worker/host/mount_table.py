@@ -3,7 +3,7 @@
 import os
 import select
 
-from forerun.worker.command.launcher.remapped_paths import read_mounts
+from forerun.sandbox.remapped_paths import read_mounts
 from forerun.worker.command.sandbox import list_host_roots
 from forerun.worker.mounts.layout import is_inside
 

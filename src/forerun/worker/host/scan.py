@@ -21,8 +21,8 @@ from msgspec import Struct
 
 from forerun.formats import StoredFormat
 from forerun.host_cache import update_cached_value
+from forerun.sandbox.configuration import scan_configuration
 from forerun.tools.names import HOST_PROGRAMS
-from forerun.worker.command.launcher.configuration import scan_configuration
 from forerun.worker.host.programs import run_program
 from forerun.worker.listings import save_listing
 from forerun.worker.mounts.calls import BlockingCalls, create_thread_initializer, report_progress

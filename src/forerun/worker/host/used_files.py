@@ -13,6 +13,15 @@ from pathlib import Path
 from forerun.images.paths import read_link, resolve_links
 from forerun.job.format.paths import normalize_mount
 from forerun.messages.worker import ErrorKind
+from forerun.sandbox.configuration import EXCLUDED_NAMES
+from forerun.sandbox.path_recorder import (
+    LIBRARY_FILENAME,
+    Trace,
+    holds_packages,
+    read_entry_types,
+    read_identity,
+)
+from forerun.sandbox.program_recorder import ProgramTrace
 from forerun.tools.generated import GENERATED_ROOTS, is_volatile_path
 from forerun.tools.modules import encode_module_names, get_module_name
 from forerun.tools.names import (
@@ -32,15 +41,6 @@ from forerun.tools.names import (
     split_host_tool,
 )
 from forerun.tools.sets import Program
-from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES
-from forerun.worker.command.launcher.path_recorder import (
-    LIBRARY_FILENAME,
-    Trace,
-    holds_packages,
-    read_entry_types,
-    read_identity,
-)
-from forerun.worker.command.launcher.program_recorder import ProgramTrace
 from forerun.worker.host.programs import describe_program
 from forerun.worker.host.versions import (
     COPIED_FIELD_COUNT,

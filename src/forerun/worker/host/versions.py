@@ -9,12 +9,12 @@ from contextlib import suppress
 from hashlib import sha256
 
 from forerun.images.paths import read_link
+from forerun.sandbox.configuration import EXCLUDED_NAMES, is_public
+from forerun.sandbox.path_recorder import holds_packages, read_entry_types, read_identity
 from forerun.tools import names
 from forerun.tools.generated import is_generated_path
 from forerun.tools.modules import encode_module_names, get_module_name
 from forerun.tools.names import ABSENT, VERSION_BYTES
-from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES, is_public
-from forerun.worker.command.launcher.path_recorder import holds_packages, read_entry_types, read_identity
 from forerun.worker.command.sandbox import list_host_roots
 from forerun.worker.host.programs import forget_cached_reads, hash_file, read_cached, run_program
 from forerun.worker.mounts.calls import report_progress

@@ -5,10 +5,10 @@ import os
 import stat
 from contextlib import suppress
 
-from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.call_recorder import convert_i386_call
-from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RSI
-from forerun.worker.command.launcher.protocol import Mount
+from forerun.sandbox import linux, seccomp
+from forerun.sandbox.call_recorder import convert_i386_call
+from forerun.sandbox.linux import ORIG_RAX, RAX, RDI, RSI
+from forerun.sandbox.protocol import Mount
 
 _OPENING_CALLS = (*seccomp.OPEN_FLAGS_REGISTERS, seccomp.OPENAT2)
 

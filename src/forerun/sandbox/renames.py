@@ -5,8 +5,8 @@ import os
 import stat
 from collections.abc import Callable
 
-from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.linux import ORIG_RAX, R10, RAX, RDI, RDX, RIP, RSI
+from forerun.sandbox import linux, seccomp
+from forerun.sandbox.linux import ORIG_RAX, R10, RAX, RDI, RDX, RIP, RSI
 
 _RENAME = 82
 _RENAMEAT2, _RENAME_EXCHANGE = 316, 2

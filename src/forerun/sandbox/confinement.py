@@ -15,10 +15,10 @@ from collections.abc import Callable
 from contextlib import suppress
 from itertools import groupby
 
-from forerun.worker.command.launcher import linux
-from forerun.worker.command.launcher.configuration import copy_configuration
-from forerun.worker.command.launcher.protocol import ROOT_NAME, Launch, Mount
-from forerun.worker.command.launcher.trees import write_file
+from forerun.sandbox import linux
+from forerun.sandbox.configuration import copy_configuration
+from forerun.sandbox.protocol import ROOT_NAME, Launch, Mount
+from forerun.sandbox.trees import write_file
 
 # The launcher covers this directory with a tmpfs. Every host has it, and no mount of a command lies below it.
 _TEMPLATE = "/dev/pts"

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha256
 
-from forerun.worker.command.launcher.protocol import Entry
+from forerun.sandbox.protocol import Entry
 
 # A smaller file is always copied. That costs less than an overlay's layer, or than the flush that a reflink needs.
 MIN_LAYER_BYTES = 4 << 20

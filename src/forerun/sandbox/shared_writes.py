@@ -4,7 +4,7 @@ import os
 import struct
 from contextlib import suppress
 
-from forerun.worker.command.launcher import linux
+from forerun.sandbox import linux
 
 _WRITE_EVENTS = 0x2 | 0x8  # IN_MODIFY, IN_CLOSE_WRITE.
 _IN_ATTRIB, _IN_DELETE_SELF, _IN_Q_OVERFLOW = 0x4, 0x400, 0x4000

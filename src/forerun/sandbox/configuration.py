@@ -9,9 +9,9 @@ import stat
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 
-from forerun.worker.command.launcher import linux
-from forerun.worker.command.launcher.protocol import GENERATED_CONFIGURATION
-from forerun.worker.command.launcher.trees import write_file
+from forerun.sandbox import linux
+from forerun.sandbox.protocol import GENERATED_CONFIGURATION
+from forerun.sandbox.trees import write_file
 
 _MAX_COPIED_BYTES = 1 << 20  # The copy is in memory, so a larger file is mounted.
 

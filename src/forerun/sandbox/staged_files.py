@@ -9,8 +9,8 @@ from hashlib import sha256
 from io import FileIO
 
 from forerun.job.format.paths import INPUTS_DIRECTORY
-from forerun.worker.command.launcher.protocol import ROOT_NAME, Launch
-from forerun.worker.command.launcher.trees import hash_file
+from forerun.sandbox.protocol import ROOT_NAME, Launch
+from forerun.sandbox.trees import hash_file
 
 _FS_IOC_GETVERSION = 0x8008_7601
 _COPY_UP_ATTRIBUTE = "user.overlay.origin"
