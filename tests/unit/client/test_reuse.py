@@ -84,10 +84,16 @@ def find_reasons(tmp_path):
         ({"memory_mb": 100}, "resources"),
         ({"environment": {"MODE": "lenient"}}, "environment"),
         ({"mounts": ["/panel"]}, "mounts"),
+        ({"network": True}, "network"),
     ],
 )
 def test_change_of_a_task_runs_only_that_task(find_reasons, call, reason):
     assert find_reasons(call) == {reason: {call.get("id", "call")}}
+
+
+@pytest.mark.parametrize("has_network", [False, True])
+def test_result_of_a_command_with_the_network_is_never_reused(find_reasons, has_network):
+    assert find_reasons({"network": has_network}, both={"network": True}) == {"network": {"call"}}
 
 
 @pytest.mark.parametrize(

@@ -23,6 +23,7 @@ def test_only_tasks_that_read_nothing_are_offered_and_as_the_job_will_have_them(
         {"job": {"environment": {"MODE": "strict"}}},
         SOURCE,
         {"id": "consumer", "command": "true", "inputs": ["source"]},
+        {"id": "download", "command": "true", "network": True},
         {"id": "reader", "command": "true", "files": {"reads": "reads"}},
     ]
     compiled, [(settings, [task])] = compile_with_sources(lines, tmp_path)

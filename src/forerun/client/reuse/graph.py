@@ -12,7 +12,7 @@ import numpy as np
 from forerun.job.arrays import Array, RaggedArray
 from forerun.job.compile.parser import PackedStrings
 from forerun.job.format.codec import GRAPH_FORMAT, NAMES_FORMAT, Column, unpack_column
-from forerun.job.format.graph import COMMAND_FLAG
+from forerun.job.format.graph import COMMAND_FLAG, NETWORK_FLAG
 from forerun.job.format.manifest import JobManifest
 from forerun.job.format.spec import CommandSpec, JobSettings, TaskSpec, decode_settings, decode_spec, get_task_settings
 
@@ -37,6 +37,7 @@ class JobGraph:
         self.levels = _join_columns(each.levels for each in graphs)
         self.is_exported = _join_columns(each.export_counts for each in graphs) > 0
         self.is_command = self.flags & COMMAND_FLAG > 0
+        self.has_network = self.flags & NETWORK_FLAG > 0
 
     def __len__(self) -> int:
         return len(self.flags)

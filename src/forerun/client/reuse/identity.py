@@ -38,6 +38,7 @@ FIELD_REASONS = {
     "entrypoint": Reason.NONE,
     "inverts_entrypoint": Reason.NONE,
     "mounts": Reason.MOUNTS,
+    "network": Reason.NETWORK,
     "confined": Reason.UNCONFINED,
     "audit_failure_rate": Reason.NONE,
     "seed": Reason.NONE,
@@ -67,6 +68,7 @@ def compare_jobs(job: JobGraph, source: SourceJob, tools: ClusterTools, pins: di
     add_reason(rows < 0, Reason.NO_RESULT)
     has_other_resources = (job.cpus != earlier.cpus[counterparts]) | (job.memory_mb != earlier.memory_mb[counterparts])
     add_reason(has_other_resources, Reason.RESOURCES)
+    add_reason(job.has_network, Reason.NETWORK)
     if not job.settings.confined:
         add_reason(job.is_command, Reason.UNCONFINED)
 

@@ -19,6 +19,7 @@ class Reason(IntEnum):
     ENVIRONMENT = auto()
     IMAGE = auto()
     DEFINITION = auto()
+    NETWORK = auto()
     UNCONFINED = auto()
     NO_RESULT = auto()
     SANDBOX = auto()
@@ -41,6 +42,7 @@ DESCRIPTIONS = {
     Reason.ENVIRONMENT: "the environment has changed",
     Reason.IMAGE: "the image has changed",
     Reason.DEFINITION: "the task's definition has changed",
+    Reason.NETWORK: "the command has or had the network, whose content no job fixes",
     Reason.UNCONFINED: "an unconfined command can read any file of its host",
     Reason.NO_RESULT: "the task has no committed result",
     Reason.SANDBOX: "the result comes from another version of forerun's sandbox",

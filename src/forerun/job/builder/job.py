@@ -7,7 +7,7 @@ from functools import lru_cache
 from pathlib import Path
 from typing import Any, TypeAlias
 
-from msgspec import UNSET, ValidationError, convert, json
+from msgspec import UNSET, UnsetType, ValidationError, convert, json
 
 from forerun.atomic import open_atomically
 from forerun.compression import has_gzip_name
@@ -67,6 +67,7 @@ class TaskGroup:
         environment: Mapping[str, str] | None = None,
         step: str | None = None,
         entrypoint: bool | None = None,
+        network: "bool | Value | UnsetType" = UNSET,
         **values: Value,
     ) -> Task:
         """Add a task that runs a bash script.
@@ -76,7 +77,7 @@ class TaskGroup:
         the command does not name. {name:raw} inserts a value without quotes, and {name:file} inserts the path of a
         file that lists it, one item per line. An output is a name, {"pattern": "*.vcf"}, or
         {"path": "cnv.txt", "optional": True}. image, entrypoint, mounts and environment are like those of Job, for this
-        task, and step is the job file's field, unless command has a placeholder of that name.
+        task, and step and network are the job file's fields, unless command has a placeholder of that name.
         """
         task_id = self._prefix + id
         input_ids = dict.fromkeys(_list_ids(task_id, inputs)) if inputs else {}
@@ -90,6 +91,10 @@ class TaskGroup:
                 )
             if step is not None and "step" in template.names:
                 values["step"], step = step, None
+            if network is not UNSET and "network" in template.names:
+                values["network"], network = network, UNSET
+            if not isinstance(network, (bool, UnsetType)):
+                raise ValueError(f"network: expected True or False; found {quote_value(network)}")
             if "cpus" in template.names:
                 values["cpus"] = cpus
             script = None if max_failed_inputs else render_plain_command(template, values, input_ids)
@@ -116,7 +121,7 @@ class TaskGroup:
             corrupt_attempts,
             max_failed_inputs,
         )
-        line.step = step
+        line.step, line.network = step, network is True
         if tools:
             _set_tools(line, **tools)
         self._add_line(line)

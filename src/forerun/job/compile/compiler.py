@@ -27,7 +27,7 @@ from forerun.job.compile.parser_pool import parse_chunks
 from forerun.job.compile.partitioning import choose_partition_count, create_layout, partition_tasks
 from forerun.job.compile.table import TaskTable, build_table
 from forerun.job.format.codec import encode_group_names
-from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG
+from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, NETWORK_FLAG, PUBLISH_FLAG
 from forerun.job.format.manifest import MANIFEST_FORMAT, JobManifest
 from forerun.job.format.paths import is_reserved_mount, normalize_mount
 from forerun.job.format.reader import read_blocks, read_job, split_blocks
@@ -251,6 +251,7 @@ def _compute_flags(table: TaskTable, backward: Traversal, hub_reach: int) -> Arr
     flags: Array = is_published * np.uint8(PUBLISH_FLAG) | table.is_command * np.uint8(COMMAND_FLAG)
     flags[select_hubs(table.inputs, backward.shares, hub_reach)] |= HUB_FLAG
     flags[find_first_sources(table.inputs.lengths)] |= EARLY_FLAG
+    flags[table.has_network] |= NETWORK_FLAG
     return flags
 
 

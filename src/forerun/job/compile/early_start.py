@@ -24,6 +24,7 @@ def list_sources(header: ParsedHeader, chunk: ParsedChunk) -> list[SourceTask]:
     if header.mounts or header.image is not UNSET or not header.confined:
         return []
     excluded_rows = {row for _, rows in (*chunk.file_declarations, *chunk.tool_declarations) for row in rows}
+    excluded_rows.update(np.flatnonzero(np.frombuffer(chunk.has_network, np.bool_)).tolist())
     specs = RaggedArray(np.frombuffer(chunk.spec_sizes, np.int32), np.frombuffer(chunk.specs, np.uint8))
     cpus, memory_mb = np.frombuffer(chunk.cpus, np.uint16), np.frombuffer(chunk.memory_mb, np.uint32)
     return [

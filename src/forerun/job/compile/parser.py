@@ -104,6 +104,7 @@ class ParsedChunk(Struct):
     inputs: bytes  # int32 per edge: an index into ids followed by external_ids.
     publish: bytes  # uint8: 0, 1 or PUBLISH_UNSET.
     is_command: bytes  # bool.
+    has_network: bytes  # bool.
     cpus: bytes  # uint16.
     memory_mb: bytes  # uint32.
     max_failed_inputs: bytes  # int32.
@@ -140,6 +141,7 @@ class _Columns:
         self._inputs = array("i")
         self._publish = bytearray()
         self._is_command = bytearray()
+        self._has_network = bytearray()
         self._cpus = array("H")
         self._memory_mb = array("I")
         self._max_failed_inputs = array("i")
@@ -156,6 +158,7 @@ class _Columns:
         self._spec_sizes.fromlist(list(map(len, specs)))
         self._publish.extend([PUBLISH_UNSET if task.publish is None else task.publish for task in tasks])
         self._is_command.extend([task.synthetic is None for task in tasks])
+        self._has_network.extend([task.network for task in tasks])
         self._cpus.fromlist([task.cpus for task in tasks])
         self._memory_mb.fromlist([task.memory_mb or 0 for task in tasks])
         self._max_failed_inputs.fromlist([task.max_failed_inputs for task in tasks])
@@ -180,6 +183,7 @@ class _Columns:
             inputs=self._inputs.tobytes(),
             publish=bytes(self._publish),
             is_command=bytes(self._is_command),
+            has_network=bytes(self._has_network),
             cpus=self._cpus.tobytes(),
             memory_mb=self._memory_mb.tobytes(),
             max_failed_inputs=self._max_failed_inputs.tobytes(),
@@ -199,7 +203,7 @@ class _Columns:
                 ).append(index)
             if task.files:
                 later_fields = _encode_spec(
-                    (task.timeout_s, task.image, task.mounts, task.environment, task.entrypoint)
+                    (task.timeout_s, task.image, task.mounts, task.environment, task.entrypoint, task.network)
                 )
                 if (key := later_fields + _encode_spec(task.files)) not in self._file_declarations:
                     items = tuple(
@@ -296,6 +300,7 @@ def _encode_specs(tasks: list[TaskLine], line_numbers: Sequence[int]) -> list[by
                 and task.entrypoint is None
                 and task.mounts is None
                 and task.environment is None
+                and not task.network
             ):
                 # "or 0" gives an explicit 0.0 the encoding of the default.
                 spec = SyntheticSpec(
@@ -309,7 +314,7 @@ def _encode_specs(tasks: list[TaskLine], line_numbers: Sequence[int]) -> list[by
                 specs.append(_encode_spec(spec))
             else:
                 names = ("command", "outputs", "files", "timeout_s", "image", "entrypoint", "mounts", "environment")
-                name = next(name for name in names if getattr(task, name) is not None)
+                name = next((name for name in names if getattr(task, name) is not None), "network")
                 raise ValueError(f"a synthetic task cannot have `{name}`; found {quote_value(getattr(task, name))}")
     except ValueError as error:
         raise LineError(line_numbers[len(specs)], f"task {quote_value(task.id)}: {error}") from None
@@ -328,6 +333,7 @@ def _create_command_spec(task: TaskLine) -> CommandSpec:
     _validate_working_directory(tuple(outputs), tuple(task.files or ()))
     audit_delay_ms = task.audit_delay_ms or (0.0 if task.files else 0)  # The content digest covers the zero's type.
     spec = CommandSpec(task.id, audit_delay_ms, task.corrupt_attempts, command, outputs, [], task.timeout_s)
+    spec.network = task.network
     if task.mounts or task.environment:
         spec.mounts, spec.environment = sorted(set(task.mounts or ())), dict(sorted((task.environment or {}).items()))
         validate_mounts_and_environment(spec.mounts, spec.environment)

@@ -35,6 +35,7 @@ class TaskTable(Struct):
     steps: JobSteps
     publish: NDArray[np.uint8]
     is_command: NDArray[np.bool_]
+    has_network: NDArray[np.bool_]
     cpus: NDArray[np.uint16]
     memory_mb: NDArray[np.uint32]
     max_failed_inputs: NDArray[np.int32]
@@ -81,6 +82,7 @@ def build_table(parsed_chunks: Iterable[ParsedChunk], executor: Executor) -> Tas
         steps=assign_steps([chunk.steps for chunk in chunks], len(group_names)),
         publish=join_buffers([chunk.publish for chunk in chunks], np.uint8),
         is_command=join_buffers([chunk.is_command for chunk in chunks], np.bool_),
+        has_network=join_buffers([chunk.has_network for chunk in chunks], np.bool_),
         cpus=join_buffers([chunk.cpus for chunk in chunks], np.uint16),
         memory_mb=join_buffers([chunk.memory_mb for chunk in chunks], np.uint32),
         max_failed_inputs=join_buffers([chunk.max_failed_inputs for chunk in chunks], np.int32),

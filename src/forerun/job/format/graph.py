@@ -14,6 +14,7 @@ PUBLISH_FLAG = 1
 HUB_FLAG = 2
 COMMAND_FLAG = 4
 EARLY_FLAG = 8  # The task may have started before the job's size was known.
+NETWORK_FLAG = 16  # A command with the host's network. It starts only on committed inputs, and is never reused.
 
 
 @dataclass(frozen=True)

@@ -85,6 +85,7 @@ class TaskLine(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False)
     environment: dict[str, str] | None = None
     step: Annotated[str, Meta(min_length=1, max_length=limits.MAX_NAME_LENGTH)] | None = None
     entrypoint: bool | None = None
+    network: bool = False
 
 
 class LineError(InvalidInputError):

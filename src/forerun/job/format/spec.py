@@ -106,6 +106,7 @@ class CommandSpec(Struct, array_like=True, tag=1):
     mtime_order: bytes = b""  # A digest of the order of those times and of the ones in directories.
     directory_contents: list[bytes] = []  # For each of directories, a digest of its entries without their times.
     inverts_entrypoint: bool = False  # The task's `entrypoint` is the opposite of the job's.
+    network: bool = False  # The command has the host's network. Its task has NETWORK_FLAG.
     # Append new fields here, each with a default that is false.
 
     def list_declared_files(self) -> list[tuple[str, str, bytes]]:
