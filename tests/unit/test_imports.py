@@ -11,6 +11,7 @@ LAYERS = [
     ["atomic", "blocking", "compression", "concurrency", "errors", "json_keys", "lru", "machine", "outputs", "text"],
     ["formats", "locks", "programs", "sink.records", "spare_files", "workloads"],
     ["host_cache", "tools"],
+    ["trees"],
     ["images"],
     ["job", "lineage.tags"],
     ["lineage", "net", "sandbox"],
