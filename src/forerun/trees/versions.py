@@ -1,13 +1,8 @@
 """What schedulers and clients know of a tree. Performs no I/O."""
 
-from array import array
-from collections import Counter
-from collections.abc import Sequence
-
 from msgspec import Struct
 
 SYSTEM = "/"  # The name of the one tree with /usr, the visible /etc and the generated parts of /var. No mount has it.
-SKETCH_BUCKET_COUNT = 1024
 
 
 class TreeId(Struct, array_like=True, frozen=True, gc=False):
@@ -27,29 +22,13 @@ class TreeReport(Struct, array_like=True, frozen=True):
     """What a worker has under one name."""
 
     id: TreeId | None = None
-    sketch: bytes = b""  # A checksum of the files in each of SKETCH_BUCKET_COUNT classes of paths.
     error: str = ""  # A sentence that names the path, if id is None.
     is_refused: bool = False  # The error needs a change by the user. Otherwise the tree is missing, hangs or changes.
+    is_empty: bool = False  # It has no file, as when a filesystem is not mounted.
+    locations: tuple[str, ...] = ()  # Its real paths, and "DEVICE:/path" in each filesystem. Overlaps share a prefix.
+    architecture: str = ""  # Only for SYSTEM.
 
 
 class TreeDifference(Struct, array_like=True, frozen=True):
     paths: list[str] = []  # The first few, absolute and printable, programs first.
     count: int = 0
-
-
-def count_outvoted_files(sketches: Sequence[bytes]) -> list[int]:
-    """For each sketch, estimate the number of files in which it differs from the most common version of each.
-
-    Pass one sketch for each vote. The result is 0 only for a tree that nothing outvotes, and saturates at about 1,000.
-    """
-    votes = Counter(sketches)
-    buckets = {sketch: array("I", sketch) for sketch in votes}
-    counts = dict.fromkeys(votes, 0)
-    for checksums in zip(*buckets.values(), strict=True) if len(votes) > 1 else ():
-        tally = Counter[int]()
-        for checksum, vote_count in zip(checksums, votes.values(), strict=True):
-            tally[checksum] += vote_count
-        most_votes = max(tally.values())
-        for sketch, checksum in zip(votes, checksums, strict=True):
-            counts[sketch] += tally[checksum] < most_votes
-    return [counts[sketch] for sketch in sketches]
