@@ -7,6 +7,7 @@ import stat
 import subprocess
 import sys
 import tempfile
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 
@@ -290,3 +291,18 @@ def test_files_that_every_store_has_lost_do_not_prevent_the_export_of_the_others
     assert {path.parent.name: path.read_bytes() for path in output.glob("*/out")} == contents
     assert "s0/out" in str(caught.value) and "s3/out" in str(caught.value)
     assert not output.with_name("ledger").exists()
+
+
+def test_export_to_a_url_is_refused(client, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    job = Job()
+    job.create_group("s1").add_synthetic("report")
+    (result,) = client.iterate_results(job_id := client.submit(job))
+    url = "gs://results/night"
+    exports = [partial(client.export_result, result, url), partial(client.submit, url)]
+    exports += [partial(client.export_results, job_id, **{name: url}) for name in ("ledger", "output_directory")]
+    exports += [partial(client.export_group, job_id, "s1", **{name: url}) for name in ("ledger", "ro_crate")]
+    for export in exports:
+        with pytest.raises(InvalidInputError, match="found the URL"):
+            export()
+    assert not (tmp_path / "gs:").exists()

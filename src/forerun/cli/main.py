@@ -4,12 +4,16 @@ import io
 import os
 import signal
 import sys
+from collections.abc import Callable
+from functools import wraps
+from pathlib import Path
 from pkgutil import resolve_name
 
 import typer
 
 from forerun.cli.streams import flush_stdout, ignore_stderr_errors, reserve_standard_descriptors
 from forerun.errors import ForerunError, InvalidInputError
+from forerun.paths import parse_local_path
 from forerun.text import escape_lines
 
 # Command name -> a function or a typer.Typer, and its line in the list of commands. Only the module of the invoked
@@ -50,6 +54,20 @@ def print_version(requested: bool) -> None:
         raise typer.Exit
 
 
+def refuse_urls(command: Callable[..., object]) -> Callable[..., object]:
+    """Return command with a check of each argument that is a path or a list of paths."""
+
+    @wraps(command)
+    def run_command(**arguments: object) -> object:
+        for name, value in arguments.items():
+            for item in value if isinstance(value, list) else [value]:
+                if isinstance(item, Path):
+                    parse_local_path(name.replace("_", " "), item)
+        return command(**arguments)
+
+    return run_command
+
+
 def create_app(invoked_name: str) -> typer.Typer:
     app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False, rich_markup_mode=None)
 
@@ -66,9 +84,11 @@ def create_app(invoked_name: str) -> typer.Typer:
         for name, (_, summary) in COMMANDS.items():
             app.command(name, short_help=summary)(lambda: None)
     elif isinstance(command := resolve_name(COMMANDS[invoked_name][0]), typer.Typer):
+        for subcommand in command.registered_commands:
+            subcommand.callback = subcommand.callback and refuse_urls(subcommand.callback)
         app.add_typer(command, name=invoked_name)
     else:
-        app.command(invoked_name)(command)
+        app.command(invoked_name)(refuse_urls(command))
     return app
 
 

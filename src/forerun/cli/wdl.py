@@ -18,6 +18,7 @@ from forerun.client.api import Client
 from forerun.client.export.destinations import check_output_file
 from forerun.errors import InvalidInputError
 from forerun.json_keys import check_repeated_keys
+from forerun.paths import parse_local_path
 
 T = TypeVar("T")
 
@@ -53,7 +54,9 @@ def run_workflow(
 
     if output_file:
         check_output_file(output_file)
-    input_text = inputs.encode() if inputs.lstrip().startswith("{") else Path(inputs).read_bytes()
+    input_text = (
+        inputs.encode() if inputs.lstrip().startswith("{") else parse_local_path("--input", inputs).read_bytes()
+    )
     input_values = _parse_json("--input", input_text, dict[str, Any])
     scripts = _parse_json("--postprocess", postprocess.read_bytes(), dict[str, str]) if postprocess else None
     signal.signal(signal.SIGTERM, signal.default_int_handler)

@@ -37,6 +37,7 @@ from forerun.job.format.spec import SourceTask
 from forerun.machine import fix_mmap_threshold
 from forerun.messages.early_start import StartSources
 from forerun.outputs import FileSet, OutputFile, create_directory_entry
+from forerun.paths import parse_local_path
 from forerun.sink.job_ids import check_job_id
 from forerun.sink.records import JobRecord, JobState
 
@@ -64,7 +65,7 @@ def prepare_job(job: "Job | StrPath", scheduler_count: int, listeners: "Listener
 
     started_at = time.monotonic()
     if isinstance(job, str | os.PathLike):
-        compiled = compile_job_file(job, scheduler_count, listeners)
+        compiled = compile_job_file(parse_local_path("job", job), scheduler_count, listeners)
     else:
         compiled = job.compile(scheduler_count, listeners)
     return PreparedJob(compiled, time.monotonic() - started_at)
@@ -111,7 +112,7 @@ class Client:
     """
 
     def __init__(self, cluster: StrPath) -> None:
-        self._config = config = load_cluster_config(Path(cluster))
+        self._config = config = load_cluster_config(parse_local_path("cluster", cluster))
 
         async def create_monitor() -> ClusterMonitor:
             return ClusterMonitor(config)
@@ -306,16 +307,17 @@ class Client:
 
     def export_result(self, result: Result, output_directory: StrPath) -> Path:
         """Stream one task's published files to output_directory/<task id>/, and return that directory."""
+        directory = parse_local_path("output_directory", output_directory)
         directories = result.record.directories if result.record.published else None
 
         async def export_files() -> None:
-            async with open_file_exporter(self._sink, result._job, Path(output_directory)) as exporter:
+            async with open_file_exporter(self._sink, result._job, directory) as exporter:
                 await exporter.add_files(
                     {result.id: [*result.files.values(), *map(create_directory_entry, directories or ())]}
                 )
 
         self._loop.run(export_files())
-        return Path(output_directory, result.id)
+        return directory / result.id
 
     def export_results(
         self,
@@ -331,10 +333,8 @@ class Client:
         With follow, continue until the job has ended; a ledger file from an interrupted call is resumed.
         on_group_released is called in this thread with each group whose files and ledger lines are all written.
         """
-        job = self._get_job(job_id)
-        export = export_results(
-            self._sink, job, *_convert_paths(ledger, output_directory), follow, on_group_released is not None
-        )
+        paths = _parse_destinations(ledger, output_directory)
+        export = export_results(self._sink, self._get_job(job_id), *paths, follow, on_group_released is not None)
         for progress in self._loop.iterate(export):
             try:
                 for group in progress.released_groups:
@@ -360,16 +360,17 @@ class Client:
         Other groups appear only as digests. ro_crate is a directory that receives both as a Workflow Run RO-Crate;
         for that, the group must be released. With resume, a ledger file that holds anything else is refused.
         """
+        target, directory = _parse_destinations(ledger, output_directory)
+        crate_directory = None if ro_crate is None else parse_local_path("ro_crate", ro_crate)
         index = self._open_index(job_id)
         job, content = index.catalog.job, self._loop.run(read_group_ledger(index, group))
-        target, directory = _convert_paths(ledger, output_directory)
         if resume and isinstance(target, Path) and target.is_file() and not is_ledger_of(target, job.id, content):
             raise InvalidInputError(
                 f"cannot resume {str(target)!r}: it has lines that are not from group {group!r} of job {job.id!r}"
             )
         self._loop.run(write_group(self._sink, job, content, target, directory))
-        if ro_crate is not None:
-            self._loop.run(write_crate(self._sink, job, content, Path(ro_crate)))
+        if crate_directory is not None:
+            self._loop.run(write_crate(self._sink, job, content, crate_directory))
         return content
 
     def cancel(self, job_id: str) -> JobState:
@@ -400,11 +401,11 @@ class Client:
         return index
 
 
-def _convert_paths(
+def _parse_destinations(
     ledger: StrPath | BinaryIO | None, output_directory: StrPath | None
 ) -> tuple[Path | BinaryIO | None, Path | None]:
-    destination = Path(ledger) if isinstance(ledger, str | os.PathLike) else ledger
-    return destination, None if output_directory is None else Path(output_directory)
+    destination = parse_local_path("ledger", ledger) if isinstance(ledger, str | os.PathLike) else ledger
+    return destination, None if output_directory is None else parse_local_path("output_directory", output_directory)
 
 
 @contextmanager
@@ -423,7 +424,7 @@ def start_local_cluster(
     from forerun.cluster.local import run_local_cluster  # Only this function needs cryptography.
 
     options = ClusterOptions(workers=workers, slots=slots, schedulers=schedulers, stores=stores)
-    launcher = run_local_cluster(None if directory is None else Path(directory), options)
+    launcher = run_local_cluster(None if directory is None else parse_local_path("directory", directory), options)
     with ExitStack() as stack:
         cluster = call_outside_loop(lambda: stack.enter_context(launcher))
         client = stack.enter_context(Client(cluster.directory))

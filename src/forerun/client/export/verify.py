@@ -27,6 +27,7 @@ from forerun.compression import open_decompressed
 from forerun.errors import InvalidInputError
 from forerun.job.format.paths import STAGING_DIRECTORY_NAME, iterate_ancestors
 from forerun.outputs import OMITTED_DIGEST, combine_input_digests, compute_listing_digest
+from forerun.paths import parse_local_path
 
 MAX_EXAMPLES_PER_KIND = 20
 
@@ -65,13 +66,15 @@ def verify_ledger(
     ledger unless a committed task reads them, as in the export of a job that has not succeeded. The ledger of one
     group needs only the tasks of its scope, and only that group's files.
     """
+    ledger = parse_local_path("ledger", ledger)
+    directory = None if output_directory is None else parse_local_path("output_directory", output_directory)
     checker = _LedgerChecker()
     try:
-        with open_decompressed(Path(ledger)) as lines:
+        with open_decompressed(ledger) as lines:
             checker.check_lines(chain([lines.readline().removeprefix(BOM_UTF8)], lines))
         checker.check_completeness(partial)
-        if output_directory is not None:
-            _check_files(Path(output_directory), Path(ledger), checker.published_files, checker.verification)
+        if directory is not None:
+            _check_files(directory, ledger, checker.published_files, checker.verification)
     except (OSError, EOFError, zlib.error) as error:
         raise InvalidInputError(f"cannot verify: {error}") from error
     return checker.verification

@@ -20,6 +20,7 @@ from forerun.job.format.paths import normalize_output
 from forerun.job.format.reader import split_blocks
 from forerun.job.format.schema import Header, HeaderLine, Injection, OutputEntry, Synthetic, TaskLine, quote_value
 from forerun.outputs import SYNTHETIC_FILE_NAME
+from forerun.paths import parse_local_path
 
 _encode_line = json.Encoder().encode
 
@@ -208,7 +209,7 @@ class Job(TaskGroup):
 
     def write(self, path: str | os.PathLike[str]) -> None:
         """Write the job file, gzip-compressed if path ends in .gz. External files have absolute paths in it."""
-        path, lines = Path(path), self._state.lines
+        path, lines = parse_local_path("path", path), self._state.lines
         with open_atomically(path) as file:
             file.write(gzip.compress(lines, 1, mtime=0) if has_gzip_name(path) else lines)
 
@@ -237,7 +238,8 @@ def _set_tools(
 
 
 def _convert_mounts(mounts: Sequence[str | os.PathLike[str]]) -> list[str]:
-    return [os.path.abspath(mount) for mount in ([mounts] if isinstance(mounts, (str, os.PathLike)) else mounts)]
+    paths = [mounts] if isinstance(mounts, (str, os.PathLike)) else mounts
+    return [os.path.abspath(parse_local_path("mounts", path)) for path in paths]
 
 
 def _convert_outputs(outputs: OutputArgument | Sequence[OutputArgument]) -> _Outputs:

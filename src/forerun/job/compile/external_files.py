@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec import structs
 
+from forerun.errors import InvalidInputError
 from forerun.job.arrays import RaggedArray
 from forerun.job.compile.manifest_builder import HashedDirectory, merge_orders
 from forerun.job.compile.parser import FileItems
@@ -104,7 +105,7 @@ class FileResolver:
                         self._listings[source.path] = list_source(
                             base_directory, source.path, resolve_directory, mtimes
                         )
-                    except (OSError, ValueError) as error:
+                    except (InvalidInputError, OSError, ValueError) as error:
                         raise self._create_read_error(rows[0], source.path, error) from error
                 file_count += (count := len(self._listings[source.path]))
                 total_count += len(rows) * (count if count <= MAX_INLINE_ENTRY_COUNT else 1)

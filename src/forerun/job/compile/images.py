@@ -5,11 +5,13 @@ from pathlib import Path
 import numpy as np
 from msgspec import UNSET
 
+from forerun.errors import InvalidInputError
 from forerun.images.summary import ImageSummary
 from forerun.job.compile.sources import hash_file
 from forerun.job.compile.table import TaskTable
 from forerun.job.format.schema import LineError, ParsedHeader, quote_value
 from forerun.job.format.spec import CommandSpec, ExternalFile, encode_command
+from forerun.paths import parse_local_path
 
 _IMAGE_NAME = "image"  # Not the path, so that a moved archive is the same image.
 
@@ -69,11 +71,12 @@ class ImagePinner:
             raise ValueError(f'image: {quote_value(declared_path)} needs the sandbox, but "confined" is false')
         if declared_path not in self._images:
             try:
-                if not (path := (self._base_directory / declared_path).resolve(strict=True)).is_file():
+                path = (self._base_directory / parse_local_path("path", declared_path)).resolve(strict=True)
+                if not path.is_file():
                     raise ValueError("it is not a regular file")
                 content = hash_file(str(path))
                 self.summaries[content.digest] = inspect_archive(path, content.digest)
-            except (OSError, RuntimeError, ValueError) as error:
+            except (InvalidInputError, OSError, RuntimeError, ValueError) as error:
                 raise ValueError(
                     f"image: cannot read {quote_value(declared_path)}: {error}; "
                     "expected the path of a tar archive from `docker save`, `podman save` or `skopeo copy`"

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from forerun.job.format import limits
 from forerun.job.format.paths import find_path_violation
 from forerun.job.format.schema import quote_value
+from forerun.paths import parse_local_path
 
 HASH_BLOCK_BYTES = 1 << 20
 _MIN_THREADED_HASH_BYTES = 256 << 10  # With smaller files, threads lose more time to the GIL than they gain.
@@ -48,6 +49,8 @@ def list_source(
     """
     if not path:
         raise ValueError("the path is empty")
+    if not path.startswith("/"):
+        parse_local_path("path", path)
     full_path = os.path.join(base_directory, path)
     if stat.S_ISREG((status := os.lstat(full_path.rstrip("/") or "/")).st_mode):
         directory, name = os.path.split(full_path.rstrip("/"))
