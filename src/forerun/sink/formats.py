@@ -15,6 +15,7 @@ from forerun.sink.records import CommandRecord, CommitBatch, JobRecord
 class _EncodedBatch(CommitBatch):
     outputs: list[Raw] = field(default_factory=list)  # type: ignore[assignment]
     commands: dict[int, Raw] = field(default_factory=dict)  # type: ignore[assignment]
+    verified: "_EncodedBatch | None" = None
 
 
 class PublishedList(Struct):
@@ -27,7 +28,7 @@ class PublishedList(Struct):
     pinned: list[bytes] | None = None
 
 
-BATCH_FORMAT = StoredFormat("commit-batch", 7, CommitBatch, oldest_version=1)
+BATCH_FORMAT = StoredFormat("commit-batch", 8, CommitBatch, oldest_version=1)
 _ANY_PUBLISHED_LIST: Any = PublishedList | list[bytes]
 PUBLISHED_LIST_FORMAT = StoredFormat[PublishedList | list[bytes]]("published-list", 4, _ANY_PUBLISHED_LIST, 1)
 SEGMENT_FORMAT = StoredFormat("log-segment", 2, list[LogEntry], oldest_version=1)
@@ -47,11 +48,15 @@ def decode_published_list(data: bytes, job: JobRecord) -> PublishedList:
 
 def decode_batch_in_part(data: bytes, tasks: Container[int]) -> CommitBatch:
     """Return a batch that has the outputs and commands only of tasks. Those take most of the time to decode."""
-    batch = _ENCODED_BATCH_FORMAT.decode(data)
+    return _decode_rows(_ENCODED_BATCH_FORMAT.decode(data), tasks)
+
+
+def _decode_rows(batch: _EncodedBatch, tasks: Container[int]) -> CommitBatch:
     rows = zip(batch.tasks, batch.outputs, strict=True)
     fields: dict[str, Any] = {
         "outputs": [_decode_output(output) if task in tasks else None for task, output in rows],
         "commands": {task: _decode_command(record) for task, record in batch.commands.items() if task in tasks},
         "tool_sets": {data: [task for task in users if task in tasks] for data, users in batch.tool_sets.items()},
+        "verified": batch.verified and _decode_rows(batch.verified, tasks),
     }
     return CommitBatch(**asdict(batch) | fields)

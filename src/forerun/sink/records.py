@@ -44,6 +44,8 @@ class Counters(Struct):
     checkpointed_bytes: int = 0
     departure_count: int = 0  # Workers that have left, and have not returned with their outputs.
     peak_worker_count: int = 0
+    revoked_count: int = 0  # Verified attempts that were rolled back, because a lost output was not reproduced.
+    cut_bytes: int = 0  # Of the unpublished outputs that were copied to a majority of stores.
 
     @property
     def turnover(self) -> float:
@@ -112,7 +114,10 @@ class Launches(Struct, array_like=True):
 
 
 class CommitBatch(Struct):
-    """One entry of a partition's log, stored as a blob. The columns are parallel; inputs precede consumers."""
+    """One entry of a partition's log, stored as a blob. The columns are parallel; inputs precede consumers.
+
+    Its rows are committed. Revocable rows are only in verified, and are written again when they commit.
+    """
 
     run: int  # JobRecord.run when the batch was written. Failures of earlier runs no longer apply.
     committed_at: float = 0
@@ -126,7 +131,7 @@ class CommitBatch(Struct):
     failures: list[TaskFailure] = []
     domains: dict[str, str] = {}  # Name in workers or auditors -> its failure domain. Empty in version 1.
     mount_fingerprints: dict[str, bytes] = {}  # Mount path -> what the commands of this batch saw there.
-    superseded: list[int] = []  # Attempt ids that can never commit.
+    superseded: list[int] = []  # Attempt ids that can never commit, including those of earlier revocable rows.
     # (task index, input digest) of a command's result that is not committed yet. No failure on those is omissible.
     successes: list[tuple[int, bytes]] = []
     adoption_epoch: int = 0  # If set, every attempt of an earlier epoch that adopted omits is superseded.
@@ -134,8 +139,8 @@ class CommitBatch(Struct):
     commands: dict[int, CommandRecord] = {}  # By task index: the primary execution of each command in tasks.
     reused_from: dict[str, list[int]] = {}  # Job id -> those of tasks that were executed and audited in that job.
     original_attempts: dict[int, int] = {}  # Reused task -> its attempt in that job, if it differs from attempts.
-    stored: list[int] = []  # Retained tasks of this or an earlier entry. Version 3 has none.
-    freed: list[int] = []  # Tasks that are no longer retained, even if stored has them. Version 4 has none.
+    stored: list[int] = []  # Committed, unpublished tasks whose blobs the stores now hold. Version 3 has none.
+    freed: list[int] = []  # Tasks whose blobs the stores may delete, even if stored has them. Version 4 has none.
     unreproducible_steps: dict[int, tuple[int, int]] = {}  # Step index -> Step.explained_count and unexplained_count.
     omitted_inputs: dict[int, list[int]] = {}  # Task index in tasks -> the inputs that it ran without, in its order.
     # (task index, input): in this run, every attempt of the task omits input. The older key "omissions" is ignored.
@@ -148,6 +153,8 @@ class CommitBatch(Struct):
     unreplayable: list[int] | None = None  # The tasks with CommandRecord.is_unreplayable. Unknown up to version 5.
     durations_s: list[float] = []  # CommandRecord.duration_s for each of start_times. Empty up to version 6.
     input_times: dict[str, float] = {}  # Key of reused_from -> that job's JobRecord.input_time, if it is known.
+    verified: "CommitBatch | None" = None  # Revocable rows, with the fields that describe rows. See verified_rows.py.
+    has_durable_cut: bool = False  # stored has each row whose blobs a later task may read. From version 8 on.
 
     def list_executed_attempts(self) -> list[int]:
         """Return the number of each task's attempt in the job that executed it."""
@@ -162,13 +169,14 @@ class PartitionSummary(Struct):
     committed_count: int = 0
     failed_count: int = 0
     blocked_count: int = 0  # Tasks that descend from a failed task.
-    settled: bool = False  # Every task is committed, failed or blocked.
+    settled: bool = False  # Every task is committed, failed or blocked, or else verified if any is of the last two.
     committed_at: float = 0
     counters: Counters = field(default_factory=Counters)
     omitting_entries: list[int] = []  # The log indices of the entries that have omitted_inputs.
     released_group_count: int = 0  # Of the groups that have no task in another partition.
     shared_groups: bytes = b""  # See partition/commit/groups.py.
     committed_tasks: bytes = b""  # A zlib-compressed bitmap by vertex, if it is small and the partition has failed.
+    verified_count: int = 0  # Tasks with a revocable row.
 
 
 class JobRecord(Struct, frozen=True):
