@@ -33,6 +33,7 @@ class LevelCounts(Struct):
     unverified: list[int]
     committed: list[int]
     blocked: list[int]  # Or failed.
+    verified: list[int] = []  # Not committed yet.
 
 
 class Forecast(Struct):
@@ -56,13 +57,14 @@ class PartitionStatus(Struct):
     ready_count: int  # Includes the launched tasks that wait for a slot.
     throttled_count: int
     running_count: int  # With no output yet, and an execution in a slot.
-    unverified_count: int  # With an output that is not committed yet.
+    unverified_count: int  # With an output that is not verified yet.
     committed_count: int
     counters: Counters
     wait_reasons: list[str]  # Sentences that say what the partition waits for.
     levels: LevelCounts | None
     forecast: Forecast | None = None
     awaited_workers: list[str] = []  # Absent, and the only holders of outputs that tasks need.
+    verified_count: int = 0  # Verified, and not committed yet.
 
 
 class WorkerStatus(Struct):
