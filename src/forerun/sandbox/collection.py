@@ -24,14 +24,13 @@ class OutputCollector:
         """Create this after the files are staged, and before the sandbox is entered."""
         self._name = os.path.basename(launch.directory)
         self._scratch_fd = scratch_fd
-        self._visible_root = "/" if launch.mounts else f"{launch.directory}/{ROOT_NAME}/"
         self._launch = launch
-        self._staged_files = StagedFiles(launch, scratch_fd, self._visible_root, check_cancellation)
+        self._staged_files = StagedFiles(launch, scratch_fd, check_cancellation)
         self._check_cancellation = check_cancellation
 
     def collect_outputs(self, result: ProcessResult) -> ProcessResult:
         try:
-            nodes = OutputLister(self._launch, self._visible_root, self._staged_files.is_unchanged).list_outputs()
+            nodes = OutputLister(self._launch, self._staged_files.is_unchanged).list_outputs()
             return result._replace(files=tuple(self._describe_nodes(nodes)))
         except OutputError as error:
             if not os.access(f"{self._name}/{ROOT_NAME}", os.F_OK, dir_fd=self._scratch_fd):
@@ -41,7 +40,7 @@ class OutputCollector:
             return result._replace(outcome="io-error", detail=str(error))
 
     def _get_host_path(self, path: str) -> str:
-        return f"{self._name}/{ROOT_NAME}/{path.removeprefix(self._visible_root)}"
+        return f"{self._name}/{ROOT_NAME}{path}"
 
     def _describe_nodes(self, nodes: dict[str, Node]) -> list[CollectedFile]:
         files: list[CollectedFile] = []

@@ -9,11 +9,8 @@ import stat
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 
-from forerun.sandbox import linux
 from forerun.sandbox.protocol import GENERATED_CONFIGURATION
 from forerun.sandbox.trees import write_file
-
-_MAX_COPIED_BYTES = 1 << 20  # The copy is in memory, so a larger file is mounted.
 
 # These differ between hosts, and so would the outputs that depend on them.
 _HOST_SPECIFIC_NAMES = (
@@ -74,9 +71,6 @@ def _copy_entry(source: str, status: os.stat_result, destination: str) -> None:
         os.mkdir(destination)
     elif stat.S_ISLNK(status.st_mode):
         os.symlink(os.readlink(source), destination)
-    elif status.st_size > _MAX_COPIED_BYTES:
-        os.mknod(destination)
-        linux.bind_tree(source, destination)
     else:
         write_file(destination, source)
         os.chmod(destination, status.st_mode & 0o755)

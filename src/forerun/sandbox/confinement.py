@@ -5,7 +5,6 @@ view. A supervisor is PID 1 of a nested PID namespace. Each of its executions is
 capabilities and the view before it starts the command. See journal/command-confinement.md and journal/large-worker.md.
 """
 
-import mmap
 import os
 import resource
 import stat
@@ -13,18 +12,16 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from itertools import groupby
 
 from forerun.sandbox import linux
-from forerun.sandbox.configuration import copy_configuration
-from forerun.sandbox.protocol import ROOT_NAME, Launch, Mount
+from forerun.sandbox.binds import add_mounts, write_resolver_files
+from forerun.sandbox.protocol import ROOT_NAME, Launch
 from forerun.sandbox.trees import write_file
 
 # The launcher covers this directory with a tmpfs. Every host has it, and no mount of a command lies below it.
 _TEMPLATE = "/dev/pts"
 _ROOT = f"{_TEMPLATE}/root"
 _MEMORY = f"{_ROOT}/dev/shm"
-CONFIGURATION_COPY = f"{_TEMPLATE}/etc"
 
 # What a command can leave in a network namespace, such as a connection in TIME_WAIT, shows in these files of /proc.
 _NETWORK_STATE_PATHS = ("net/sockstat", "net/dev", "net/snmp", "net/snmp6", "net/ip6_flowlabel")
@@ -42,9 +39,10 @@ _DEVICE_LINKS = {
 
 
 class Confinement:
-    """What the sandboxes of one launcher have in common."""
+    """What the sandboxes of one launcher have in common. If has_network, the launcher is in the host's network."""
 
-    def __init__(self, configuration_directory: str, private_paths: list[str]) -> None:
+    def __init__(self, has_network: bool) -> None:
+        self._has_network = has_network
         linux.unshare_namespaces(linux.CLONE_NEWNS)
         self._pid_namespace_fd = os.open("/proc/self/ns/pid", os.O_RDONLY)
         self._mount_namespace_fd = os.open("/proc/self/ns/mnt", os.O_RDONLY)
@@ -57,25 +55,9 @@ class Confinement:
         with open("/proc/cpuinfo", "rb") as file:
             self._processor_descriptions = file.read().decode(errors="replace").strip().split("\n\n")
         linux.mount_filesystem("tmpfs", _TEMPLATE)
-        for name in ("root", "dev", "etc"):
+        for name in ("root", "dev"):
             os.mkdir(f"{_TEMPLATE}/{name}")
         _create_device_directory(f"{_TEMPLATE}/dev")
-        linux.mount_filesystem("tmpfs", CONFIGURATION_COPY, "mode=755")
-        self._host_inodes: dict[tuple[int, int], int] = {}  # By the device and inode of each rebuilt directory.
-        self._configuration_ns = memoryview(mmap.mmap(-1, 8)).cast("q")  # Shared with the supervisors.
-        self._configuration_ns[0] = time.time_ns()
-        self._has_configuration_changed = copy_configuration(configuration_directory, CONFIGURATION_COPY, private_paths)
-
-    def is_outdated(self) -> bool:
-        """Return whether the copy of /etc differs from the host's."""
-        scanned_ns = time.time_ns()
-        if not (has_changed := self._has_configuration_changed()):
-            self._configuration_ns[0] = scanned_ns
-        return has_changed
-
-    def get_configuration_time(self) -> int:
-        """Return Trace.configuration_ns."""
-        return self._configuration_ns[0]
 
     def fork_supervisor(self) -> int:
         """Like os.fork, but the child is PID 1 of a new PID namespace."""
@@ -84,8 +66,9 @@ class Confinement:
         return os.fork()
 
     def isolate_supervisor(self) -> None:
-        linux.unshare_namespaces(linux.CLONE_NEWNET)
-        linux.enable_loopback()
+        if not self._has_network:
+            linux.unshare_namespaces(linux.CLONE_NEWNET)
+            linux.enable_loopback()
         linux.enter_namespace(self._empty_namespace_fd)  # /proc/1/mounts is world-readable.
         self._initial_state = self._read_state()
         linux.set_process_option(linux.PR_SET_DUMPABLE, 0)  # A command cannot trace this process or open its files.
@@ -134,13 +117,8 @@ class Confinement:
     def enter_sandbox(self, launch: Launch) -> None:
         """Add launch.mounts, and give up the host's files and all capabilities."""
         linux.mount_filesystem("proc", f"{_ROOT}/proc")
-        self._host_inodes = {}
-        for is_mask, group in groupby(launch.mounts, lambda mount: mount[0] != "read-only"):
-            if is_mask:
-                _add_masks(list(group), launch.directory, self._host_inodes)
-            else:
-                for _, source, destination in group:
-                    _add_mount(source, _ROOT + destination)
+        resolver_mounts = write_resolver_files(launch.directory) if self._has_network else []
+        add_mounts(_ROOT, launch.mounts + resolver_mounts, launch.directory)
         self._limit_processors(launch.cpus)
         # This covers /proc, where the root user needs no capability to change the kernel's settings.
         linux.restrict_tree(_ROOT, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV)
@@ -151,17 +129,10 @@ class Confinement:
         self._enter_root()
         linux.drop_capabilities()
 
-    def restore_host_inodes(self, identities: dict[str, tuple[int, ...]]) -> None:
-        """In Trace.identities, give each rebuilt directory the inode of the host's directory that it shows."""
-        for path, identity in identities.items():
-            if self._host_inodes and identity[:1] == (stat.S_IFDIR,):
-                with suppress(OSError, KeyError):
-                    identities[path] = stat.S_IFDIR, self._host_inodes[os.stat(path).st_dev, identity[1]]
-
     def _read_state(self) -> list[object]:
         """Return what a command can change in its supervisor."""
         state: list[object] = list(map(resource.getrlimit, range(resource.RLIMIT_RTTIME + 1)))
-        for path in _NETWORK_STATE_PATHS:
+        for path in () if self._has_network else _NETWORK_STATE_PATHS:
             with suppress(FileNotFoundError), open(os.open(f"self/{path}", 0, dir_fd=self._proc_fd), "rb", 0) as file:
                 state.append(file.read().partition(b"\nTCP: ")[0])  # From there on, sockstat has the host's totals.
         return state
@@ -216,66 +187,3 @@ def _create_device_directory(path: str) -> None:
         os.mkdir(f"{path}/{name}")
     # A device stays writable on a read-only mount, but its mode on the host cannot be changed.
     linux.restrict_tree(path, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID)
-
-
-def _add_masks(masks: list[Mount], execution_directory: str, host_inodes: dict[tuple[int, int], int]) -> None:
-    """The kernel detaches a mount when the host replaces its mount point, so masks lie in rebuilt directories.
-
-    Each of those is added to host_inodes.
-    """
-    masked_paths = {_ROOT + destination for _, _, destination in masks}
-    directories: dict[str, bool] = {}  # With whether each is rebuilt on the disk.
-    for kind, top, path in masks:
-        while top and path != top:
-            directory = _ROOT + (path := os.path.dirname(path))
-            directories[directory] = directories.get(directory) or kind == "mask-on-disk"
-    for directory, is_on_disk in sorted(directories.items()):
-        if os.path.isdir(directory) and not os.path.islink(directory):
-            covered = _rebuild_directory(directory, masked_paths, execution_directory if is_on_disk else None)
-            rebuilt = os.stat(directory)
-            host_inode = host_inodes.get((covered.st_dev, covered.st_ino), covered.st_ino)
-            host_inodes[rebuilt.st_dev, rebuilt.st_ino] = host_inode
-    for path in masked_paths:
-        if os.path.isdir(path):
-            linux.mount_filesystem("tmpfs", path, "mode=755")
-        elif os.path.exists(path):
-            linux.bind_tree(os.devnull, path)
-
-
-def _rebuild_directory(directory: str, masked_paths: set[str], parent_on_disk: str | None) -> os.stat_result:
-    """Cover directory with one that has a mount of each present entry, or an empty entry for masked_paths.
-
-    The new directory is created in parent_on_disk, or is a tmpfs if that is None. Returns the covered one's status.
-    """
-    os.chdir(directory)  # Relative paths still lead to the covered directory.
-    status = os.stat(".")
-    if parent_on_disk is None:
-        linux.mount_filesystem("tmpfs", directory, "mode=755")
-    else:
-        os.mkdir(replacement := f"{parent_on_disk}/rebuilt-{os.urandom(8).hex()}")
-        linux.bind_tree(replacement, directory)
-    for name in os.listdir(".") if os.access(".", os.R_OK) else ():
-        with suppress(FileNotFoundError):
-            if (path := f"{directory}/{name}") in masked_paths:
-                _create_mount_point(name, path)
-            elif os.path.islink(name):
-                os.symlink(os.readlink(name), path)
-                os.utime(path, ns=(time.time_ns(), os.lstat(name).st_mtime_ns), follow_symlinks=False)
-            else:
-                _add_mount(name, path)
-    os.utime(directory, ns=(status.st_atime_ns, status.st_mtime_ns))
-    return status
-
-
-def _add_mount(source: str, path: str) -> None:
-    _create_mount_point(source, path)
-    linux.bind_tree(source, path)
-
-
-def _create_mount_point(source: str, path: str) -> None:
-    if not os.access(path, os.F_OK, follow_symlinks=False):
-        os.makedirs(os.path.dirname(path), exist_ok=True)
-        if os.access(f"{source}/", os.F_OK):
-            os.mkdir(path)
-        else:
-            os.mknod(path)

@@ -17,7 +17,7 @@ class MaskGuard:
     """Use this in the sandbox."""
 
     def __init__(self, mounts: list[Mount]) -> None:
-        self.masked_paths = [destination for kind, _, destination in mounts if kind == "mask-guarded"]
+        self.masked_paths = list[str]()
         self.has_opened_key = False  # If set, the command must be killed, and nothing of it reported.
         self._opening_threads: set[int] = set()
 

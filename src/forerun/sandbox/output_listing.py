@@ -33,11 +33,10 @@ class Node(NamedTuple):
 
 
 class OutputLister:
-    """visible_root is the command's path of the staged root, with a final "/". is_staged takes an absolute path."""
+    """is_staged takes an absolute path."""
 
-    def __init__(self, launch: Launch, visible_root: str, is_staged: Callable[[str], bool]) -> None:
+    def __init__(self, launch: Launch, is_staged: Callable[[str], bool]) -> None:
         self._launch = launch
-        self._visible_root = visible_root
         self._is_staged = is_staged
         self._entries: dict[str, Node] = {}
         try:
@@ -140,9 +139,12 @@ class OutputLister:
 
     def _belongs_to_task(self, prefix: str) -> bool:
         return prefix.startswith(f"{self._work.real_path}/") or (
-            any(prefix.startswith(f"{self._visible_root}{name}/") for name in (*TEMPORARY_DIRECTORIES, "dev/shm"))
-            and not any(prefix.startswith(f"{destination}/") for _, _, destination in self._launch.mounts)
+            any(prefix.startswith(f"/{name}/") for name in (*TEMPORARY_DIRECTORIES, "dev/shm"))
+            and not any(prefix.startswith(f"{destination}/") for destination in self._list_mount_points())
         )
+
+    def _list_mount_points(self) -> list[str]:
+        return [os.path.realpath(destination) for _, destination in self._launch.mounts]
 
     def _describe_working_directory(self) -> str:
         names = self._list_names("", self._work)

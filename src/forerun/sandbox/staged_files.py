@@ -19,15 +19,12 @@ _COPY_UP_ATTRIBUTE = "user.overlay.origin"
 class StagedFiles:
     """Create this before the command starts. Host paths are relative to scratch_fd, as in OutputCollector."""
 
-    def __init__(
-        self, launch: Launch, scratch_fd: int, visible_root: str, check_cancellation: Callable[[], None]
-    ) -> None:
+    def __init__(self, launch: Launch, scratch_fd: int, check_cancellation: Callable[[], None]) -> None:
         self._root = f"{os.path.basename(launch.directory)}/{ROOT_NAME}"
         self._layers = launch.layers
         self._scratch_fd = scratch_fd
-        self._visible_root = visible_root
         self._check_cancellation = check_cancellation
-        prefix = f"{launch.working_directory.removeprefix(visible_root)}/"
+        prefix = f"{launch.working_directory[1:]}/"
         self._entries: dict[str, tuple[os.stat_result | None, bytes, bytes | str]] = {}  # Status, generation, content.
         for name, mode, content, _ in launch.entries:
             if name.startswith(prefix) and not name.startswith(f"{prefix}{INPUTS_DIRECTORY}/"):
@@ -38,7 +35,7 @@ class StagedFiles:
     def is_unchanged(self, path: str) -> bool:
         """Return whether the command's path is the staged file with its content. Times and modes may differ."""
         self._check_cancellation()
-        name = path.removeprefix(self._visible_root)
+        name = path[1:]
         if (status := self._read_status(f"{self._root}/{name}")) is None:
             return True  # Only a lower layer has it.
         lower_statuses = {each: self._read_status(each) for each in (f"{layer}/{name}" for layer in self._layers)}

@@ -16,8 +16,9 @@ from forerun.cluster.provision import create_cluster_files, issue_certificates
 from forerun.config import get_config_path
 from forerun.messages.worker import ErrorKind
 from forerun.net.tls import RENEWAL_POLL_INTERVAL_S, Role
+from forerun.sandbox import launcher as process
 from forerun.sandbox.seccomp import CALL_NUMBERS
-from forerun.worker.command import process, sandbox
+from forerun.worker.command import sandbox
 from tests.images import create_base_layer, create_image
 from tests.unit.executor.harness import WAIT_FOR_TEST, create_command
 from tests.unit.executor.test_full_disk import DISABLE_TRACING, mount_disk, patch_launcher, use_small_disk

@@ -22,8 +22,8 @@ from forerun.job.format.spec import CommandSpec, get_task_settings
 from forerun.messages.stored_outputs import StoreOutputs
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output, compute_output_digest
+from forerun.sandbox.directory import remove_tree
 from forerun.text import escape_lines
-from forerun.worker.command.directory import remove_tree
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.synthetic.outputs import wrap_as_file

@@ -9,9 +9,9 @@ from forerun.images.unpack import Image, read_image, unpack_image
 from forerun.job.format.spec import ExternalFile
 from forerun.messages.worker import ErrorKind
 from forerun.sandbox.protocol import GENERATED_CONFIGURATION, Entry
+from forerun.sandbox.root import list_directory_entries
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.command.failure import FULL_DISK_MESSAGES
-from forerun.worker.command.layout import list_directory_entries
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
 from forerun.worker.request import ExecutionError
 

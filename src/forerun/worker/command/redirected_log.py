@@ -25,7 +25,7 @@ _EXPANSION = re.compile(r"\$(\{[^}]*\}|\w+)")
 
 def append_redirected_log(result: ProcessResult, command: str, launch: Launch) -> ProcessResult:
     """Return result with the end of the newest such file after that of stderr. Blocks."""
-    root = f"{launch.directory}/{ROOT_NAME}" if launch.mounts else ""
+    root = f"{launch.directory}/{ROOT_NAME}"
     logs = []
     try:
         paths = list(_list_candidates(command, root, launch.working_directory))

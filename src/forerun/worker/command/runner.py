@@ -6,47 +6,54 @@ import logging
 import os
 import time
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, suppress
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager
 from pathlib import Path
 
 from msgspec.structs import astuple
 
 from forerun.blocking import raise_if_cancelled, run_blocking
 from forerun.errors import ForerunError
+from forerun.images.unpack import Image
 from forerun.job.format.paths import INPUTS_DIRECTORY
-from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec, JobSettings, list_output_rules
+from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec, ExternalFile, JobSettings, list_output_rules
 from forerun.lru import LruCache
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet, OutputFile
-from forerun.sandbox.protocol import ROOT_NAME, SHELL, Entry, Launch, Mount, ProcessResult
+from forerun.sandbox.configuration import copy_configuration
+from forerun.sandbox.directory import measure_tree, remove_tree
+from forerun.sandbox.launcher import Launcher, SupervisorConnection
+from forerun.sandbox.protocol import SHELL, Entry, Launch, ProcessResult
+from forerun.sandbox.root import list_mounts, list_root_entries
 from forerun.sandbox.trees import MAX_COPY_FRACTION, create_tree
 from forerun.sink.records import CommandRecord
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.command.corruption import corrupt_files
-from forerun.worker.command.directory import measure_tree, remove_tree
 from forerun.worker.command.disk_shares import DiskClaim, DiskShares
 from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_success, list_entrypoint_arguments
-from forerun.worker.command.environment import build_environment, build_jvm_options, check_no_jvm_announcement
+from forerun.worker.command.environment import build_environment
 from forerun.worker.command.failure import classify_failure, format_failure
 from forerun.worker.command.images import hold_image, list_image_entries
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
-from forerun.worker.command.process import Launcher, SupervisorConnection, build_launcher_command
 from forerun.worker.command.redirected_log import append_redirected_log
-from forerun.worker.command.sandbox import Sandbox, build_unavailable_error, list_traced_roots
+from forerun.worker.command.sandbox import build_live_root
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
 from forerun.worker.command.shell import replace_script
 from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, CopyPolicy, Stager, Staging, StagingMethod
 from forerun.worker.command.startup import StartupWindow
-from forerun.worker.command.trial import TRIAL_ENTRIES, TRIAL_SCRIPT, list_candidate_methods
-from forerun.worker.host.scan import HostPrograms
+from forerun.worker.command.trial import (
+    TRIAL_ENTRIES,
+    TRIAL_SCRIPT,
+    build_trial_root,
+    build_unavailable_error,
+    list_candidate_methods,
+)
 from forerun.worker.request import ExecutionError, ExecutionRequest, ProducedOutput
 
 logger = logging.getLogger(__name__)
 
 IDLE_TIMEOUT_S = 10.0  # For the processes that outlive a script.
 
-_KEY_POLL_INTERVAL_S = 0.5
 _MAX_SHARING_JOB_COUNT = 1000
 _SCRIPT_NAME = f"{TASK_DIRECTORY}/command.sh"
 _INPUT_LIST_NAME = f"{TASK_DIRECTORY}/inputs.txt"
@@ -60,21 +67,10 @@ class _CopyRefusedError(Exception):
     """The disk refused optional copies for which it had reported free space, as it does under a quota."""
 
 
-class _UnfilteredTimeoutError(Exception):
-    """An unconfined command timed out while each of its system calls stopped."""
-
-
 class CommandRunner:
-    """The commands of one worker have directories below root, and never see private_paths unless unconfined."""
+    """The commands of one worker have directories below root."""
 
-    def __init__(
-        self,
-        cache: BlobCache,
-        host_programs: HostPrograms,
-        private_paths: list[Path],
-        root: Path,
-        cluster_id: str,
-    ) -> None:
+    def __init__(self, cache: BlobCache, root: Path) -> None:
         self.startup_window = StartupWindow()
         self._cache = cache
         self._root = root
@@ -82,36 +78,27 @@ class CommandRunner:
         self._stager = Stager(cache, self._trees)
         self._disk_shares = DiskShares(cache)
         self._sharing_jobs = LruCache[int, bool](_MAX_SHARING_JOB_COUNT)  # Those that had a _CopyRefusedError.
-        self._host_programs = host_programs
-        self._host_scan: asyncio.Future[bytes] | None = None
-        self._sandbox = Sandbox(private_paths, root, cluster_id)
-        self._confined_launcher = Launcher(self._sandbox.build_launcher_command)
-        self._unconfined_launcher = Launcher(build_launcher_command)
+        self._launchers = {has_network: Launcher(has_network) for has_network in (False, True)}
         self._method: StagingMethod | None = None
         self._method_lock = asyncio.Lock()
-        self._can_trace = False
         self._directory_names = map(str, itertools.count())
 
-    async def choose_method(self, is_confined: bool = True) -> StagingMethod:
+    async def choose_method(self) -> StagingMethod:
         """Return the first method that passes its trial, which then stays. Raises ExecutionError if there is none."""
-        if not is_confined:
-            return StagingMethod.COPY
         async with self._method_lock:
             self._method = self._method or await self._try_methods()
             return self._method
 
-    async def can_trace(self) -> bool:
-        """Return whether this worker traces its confined commands."""
-        with suppress(ExecutionError):
-            await self.choose_method()
-        return self._can_trace
+    async def hold_image(self, archive: ExternalFile, holds: AsyncExitStack) -> Image:
+        """The caller holds archive in the cache."""
+        return await hold_image(self._cache, self._trees, archive, holds)
 
     @asynccontextmanager
     async def run_task(
         self, request: ExecutionRequest, layouts: list[DirectoryLayout], method: StagingMethod
     ) -> AsyncIterator[ProducedOutput]:
         """The caller holds what Stager.stage_files needs. After a success, leaving the context does not suspend."""
-        policy, forbids_privileges = CopyPolicy(MAX_COPY_FRACTION), False
+        policy = CopyPolicy(MAX_COPY_FRACTION)
         while True:
             if self._disk_shares.is_blamed(claim := DiskClaim(request.job_key, request.spec.id)):
                 policy.disable_optional_copies()  # A task that has filled the disk may fit without copies.
@@ -120,13 +107,11 @@ class CommandRunner:
             policy.set_disk_share(self._disk_shares.get_share(claim))
             try:
                 async with AsyncExitStack() as holds:
-                    yield await self._run_command(request, layouts, method, policy, claim, forbids_privileges, holds)
+                    yield await self._run_command(request, layouts, method, policy, claim, holds)
                 self._disk_shares.record_success(claim)
                 return
             except (_SharedWriteError, _CopyRefusedError):
                 pass
-            except _UnfilteredTimeoutError:
-                forbids_privileges = True
             except ExecutionError as error:
                 if error.kind is not ErrorKind.OUT_OF_SPACE:
                     raise
@@ -143,17 +128,10 @@ class CommandRunner:
             finally:
                 self._disk_shares.release_claim(claim)
 
-    async def follow_private_files(self) -> None:
-        """Track each key that a renewal installs, even if no command runs before the next one. Runs until cancelled."""
-        while True:
-            await asyncio.sleep(_KEY_POLL_INTERVAL_S)
-            await run_blocking(self._sandbox.track_private_files)
-
     async def close(self) -> None:
         """The caller has ended its executions."""
-        await asyncio.gather(self._confined_launcher.close(), self._unconfined_launcher.close())
+        await asyncio.gather(*(launcher.close() for launcher in self._launchers.values()))
         await self._trees.close()
-        self._sandbox.close()
         await run_blocking(remove_tree, self._root)
 
     async def _run_command(
@@ -163,27 +141,19 @@ class CommandRunner:
         method: StagingMethod,
         policy: CopyPolicy,
         claim: DiskClaim,
-        forbids_privileges: bool,
         holds: AsyncExitStack,
     ) -> ProducedOutput:
         """The supervisor deletes the execution's directory when holds closes."""
         directory = self._root / next(self._directory_names)
-        spec, image = request.spec, request.settings.image
+        spec = request.spec
         assert isinstance(spec, CommandSpec)
         shell_fds = request.shell_fds
-        tools = b"" if shell_fds else image.digest if image else self._host_programs.get_current_scan()
-        if isinstance(tools, asyncio.Future) and tools is not self._host_scan:  # /etc must not be older than the scan.
-            previous, self._host_scan = self._host_scan, tools
-            if not (previous and previous.done() and tools.done() and previous.result() == tools.result()):
-                self._confined_launcher.request_refresh()
         result, started_at = None, 0.0
         try:
             preparation = holds.enter_context(ExitStack())
             staging = await self._stager.stage_files(request, layouts, method, policy, holds, preparation)
-            supervisor = await self._take_supervisor(request, directory, holds)
-            jvm_options = "" if supervisor.can_intercept else build_jvm_options(request)
-            launch = await self._build_launch(request, method, directory, staging, jvm_options, holds)
-            launch = launch._replace(forbids_privileges=forbids_privileges)
+            supervisor = await self._take_supervisor(spec.network, directory, shell_fds, holds)
+            launch = await self._build_launch(request, method, directory, staging, holds)
             result = await supervisor.prepare_command(replace_script(launch, shell_fds[0]) if shell_fds else launch)
             preparation.close()
             if (
@@ -203,14 +173,8 @@ class CommandRunner:
                 if result.outcome == "shared-write":
                     policy.record_writes(result.written_paths)
                     raise _SharedWriteError
-                if result.outcome == "unfiltered-timeout":
-                    raise _UnfilteredTimeoutError
-                if result.outcome == "unmasked":
-                    raise classify_failure(result, launch)
                 if not (result.outcome == "disk-full" and policy.has_optional_copies):  # Otherwise it may be repeated.
                     request.slot.release()
-                if result.outcome not in ("lost", "not-started") and not shell_fds:
-                    request.set_trace(result.trace)
                 await self.startup_window.wait_until_passed()
             if shell_fds and result.outcome == "exited" and result.exit_status is not None:
                 return ProducedOutput(bytes([result.exit_status]), {})
@@ -227,30 +191,24 @@ class CommandRunner:
                 result = await run_blocking(append_redirected_log, result, spec.command, launch)
                 raise classify_failure(result, launch)
             files = [OutputFile(*fields) for fields in result.files]
-            if jvm_options:
-                await run_blocking(check_no_jvm_announcement, files, directory, jvm_options)
             if request.corruption:
                 files = await run_blocking(corrupt_files, files, directory, request.corruption)
         except ExecutionError as error:
             if result and _has_succeeded(result):
                 result = await run_blocking(append_redirected_log, result, spec.command, launch)
-            record = await self._create_record(result, tools, started_at) if result else None
+            record = _create_record(request, result, started_at) if result else None
             error.set_report(format_failure(str(error), spec.command, result), record)
             raise
         blob_paths = {file.digest: directory / file.digest.hex() for file in files if file.data is None}
-        return ProducedOutput(FileSet(files, spec.id), blob_paths, await self._create_record(result, tools, started_at))
+        return ProducedOutput(FileSet(files, spec.id), blob_paths, _create_record(request, result, started_at))
 
     async def _take_supervisor(
-        self, request: ExecutionRequest, directory: Path, holds: AsyncExitStack
+        self, has_network: bool, directory: Path, shell_fds: list[int], holds: AsyncExitStack
     ) -> SupervisorConnection:
-        launcher = self._confined_launcher if request.settings.confined else self._unconfined_launcher
         try:
-            return await launcher.take_supervisor(directory, request.shell_fds, holds)
+            return await self._launchers[has_network].take_supervisor(directory, shell_fds, holds)
         except ForerunError as error:
-            if request.settings.confined:
-                raise build_unavailable_error(str(error)) from error
-            reason = f"cannot start the command: {error}"
-            raise ExecutionError(ErrorKind.TASK_FAILED, reason, is_inconclusive=True) from error
+            raise build_unavailable_error(str(error)) from error
 
     async def _build_launch(
         self,
@@ -258,7 +216,6 @@ class CommandRunner:
         method: StagingMethod,
         directory: Path,
         staging: Staging,
-        jvm_options: str,
         holds: AsyncExitStack,
     ) -> Launch:
         spec, settings = request.spec, request.settings
@@ -273,74 +230,51 @@ class CommandRunner:
         if not any("\n" in each for each in input_ids):
             input_list = "".join(f"{INPUTS_DIRECTORY}/{each}\n" for each in input_ids)
             entries.append((_INPUT_LIST_NAME, FILE_MODES[False], input_list.encode(), None))
-        image = await hold_image(self._cache, self._trees, settings.image, holds) if settings.image else None
-        visible_root, mounts, layers = "", list[Mount](), staging.layers
-        if not settings.confined:
-            visible_root = f"{directory}/{ROOT_NAME}"
-            entries.append(("tmp", DIRECTORY_MODE, b"", None))
+        image = await self.hold_image(settings.image, holds) if settings.image else None
+        layers, root = staging.layers, request.root
+        if root is None:
+            configuration = await self._trees.hold_tree("etc", [], _copy_configuration, holds)
+            root = await run_blocking(build_live_root, request, str(configuration), image.root if image else None)
+        if image:
+            entries += await run_blocking(list_image_entries, image)
+            layers = [*layers, os.path.relpath(image.root, self._root)] if method.has_overlay else []
+        elif method.has_overlay:
+            layers = [*layers, await self._hold_layer(list_root_entries(root), holds)]
         else:
-            mounts = self._sandbox.system_mounts
-            if image or settings.mounts:
-                mounts = await run_blocking(self._sandbox.list_mounts, request, image)
-            if image:
-                entries += await run_blocking(list_image_entries, image)
-                layers = [*layers, os.path.relpath(image.root, self._root)] if method.has_overlay else []
-            elif method.has_overlay:
-                layers = [*layers, await self._hold_layer(self._sandbox.system_entries, holds)]
-            else:
-                entries += self._sandbox.system_entries
-        input_list_path = f"{visible_root}/{_INPUT_LIST_NAME}"
-        arguments = [image.shell if image else SHELL, "-euo", "pipefail", f"{visible_root}/{_SCRIPT_NAME}"]
+            entries += list_root_entries(root)
+        arguments = [image.shell if image else SHELL, "-euo", "pipefail", f"/{_SCRIPT_NAME}"]
         if image and image.entrypoint and settings.entrypoint:
             arguments[:0] = list_entrypoint_arguments(image)
             entries.append(WRAPPER_ENTRY)
         return Launch(
             arguments=arguments,
-            environment=build_environment(request, image, f"{visible_root}/tmp", input_list_path, jvm_options),
-            working_directory=f"{visible_root}/{WORKING_DIRECTORY}",
+            environment=build_environment(request, image, f"/{_INPUT_LIST_NAME}"),
+            working_directory=f"/{WORKING_DIRECTORY}",
             timeout_s=spec.timeout_s,
             cpus=request.cpus,
             memory_mb=request.memory_mb,
             idle_timeout_s=IDLE_TIMEOUT_S,
-            start_time=request.start_time,
-            mounts=mounts,
+            mounts=list_mounts(root),
             directory=str(directory),
             entries=entries,
             layers=layers,
             outputs=list(map(astuple, list_output_rules(spec.outputs))),
             inline_bytes=request.inline_bytes,
-            traced_roots=() if image else list_traced_roots(mounts, request.list_unlisted_directories()),
             shared_paths=staging.shared_paths,
             copied_root=image.root if image and not method.has_overlay else "",
         )
 
-    async def _hold_layer(self, entries: list[Entry], holds: AsyncExitStack) -> str:
+    async def _hold_layer(self, entries: tuple[Entry, ...], holds: AsyncExitStack) -> str:
         async def build_tree(tree: SharedTree) -> None:
-            await run_blocking(create_tree, str(tree.path), entries, raise_if_cancelled)
+            await run_blocking(create_tree, str(tree.path), list(entries), raise_if_cancelled)
 
-        return (await self._trees.hold_tree(tuple(entries), [], build_tree, holds)).name
-
-    async def _create_record(
-        self, result: ProcessResult, tools: bytes | asyncio.Future[bytes], started_at: float
-    ) -> CommandRecord:
-        return CommandRecord(
-            result.duration_s,
-            result.cpu_s,
-            result.peak_memory_mb,
-            result.stdout_tail,
-            result.stderr_tail,
-            tools if isinstance(tools, bytes) else await self._host_programs.confirm_fingerprint(tools),
-            SANDBOX_VERSION,
-            started_at=started_at,
-            is_unreplayable=not result.can_shift_clock or time.gmtime(started_at)[:3] != time.gmtime(time.time())[:3],
-        )
+        return (await self._trees.hold_tree(entries, [], build_tree, holds)).name
 
     async def _try_methods(self) -> StagingMethod:
         reason = ""
         for method in await run_blocking(list_candidate_methods, self._root):
             if (result := await self._run_trial(method)).exit_status == 0:
                 logger.info("staging files with the method %r", method.value)
-                self._can_trace = bool(result.trace)
                 return method
             reason = result.detail or result.stderr_text.strip() or f"the trial ended as {result.outcome!r}"
             logger.info("cannot stage files with the method %r: %s", method.value, reason)
@@ -348,17 +282,37 @@ class CommandRunner:
 
     async def _run_trial(self, method: StagingMethod) -> ProcessResult:
         spec = CommandSpec("trial", 0, 0, TRIAL_SCRIPT, [], [], None)
-        request = ExecutionRequest(0, 0, 0, spec, JobSettings(), [], [], 1, 0, None)
+        request = ExecutionRequest(
+            0, 0, 0, spec, JobSettings(), [], [], 1, 0, None, root=await run_blocking(build_trial_root)
+        )
         directory = self._root / next(self._directory_names)
         async with AsyncExitStack() as holds:
-            holds.callback(self._confined_launcher.retire_process)  # The worker may never get a command.
+            holds.callback(self._launchers[False].retire_process)  # The worker may never get a command.
             holds.push_async_callback(self._trees.remove_unused_trees, is_forced=True)
-            layers = [] if method is StagingMethod.COPY else [await self._hold_layer(TRIAL_ENTRIES, holds)]
+            layers = [] if method is StagingMethod.COPY else [await self._hold_layer(tuple(TRIAL_ENTRIES), holds)]
             launch = await self._build_launch(
-                request, method, directory, Staging([] if layers else TRIAL_ENTRIES[1:], layers), "", holds
+                request, method, directory, Staging([] if layers else TRIAL_ENTRIES[1:], layers), holds
             )
-            supervisor = await self._take_supervisor(request, directory, holds)
+            supervisor = await self._take_supervisor(False, directory, [], holds)
             return await supervisor.prepare_command(launch) or await supervisor.run_command()
+
+
+async def _copy_configuration(tree: SharedTree) -> None:
+    await run_blocking(os.makedirs, tree.path)
+    await run_blocking(copy_configuration, "/etc", str(tree.path), [])
+
+
+def _create_record(request: ExecutionRequest, result: ProcessResult, started_at: float) -> CommandRecord:
+    return CommandRecord(
+        result.duration_s,
+        result.cpu_s,
+        result.peak_memory_mb,
+        result.stdout_tail,
+        result.stderr_tail,
+        image.digest if (image := request.settings.image) else b"",
+        SANDBOX_VERSION,
+        started_at=started_at,
+    )
 
 
 def _has_succeeded(result: ProcessResult) -> bool:

@@ -11,8 +11,8 @@ from pathlib import Path
 
 from forerun.blocking import run_blocking
 from forerun.concurrency import cancel_tasks
+from forerun.sandbox.directory import remove_tree
 from forerun.worker.cache.blob_files import BlobCopy, BlobFiles
-from forerun.worker.command.directory import remove_tree
 
 UNUSED_TREE_TIMEOUT_S = 30.0
 MAX_TREE_AGE_S = 12 * 3600.0  # Reads through an overlay update no access time, by which sites purge scratch space.

@@ -4,13 +4,17 @@ import os
 from pathlib import Path
 from tempfile import TemporaryFile
 
+from forerun.messages.worker import ErrorKind
 from forerun.sandbox.protocol import Entry
+from forerun.sandbox.root import Root
 from forerun.sandbox.trees import clone_file
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES
-from forerun.worker.command.sandbox import build_unavailable_error
 from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, StagingMethod
+from forerun.worker.request import ExecutionError
 
 METHOD_VARIABLE = "FORERUN_STAGING"
+
+_PROGRAM_DIRECTORIES = ("/usr", "/bin", "/lib", "/lib64")
 
 TRIAL_ENTRIES: list[Entry] = [
     *((name, DIRECTORY_MODE, b"", None) for name in (TASK_DIRECTORY, WORKING_DIRECTORY, f"{WORKING_DIRECTORY}/input")),
@@ -24,6 +28,17 @@ echo >> input/file || fail 'change an input'
 ln input/file /tmp/link || fail 'make hard links'
 rm -r input && mkdir input && [[ ! -e input/file ]] || fail 'replace a directory'
 """
+
+
+def build_trial_root() -> Root:
+    """Return the host's programs. Only TRIAL_SCRIPT sees them. Blocks."""
+    return Root(tuple((os.path.realpath(path), path) for path in _PROGRAM_DIRECTORIES if os.path.isdir(path)))
+
+
+def build_unavailable_error(reason: str) -> ExecutionError:
+    """Return the refusal of a command. It uses a retry, because another worker may have a sandbox."""
+    message = f'the sandbox is unavailable: {reason.rstrip(".")}. See "Workers without a sandbox" in docs/commands.md.'
+    return ExecutionError(ErrorKind.TASK_FAILED, message, is_inconclusive=True)
 
 
 def list_candidate_methods(scratch_root: Path) -> list[StagingMethod]:

@@ -1,4 +1,4 @@
-"""The worker's side of the launcher: starts it on demand, and has its supervisors run commands."""
+"""The caller's side of the launcher: starts it on demand, and has its supervisors run commands."""
 
 import asyncio
 import marshal
@@ -7,7 +7,7 @@ import select
 import socket
 import subprocess
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from typing import Any
@@ -16,19 +16,21 @@ import forerun
 from forerun.blocking import run_blocking, wait_for_completion
 from forerun.concurrency import TaskSet
 from forerun.errors import ForerunError
+from forerun.programs import find_program
+from forerun.sandbox.directory import remove_tree
 from forerun.sandbox.protocol import (
     CONTINUE,
     END,
     INTERCEPTING_MESSAGE,
     LENGTH_BYTES,
-    READY_MESSAGE,
+    SANDBOX_HOST_NAME,
+    SANDBOX_USER_ID,
     Launch,
     ProcessResult,
     encode_message,
 )
-from forerun.worker.command.directory import remove_tree
 
-# A worker without commands keeps no second Python process and no copy of /etc in memory.
+# A worker without commands keeps no second Python process in memory.
 LAUNCHER_IDLE_TIMEOUT_S = 30.0
 MAX_IDLE_SUPERVISOR_COUNT = 32
 # All sandboxes queue for one lock of the kernel, and a worker can cancel executions faster than that admits them.
@@ -43,19 +45,24 @@ sys.path.append(sys.argv[1])
 from forerun.sandbox.server import serve_worker
 serve_worker(sys.argv[2:])
 """
+_BUBBLEWRAP_OPTIONS = (
+    *("--unshare-all", "--unshare-user", "--new-session", "--as-pid-1", "--cap-add", "ALL", "--dev-bind", "/", "/"),
+    *("--uid", str(SANDBOX_USER_ID), "--gid", str(SANDBOX_USER_ID), "--hostname", SANDBOX_HOST_NAME),
+)
 
 
-def build_launcher_command() -> list[str]:
-    """Return the command line of a launcher for unconfined commands."""
+def build_launcher_command(has_network: bool) -> list[str]:
+    """Blocks."""
     package_parent = Path(forerun.__file__).parent.parent
-    return [sys.executable, "-I", "-S", "-X", "utf8", "-c", _LAUNCHER_CODE, str(package_parent)]
+    return [
+        *(str(find_program("bwrap", "bubblewrap")), *_BUBBLEWRAP_OPTIONS, *["--share-net"] * has_network),
+        *(sys.executable, "-I", "-S", "-X", "utf8", "-c", _LAUNCHER_CODE, str(package_parent)),
+        *["network"] * has_network,
+    ]
 
 
 class SupervisorConnection:
-    """can_intercept tells whether the supervisor intercepts system calls."""
-
-    def __init__(self, connection: socket.socket, can_intercept: bool) -> None:
-        self.can_intercept = can_intercept
+    def __init__(self, connection: socket.socket) -> None:
         self.is_open = True
         self._connection = connection
         self._loop = asyncio.get_running_loop()
@@ -122,12 +129,11 @@ class SupervisorConnection:
 
 
 class Launcher:
-    """Keeps a launcher process running while it is in use. build_command may block."""
+    """Keeps a launcher process running while it is in use. If has_network, its commands have the host's network."""
 
-    def __init__(self, build_command: Callable[[], list[str]]) -> None:
-        self._build_command = build_command
+    def __init__(self, has_network: bool) -> None:
+        self._has_network = has_network
         self._process: _LauncherProcess | None = None  # A replaced one keeps running until its last command has ended.
-        self._is_outdated = False
         self._lock = asyncio.Lock()
         self._idle_timer: asyncio.TimerHandle | None = None
         self._aborts: set[asyncio.Task[None]] = set()
@@ -159,10 +165,6 @@ class Launcher:
         holds.push_async_exit(end_execution)
         return supervisor
 
-    def request_refresh(self) -> None:
-        """Make the next command see the host's current /etc."""
-        self._is_outdated = True
-
     def retire_process(self) -> None:
         """Stop the launcher process once its commands have ended."""
         process, self._process = self._process, None
@@ -182,12 +184,11 @@ class Launcher:
             self._process = _LauncherProcess(command)  # Set here, because a cancelled caller gets no result.
             return self._process
 
-        if self._process and not (self._is_outdated or self._process.is_outdated()):
+        if self._process and not self._process.is_outdated():
             return self._process
-        self._is_outdated = False
         self.retire_process()
         self._restart_idle_timer()
-        command = await asyncio.to_thread(self._build_command)
+        command = await asyncio.to_thread(build_launcher_command, self._has_network)
         return await run_blocking(start_process)
 
     def _remove_user(self, process: "_LauncherProcess") -> None:
@@ -237,16 +238,14 @@ class _LauncherProcess:
             )
         assert self._process.stderr is not None
         with self._process.stderr as stderr:
-            greeting = self._socket.recv(_RECEIVE_BYTES)
-            self._can_intercept = greeting == INTERCEPTING_MESSAGE
-            if greeting not in (READY_MESSAGE, INTERCEPTING_MESSAGE):
+            if self._socket.recv(_RECEIVE_BYTES) != INTERCEPTING_MESSAGE:
                 self.stop()
                 message = stderr.read().decode(errors="replace").strip()
                 raise ForerunError(message or f"the launcher exited with status {self._process.returncode}")
         self._socket.setblocking(False)
 
     def is_outdated(self) -> bool:
-        """Return whether the launcher has ended, or its /etc or mounts have changed. It follows only shared mounts."""
+        """Return whether the launcher has ended, or the host's mounts have changed. It follows only shared mounts."""
         return bool(self._poller.poll(0))
 
     async def take_supervisor(self, standard_fds: Sequence[int]) -> SupervisorConnection:
@@ -259,7 +258,7 @@ class _LauncherProcess:
             with supervisor_end, suppress(BlockingIOError):
                 with suppress(ConnectionError):  # The launcher was just killed, so the supervisor counts as lost.
                     socket.send_fds(self._socket, [b"f"], [supervisor_end.fileno(), *standard_fds])
-                return SupervisorConnection(connection, self._can_intercept)
+                return SupervisorConnection(connection)
             connection.close()
             await asyncio.sleep(_FULL_QUEUE_DELAY_S)
 

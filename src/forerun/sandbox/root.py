@@ -1,0 +1,54 @@
+"""The read-only files that a command sees beside its own."""
+
+import os
+import stat
+from collections.abc import Iterable
+from functools import lru_cache
+from typing import NamedTuple
+
+from forerun.job.format.paths import iterate_ancestors
+from forerun.sandbox.protocol import TEMPORARY_DIRECTORIES, Entry, Mount
+
+TOPOLOGY_DIRECTORY = "/sys/devices/system"  # Every sandbox has the host's.
+
+
+class Root(NamedTuple):
+    """With an image, these are added to it. Nothing else of the host is visible."""
+
+    # (Directory or file of the host, absolute destination), outer ones first. A destination may lead through symbolic
+    # links of the image, of links or of an earlier bind.
+    binds: tuple[Mount, ...] = ()
+    links: tuple[tuple[str, str], ...] = ()  # (Absolute path, target), such as ("/bin", "usr/bin").
+
+
+def list_mounts(root: Root) -> list[Mount]:
+    """Return Launch.mounts."""
+    return [(TOPOLOGY_DIRECTORY, TOPOLOGY_DIRECTORY)] * _has_topology() + list(root.binds)
+
+
+@lru_cache(maxsize=64)
+def list_root_entries(root: Root) -> tuple[Entry, ...]:
+    """Return the root directory of a command without an image. Its mount points save each execution their creation."""
+    covered_paths = [path for path, _ in root.links]
+    directories = ["/proc", "/dev", *(f"/{name}" for name in TEMPORARY_DIRECTORIES)]
+    directories += map(os.path.dirname, covered_paths)
+    for _, destination in list_mounts(root):
+        if not is_inside(destination, *covered_paths):
+            covered_paths.append(destination)
+            directories.append(destination)
+    return *list_directory_entries(directories), *((path[1:], stat.S_IFLNK, link, None) for path, link in root.links)
+
+
+def list_directory_entries(paths: Iterable[str]) -> list[Entry]:
+    """Return the entries that create the absolute paths of a sandbox as directories."""
+    names = {name for path in paths if path != "/" for name in iterate_ancestors(f"{path[1:]}/")}
+    return [(name, stat.S_IFDIR | 0o755, b"", None) for name in sorted(names)]
+
+
+def is_inside(path: str, *directories: str) -> bool:
+    return f"{path}/".startswith(tuple(f"{directory}/" for directory in directories))
+
+
+@lru_cache(maxsize=1)
+def _has_topology() -> bool:
+    return os.path.isdir(TOPOLOGY_DIRECTORY)
