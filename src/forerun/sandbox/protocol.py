@@ -31,17 +31,14 @@ GENERATED_CONFIGURATION = {
     "group": "".join(f"{name}:x:{number}:\n" for name, number in _ACCOUNTS.items()),
     "hosts": f"127.0.0.1 localhost {SANDBOX_HOST_NAME}\n",
     "hostname": f"{SANDBOX_HOST_NAME}\n",
+    "resolv.conf": "",
     "nsswitch.conf": "passwd: files\ngroup: files\nhosts: files\n",
 }
 
 ROOT_NAME = "root"  # In an execution's directory, the subdirectory that holds everything that the command writes.
 TEMPORARY_DIRECTORIES = ("tmp", "var/tmp")  # Below ROOT_NAME.
 
-# (kind, source on the host, destination in the sandbox). The source of a "mask" is empty, or a directory above its
-# destination: from there down to the mask, directories keep the entries that they have when the command starts.
-# They are rebuilt in memory, or for "mask-on-disk" in the execution's directory. A "mask-guarded" is a "mask" that
-# the host can move, with a directory above its source.
-Mount = tuple[Literal["read-only", "mask", "mask-on-disk", "mask-guarded"], str, str]
+Mount = tuple[str, str]  # A read-only bind: (source on the host, destination in the sandbox).
 # A file, link or directory to create: (relative path, st_mode, content, mtime_ns or None for the present). The content
 # is a file's bytes, the path of a file that has them, or a link's target. Below the working directory, such a path
 # ends in the content's digest.

@@ -9,18 +9,15 @@ import signal
 import socket
 import sys
 import threading
-import time
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from typing import Any
 
-from forerun.sandbox import seccomp
 from forerun.sandbox.collection import OutputCollector
 from forerun.sandbox.confinement import Confinement
 from forerun.sandbox.disk_space import DiskMonitor
 from forerun.sandbox.external_signals import SHUTDOWN_SIGNALS
 from forerun.sandbox.interception import Interceptor, can_intercept, install_refusing_filter
-from forerun.sandbox.path_recorder import Trace
 from forerun.sandbox.protocol import (
     END,
     INTERCEPTING_MESSAGE,
@@ -36,19 +33,18 @@ from forerun.sandbox.supervisor import Supervisor
 from forerun.sandbox.trees import copy_tree, create_tree, remove_directory
 
 _TIOCSCTTY = 0x540E
-_CONFIGURATION_SCAN_INTERVAL_S = 2
 _STALL_CHECK_INTERVAL_S = 1
 
 
 def serve_worker(arguments: list[str]) -> None:
-    """Fork supervisors until the worker closes its socket. End of file tells the worker that /etc is outdated.
+    """Fork supervisors until the worker closes its socket.
 
-    arguments are empty for unconfined commands, and otherwise the host's configuration directory and its private paths.
+    arguments are ["network"] if the commands have the host's network.
     """
     os.umask(0o022)
     try:
-        intercepts = (bool(arguments) or not seccomp.CAN_TRACE) and can_intercept()
-        confinement = Confinement(arguments[0], arguments[1:]) if arguments else None
+        intercepts = can_intercept()
+        confinement = Confinement(has_network=arguments == ["network"])
     except OSError as error:
         sys.exit(str(error))
     gc.freeze()  # A collection in a supervisor would copy the pages that it shares with the launcher.
@@ -61,7 +57,7 @@ def serve_worker(arguments: list[str]) -> None:
         with open(os.devnull, "rb") as null_device:
             os.dup2(null_device.fileno(), sys.stdin.fileno())
         worker_socket.send(INTERCEPTING_MESSAGE if confinement and intercepts else READY_MESSAGE)
-        for connection_fd, *standard_fds in _receive_descriptors(worker_socket, confinement):
+        for connection_fd, *standard_fds in _receive_descriptors(worker_socket):
             with socket.socket(fileno=connection_fd) as connection:
                 if _fork_supervisor(connection, confinement):
                     try:
@@ -73,19 +69,9 @@ def serve_worker(arguments: list[str]) -> None:
                 os.close(fd)
 
 
-def _receive_descriptors(worker_socket: socket.socket, confinement: Confinement | None) -> Iterator[list[int]]:
-    scanned_at = time.monotonic()
-    while True:
-        timeout_s = scanned_at + _CONFIGURATION_SCAN_INTERVAL_S - time.monotonic()
-        if confinement and (timeout_s <= 0 or not select.select([worker_socket], [], [], timeout_s)[0]):
-            if confinement.is_outdated():
-                worker_socket.shutdown(socket.SHUT_WR)
-                confinement = None
-            scanned_at = time.monotonic()
-        elif fds := socket.recv_fds(worker_socket, 1, 4)[1]:
-            yield fds
-        else:
-            return
+def _receive_descriptors(worker_socket: socket.socket) -> Iterator[list[int]]:
+    while fds := socket.recv_fds(worker_socket, 1, 4)[1]:
+        yield fds
 
 
 def _fork_supervisor(connection: socket.socket, confinement: Confinement | None) -> bool:
@@ -197,10 +183,6 @@ class _Session:
             result = supervisor.wait_for_result()
         finally:
             self._supervisor = None
-        if self._confinement and result.trace:
-            trace = Trace(*result.trace)._replace(configuration_ns=self._confinement.get_configuration_time())
-            self._confinement.restore_host_inodes(trace.identities)
-            result = result._replace(trace=tuple(trace))
         return result
 
     def _exchange_messages(self, message: tuple[object, ...]) -> tuple[Any, ...]:

@@ -22,11 +22,11 @@ from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
+from forerun.sandbox.directory import create_scratch_root
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError, OversizedExecutionError
 from forerun.worker.cache.hold_log import HoldKey, HoldLog
 from forerun.worker.cache.holds import HoldTable
-from forerun.worker.command.directory import create_scratch_root
 from forerun.worker.command.runner import CommandRunner
 from forerun.worker.difference import DIFFERENCE_REMEDY, describe_file_difference, list_differing_files
 from forerun.worker.mounts.keys import select_cluster_keys
@@ -75,13 +75,10 @@ class Executor:
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address, private_paths)
         self.small_tasks = SmallTaskRunner(self._cache, self.holds, self._fetcher, self._address)
-        self._tools = ToolObserver(private_paths, lambda: self._command_runner.can_trace())
-        self._command_runner = CommandRunner(
-            self._cache, self._tools.host_programs, private_paths, scratch_root, self._config.cluster_id
-        )
+        self._tools = ToolObserver(private_paths, lambda: asyncio.sleep(0, True))
+        self._command_runner = CommandRunner(self._cache, scratch_root)
         self._synthetic_runner = SyntheticTaskRunner(self._cache)
         self._background_tasks.start_task(self.holds.maintain_log())
-        self._background_tasks.start_task(self._command_runner.follow_private_files())
         self._background_tasks.start_task(self._cache.scrub_blobs())
         self._background_tasks.start_task(self._cache.follow_free_space())
         self._background_tasks.start_task(self._cache.packs.maintain_packs())
@@ -103,7 +100,7 @@ class Executor:
         request = replace(request, settings=(settings := get_task_settings(request.settings, spec)))
         layouts = []
         async with self._convert_errors():
-            method = await self._command_runner.choose_method(settings.confined)
+            method = await self._command_runner.choose_method()
             if spec.directories:
                 async with self._hold_files(request, [each.manifest_file for each in spec.directories]):
                     layouts = await self._manifests.load_layouts(spec.directories)

@@ -10,6 +10,7 @@ from msgspec import Struct
 from forerun.job.format.spec import JobSettings, TaskSpec
 from forerun.messages.worker import ErrorKind, PartitionKey
 from forerun.outputs import MAX_INLINE_BYTES, Output
+from forerun.sandbox.root import Root
 from forerun.sink.records import CommandRecord
 
 
@@ -103,6 +104,7 @@ class ExecutionRequest(Struct):
     submitted_at: float = 0  # JobRecord.input_time; 0 for an early execution.
     start_time: float = 0  # This and the next are as in DispatchEntry.
     input_time: float = 0
+    root: Root | None = None  # What a command sees of the host, beside its image. None means the live directories.
     trace: tuple[Any, ...] | None = None  # As in ProcessResult. None unless the script has run to its end.
 
     @property

@@ -4,7 +4,8 @@ import os
 import pytest
 import uvloop
 
-from forerun.worker.command import process, runner, sandbox
+from forerun.sandbox import launcher as process
+from forerun.worker.command import runner, sandbox
 from forerun.worker.command.staging import StagingMethod
 from forerun.worker.command.trial import METHOD_VARIABLE
 from forerun.worker.mounts import layout
@@ -41,7 +42,7 @@ def restrict_launcher(monkeypatch):
     def set_privileges(allows_filter):
         root_options = ["--bounding-set=-sys_admin"] * (os.geteuid() == 0)
         prefix = ["setpriv", *(["--no-new-privs"] * (not root_options) if allows_filter else root_options)]
-        monkeypatch.setattr(runner, "build_launcher_command", lambda: prefix + process.build_launcher_command())
+        monkeypatch.setattr(runner, "build_launcher_command", lambda: prefix + process.build_launcher_command(False))
 
     return set_privileges
 

@@ -72,8 +72,8 @@ def test_command_that_hides_a_full_disk_yields_no_result(harness, confined, fill
 def test_full_disk_is_noticed_however_briefly_it_lasts(harness, monkeypatch, release, has_image):
     """Sampling is turned off, as if the supervisor got no CPU time."""
     code = "from forerun.sandbox import disk_space; disk_space.DiskMonitor.sample_space = int\n"
-    launcher_code = sys.modules["forerun.worker.command.process"]._LAUNCHER_CODE
-    monkeypatch.setattr("forerun.worker.command.process._LAUNCHER_CODE", launcher_code.replace("from ", f"{code}from "))
+    launcher_code = sys.modules["forerun.sandbox.launcher"]._LAUNCHER_CODE
+    monkeypatch.setattr("forerun.sandbox.launcher._LAUNCHER_CODE", launcher_code.replace("from ", f"{code}from "))
     code_layer = create_base_layer("rm", "mv", "truncate")
     image = harness.store_file("image", create_image([code_layer])) if has_image else None
     assert (
@@ -173,9 +173,9 @@ def test_share_of_a_disk_blocks_others_only_while_its_holder_runs(tmp_path, monk
 
 def patch_launcher(monkeypatch, code):
     imports = "from forerun.sandbox import confinement, disk_space, linux, tracing"
-    launcher_code = sys.modules["forerun.worker.command.process"]._LAUNCHER_CODE
+    launcher_code = sys.modules["forerun.sandbox.launcher"]._LAUNCHER_CODE
     launcher_code = launcher_code.replace("serve_worker(sys", f"{imports}\n{code}\nserve_worker(sys")
-    monkeypatch.setattr("forerun.worker.command.process._LAUNCHER_CODE", launcher_code)
+    monkeypatch.setattr("forerun.sandbox.launcher._LAUNCHER_CODE", launcher_code)
 
 
 @pytest.mark.parametrize("release", ["true", "rm /dev/shm/file"])

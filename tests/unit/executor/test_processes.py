@@ -181,7 +181,7 @@ def test_killed_launcher_ends_its_commands_and_is_replaced(harness, worker):
 
 
 def test_idle_launcher_stops_and_restarts_on_demand(harness, worker, confined, monkeypatch):
-    monkeypatch.setattr("forerun.worker.command.process.LAUNCHER_IDLE_TIMEOUT_S", 0.05)
+    monkeypatch.setattr("forerun.sandbox.launcher.LAUNCHER_IDLE_TIMEOUT_S", 0.05)
     for _ in range(2):
         assert worker.read_stdout("sleep 0.1; echo ran", confined=confined) == "ran\n"
         harness.wait_until(lambda: not list_launcher_processes())

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 import psutil
 import pytest
 
-from forerun.worker.command import process
+from forerun.sandbox import launcher as process
 from tests.unit.executor.harness import count_processes, create_command, create_sleep_command
 
 

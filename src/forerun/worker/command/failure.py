@@ -8,7 +8,7 @@ import signal
 from forerun.messages.worker import ErrorKind
 from forerun.sandbox.external_signals import SHUTDOWN_SIGNALS
 from forerun.sandbox.protocol import Launch, ProcessResult
-from forerun.worker.command.sandbox import build_unavailable_error
+from forerun.worker.command.trial import build_unavailable_error
 from forerun.worker.request import ExecutionError
 
 MAX_QUOTED_COMMAND_LENGTH = 4096

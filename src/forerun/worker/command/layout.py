@@ -11,7 +11,6 @@ from forerun.job.format.paths import INPUTS_DIRECTORY, find_path_violation, iter
 from forerun.job.format.spec import ExternalDirectory, ExternalFile
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet
-from forerun.sandbox.protocol import Entry
 from forerun.sandbox.trees import MIN_LAYER_BYTES
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
@@ -133,12 +132,6 @@ def add_parents(files: Iterable[StagedFile]) -> list[StagedFile]:
         if files_by_name.setdefault(name, StagedFile(name, DIRECTORY_MODE, mtime_ns)).mode != DIRECTORY_MODE:
             raise _build_collision_error(name)
     return [files_by_name[name] for name in sorted(files_by_name)]
-
-
-def list_directory_entries(paths: Iterable[str]) -> list[Entry]:
-    """Return the entries that create the absolute paths of a sandbox as directories."""
-    names = {name for path in paths for name in iterate_ancestors(f"{path[1:]}/")}
-    return [(name, DIRECTORY_MODE, b"", None) for name in sorted(names)]
 
 
 def _build_collision_error(name: str) -> ExecutionError:
