@@ -9,6 +9,7 @@ from playwright.sync_api import expect
 from forerun import Client
 from forerun.dashboard.queries import RECENT_JOB_COUNT
 from tests.cluster.dashboard_harness import MARKUP, locate_statistic, open_page, requires_chromium
+from tests.harness.gate import build_gate_wait
 from tests.harness.support import run_forerun, start_forerun, wait_until, write_gated_job, write_job_file
 
 
@@ -26,12 +27,13 @@ def write_sample_job(tmp_path):
     commands = {f"s{index}": "echo > out" for index in range(16)}
     commands |= {f"bad{index}": f"seq 300 >&2; echo bad{index}.bam is truncated >&2; exit 1" for index in range(12)}
     commands[MARKUP] = rf"printf 'ERROR: \033[1;31mcontaminated\033[0m %s' {shlex.quote(MARKUP)} >&2; exit 2"
-    commands["late"] = f"until test -e {shlex.quote(str(tmp_path / 'gate'))}; do sleep 0.1; done; echo > out"
+    commands["late"] = f"{build_gate_wait(tmp_path / 'gate')}; echo > out"
     tasks = []
     for group, command in commands.items():
         tasks.append({"id": f"{group}/align", "group": group, "command": command, "outputs": ["out"]})
+        tasks[-1]["network"] = group == "late"
         tasks.append({"id": f"{group}/report", "group": group, "inputs": [f"{group}/align"], "synthetic": {}})
-    return write_job_file(tmp_path / "samples.jsonl", tasks, name="samples", confined=False)
+    return write_job_file(tmp_path / "samples.jsonl", tasks, name="samples")
 
 
 def write_small_job(tmp_path):
@@ -85,7 +87,7 @@ def test_sample_is_found_in_every_retained_job_and_a_failure_keeps_its_notice(st
     with Client(cluster.directory) as client:
         for job_id, commands in jobs.items():
             tasks = [{"id": f"{group}/qc", "group": group, "command": text} for group, text in commands.items()]
-            client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks, confined=False), job_id=job_id))
+            client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks), job_id=job_id))
         status = client.get_status(ended_job_limit=1)
     assert [job.job_id for job in status.jobs] == ["third"]
     assert [notice.job_id for notice in status.notices if notice.kind == "failures"] == ["second"]

@@ -10,6 +10,7 @@ import pytest
 from rocrate.rocrate import ROCrate
 
 from forerun import Client, InvalidInputError, verify_ledger
+from tests.harness.gate import build_gate_wait
 from tests.harness.support import read_ledger, run_forerun, start_forerun, write_job_file
 
 SAMPLES = ["alice é#1", "bob", "carol"]
@@ -265,14 +266,11 @@ def test_report_summarizes_the_ledger_by_step(client, job_id, monkeypatch):
 
 def test_follower_learns_of_each_group_once_all_of_its_files_are_exported(client, tmp_path):
     tasks = [
-        create_task("gate", 'until test -e "$GATE"; do sleep 0.1; done; touch out'),
+        create_task("gate", f"{build_gate_wait(tmp_path / 'gate')}; touch out", network=True),
         *(create_task(task_id, "seq 5000 > out") for task_id in ("bob/first", "bob/second", "carol/first")),
         create_task("carol/second", "seq 5000 > out", "gate"),
     ]
-    header = {"confined": False, "environment": {"GATE": str(tmp_path / "gate")}}
-    job_id = run_forerun(
-        "submit", write_job_file(tmp_path / "job.jsonl", tasks, **header), "--priority", -3
-    ).stdout.strip()
+    job_id = run_forerun("submit", write_job_file(tmp_path / "job.jsonl", tasks), "--priority", -3).stdout.strip()
     assert client.get_report(job_id).priority == -3
     with start_forerun("results", job_id, "--follow", "--print-groups", "--output-dir", "out") as follower:
         assert json.loads(follower.stdout.readline()) == {"job_id": job_id, "group": "bob"}

@@ -10,6 +10,7 @@ import pytest
 from forerun import Client, InvalidInputError, Job
 from forerun.client.status.monitor import ClusterMonitor
 from tests.harness.blob_files import list_blobs
+from tests.harness.gate import build_gate_test
 from tests.harness.support import find_violations, run_forerun, wait_until, write_job_file
 from tests.images import create_base_layer, create_image, create_tar
 
@@ -136,8 +137,8 @@ def test_failures_that_machines_can_cause_omit_no_input(client, tmp_path):
 
 
 def test_retry_does_not_run_an_omitted_input(client, tmp_path):
-    job = Job("night", confined=False)
-    job.add_command("sample", "test -e {gate} || exit 65; echo 1 > n", gate=str(tmp_path / "gate"), outputs="n")
+    job = Job("night")
+    job.add_command("sample", f"{build_gate_test(tmp_path / 'gate')} || exit 65; echo 1 > n", outputs="n", network=True)
     job.add_command("cohort", 'cp "$FORERUN_INPUT_LIST" n', inputs=["sample"], outputs="n", max_failed_inputs=1)
     job_id, _ = run_job(client, job, expected_state="failed")
     (tmp_path / "gate").touch()

@@ -1,6 +1,7 @@
 """What steps decide on a real cluster: omissions, the cost of a typo, and the report of an unreproducible step."""
 
 from forerun import Job
+from tests.harness.gate import serve_counter
 from tests.harness.support import TIMEOUT_S, run_forerun
 
 
@@ -38,10 +39,10 @@ def test_typo_runs_twice_per_sample_apart_from_the_retries_of_two(client):
     assert sorted(each.attempt for each in report.failures) == [0, *[1] * 28, 3, 3]
 
 
-def test_step_that_passes_after_mismatches_is_named(client, shared_cluster, tmp_path):
-    job = Job(confined=False)
-    script = "echo >> {log}; if (($(wc -l < {log}) <= 4)); then date +%N; fi > out"
-    job.create_group("s1").add_command("qc", script, log=str(tmp_path / "executions"), outputs="out")
+def test_step_that_passes_after_mismatches_is_named(client, shared_cluster):
+    job = Job()
+    script = f"if (({serve_counter()} <= 4)); then date +%N; fi > out"
+    job.create_group("s1").add_command("qc", script, outputs="out", network=True)
     job.add_command("corrupted", "echo 1 > out", outputs="out", corrupt_attempts=3)
 
     report = client.wait(client.submit(job), timeout_s=TIMEOUT_S)

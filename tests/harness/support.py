@@ -2,13 +2,13 @@
 
 import glob
 import json
-import shlex
 import subprocess
 import sys
 import time
 from contextlib import contextmanager
 
 from forerun.workloads import check_ledger
+from tests.harness.gate import build_gate_wait
 
 TIMEOUT_S = 180
 
@@ -45,13 +45,13 @@ def write_job_file(path, tasks, **header):
 
 def write_gated_job(tmp_path):
     """The task "first" commits at once, and the other two only when the file tmp_path/gate exists."""
-    wait_for_gate = f"until test -e {shlex.quote(str(tmp_path / 'gate'))}; do sleep 0.1; done; echo 1 > n"
+    wait_for_gate = f"{build_gate_wait(tmp_path / 'gate')}; echo 1 > n"
     tasks = [
         {"id": "first", "synthetic": {"output_bytes": 100_000}, "publish": True},
-        {"id": "gated", "inputs": ["first"], "command": wait_for_gate, "outputs": ["n"]},
+        {"id": "gated", "inputs": ["first"], "command": wait_for_gate, "outputs": ["n"], "network": True},
         {"id": "last", "inputs": ["gated"], "command": "cp inputs/gated/n m", "outputs": ["m"]},
     ]
-    return write_job_file(tmp_path / "job.jsonl", tasks, confined=False)
+    return write_job_file(tmp_path / "job.jsonl", tasks)
 
 
 def read_ledger(path):

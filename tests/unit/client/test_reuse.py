@@ -101,8 +101,6 @@ def test_result_of_a_command_with_the_network_is_never_reused(find_reasons, has_
     [
         ({"header": {"environment": {}}}, "environment"),
         ({"header": {"mounts": []}}, "mounts"),
-        ({"both_headers": {"confined": False}}, "unconfined"),
-        ({"both_headers": {"confined": False}, "header": {"confined": True}}, "unconfined"),
         ({"tools": ClusterTools({"/reference": b"new"}, TOOLS.host_fingerprints, STAMPS)}, "mounts"),
         ({"record": replace(RECORD, mount_stamps=(b"old",))}, "mounts"),
         ({"tools": ClusterTools({}, TOOLS.host_fingerprints, STAMPS), "mount_fingerprints": {}}, "mounts"),

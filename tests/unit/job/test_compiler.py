@@ -62,7 +62,7 @@ def test_random_graph_matches_naive_computation(seed):
 
 
 def test_fields_reach_specs_and_settings():
-    header = {"name": "n", "inject": {"seed": 7}, "mounts": ["/opt"], "environment": {"A": "b c"}, "confined": False}
+    header = {"name": "n", "inject": {"seed": 7}, "mounts": ["/opt"], "environment": {"A": "b c"}, "confined": True}
     job = compile_tasks(
         [
             create_task("a", synthetic={"cpu_ms": 1.5, "sleep_ms": 2, "output_bytes": 5 << 30}, corrupt_attempts=3),
@@ -77,7 +77,7 @@ def test_fields_reach_specs_and_settings():
     assert c.spec == CommandSpec("c", 0, 0, "true", ["x", "d"], [], 1.5)
     assert (a.flags, a.cpus, a.memory_mb) == (EARLY_FLAG, 1, 0)
     assert (c.flags, c.cpus, c.memory_mb) == (COMMAND_FLAG | PUBLISH_FLAG, 300, 70_000)
-    assert msgpack.decode(job.manifest.settings, type=JobSettings) == JobSettings(0, 7, ["/opt"], {"A": "b c"}, False)
+    assert msgpack.decode(job.manifest.settings, type=JobSettings) == JobSettings(0, 7, ["/opt"], {"A": "b c"})
 
 
 def test_explicit_partitions_replace_the_partitioner():
@@ -90,7 +90,7 @@ def test_every_field_changes_the_content_digest():
     changes += [{"memory_mb": 1}, {"id": "d"}, {"audit_delay_ms": 1}, {"synthetic": {"output_bytes": 33}}]
     sources = [create_task("a"), create_task("b")]
     jobs = [compile_tasks([*sources, create_task("c", "a", "b") | change]) for change in changes]
-    for header in ({"name": "other"}, {"inject": {"seed": 1}}, {"confined": False}):
+    for header in ({"name": "other"}, {"inject": {"seed": 1}}, {"mounts": ["/opt"]}):
         jobs.append(compile_tasks([*sources, create_task("c", "a", "b")], header=header))
     assert len({job.manifest.content_digest for job in jobs}) == len(jobs)
 

@@ -1,6 +1,5 @@
 """Which tasks the compiler offers for an early start."""
 
-import pytest
 from msgspec import json
 
 from forerun.job.compile.compiler import MIN_EARLY_START_CHUNK_COUNT, Listeners, compile_blocks
@@ -31,9 +30,8 @@ def test_only_tasks_that_read_nothing_are_offered_and_as_the_job_will_have_them(
     assert decode_graph(compiled.blobs[compiled.manifest.graph_digests[0]]).specs.startswith(task.spec)
 
 
-@pytest.mark.parametrize("header", [{"confined": False}, {"mounts": ["/opt"]}])
-def test_a_job_whose_commands_reach_the_host_offers_nothing(tmp_path, header):
-    assert compile_with_sources([{"job": header}, SOURCE], tmp_path)[1] == []
+def test_a_job_with_mounts_offers_nothing(tmp_path):
+    assert compile_with_sources([{"job": {"mounts": ["/opt"]}}, SOURCE], tmp_path)[1] == []
 
 
 def test_a_small_job_offers_nothing(tmp_path):

@@ -113,7 +113,7 @@ def test_modification_times_are_pinned_outside_the_content_digest(tmp_path):
         ({}, {"command": None, "synthetic": {}, "entrypoint": False}, "a synthetic task cannot have `entrypoint`"),
         ({"image": "text"}, {}, "not a complete tar archive"),
         ({"image": ""}, {}, "not a regular file"),
-        ({"confined": False}, {"image": "image.tar"}, "needs the sandbox"),
+        ({"confined": False}, {}, 'line 1: "confined": false is no longer supported.*"network": true'),
         ({}, {"mounts": ["opt"]}, "line 2: task 'a': mounts: 'opt' must be an absolute path"),
         ({"mounts": ["/tmp/"]}, {}, "mounts: '/tmp/' cannot be mounted"),
         ({}, {"mounts": ["/dev/shm"]}, "mounts: '/dev/shm' cannot be mounted"),

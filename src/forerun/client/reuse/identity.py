@@ -39,7 +39,7 @@ FIELD_REASONS = {
     "inverts_entrypoint": Reason.NONE,
     "mounts": Reason.MOUNTS,
     "network": Reason.NETWORK,
-    "confined": Reason.UNCONFINED,
+    "confined": Reason.SANDBOX,
     "audit_failure_rate": Reason.NONE,
     "seed": Reason.NONE,
     "task_mounts": Reason.NONE,  # Those of other tasks.
@@ -69,8 +69,6 @@ def compare_jobs(job: JobGraph, source: SourceJob, tools: ClusterTools, pins: di
     has_other_resources = (job.cpus != earlier.cpus[counterparts]) | (job.memory_mb != earlier.memory_mb[counterparts])
     add_reason(has_other_resources, Reason.RESOURCES)
     add_reason(job.has_network, Reason.NETWORK)
-    if not job.settings.confined:
-        add_reason(job.is_command, Reason.UNCONFINED)
 
     tasks = np.flatnonzero(counterparts >= 0)
     # A command sees the ids of its inputs, which the input digest does not cover.

@@ -20,7 +20,6 @@ class Reason(IntEnum):
     IMAGE = auto()
     DEFINITION = auto()
     NETWORK = auto()
-    UNCONFINED = auto()
     NO_RESULT = auto()
     SANDBOX = auto()
     MOUNTS = auto()
@@ -43,7 +42,6 @@ DESCRIPTIONS = {
     Reason.IMAGE: "the image has changed",
     Reason.DEFINITION: "the task's definition has changed",
     Reason.NETWORK: "the command has or had the network, whose content no job fixes",
-    Reason.UNCONFINED: "an unconfined command can read any file of its host",
     Reason.NO_RESULT: "the task has no committed result",
     Reason.SANDBOX: "the result comes from another version of forerun's sandbox",
     Reason.MOUNTS: "the mounts or their content have changed",

@@ -38,8 +38,8 @@ def check_image_architectures(job: CompiledJob) -> None:
 
 
 def check_local_confinement(job: CompiledJob, list_workers: Callable[[], list[WorkerStatus]]) -> None:
-    """Raise ForerunError if the job has confined commands, and too few local workers can run one."""
-    if job.has_commands and decode_settings(job.manifest.settings).confined:
+    """Raise ForerunError if the job has commands, and too few local workers can run one."""
+    if job.has_commands:
         errors = [worker.confinement_error for worker in list_workers()]
         if any(errors) and errors.count("") < 2:
             raise ForerunError(max(errors))

@@ -212,7 +212,7 @@ def _compile_table(
 
 def _encode_settings(header: ParsedHeader, tools: Iterable[ToolDeclaration], image: ExternalFile | None) -> bytes:
     task_mounts = {path for _, mounts in tools for path in mounts}
-    for path in sorted(task_mounts.union(header.mounts)) if header.confined else ():
+    for path in sorted(task_mounts.union(header.mounts)):
         if is_reserved_mount(normalize_mount(path)):
             raise InvalidInputError(
                 f"mounts: {path!r} cannot be mounted, because the sandbox has its own /, /tmp, /dev, /proc and /forerun"
@@ -222,10 +222,9 @@ def _encode_settings(header: ParsedHeader, tools: Iterable[ToolDeclaration], ima
         header.inject.seed,
         header.mounts,
         header.environment,
-        header.confined,
-        sorted(task_mounts.difference(header.mounts)),
-        image,
-        bool(header.entrypoint),
+        task_mounts=sorted(task_mounts.difference(header.mounts)),
+        image=image,
+        entrypoint=bool(header.entrypoint),
     )
     return encode_settings(settings)
 

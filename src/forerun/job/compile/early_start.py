@@ -21,7 +21,7 @@ def find_first_sources(input_counts: Array) -> Array:
 
 def list_sources(header: ParsedHeader, chunk: ParsedChunk) -> list[SourceTask]:
     """Return the tasks of chunk that read nothing that the submission hashes, and have no effect but their output."""
-    if header.mounts or header.image is not UNSET or not header.confined:
+    if header.mounts or header.image is not UNSET:
         return []
     excluded_rows = {row for _, rows in (*chunk.file_declarations, *chunk.tool_declarations) for row in rows}
     excluded_rows.update(np.flatnonzero(np.frombuffer(chunk.has_network, np.bool_)).tolist())

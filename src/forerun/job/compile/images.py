@@ -67,8 +67,6 @@ class ImagePinner:
     def _resolve_image(self, declared_path: str) -> ExternalFile:
         from forerun.images.inspection import inspect_archive  # Its imports would delay every first submission.
 
-        if not self._header.confined:
-            raise ValueError(f'image: {quote_value(declared_path)} needs the sandbox, but "confined" is false')
         if declared_path not in self._images:
             try:
                 path = (self._base_directory / parse_local_path("path", declared_path)).resolve(strict=True)

@@ -16,6 +16,7 @@ from forerun.job.format.limits import MAX_LINE_BYTES
 from forerun.job.format.schema import (
     DECODE_ERRORS,
     FORMAT_VERSION,
+    UNCONFINED_REMEDY,
     HeaderLine,
     LineError,
     ParsedHeader,
@@ -96,6 +97,8 @@ def _parse_header(line: bytes, line_number: int) -> ParsedHeader:
     if version != FORMAT_VERSION:
         raise LineError(line_number, f"found format_version {version}; this release reads version {FORMAT_VERSION}")
     header = decode_line(line, line_number, HeaderLine).job
+    if not header.confined:
+        raise LineError(line_number, UNCONFINED_REMEDY)
     try:
         validate_mounts_and_environment(header.mounts, header.environment)
     except ValueError as error:

@@ -15,6 +15,11 @@ T = TypeVar("T")
 FORMAT_VERSION = 1
 MAX_QUOTED_LENGTH = 200
 DECODE_ERRORS = (DecodeError, UnicodeDecodeError, RecursionError)
+UNCONFINED_REMEDY = (
+    '"confined": false is no longer supported, because every command runs in the sandbox. Remove it, list the '
+    'directories that commands read in "mounts", declare what they write in "outputs", and set "network": true in '
+    "each task that needs the network"
+)
 
 Milliseconds = Annotated[float, Meta(ge=0, le=limits.MAX_DURATION_S * 1000)]
 Name = Annotated[str, Meta(max_length=limits.MAX_NAME_LENGTH)]
@@ -31,7 +36,7 @@ class Header(Struct, forbid_unknown_fields=True):
     inject: Injection = Injection()
     mounts: list[str] = []
     environment: dict[str, str] = {}
-    confined: bool = True
+    confined: bool = True  # False is refused.
     image: str | UnsetType = UNSET
     entrypoint: bool | None = None
 
