@@ -9,6 +9,7 @@ from functools import lru_cache
 from msgspec import Struct, msgpack
 
 from forerun.tools.names import ABSENT, PIN_KEY_BYTES, VERSION_BYTES
+from forerun.trees.versions import TreeId
 
 _PACKED_ABSENT = bytes(VERSION_BYTES)
 
@@ -26,13 +27,14 @@ class Program(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
 
 
 class ToolSet(Struct, array_like=True, frozen=True):
-    versions: dict[str, bytes] = {}  # By tool.
+    versions: dict[str, bytes] = {}  # Of the large mounted files that were opened. An earlier release has more tools.
     programs: dict[str, Program] = {}  # Those that were executed, by name.
+    trees: dict[str, TreeId] = {}  # By name: the pinned trees that the execution saw. Empty in an earlier release.
 
 
 def encode_tool_set(tool_set: ToolSet) -> bytes:
     """Equal sets have equal encodings, which a scheduler then checks and logs only once."""
-    return _compress_bytes(msgpack.encode(tool_set, order="deterministic")) if tool_set.versions else b""
+    return _compress_bytes(msgpack.encode(tool_set, order="deterministic")) if tool_set != ToolSet() else b""
 
 
 @lru_cache(256)
