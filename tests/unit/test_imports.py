@@ -9,6 +9,7 @@ import forerun
 # Lowest first. A module imports only from its own entry and from lower layers. The longest matching name applies.
 LAYERS = [
     ["atomic", "blocking", "compression", "concurrency", "errors", "json_keys", "lru", "machine", "outputs", "text"],
+    ["trees.versions"],
     ["formats", "locks", "paths", "programs", "sink.records", "spare_files", "workloads"],
     ["host_cache", "tools"],
     ["trees"],

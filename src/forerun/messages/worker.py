@@ -13,8 +13,10 @@ from msgspec import Meta, Struct
 
 from forerun.job.format.spec import SourceTask
 from forerun.lineage.tags import TASK_MASK
+from forerun.messages.trees import FromWorkerTrees, ToWorkerTrees
 from forerun.outputs import MAX_INLINE_BYTES, FileSet, Output, compute_output_digest
 from forerun.sink.records import CommandRecord
+from forerun.trees.versions import PinnedTree
 
 # Roles of an execution. Plain integers, because they index tables on the hot path.
 PRIMARY = 0
@@ -66,6 +68,7 @@ class DefinePartition(Message):
     submitted_at: float = 0  # JobRecord.input_time.
     generation: int = 0  # Claim.generation. Its epochs fence those of every earlier one.
     revision: int = 0  # An Assignments.revision at which this run had not ended.
+    trees: dict[str, tuple[PinnedTree, PinnedTree]] = {}  # By name: what an audit sees is the second. No sources.
 
 
 class ForgetPartition(Message):
@@ -477,7 +480,9 @@ class Pong(Message):
     awaits_disk_share: bool = False  # An execution in a slot waits for disk space, which other workers may hold.
 
 
-CacheMessage = Release | Replicate | Recheck | GetToolVersions | EndedJobs | DrainProgress | HandoverProgress
+CacheMessage = (
+    Release | Replicate | Recheck | GetToolVersions | EndedJobs | DrainProgress | HandoverProgress | ToWorkerTrees
+)
 ToWorker = (
     DefinePartition
     | ForgetPartition
@@ -508,4 +513,5 @@ FromWorker = (
     | Pong
     | EarlyOffers
     | GenerationConflict
+    | FromWorkerTrees
 )

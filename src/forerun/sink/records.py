@@ -6,6 +6,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from forerun.outputs import Output
+from forerun.trees.versions import TreeDifference, TreeId
 
 MAX_PIN_SET_SIZE = 90_000  # These fit into the command that creates a job.
 
@@ -90,6 +91,19 @@ def join_tool_sets(commands: Commands, tool_sets: ToolSets) -> Commands:
     return commands | {key: replace(commands[key], tool_set=data) for data, keys in tool_sets.items() for key in keys}
 
 
+class TreePin(Struct, array_like=True, frozen=True):
+    """A tree as two donors in different failure domains had it. Primaries see the first, and audits the second."""
+
+    ids: tuple[TreeId, TreeId]
+    donors: tuple[str, str]  # Names of workers.
+    difference: TreeDifference = TreeDifference()
+    has_outvoted_hosts: bool = False  # Some worker had a third version.
+
+    @property
+    def has_two_versions(self) -> bool:
+        return self.ids[0].version != self.ids[1].version
+
+
 class PinSet(Struct, frozen=True):
     pins: bytes | None  # See pack_pins. None if there are more than MAX_PIN_SET_SIZE.
 
@@ -130,8 +144,9 @@ class CommitBatch(Struct):
     outputs: list[Output | None] = []  # Set if published, a FileSet, short, or still needed by a consumer.
     failures: list[TaskFailure] = []
     domains: dict[str, str] = {}  # Name in workers or auditors -> its failure domain. Empty in version 1.
-    mount_fingerprints: dict[str, bytes] = {}  # Mount path -> what the commands of this batch saw there.
     superseded: list[int] = []  # Attempt ids that can never commit, including those of earlier revocable rows.
+    trees: dict[str, TreePin] = {}  # The job's pins, by name, on which the commands of this batch ran.
+    mount_fingerprints: dict[str, bytes] = {}  # Up to version 7, instead of trees. By the mount's path.
     # (task index, input digest) of a command's result that is not committed yet. No failure on those is omissible.
     successes: list[tuple[int, bytes]] = []
     adoption_epoch: int = 0  # If set, every attempt of an earlier epoch that adopted omits is superseded.
@@ -224,7 +239,8 @@ class Assignment(Struct, frozen=True):
 
     job: JobRecord
     owners: list[Ownership]
-    mount_fingerprints: dict[str, bytes] = {}  # Mount path -> pinned fingerprint. Empty until they are pinned.
+    mount_fingerprints: dict[str, bytes] = {}  # The pins of an earlier release, by the mount's path.
+    trees: dict[str, TreePin] = {}  # By name. A pin lasts until `retry --accept-changed-mounts` starts another run.
 
 
 class Assignments(Struct, frozen=True):
