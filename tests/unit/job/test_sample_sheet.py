@@ -70,7 +70,7 @@ def test_colliding_rows_are_both_named(read_sheet, text, expected):
         ("sample,x\n", "no rows"),
         ("sample,lane,Lane\na,1,2\n", "line 1: column 'lane' is repeated"),
         ("sample,x\n,1\n", "line 2: column 'sample' is empty"),
-        ("sample,lane\na,\n", "line 2: lane '' is empty"),
+        ("sample,lane\na,\na,1\n", "line 2: lane '' is empty"),
         ("sample,x\na/b,1\n", "line 2: sample 'a/b' contains '/'"),
         ("sample,x\n..,1\n", "line 2: sample '..' has"),
         ("sample,x\na\u200b,1\n", "line 2: .* unprintable"),

@@ -90,6 +90,8 @@ def read_generated_sheet(path, seed, slip):
     encoded_rows = encode_cells([header, *rows], delimiter, omits_trailing_cells=generator.random() < 0.5)
     if slip:
         slip(encoded_rows, generator)
+    if slip is add_delimiter and len(set(map(len, encoded_rows))) == 1:
+        rows = [[cell.strip() for cell in cells] for cells in encoded_rows[1:]]  # It is now another valid sheet.
     path.write_text(text := "".join(delimiter.join(cells) + "\n" for cells in encoded_rows))
     columns = [column for column in header if column != "notes"]
     try:

@@ -39,10 +39,6 @@ class ColumnProfiles:
                 best_gain, best_index = gain - loss, index
         return best_index
 
-    def ends_in_displaced_cells(self, cells: list[str]) -> bool:
-        """Return whether each of the last two cells of one of the table's rows fits better one column to the left."""
-        return len(cells) > 2 and all(self._compute_gain(cells, len(cells) - each, -1) > 0 for each in (1, 2))
-
     def resembles_rows(self, cells: list[str], sample_index: int) -> bool:
         """Return whether cells, which are not among the table's rows, could be one of them."""
         padded = cells + [""] * (len(self._kinds) - len(cells))

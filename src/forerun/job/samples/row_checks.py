@@ -156,20 +156,16 @@ def check_lone_ids(rows: list[Row], header: Row, sample_index: int, data_rows: l
 
 def check_alignment(header: Row, data_rows: list[Row]) -> None:
     """Refuse a row with a cell too few or too many, which the cell count cannot show if rows omit trailing cells."""
-    has_short_rows = any(row.cell_count < header.cell_count for row in data_rows)
-    if not has_short_rows and any(len(row.cells) < row.cell_count for row in data_rows):
-        return  # The sheet omits no cells.
     profiles = ColumnProfiles([row.cells for row in data_rows if any(row.cells[:-1])], header.cell_count)
     for row in data_rows:
-        offsets = [1] if row.cell_count < header.cell_count else []
-        offsets += [-1] if has_short_rows or profiles.ends_in_displaced_cells(row.cells) else []
+        offsets = [1, -1] if row.cell_count < header.cell_count else [-1]
         for offset in offsets if any(row.cells[:-1]) else ():
             if (index := profiles.find_displaced_cell(row.cells, offset)) is not None:
                 raise LineError(
                     row.line_number,
                     f"{quote_value(row.cells[index])} in column {index + 1} resembles column {index + 1 + offset} of "
                     f"the other rows, so a delimiter may be {'missing' if offset > 0 else 'unquoted'}; if the row is "
-                    "right, end every row with an empty cell, and give it as many cells as the header",
+                    "right, give every row all of its cells",
                 )
 
 

@@ -203,7 +203,10 @@ def _has_row_index(columns: list[str], rows: list[Row], sample_index: int) -> bo
 
 
 def _check_notes(rows: list[Row], sample_index: int, column_count: int) -> None:
-    """Refuse a footer, a subheading or a row with another delimiter: a lone value unlike the ids of the other rows."""
+    """Refuse a footer, a subheading or a row with another delimiter: a lone value unlike the ids of the other rows.
+
+    One word in a row that has all of its cells and continues the table is an id, whatever the others are.
+    """
 
     def list_traits(row: Row) -> set[str]:
         shape = describe_shape("".join(row.cells[sample_index : sample_index + 1]))
@@ -217,7 +220,8 @@ def _check_notes(rows: list[Row], sample_index: int, column_count: int) -> None:
         lone_rows = [row for row in rows if row.follows_empty_row or not is_single_word(row.cells[-1])]
     expected_traits = set().union(*(list_traits(row) for row in rows if any(row.cells[:-1])))
     for row in lone_rows:
-        if not list_traits(row) <= expected_traits:
+        is_id = row.cell_count >= column_count and is_single_word(row.cells[-1]) and not row.follows_empty_row
+        if not (is_id or list_traits(row) <= expected_traits):
             reason = f"cannot tell whether {quote_value(row.cells[-1])}, the row's only value, is a sample or a note"
             raise LineError(row.line_number, f"{reason}; fill in another column, or start the row with '#'")
 
@@ -249,7 +253,7 @@ def _list_lane_ids(
     sample_id: str, lanes: list[Lane], lane_column: str | None, flowcell_columns: list[str], library_columns: list[str]
 ) -> list[str]:
     """Return a distinct id for each row of a sample, or raise InvalidInputError if two rows describe the same reads."""
-    if lane_column is None:
+    if lane_column is None or not any(lane[lane_column] for lane in lanes):
         if repeat := _find_repeat([tuple((lane.cells | _normalize_reads(lane)).values()) for lane in lanes]):
             first, second = repeat
             reason = f"this row of sample {sample_id!r} repeats line {lanes[first].line_number}"
