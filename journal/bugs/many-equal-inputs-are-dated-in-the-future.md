@@ -1,6 +1,6 @@
 # Many inputs of one size are dated in the future
 
-**Open. No dating can fix it, and a fix that compared several was undone.**
+**Fixed by giving up the real time of the just-saved file, for that task only. Two other fixes were undone.**
 
 It is what remains of [a model-run check's find](sandbox-differs-from-plain-bash.md). rsync needs n different inputs of one size to have n distinct seconds. They must be newer than the task's newest
 external file, which keeps its real time. If that file was just saved, the last input therefore lies about n seconds ahead.
@@ -33,4 +33,18 @@ The tracer can [shift a recomputation's clock](loss-committed-intermediate-with-
 wrong dates into results. The inputs' times also changed between two `stat` calls 4 s apart: the tracer shifts every time between the command's real start and now, and cannot tell an input's, or that of its `cp -p`,
 from a new file's. That was worse than the bug, and undone.
 
-**Tests.** In `tests/unit/executor/test_staging.py`, `test_many_inputs_of_one_size_are_not_dated_in_the_future` is expected to fail. The two tests after it show that a large join does not wait.
+## The fix: as if the file had been saved earlier
+
+Four properties conflict: distinct seconds, the order after the external files, no time in the future, and the externals' real times. The table above
+rejected giving up the last in one line. That was the wrong judgement, because it is the only one whose loss no decision of a tool can see. `make`, `rsync`,
+`find -newer` and index checks compare times with each other or with the present, and all of those comparisons come out as in a plain run in which the user
+saved the file n seconds earlier. Only a script that prints the time or the age of that file differs.
+
+So if the inputs would end more than the existing 60 s after the submission, they and the external files move back by whole seconds. Only the files above the
+first gap that is wider than the offset move, so an old reference keeps its time and its shared layer. The offset depends only on the job, so all executions
+agree. Up to 60 s the command still waits, which keeps the real times in every small task. Always moving back would delete that wait, but would change the
+documented times for any task with two inputs of one size.
+
+Considered again and rejected: times that differ by less than a second. Python's `filecmp` sees those, but rsync does not without `-@-1`.
+
+**Tests.** In `tests/unit/executor/test_staging.py`, `test_many_inputs_of_one_size_are_not_dated_in_the_future`, which was an expected failure, and the test after it.

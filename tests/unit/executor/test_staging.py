@@ -370,7 +370,6 @@ def test_script_that_moves_or_deletes_a_shared_file_starts_once(harness, worker,
         assert starts.read(4096) == b"start\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="distinct seconds do not fit after the external file")
 def test_many_inputs_of_one_size_are_not_dated_in_the_future(harness, worker):
     inputs = [create_inline_input(str(index), "x", b"%03d" % index) for index in range(1000)]
     options = {"inputs": inputs, "files": [harness.store_file("e", b"e")], "mtimes": {"e": time.time()}}
@@ -382,15 +381,17 @@ def test_many_inputs_of_one_size_are_not_dated_in_the_future(harness, worker):
 def run_cohort_command(harness, worker, command):
     """Return the stdout of a join of 500 inputs of one size. $SAVED is the time of the just-saved external file e."""
     inputs, now = [create_inline_input(str(index), "x", b"%03d" % index) for index in range(500)], int(time.time())
-    options = {"files": [harness.store_file("e", b"e")], "mtimes": {"e": now}, "inputs": inputs}
+    options = {"files": [harness.store_file(name, b"e") for name in ("e", "old")], "inputs": inputs}
+    options["mtimes"] = {"e": now, "old": 10**9}
     request = create_command(f"exec > out; {command}", environment={"SAVED": str(now)}, **options)
     request.submitted_at = now
     return harness.runner.run(asyncio.wait_for(worker.executor.run_request(request), 60)).output.files[0].data
 
 
 def test_large_cohort_whose_output_depends_on_its_times_does_not_wait(harness, worker):
-    command = "stat -c %Y inputs/*/x | sort -u | wc -l; echo $(($(stat -c %Y e) - SAVED)); find inputs ! -newer e"
-    assert run_cohort_command(harness, worker, f"{command}; date +%N").split()[:-1] == [b"500", b"0"]
+    command = "stat -c %Y inputs/*/x | sort -u | wc -l; echo $((SAVED - $(stat -c %Y e))) $(stat -c %Y old)"
+    command += "; find inputs ! -newer e; find . -type f -newer out ! -name out; date +%N"
+    assert run_cohort_command(harness, worker, command).split()[:-1] == [b"500", b"501", b"1000000000"]
 
 
 @pytest.mark.parametrize("exit_status", [3, 65])

@@ -1,10 +1,12 @@
 """Lists what a working directory holds, with the same times on every worker. See journal/input-times.md."""
 
 import asyncio
+import copy
 import stat
 import time
-from collections.abc import Iterable, Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Hashable, Iterable, Mapping, Sequence
+from itertools import chain, pairwise
+from typing import NamedTuple, Self
 
 from forerun.job.format.directories import resolve_directory
 from forerun.job.format.paths import INPUTS_DIRECTORY, find_path_violation, iterate_ancestors
@@ -46,11 +48,27 @@ class DirectoryLayout:
         manifest = resolve_directory(directory, manifest_blob)
         files = add_parents(list_external_files(manifest.files, manifest.mtimes_ns))
         files = [file for file in files if len(file.name) >= len(directory.name)]
-        self.directory = directory
+        self.key: Hashable = directory  # Identifies the files with their times.
+        self._set_files(files)
+        self.sources = [directory.manifest_file, *(file for file in manifest.files if not file.is_directory)]
+
+    def move_back(self, earliest_ns: int, offset_ns: int) -> Self:
+        """Return a copy in which the times from earliest_ns on are earlier by offset_ns."""
+        layout = copy.copy(self)
+        layout.key = self.key, earliest_ns, offset_ns
+        layout._set_files(_move_back(self.files, earliest_ns, offset_ns))
+        return layout
+
+    def _set_files(self, files: list[StagedFile]) -> None:
         self.files = files
         self.latest_mtime_ns = max(file.mtime_ns for file in files)
         self.large_files = [file for file in files if file.is_large]
-        self.sources = [directory.manifest_file, *(file for file in manifest.files if not file.is_directory)]
+
+
+class WorkingFiles(NamedTuple):
+    files: list[StagedFile]  # The inputs' files, and the external ones that are not in layouts.
+    layouts: list[DirectoryLayout]
+    latest_input_ns: int
 
 
 def list_external_files(files: Iterable[ExternalFile], mtimes_ns: Mapping[str, int]) -> list[StagedFile]:
@@ -64,11 +82,38 @@ def list_external_files(files: Iterable[ExternalFile], mtimes_ns: Mapping[str, i
     return list(staged.values())
 
 
-def list_input_files(inputs: Sequence[FileSet], request: ExecutionRequest, latest_external_ns: int) -> list[StagedFile]:
-    """Date each input's files by the submission and its level, after latest_external_ns unless it is far later."""
+def add_input_files(
+    files: list[StagedFile], layouts: list[DirectoryLayout], inputs: Sequence[FileSet], request: ExecutionRequest
+) -> WorkingFiles:
+    """Date inputs after the external files and layouts, and no later than a command waits for.
+
+    If they do not fit in between, every time is as if the newest external files had been saved that much earlier.
+    """
     submission_ns = round((request.input_time or request.submitted_at) * _NS_PER_S)
-    if latest_external_ns > submission_ns + _MAX_LEAD_S * _NS_PER_S:
-        latest_external_ns = 0
+    max_ns = submission_ns + _MAX_LEAD_S * _NS_PER_S
+    latest_ns = max([*(each.mtime_ns for each in files), *(each.latest_mtime_ns for each in layouts), 0])
+    input_files = _list_input_files(inputs, request, submission_ns, latest_ns if latest_ns <= max_ns else 0)
+    latest_input_ns = max((each.mtime_ns for each in input_files), default=0)
+    if latest_input_ns <= max_ns:
+        return WorkingFiles(files + input_files, layouts, latest_input_ns)
+    offset_ns = (latest_input_ns - submission_ns) // _NS_PER_S * _NS_PER_S + _NS_PER_S
+    all_files = chain(files, input_files, *(each.files for each in layouts))
+    times = sorted({each.mtime_ns for each in all_files}, reverse=True)
+    earliest_ns = next((newer for newer, older in pairwise(times) if newer - older > offset_ns + _NS_PER_S), times[-1])
+    layouts = [
+        each if each.latest_mtime_ns < earliest_ns else each.move_back(earliest_ns, offset_ns) for each in layouts
+    ]
+    return WorkingFiles(_move_back(files + input_files, earliest_ns, offset_ns), layouts, latest_input_ns - offset_ns)
+
+
+def _move_back(files: list[StagedFile], earliest_ns: int, offset_ns: int) -> list[StagedFile]:
+    return [each._replace(mtime_ns=each.mtime_ns - offset_ns * (each.mtime_ns >= earliest_ns)) for each in files]
+
+
+def _list_input_files(
+    inputs: Sequence[FileSet], request: ExecutionRequest, submission_ns: int, latest_external_ns: int
+) -> list[StagedFile]:
+    """Date each input's files by submission_ns and its level, after latest_external_ns."""
     submission_ns = max(submission_ns, latest_external_ns + _LEVEL_INTERVAL_NS)
     files = []
     for file_set, level in zip(inputs, request.input_levels or [0] * len(inputs), strict=True):

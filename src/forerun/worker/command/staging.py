@@ -29,9 +29,9 @@ from forerun.worker.command.layout import (
     DIRECTORY_MODE,
     DirectoryLayout,
     StagedFile,
+    add_input_files,
     add_parents,
     list_external_files,
-    list_input_files,
     wait_until_past,
 )
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
@@ -125,14 +125,16 @@ class Stager:
         assert len(inputs) == len(request.inputs), "every input of a command must be a FileSet"
 
         def list_files() -> tuple[list[StagedFile], list[_Layer], int]:
-            files = list_external_files(spec.files, resolve_mtimes(spec))
-            latest_ns = max([*(each.mtime_ns for each in files), *(each.latest_mtime_ns for each in layouts), 0])
-            files += (input_files := list_input_files(list(map(self._correct_sizes, inputs)), request, latest_ns))
+            files, dated_layouts, latest_input_ns = add_input_files(
+                list_external_files(spec.files, resolve_mtimes(spec)),
+                layouts,
+                list(map(self._correct_sizes, inputs)),
+                request,
+            )
             if request.omits_all_inputs:
                 files.append(StagedFile(INPUTS_DIRECTORY, DIRECTORY_MODE, round(request.submitted_at * 1e9)))
-            layers = _list_layers(files, layouts) if method is StagingMethod.OVERLAY else []
-            files = add_parents(chain(files, *(each.files for each in layouts)))
-            return files, layers, max((each.mtime_ns for each in input_files), default=0)
+            layers = _list_layers(files, dated_layouts) if method is StagingMethod.OVERLAY else []
+            return add_parents(chain(files, *(each.files for each in dated_layouts))), layers, latest_input_ns
 
         file_count = len(spec.files) + sum(len(each.files) + 1 for each in inputs)
         is_small = file_count + sum(len(each.files) for each in layouts) <= MAX_FILES_ON_LOOP
@@ -240,7 +242,7 @@ class Stager:
 
 def _list_layers(files: list[StagedFile], layouts: list[DirectoryLayout]) -> list[_Layer]:
     """Group the large files. The groups do not depend on the free space, because only one tree can borrow a blob."""
-    layers = [_Layer(each.directory, each.large_files) for each in layouts if each.large_files]
+    layers = [_Layer(each.key, each.large_files) for each in layouts if each.large_files]
     for file in sorted({file for file in files if file.is_large}, key=lambda file: (-file.size, file.name)):
         layers.append(_Layer(file, [file]))
     if len(layers) > MAX_LAYER_COUNT:
