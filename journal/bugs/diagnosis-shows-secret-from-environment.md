@@ -22,6 +22,20 @@ or one that the command has encoded, is quoted if the command wrote it. `forerun
 
 **Tests.** `tests/cluster/test_diagnosis_secrets.py` and `tests/unit/worker/test_redaction.py`.
 
-**Still open.** A later model-run check found that a consumer's diagnosis quotes a value which another task wrote into its input. Like a short value, it gets there only because the command printed it.
-No fix was built. Rejected on paper: giving a worker the variables of all ancestors, which sends secrets to more machines and has no bound for a cohort step; and quoting no
-output in a job with `environment`, which removes the diagnosis. `test_printed_value_is_redacted` is the expected failure for both.
+## Short values, and those of other tasks
+
+A later model-run check found that a consumer's diagnosis quotes a value which another task wrote into its input. Values under six characters were quoted too.
+
+| Where the values of all tasks could be known | Problem |
+| --- | --- |
+| The client, when it reads a diagnosis | It would decode every spec of the job for a `status`, and the schedulers' own sentences about waiting tasks quote diagnoses too. |
+| The scheduler | It has only its partitions' specs, and the search would run on its event loop. |
+| The job's settings | They go to every worker with every partition: 40,000 values would be 19 GB for 600 workers and 16 partitions, by arithmetic. |
+| A stored file that the settings name (chosen) | One fetch per worker, and only once a command with inputs has failed there. |
+
+The compiler writes that file only if some task has its own `environment`. It is backed up and collected like an external file. If a worker cannot fetch it, that
+error replaces the diagnosis. The earlier objection, that secrets would reach more machines, was weak: any worker may be sent any task. Only ancestors' values can
+really arrive, but listing them per task has no bound for a cohort step, so all count. A job of an earlier release has no such file, and keeps the old behaviour.
+
+Values from two characters on now count. A short word or number counts only where it is not part of a longer one, or `MODE=on` would ruin "connection". One
+character stays: with `THREADS=1`, `line ${THREADS}:` would disclose more than it hides. `test_printed_value_is_redacted` was the expected failure for both.

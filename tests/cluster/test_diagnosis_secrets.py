@@ -29,7 +29,6 @@ def test_diagnoses_name_the_variable_instead_of_its_value(client, shared_cluster
     assert [name for name, text in texts.items() if "${PASSWORD}" not in text] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker replaces only the task's own long values")
 @pytest.mark.parametrize(("value", "is_shared"), [("Zx81q", True), (SECRET, False)], ids=["short", "other_task"])
 def test_printed_value_is_redacted(client, tmp_path, value, is_shared):
     settings = {"environment": {"PASSWORD": value}}
@@ -40,4 +39,4 @@ def test_printed_value_is_redacted(client, tmp_path, value, is_shared):
     ]
     report = client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks)), timeout_s=180)
 
-    assert value not in report.failures[0].message
+    assert value not in report.failures[0].message and "${PASSWORD}" in report.failures[0].message

@@ -16,7 +16,7 @@ from forerun.blocking import run_blocking
 from forerun.concurrency import TaskSet
 from forerun.config import ClusterConfig, NodeConfig, get_config_path
 from forerun.errors import BlobUnavailableError
-from forerun.job.format.spec import CommandSpec, ExternalFile, get_task_settings
+from forerun.job.format.spec import VARIABLES_FORMAT, CommandSpec, ExternalFile, get_task_settings
 from forerun.messages.worker import ErrorKind, PartitionKey, TransferSpeeds
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
@@ -32,6 +32,7 @@ from forerun.worker.difference import DIFFERENCE_REMEDY, describe_file_differenc
 from forerun.worker.mounts.keys import select_cluster_keys
 from forerun.worker.mounts.layout import SYSTEM_DIRECTORIES, is_inside
 from forerun.worker.mounts.tree import CACHE_MARKER
+from forerun.worker.redaction import redact_environment
 from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionResult, ProducedOutput
 from forerun.worker.synthetic.large import SyntheticTaskRunner
 from forerun.worker.synthetic.small import SmallTaskRunner
@@ -138,6 +139,26 @@ class Executor:
             await self._fetcher.check_inputs(plan, copies)
             output = await self._hold_output(request, produced)
         return ExecutionResult(output, combine_input_digests(plan.output_digests), record)
+
+    @asynccontextmanager
+    async def redact_errors(self, request: ExecutionRequest) -> AsyncIterator[None]:
+        """Remove the job's variables from an error. If they cannot be fetched, that error replaces it."""
+        try:
+            yield
+        except ExecutionError as error:
+            if isinstance(request.spec, CommandSpec):
+                may_quote_input = request.inputs and (error.command or error.kind is ErrorKind.PERMANENT)
+                variables = await self._read_variables(request) if may_quote_input else {}
+                message = await run_blocking(redact_environment, str(error), request.spec, request.settings, variables)
+                error.set_report(message, error.command)
+            raise
+
+    async def _read_variables(self, request: ExecutionRequest) -> dict[str, str]:
+        if (file := request.settings.variables_file) is None:
+            return {}
+        async with self._convert_errors(), self._hold_files(request, [file]):
+            blob = await run_blocking(self._cache.directory.get_path(file.digest).read_bytes)
+        return VARIABLES_FORMAT.decode(blob)
 
     async def replicate_outputs(self, key: PartitionKey, tasks: list[int], outputs: Sequence[Output]) -> None:
         """Fetch and hold the output of each of tasks, or raise ExecutionError."""

@@ -1,35 +1,39 @@
-"""Removes the values of a task's `environment`, which may be secrets, from the diagnosis of its failure."""
+"""Removes the values of a job's `environment` fields, which may be secrets, from the diagnosis of a failure."""
 
 import re
+from collections.abc import Iterator, Mapping
 
 from forerun.job.format.spec import CommandSpec, JobSettings, get_task_settings
 
-MIN_VALUE_LENGTH = 6  # A shorter value, such as "1" or "error", cannot be told from the diagnosis's own text.
 FRAGMENT_LENGTH = 8
+MAX_WORD_LENGTH = 5  # A longer value also counts inside a word, as in -ps3cret.
 
 _HEADINGS = ("command: ", "exit status: ", "end of stdout:", "end of stderr:")  # Clients parse these.
+_find_exit_statuses = re.compile(r"(?m)^exit status: \d+$").findall
 _match_absolute_path = re.compile(r"/[a-z0-9_.-]+(/|$)").match
 
 
-def redact_environment(message: str, spec: CommandSpec, job_settings: JobSettings) -> str:
+def redact_environment(
+    message: str, spec: CommandSpec, job_settings: JobSettings, other_variables: Mapping[str, str]
+) -> str:
     """Replace each value with ${NAME}, except for text that the ledger shows in the task's id, command or mounts.
 
+    other_variables has a name by each value of the job's other tasks, which may have written it into an input.
     A diagnosis truncates, escapes and splits what it quotes, so every FRAGMENT_LENGTH characters of a value count.
     """
     settings = get_task_settings(job_settings, spec)
-    if not settings.environment:
-        return message
-    public_text = "\0".join([spec.id, spec.command, *settings.mounts, *_HEADINGS])
+    variables = {**other_variables, **{value: name for name, value in settings.environment.items()}}
+    public_text = "\0".join([spec.id, spec.command, *settings.mounts, *_HEADINGS, *_find_exit_statuses(message)[:1]])
     message_fragments = _split_fragments(message)
     names: dict[int, str] = {}  # By the index of each redacted character.
-    for name, value in settings.environment.items():
+    for value, name in variables.items():
         # Unrelated paths share their directories, so a path counts only as a whole.
         fragments = set() if _match_absolute_path(value) else _split_fragments(value) & message_fragments
         for fragment in fragments | {value}:
-            if len(fragment) >= MIN_VALUE_LENGTH and fragment not in public_text:
-                start = -1
-                while (start := message.find(fragment, start + 1)) >= 0:
-                    names |= dict.fromkeys(range(start, start + len(fragment)), name)
+            # A single character is no secret: its name in the place of a line number would disclose it.
+            if len(fragment) > 1 and fragment in message and not any(_find_occurrences(fragment, public_text)):
+                for indices in _find_occurrences(fragment, message):
+                    names |= dict.fromkeys(indices, name)
     parts = []
     for index, character in enumerate(message):
         if index not in names:
@@ -37,6 +41,17 @@ def redact_environment(message: str, spec: CommandSpec, job_settings: JobSetting
         elif names[index] != names.get(index - 1):
             parts.append(f"${{{names[index]}}}")
     return "".join(parts)
+
+
+def _find_occurrences(fragment: str, text: str) -> Iterator[range]:
+    """A short word, such as "on", would garble the text if it counted inside others. A short mixture counts there."""
+    is_word = len(fragment) <= MAX_WORD_LENGTH and (fragment.isdigit() or fragment.isalpha())
+    is_same_kind = str.isdigit if fragment.isdigit() else str.isalpha
+    start = -1
+    while (start := text.find(fragment, start + 1)) >= 0:
+        end = start + len(fragment)
+        if not (is_word and (is_same_kind(text[start - 1 : start]) or is_same_kind(text[end : end + 1]))):
+            yield range(start, end)
 
 
 def _split_fragments(text: str) -> set[str]:

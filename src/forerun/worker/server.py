@@ -137,9 +137,10 @@ class WorkerServer:
 
     async def _execute_request(self, execution: AcceptedExecution, request: ExecutionRequest) -> None:
         try:
-            if execution.dispatch.role == COMPARE:
-                raise ExecutionError(ErrorKind.PERMANENT, await self._executor.describe_difference(request))
-            result = await self._executor.run_request(request)
+            async with self._executor.redact_errors(request):
+                if execution.dispatch.role == COMPARE:
+                    raise ExecutionError(ErrorKind.PERMANENT, await self._executor.describe_difference(request))
+                result = await self._executor.run_request(request)
         except ExecutionError as error:
             if error.kind is ErrorKind.WORKER_FAULT:
                 logger.error("cannot execute task %s: %s", request.spec.id, error)

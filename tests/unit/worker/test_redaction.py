@@ -13,6 +13,12 @@ from forerun.worker.redaction import redact_environment
         ("/Zx81+qq7/KEY0123456789", "'/Zx81+qq7/KEY01'", "'${NAME}'"),
         ("/opt/bin:/usr/bin", "/usr/bin/which: none in /opt/bin:/usr/bin", "/usr/bin/which: none in ${NAME}"),
         ("1", "exit status: 1", "exit status: 1"),
+        ("1", "command.sh: line 1: x", "command.sh: line 1: x"),
+        ("65", "exit status: 65", "exit status: 65"),
+        ("Zx81q", "+ mysql -pZx81q", "+ mysql -p${NAME}"),
+        ("4821", "+ unlock -p4821 148210", "+ unlock -p${NAME} 148210"),
+        ("on", "no connection on", "no connection ${NAME}"),
+        ("sam", "samtools: wrong key sam", "samtools: wrong key ${NAME}"),
         ("stderr", "end of stderr:", "end of stderr:"),
         ("NA12878", "no reads of NA12878", "no reads of NA12878"),
         ("samtools", "command: samtools view", "command: samtools view"),
@@ -20,4 +26,5 @@ from forerun.worker.redaction import redact_environment
 )
 def test_values_are_redacted_and_other_text_is_kept(value, message, expected):
     spec = CommandSpec("NA12878/view", 0, 0, "samtools view", [], [], None)
-    assert redact_environment(message, spec, JobSettings(environment={"NAME": value})) == expected
+    assert redact_environment(message, spec, JobSettings(environment={"NAME": value}), {}) == expected
+    assert redact_environment(message, spec, JobSettings(), {value: "NAME"}) == expected

@@ -35,6 +35,7 @@ FIELD_REASONS = {
     "environment": Reason.ENVIRONMENT,
     "image": Reason.NONE,  # See _identify_image.
     "image_summaries": Reason.NONE,
+    "variables_file": Reason.NONE,
     "entrypoint": Reason.NONE,
     "inverts_entrypoint": Reason.NONE,
     "mounts": Reason.MOUNTS,

@@ -32,7 +32,7 @@ from forerun.job.format.manifest import MANIFEST_FORMAT, JobManifest
 from forerun.job.format.paths import is_reserved_mount, normalize_mount
 from forerun.job.format.reader import read_blocks, read_job, split_blocks
 from forerun.job.format.schema import ParsedHeader
-from forerun.job.format.spec import ExternalFile, JobSettings, decode_settings, encode_settings
+from forerun.job.format.spec import VARIABLES_FORMAT, ExternalFile, JobSettings, decode_settings, encode_settings
 from forerun.machine import get_core_count
 from forerun.sink.records import PinSet
 
@@ -179,14 +179,20 @@ def _compile_table(
         )
         names = dict(name_results)
         group_names_digest, group_names = _pair_with_digest(encode_group_names(table.group_names))
+        stored_settings = structs.replace(decode_settings(settings), image_summaries=images.summaries)
+        file_blobs = dict(directory_blobs)
+        if table.variables:
+            digest, file_blobs[digest] = _pair_with_digest(VARIABLES_FORMAT.encode(table.variables))
+            variables_file = ExternalFile("variables", digest, len(file_blobs[digest]))
+            stored_settings = structs.replace(stored_settings, variables_file=variables_file)
         manifest = JobManifest(
             name=header.name,
             content_digest=content_digest.result(),
             partition_starts=layout.starts,
             graph_digests=list(graphs),
             names_digests=list(names),
-            file_digests=sorted(files.keys() | directory_blobs.keys()),
-            settings=encode_settings(structs.replace(decode_settings(settings), image_summaries=images.summaries)),
+            file_digests=sorted(files.keys() | file_blobs.keys()),
+            settings=encode_settings(stored_settings),
             level_count=int(levels.max()) + 1,
             group_count=groups.result().group_count,
             step_names=table.steps.names,
@@ -196,7 +202,7 @@ def _compile_table(
     finally:
         executor.shutdown(cancel_futures=True)
     manifest_digest, manifest_blob = _pair_with_digest(MANIFEST_FORMAT.encode(manifest))
-    blobs = {**graphs, **names, **directory_blobs, group_names_digest: group_names, manifest_digest: manifest_blob}
+    blobs = {**graphs, **names, **file_blobs, group_names_digest: group_names, manifest_digest: manifest_blob}
     compute_expanded_digest = partial(compute_digest, resolver.iterate_expanded_specs) if directory_blobs else None
     requirements = bool(table.is_command.any()), int(table.cpus.max()), int(table.memory_mb.max())
     return CompiledJob(

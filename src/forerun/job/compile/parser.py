@@ -112,6 +112,7 @@ class ParsedChunk(Struct):
     specs: bytes  # Concatenated MessagePack encodings of TaskSpec, without external files.
     file_declarations: list[tuple[FileDeclaration, list[int]]]  # Each with the indices of the tasks that have it.
     tool_declarations: list[tuple[ToolDeclaration, list[int]]]  # Likewise.
+    variables: dict[str, str]  # Each distinct value in the tasks' `environment`, with one of its names.
 
 
 def parse_chunk(chunk: Chunk) -> ParsedChunk:
@@ -149,6 +150,7 @@ class _Columns:
         self._specs: list[bytes] = []  # One item per batch.
         self._file_declarations: dict[bytes, tuple[FileDeclaration, list[int]]] = {}  # By their encoding.
         self._tool_declarations: dict[ToolDeclaration, list[int]] = {}
+        self._variables: dict[str, str] = {}
 
     def add_tasks(self, tasks: list[TaskLine], line_numbers: list[int]) -> None:
         ids = [task.id for task in tasks]
@@ -191,6 +193,7 @@ class _Columns:
             specs=b"".join(self._specs),
             file_declarations=list(self._file_declarations.values()),
             tool_declarations=list(self._tool_declarations.items()),
+            variables=self._variables,
         )
 
     def _add_declarations(self, tasks: list[TaskLine], first_index: int) -> None:
@@ -201,6 +204,8 @@ class _Columns:
                 self._tool_declarations.setdefault(
                     ((task.image, task.entrypoint), tuple(task.mounts or ())), []
                 ).append(index)
+            if task.environment:
+                self._variables.update(zip(task.environment.values(), task.environment, strict=True))
             if task.files:
                 later_fields = _encode_spec(
                     (task.timeout_s, task.image, task.mounts, task.environment, task.entrypoint, task.network)

@@ -42,6 +42,7 @@ class TaskTable(Struct):
     specs: RaggedArray
     file_declarations: dict[FileDeclaration, list[int]]  # The rows that have each declaration.
     tool_declarations: dict[ToolDeclaration, list[int]]
+    variables: dict[str, str]  # As in ParsedChunk.
 
     def __len__(self) -> int:
         return len(self.line_numbers)
@@ -89,6 +90,7 @@ def build_table(parsed_chunks: Iterable[ParsedChunk], executor: Executor) -> Tas
         specs=RaggedArray(join_buffers([chunk.spec_sizes for chunk in chunks], np.int32), specs),
         file_declarations=_merge_declarations(chunks, lambda chunk: chunk.file_declarations),
         tool_declarations=_merge_declarations(chunks, lambda chunk: chunk.tool_declarations),
+        variables={value: name for chunk in chunks for value, name in chunk.variables.items()},
         ids=strings.result(),
         inputs=_merge_inputs(chunks, first_indices := occurrences.result()),
     )

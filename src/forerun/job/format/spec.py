@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 
 from msgspec import Struct, msgpack, structs
 
+from forerun.formats import StoredFormat
 from forerun.images.summary import ImageSummary
 
 # Raise this with any change to what a command can observe in its sandbox. Results of another version are not reused.
@@ -155,16 +156,20 @@ class JobSettings(Struct, frozen=True):
     image: ExternalFile | None = None  # The stored archive of the commands' root directory.
     entrypoint: bool = False  # The script is passed through the image's entry point.
     image_summaries: dict[bytes, ImageSummary] = {}  # By the digest of each archive, the tasks' too.
+    variables_file: ExternalFile | None = None  # The tasks' own `environment`, in VARIABLES_FORMAT, if any has one.
 
     @property
     def image_summary(self) -> ImageSummary | None:
         return self.image_summaries.get(self.image.digest) if self.image else None
 
 
+VARIABLES_FORMAT = StoredFormat("task-variables", 1, dict[str, str])  # A name by each value.
+
+
 def encode_settings(settings: JobSettings) -> bytes:
     """Encode settings without its empty optional fields: a job's content digest covers these bytes."""
     fields = structs.asdict(settings) | {"environment": dict(sorted(settings.environment.items()))}
-    optional_names = ("task_mounts", "image", "entrypoint", "image_summaries")
+    optional_names = ("task_mounts", "image", "entrypoint", "image_summaries", "variables_file")
     used_fields = {name: value for name, value in fields.items() if value or name not in optional_names}
     return msgpack.encode(used_fields)
 

@@ -7,13 +7,12 @@ from typing import Any
 
 from msgspec import Struct, structs
 
-from forerun.job.format.spec import CommandSpec, SyntheticSpec, TaskSpec
+from forerun.job.format.spec import SyntheticSpec, TaskSpec
 from forerun.lineage.tags import TASK_BITS, TASK_MASK
 from forerun.messages.worker import AUDIT, Dispatch, DispatchEntry, Failure, InventoryEntry, Result
 from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
 from forerun.sink.records import CommandRecord
 from forerun.worker.cache.packs import MAX_PACKED_BLOB_BYTES, WRITE_DELAY_S
-from forerun.worker.redaction import redact_environment
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.slots.partitions import WorkerPartition
 from forerun.worker.synthetic.outputs import compute_output, corrupt_output, wrap_as_file
@@ -90,14 +89,11 @@ class AcceptedExecution(Struct, gc=False, eq=False):
     def set_failure(self, error: ExecutionError) -> None:
         unavailable = ((index, self.inputs[index]) for index in error.input_indices)
         sources = {index: value.sources for index, value in unavailable if isinstance(value, FileSet)}
-        message = str(error)
-        if isinstance(self.spec, CommandSpec):
-            message = redact_environment(message, self.spec, self.partition.injector.settings)
         self.outcome = Failure(
             self.id,
             self.entry.attempt_id,
             error.kind,
-            message,
+            str(error),
             sources,
             error.unreachable_sources,
             error.command,
