@@ -7,7 +7,7 @@ import shutil
 import time
 from collections import Counter, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
-from contextlib import AbstractAsyncContextManager, aclosing, contextmanager, nullcontext
+from contextlib import aclosing, contextmanager
 from hashlib import sha256
 from pathlib import Path
 from typing import Any, TypeVar
@@ -44,6 +44,8 @@ Chunks = AsyncGenerator[memoryview, None]
 SmallBlobSaver = Callable[[dict[bytes, bytes]], Awaitable[None]]
 # Saves the chunks of one blob, given its digest and size, if they have that digest. Returns whether they do.
 LargeBlobSaver = Callable[[bytes, int, Chunks], Awaitable[bool]]
+# Appends the chunks of one blob, given its size, to a file.
+ChunkWriter = Callable[[PartialFile, int, Chunks], Awaitable[None]]
 
 DEFAULT_STALL_TIMEOUT_S = 10.0
 _WINDOW_CHUNKS = 4
@@ -86,16 +88,16 @@ class BlobClient:
         sources: Sequence[str],
         target: BlobTarget,
         wait_for_slow_disks: bool = True,
-        reserve_space: Callable[[int], AbstractAsyncContextManager[object]] = nullcontext,  # For a large blob's copy.
+        write_chunks: ChunkWriter | None = None,
     ) -> None:
         """Write blobs to target. Those that could be fetched stay even if others are unavailable."""
 
         async def save_large_blob(digest: bytes, size: int, chunks: Chunks) -> bool:
-            async with reserve_space(size):
-                with PartialFile(target.temporary_directory) as file:
-                    if is_intact := await _append_chunks(file, size, chunks) == digest:
-                        await target.install_file(digest, file.path)
-                    return is_intact
+            async with PartialFile(target.temporary_directory) as file:
+                await (write_chunks or _append_chunks)(file, size, chunks)
+                if is_intact := file.get_digest() == digest:
+                    await target.install_file(digest, file.path)
+                return is_intact
 
         await self._fetch_from_sources(digests, sources, target.write_blobs, save_large_blob, wait_for_slow_disks)
 
@@ -151,7 +153,8 @@ class BlobClient:
 
         async def save_large_blob(digest: bytes, size: int, chunks: Chunks) -> bool:
             with PartialFile(paths[digest][0].parent) as file:
-                if is_intact := await _append_chunks(file, size, chunks) == digest:
+                await _append_chunks(file, size, chunks)
+                if is_intact := file.get_digest() == digest:
                     await run_disk_io(install_copies, file.path, paths[digest])
                 return is_intact
 
@@ -356,11 +359,10 @@ async def _pipeline_calls(calls: Iterator[Coroutine[Any, Any, T]]) -> AsyncGener
         await cancel_tasks(window)
 
 
-async def _append_chunks(file: PartialFile, size: int, chunks: Chunks) -> bytes:
+async def _append_chunks(file: PartialFile, size: int, chunks: Chunks) -> None:
     await run_disk_io(check_free_space, file.path.parent, size)
     async for chunk in chunks:
         await run_disk_io(file.append_chunk, chunk)
-    return file.get_digest()
 
 
 def _take_upload_batch(items: deque[tuple[bytes, bytes | Path]]) -> tuple[dict[bytes, bytes], dict[bytes, int]]:

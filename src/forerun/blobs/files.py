@@ -88,6 +88,12 @@ class PartialFile:
     def __exit__(self, *exception_info: object) -> None:
         self.path.unlink(missing_ok=True)
 
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await run_blocking(self.__exit__)  # Deleting a large file can take seconds.
+
     def append_chunk(self, chunk: bytes | memoryview) -> None:
         self._hasher.update(chunk)
         self.size += len(chunk)

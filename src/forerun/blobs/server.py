@@ -44,6 +44,25 @@ def register_blob_handlers(
     server.register(VerifyBlob, handlers.queue_verification, read_roles)
 
 
+class _HangTimer:
+    """Expires timeout once timeout_s has passed, and the first of start_times is as old.
+
+    A closure that rescheduled itself would form a reference cycle with timeout, whose task holds the reply.
+    """
+
+    def __init__(self, timeout: asyncio.Timeout, timeout_s: float, start_times: list[float]) -> None:
+        self._timeout_s = timeout_s
+        self._start_times = start_times
+        self.handle = asyncio.get_running_loop().call_later(timeout_s, self._check_reads, timeout)
+
+    def _check_reads(self, timeout: asyncio.Timeout) -> None:
+        loop = asyncio.get_running_loop()
+        if self._start_times and time.monotonic() - self._start_times[0] >= self._timeout_s:
+            timeout.reschedule(loop.time())
+        else:
+            self.handle = loop.call_later(HANG_CHECK_INTERVAL_S, self._check_reads, timeout)
+
+
 class _ReadHandlers:
     def __init__(self, source: BlobSource, read_cached: CachedReader) -> None:
         self._source = source
@@ -55,24 +74,15 @@ class _ReadHandlers:
     @asynccontextmanager
     async def limit_queue_time(self, request: ReadBlobs | ReadChunk) -> AsyncIterator[None]:
         """Raise SlowReadError once request has queued for its timeout_s, and a read in progress has taken as long."""
-        timer: asyncio.TimerHandle
-
-        def check_reads() -> None:
-            nonlocal timer
-            if self._read_start_times and time.monotonic() - self._read_start_times[0] >= request.timeout_s:
-                timeout.reschedule(loop.time())
-            else:
-                timer = loop.call_later(HANG_CHECK_INTERVAL_S, check_reads)
-
-        loop = asyncio.get_running_loop()
-        timer = loop.call_later(request.timeout_s, check_reads)
+        timeout = asyncio.timeout(None)
+        timer = _HangTimer(timeout, request.timeout_s, self._read_start_times)
         try:
-            async with asyncio.timeout(None) as timeout:
+            async with timeout:
                 yield
         except TimeoutError:
             raise SlowReadError(f"a disk read ahead in the queue exceeded timeout_s={request.timeout_s:g}") from None
         finally:
-            timer.cancel()
+            timer.handle.cancel()
 
     def find_small_reply(self, request: ReadBlobs) -> list[BlobEntry] | None:
         if len(request.digests) > _MAX_IMMEDIATE_BLOBS:

@@ -5,7 +5,7 @@ import hashlib
 import operator
 import os
 from collections.abc import AsyncIterator, Callable, Collection
-from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -18,6 +18,7 @@ from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 
 BucketOpener = Callable[[str], AbstractAsyncContextManager[BlobTarget]]
+WriteAdmitter = Callable[[int], AbstractAsyncContextManager[object]]  # Takes the byte count of a flushed write.
 
 _MAX_REORDERED_CHUNKS = 64  # Further ones are hashed at the end.
 
@@ -28,9 +29,10 @@ def register_upload_handlers(
     open_bucket: BucketOpener,
     roles: Collection[Role],
     run_handler: Callable[..., object] = operator.call,
+    admit_write: WriteAdmitter = nullcontext,
 ) -> None:
     """run_handler is called with each handler that writes to the disk, and its request."""
-    handlers = _UploadHandlers(temporary_directory, open_bucket)
+    handlers = _UploadHandlers(temporary_directory, open_bucket, admit_write)
     server.register(WriteBlobs, partial(run_handler, handlers.write_blobs), roles)
     server.register(OpenUpload, handlers.open_upload, roles)
     server.register(WriteChunk, partial(run_handler, handlers.write_chunk), roles)
@@ -54,6 +56,7 @@ class _Upload:
             file.seek(offset)
             file.write(data)
             file.flush()
+            os.fdatasync(file)
             if offset == self._hashed_bytes:
                 self._hash_data(data)
             elif len(self._unhashed_sizes) < _MAX_REORDERED_CHUNKS:
@@ -68,13 +71,17 @@ class _Upload:
                 self._hash_data(data)
         return self._hasher.digest()
 
+    def delete_file(self) -> None:
+        self.path.unlink(missing_ok=True)
+
     def _hash_data(self, data: bytes) -> None:
         self._hasher.update(data)
         self._hashed_bytes += len(data)
 
 
 class _UploadHandlers:
-    def __init__(self, temporary_directory: Path, open_bucket: BucketOpener) -> None:
+    def __init__(self, temporary_directory: Path, open_bucket: BucketOpener, admit_write: WriteAdmitter) -> None:
+        self._admit_write = admit_write
         self._temporary_directory = temporary_directory
         self._open_bucket = open_bucket
         self._uploads: dict[bytes, _Upload] = {}
@@ -93,7 +100,7 @@ class _UploadHandlers:
         return reply
 
     async def write_chunk(self, request: WriteChunk) -> None:
-        async with self._lock_upload(request.upload_id) as upload:
+        async with self._lock_upload(request.upload_id) as upload, self._admit_write(len(request.data)):
             await run_disk_io(upload.write_chunk, request.offset, request.data)
 
     async def finish_upload(self, request: FinishUpload) -> None:
@@ -102,11 +109,11 @@ class _UploadHandlers:
                 check_digest(request.digest, await run_disk_io(upload.compute_digest))
                 await target.install_file(request.digest, upload.path)
             finally:
-                upload.path.unlink(missing_ok=True)
+                await run_disk_io(upload.delete_file)
 
     async def _discard_upload(self, upload_id: bytes) -> None:
         async with self._lock_upload(upload_id):
-            self._uploads.pop(upload_id).path.unlink(missing_ok=True)
+            await run_disk_io(self._uploads.pop(upload_id).delete_file)
 
     @asynccontextmanager
     async def _lock_upload(self, upload_id: bytes) -> AsyncIterator[_Upload]:

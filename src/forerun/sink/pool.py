@@ -16,7 +16,7 @@ from forerun.errors import BlobUnavailableError, ClusterUnavailableError, Foreru
 from forerun.net.rpc import InternalError, PeerUnreachableError, RpcClient
 from forerun.net.tls import Credentials, Role
 from forerun.sink.blob_protocol import MissingUploadError, StoreFullError
-from forerun.sink.protocol import ProbeStore
+from forerun.sink.protocol import ProbeResult, ProbeStore
 from forerun.sink.quorum import compute_majority
 
 T = TypeVar("T")
@@ -40,7 +40,8 @@ class StoreLink:
     def __init__(self, member: Member, credentials: Credentials) -> None:
         self.name = member.name
         self.address = member.address
-        self.is_suspected = False  # The store is silent, or it was not ready.
+        self.is_suspected = False  # The store is silent, late or not ready.
+        self.served_at = -math.inf  # The time.monotonic() at which it last reported that it serves requests.
         self.client = RpcClient(member.address, credentials, Role.STORE)
         self._operation_count = 0
         self._probe_delay_s = 0.0  # A decaying maximum.
@@ -93,7 +94,10 @@ class StoreLink:
             timeout_s = min(max(2 * self._probe_delay_s, _MIN_SUSPICION_TIMEOUT_S), _MAX_SUSPICION_TIMEOUT_S)
             timer = asyncio.create_task(self._suspect_when_silent(timeout_s))
             try:
-                self.is_suspected = not await self.client.call(ProbeStore(), bool, _DISCONNECTION_TIMEOUT_S)
+                result = await self.client.call(ProbeStore(), ProbeResult, _DISCONNECTION_TIMEOUT_S)
+                self.is_suspected = result != "serving"
+                if result != "unavailable":
+                    self.served_at = time.monotonic()
                 self._probe_delay_s = max(loop.time() - sent_at, self._probe_delay_s * 0.75)
             except ForerunError:
                 self.is_suspected = True
@@ -119,7 +123,7 @@ class StorePool:
 
     async def open_connections(self) -> None:
         """Connect to every store that answers, so that the first real request need not."""
-        probes = (link.client.call(ProbeStore(), bool, _MIN_SUSPICION_TIMEOUT_S) for link in self.links.values())
+        probes = (link.client.call(ProbeStore(), ProbeResult, _MIN_SUSPICION_TIMEOUT_S) for link in self.links.values())
         await asyncio.gather(*probes, return_exceptions=True)
 
     def rank_links(self) -> list[StoreLink]:
@@ -149,7 +153,7 @@ class StorePool:
             while True:
                 if all(link.is_suspected for link in attempts.values()):
                     now = time.monotonic()
-                    if now > deadline and not any(link.is_transferring for link in attempts.values()):
+                    if now > deadline and not any(map(self._may_reply, attempts.values())):
                         raise _create_outage_error(failures.items())
                     unused = [link for link in self.rank_links() if link not in attempts.values()]
                     link = min(unused, key=retry_times.__getitem__, default=None)
@@ -196,6 +200,10 @@ class StorePool:
             raise
         finally:
             discard_tasks(tasks.values())
+
+    def _may_reply(self, link: StoreLink) -> bool:
+        """A store that is only slow is no outage."""
+        return link.is_transferring or time.monotonic() - link.served_at < self._outage_timeout_s
 
     async def _wait_for_majority(self, tasks: dict[str, asyncio.Task[T]]) -> dict[str, T]:
         """Return the results of the first majority of tasks, one per store name. The others keep running.

@@ -1,6 +1,6 @@
 """The requests that a store answers, besides those for blobs. Each is safe to send more than once."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -13,6 +13,7 @@ Index = Annotated[int, Meta(ge=0)]
 JobProgress = tuple[JobRecord, list[PartitionSummary]]
 JobVersion = tuple[JobRecord, list[int]]  # With the lengths of its logs.
 AssignmentPage = tuple[Assignments, bool]  # With some of the jobs, and whether they are the last.
+ProbeResult = Literal["serving", "late", "unavailable"]  # A late store serves, but another may be faster.
 
 MAX_POLL_S = 5.0
 STATUS_INTERVAL_S = 1.0
@@ -24,7 +25,7 @@ MAX_WORKER_RECORD_BYTES = 512
 
 
 class ProbeStore(Struct, tag=True):
-    """Answered by whether the store is ready."""
+    """Answered by a ProbeResult."""
 
 
 class GetStoreStatus(Struct, tag=True):

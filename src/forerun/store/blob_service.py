@@ -73,6 +73,7 @@ class BlobService:
             node.data_dir / "checkpoints",
             self._storage,
             BlobClient(config.credentials, Role.WORKER),
+            self._storage.window,
             self.space.get_cache_allowance,
             self.space.get_reserve_bytes,
         )
@@ -147,7 +148,9 @@ class BlobService:
         register, run = server.register, self._run_while_disk_works
         register_blob_handlers(server, self._checkpoints, set(Role))
         PieceServer(self._checkpoints).register_handlers(server)
-        register_upload_handlers(server, storage.temporary_directory, replica.open_bucket, writers, run)
+        register_upload_handlers(
+            server, storage.temporary_directory, replica.open_bucket, writers, run, storage.window.admit_write
+        )
         self.receivers.register_handlers(server, run)
         register(PrepareUpload, lambda request: run(replica.prepare_upload, request.bucket, request.digests), writers)
         register(CheckSpace, lambda request: run(self._check_space, request), {Role.CLIENT})

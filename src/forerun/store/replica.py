@@ -9,11 +9,11 @@ import asyncio
 import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Collection, Mapping, Sequence
-from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
-from forerun.blobs.client import BlobClient
-from forerun.blobs.files import DiskFullError
+from forerun.blobs.client import BlobClient, Chunks
+from forerun.blobs.files import DiskFullError, PartialFile
 from forerun.blobs.protocol import MAX_BATCH_BLOBS, MAX_READ_S, SLOW_READ_S
 from forerun.blobs.reads import limit_total_duration
 from forerun.concurrency import BackgroundTasks, run_for_each, run_until_all, split_batches
@@ -60,8 +60,8 @@ class _BucketTarget:
     async def install_file(self, digest: bytes, path: Path) -> None:
         await self._storage.install_file(self._bucket, digest, path)
 
-    def reserve_space(self, byte_count: int) -> AbstractAsyncContextManager[None]:
-        return self._storage.space.admit_write(byte_count, is_result_bucket(self._bucket))
+    async def write_chunks(self, file: PartialFile, size: int, chunks: Chunks) -> None:
+        await self._storage.write_chunks(self._bucket, file, size, chunks)
 
 
 class _BufferedTarget(_BucketTarget):
@@ -311,7 +311,7 @@ async def _copy_blobs(
 ) -> BlobUnavailableError | None:
     """Return an error with the digests that no address supplied, if any."""
     try:
-        await client.copy_blobs(digests, addresses, target, wait_for_slow_disks, target.reserve_space)
+        await client.copy_blobs(digests, addresses, target, wait_for_slow_disks, target.write_chunks)
     except BlobUnavailableError as error:
         return error
     return None

@@ -132,7 +132,7 @@ class _Store:
     def _register_node_handlers(self) -> None:
         """Register the requests that a store answers in every state."""
         register = self.server.register
-        register(protocol.ProbeStore, lambda _: self._get_state()[0] in ("ready", "full"), set(Role))
+        register(protocol.ProbeStore, self._answer_probe, set(Role))
         register(protocol.GetStoreStatus, lambda _: self._get_status(), {*_SINK_USERS, Role.STORE})
         register(protocol.GetStoreTime, lambda _: time.time(), {Role.STORE})
         register(GetCertificateExpiries, lambda _: {self._node.name: self._get_expiry_time()}, _CLIENTS)
@@ -203,6 +203,11 @@ class _Store:
     def _get_expiry_time(self) -> float:
         assert self._config.etcd_credentials
         return min(get_expiry_time(self._config.credentials), read_expiry_time(self._config.etcd_credentials))
+
+    def _answer_probe(self, request: protocol.ProbeStore) -> protocol.ProbeResult:
+        if self._get_state()[0] not in ("ready", "full"):
+            return "unavailable"
+        return "late" if self._ordering.is_late else "serving"
 
     def _is_ready(self) -> bool:
         return self._get_reported_state()[0] == "ready"

@@ -119,16 +119,26 @@ class DiskSpace:
         await self._require_bytes(self._pending_bytes + byte_count - self._reserve_bytes // 2, is_result=True)
 
     @asynccontextmanager
-    async def admit_write(self, byte_count: int, is_result: bool = False) -> AsyncIterator[None]:
-        """Enter only if byte_count bytes fit beside the writes in progress. Raises StoreFullError."""
+    async def admit_write(self, byte_count: int, is_result: bool = False) -> AsyncIterator[Callable[[int], None]]:
+        """Enter only if byte_count bytes fit beside the writes in progress. Raises StoreFullError.
+
+        A long write passes each part that it has written to the yielded function, because the free space shows those.
+        """
+
+        def record_write(part_bytes: int) -> None:
+            nonlocal byte_count
+            byte_count -= part_bytes
+            self._pending_bytes -= part_bytes
+            self._written_bytes += part_bytes
+            self._free_bytes -= part_bytes
+
         while self._get_shortage_bytes(self._pending_bytes + byte_count):
             await self._require_bytes(self._pending_bytes + byte_count, is_result)
         self._submission_write_count += not is_result
         self._pending_bytes += byte_count
         try:
-            yield
-            self._written_bytes += byte_count
-            self._free_bytes -= byte_count
+            yield record_write
+            record_write(byte_count)
         finally:
             self._pending_bytes -= byte_count
             self._submission_write_count -= not is_result

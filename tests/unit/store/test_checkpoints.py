@@ -19,6 +19,7 @@ from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
 from forerun.sink.blob_protocol import StoreFullError
 from forerun.store.checkpoints import service
 from forerun.store.checkpoints.service import CheckpointService
+from forerun.store.disk.window import WriteWindow
 from forerun.store.space import DiskSpace
 from tests.harness.blob_files import make_reads_fail, make_reads_fail_temporarily, make_reads_hang
 from tests.harness.coroutines import run_async
@@ -41,7 +42,7 @@ class FakeWorkers:
         self.blobs = {get_digest(content): content for content in contents}
         self.fills_disk = False
 
-    async def copy_blobs(self, digests, sources, target):
+    async def copy_blobs(self, digests, sources, target, *options):
         blobs = {digest: self.blobs[digest] for digest in digests if sources == ["holder"] and digest in self.blobs}
         await target.write_blobs(blobs)
         if self.fills_disk:
@@ -54,7 +55,11 @@ class Store:
     def __init__(self, directory, contents=CONTENTS, capacity_bytes=1 << 30):
         self.root, self.workers = directory / "checkpoints", FakeWorkers(contents)
         self.service = CheckpointService(
-            self.root, BlobDirectory(directory / "sink"), self.workers, lambda: capacity_bytes - self.cache.size_bytes
+            self.root,
+            BlobDirectory(directory / "sink"),
+            self.workers,
+            WriteWindow(),
+            lambda: capacity_bytes - self.cache.size_bytes,
         )
         self.cache = self.service.cache
 

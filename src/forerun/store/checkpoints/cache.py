@@ -16,7 +16,7 @@ from forerun.messages.checkpoints import Checkpoint
 
 MANIFEST_FORMAT = StoredFormat("checkpoint-manifest", 1, tuple[int, list[Checkpoint]])  # The int is the job's key.
 
-# Writes blobs from the given workers to the directory, and returns the digests that none of them supplied.
+# Writes and flushes blobs from the given workers in the directory, and returns the digests that none of them supplied.
 BlobFetcher = Callable[[dict[bytes, list[str]], BlobDirectory], Awaitable[set[bytes]]]
 
 
@@ -75,8 +75,7 @@ class CheckpointCache:
             missing = await fetch_blobs(fetched, directory)
             complete = [Checkpoint(each.task, each.sizes, []) for each in checkpoints if missing.isdisjoint(each.sizes)]
             await run_disk_io(manifest.write_bytes, MANIFEST_FORMAT.encode((job_key, complete)))
-            paths = [directory.get_path(digest) for digest in sources if digest in fetched or digest not in self.sizes]
-            await run_disk_io(sync_existing_paths, [*paths, manifest, directory.root, self._root, self._root.parent])
+            await run_disk_io(sync_existing_paths, [manifest, directory.root, self._root, self._root.parent])
             self.unreadable_digests -= fetched.keys() - missing
             self._add_entries(job_key, complete, manifest, await _measure_files(directory, complete, manifest))
         finally:

@@ -4,30 +4,49 @@ import asyncio
 import logging
 from array import array
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
+from forerun.atomic import sync_existing_paths
 from forerun.blobs.client import BlobClient
 from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.files import DiskFullError, run_disk_io
 from forerun.blobs.protocol import CHUNK_BYTES, SLOW_READ_S, BlobEntry
 from forerun.blobs.reads import list_hanging_paths
 from forerun.blobs.server import BlobSource
-from forerun.concurrency import run_for_each
+from forerun.concurrency import run_for_each, split_batches
 from forerun.errors import BlobUnavailableError, ForerunError
 from forerun.messages.checkpoints import HeldCheckpoints, SyncCheckpoints
 from forerun.store.catalog import Catalog
 from forerun.store.checkpoints.cache import CheckpointCache
 from forerun.store.disk.reader import HANG_TIMEOUT_S
+from forerun.store.disk.window import WriteWindow
 
 logger = logging.getLogger(__name__)
 
 COLLECTION_INTERVAL_S = 2.0
 MAX_JOB_CHECKPOINTS = 1 << 20  # On one store. Keeps a listing near 4 MiB, and with it the tasks that a request drops.
 _BLOCK_BYTES = 4096  # For admission. The cache measures the files that have arrived.
+_FILES_PER_WRITE = 16  # Each takes a flush, for which other writers may wait.
 _CONCURRENT_PULLS = 8  # For each request. A publication has four times as many, and so most of the bandwidth.
+
+
+class _FlushingTarget:
+    """Implements BlobTarget for a directory, within the store's window."""
+
+    def __init__(self, directory: BlobDirectory, window: WriteWindow) -> None:
+        self.temporary_directory = directory.temporary_directory
+        self.install_file = directory.install_file
+        self._directory = directory
+        self._window = window
+
+    async def write_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
+        for batch in map(dict, split_batches(blobs.items(), _FILES_PER_WRITE)):
+            async with self._window.admit_write(sum(map(len, batch.values()))):
+                await self._directory.write_blobs(batch)
+                await run_disk_io(sync_existing_paths, map(self._directory.get_path, batch))
 
 
 class CheckpointService:
@@ -38,12 +57,14 @@ class CheckpointService:
         root: Path,
         sink_blobs: BlobSource,
         worker_client: BlobClient,
+        window: WriteWindow,
         get_allowance: Callable[[], int],
         get_reserve_bytes: Callable[[], int] = lambda: 0,
     ) -> None:
         self.cache = CheckpointCache(root)
         self._sink_blobs = sink_blobs
         self._worker_client = worker_client
+        self._window = window
         self._get_allowance = get_allowance
         self._get_reserve_bytes = get_reserve_bytes
         self._arriving_bytes = 0
@@ -157,14 +178,14 @@ class CheckpointService:
 
     async def _fetch_blobs(self, sources: dict[bytes, list[str]], directory: BlobDirectory) -> set[bytes]:
         """Each round asks a worker once, for all blobs of which it is the next source."""
-        missing = set(sources)
+        missing, target = set(sources), _FlushingTarget(directory, self._window)
         untried = {digest: self._worker_client.rank_sources(addresses) for digest, addresses in sources.items()}
 
         async def fetch_from_worker(batch: tuple[str, list[bytes]]) -> None:
             address, digests = batch
             missing.difference_update(digests)
             try:
-                await self._worker_client.copy_blobs(digests, [address], directory)
+                await self._worker_client.copy_blobs(digests, [address], target, True, self._window.write_chunks)
             except BlobUnavailableError as error:
                 missing.update(error.digests)
 

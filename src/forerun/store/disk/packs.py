@@ -14,6 +14,7 @@ from pathlib import Path
 
 from forerun.atomic import sync_path
 from forerun.blobs.reads import iterate_chunks
+from forerun.store.disk.window import SEGMENT_BYTES
 
 Extent = tuple[bytes, int, int]  # A blob's digest, and the offset and size of its content.
 
@@ -43,8 +44,7 @@ def append_entries(path: Path, pack_size: int, entries: memoryview, is_aligned: 
     offset = pack_size + (-pack_size % _BLOCK_BYTES if is_aligned else 0)
     descriptor = os.open(path, os.O_WRONLY | (0 if pack_size else os.O_CREAT | os.O_EXCL), 0o600)
     try:
-        write_range(descriptor, entries, offset, is_aligned)
-        os.fdatasync(descriptor)
+        write_durably(descriptor, entries, offset, is_aligned)
         if not pack_size:
             sync_path(path.parent)
     except OSError:
@@ -56,6 +56,13 @@ def append_entries(path: Path, pack_size: int, entries: memoryview, is_aligned: 
     finally:
         os.close(descriptor)
     return offset
+
+
+def write_durably(descriptor: int, data: memoryview, offset: int, is_aligned: bool) -> None:
+    """Like write_range, with a flush after each segment."""
+    for start in range(0, len(data), SEGMENT_BYTES):
+        write_range(descriptor, data[start : start + SEGMENT_BYTES], offset + start, is_aligned)
+        os.fdatasync(descriptor)
 
 
 def write_range(descriptor: int, data: memoryview, offset: int, is_aligned: bool) -> None:

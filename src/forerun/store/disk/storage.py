@@ -9,7 +9,8 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
-from forerun.blobs.files import DiskFullError
+from forerun.blobs.client import Chunks
+from forerun.blobs.files import DiskFullError, PartialFile
 from forerun.blobs.protocol import CHUNK_BYTES, MIN_DISK_BYTES_PER_S, SLOW_READ_S, BlobEntry, SlowReadError
 from forerun.blobs.reads import HANG_CHECK_INTERVAL_S, list_hanging_paths, run_reads
 from forerun.concurrency import run_until_first
@@ -62,6 +63,7 @@ class BlobStorage:
                 self.damage.report_damage(ROOT_BUCKET, f"{self._layout.index_path} is missing")
         self.space = DiskSpace(root.parent)
         self._writes = WriteQueue(self.space)
+        self.window = self._writes.window
 
     @property
     def created_bucket_count(self) -> int:
@@ -194,8 +196,16 @@ class BlobStorage:
 
     async def write_entries(self, bucket: str, entries: memoryview, extents: list[Extent]) -> None:
         """Write padded entries whose digests were checked, from memory that starts at a page boundary."""
-        async with self.space.admit_write(len(entries), is_result_bucket(bucket)):
+        async with (
+            self.space.admit_write(len(entries), is_result_bucket(bucket)),
+            self.window.admit_write(len(entries)),
+        ):
             await self._run_write(bucket, lambda: self._writer.write_entries(bucket, entries, extents, is_aligned=True))
+
+    async def write_chunks(self, bucket: str, file: PartialFile, size: int, chunks: Chunks) -> None:
+        """Fill a file for install_file."""
+        async with self.space.admit_write(size, is_result_bucket(bucket)) as record_write:
+            await self.window.write_chunks(file, size, chunks, record_write)
 
     async def install_file(self, bucket: str, digest: bytes, path: Path) -> None:
         await self.space.check_reserve(is_result_bucket(bucket))
@@ -327,7 +337,8 @@ class BlobStorage:
     async def _write_batch(
         self, bucket: str, blobs: Mapping[bytes, bytes], max_packed_bytes: int = CHUNK_BYTES
     ) -> None:
-        async with self.space.admit_write(sum(map(len, blobs.values())), is_result_bucket(bucket)):
+        byte_count = sum(map(len, blobs.values()))
+        async with self.space.admit_write(byte_count, is_result_bucket(bucket)), self.window.admit_write(byte_count):
             await self._run_write(bucket, lambda: self._writer.write_blobs(bucket, blobs, max_packed_bytes))
 
     async def _run_write(self, bucket: str, function: Callable[[], object], timeout_s: float = WRITE_TIMEOUT_S) -> None:

@@ -10,6 +10,7 @@ from forerun.errors import ClusterUnavailableError
 from forerun.net.dialer import describe_error
 from forerun.sink.blob_protocol import is_result_bucket
 from forerun.spare_files import DISK_FULL_ERRNOS
+from forerun.store.disk.window import WriteWindow
 from forerun.store.space import DiskSpace
 
 logger = logging.getLogger(__name__)
@@ -26,13 +27,15 @@ class WriteQueue:
     """It has its own threads, so a disk that hangs under blobs blocks nothing else in the process."""
 
     def __init__(self, space: DiskSpace) -> None:
+        self.window = WriteWindow()
         self._space = space
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "blob-writer")
         self._writes: dict[Future[object], tuple[str, float | None]] = {}  # The bucket and deadline of each.
         self._errors: dict[str, str] = {}  # By bucket.
 
     def describe_problem(self) -> str:
-        if any(deadline and deadline < time.monotonic() for _, deadline in list(self._writes.values())):
+        is_overdue = any(deadline and deadline < time.monotonic() for _, deadline in list(self._writes.values()))
+        if is_overdue or self.window.get_longest_duration_s() > WRITE_TIMEOUT_S:
             return f"cannot write blobs: a write has taken more than {WRITE_TIMEOUT_S:g} s"
         return next(iter(self._errors.values()), "")
 

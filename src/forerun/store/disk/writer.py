@@ -15,7 +15,7 @@ from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.blobs.reads import forget_reads
 from forerun.store.disk.index import BlobIndex
 from forerun.store.disk.layout import NO_PACK, ROOT_BUCKET, Layout
-from forerun.store.disk.packs import Extent, append_entries, encode_entries
+from forerun.store.disk.packs import Extent, append_entries, encode_entries, write_durably
 
 MAX_PACK_BYTES = 64 << 20
 _PROBE_BYTES = 64 << 10
@@ -46,8 +46,8 @@ class BlobWriter:
             if len(data) <= max_packed_bytes:
                 small_blobs[digest] = data
                 continue
-            with PartialFile(self._layout.temporary_directory) as file:
-                file.path.write_bytes(data)
+            with PartialFile(self._layout.temporary_directory) as file, open(file.path, "xb") as output:
+                write_durably(output.fileno(), memoryview(data), 0, is_aligned=False)
                 self.install_file(bucket, digest, file.path)
         if small_blobs:
             entries, extents = encode_entries(small_blobs)

@@ -42,6 +42,8 @@ _SETTINGS = {
     "strict-reconfig-check": "false",
     "snapshot-count": SNAPSHOT_INTERVAL_ENTRIES,
     "max-wals": 2,
+    # No member resumes from its files after a crash, and a leader sends no heartbeat while it waits for a flush.
+    "unsafe-no-fsync": "true",
     "quota-backend-bytes": 8 << 30,
     "max-request-bytes": MAX_VALUE_BYTES + (1 << 19),  # Also bounds the fragments of a watch, which must fit 4 MiB.
     "logger": "zap",

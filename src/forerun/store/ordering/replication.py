@@ -28,6 +28,7 @@ from forerun.store.ordering.table import (
     verify_head,
 )
 from forerun.store.ordering.transfer import fetch_snapshot
+from forerun.store.ordering.watchdog import DISK_STALL_TIMEOUT_S
 from forerun.store.ordering.writer import RecordWriter
 
 T = TypeVar("T")
@@ -38,6 +39,7 @@ logger = logging.getLogger(__name__)
 # Executes an encoded command, deterministically. If it raises, its changes are discarded.
 CommandExecutor = Callable[[Transaction, bytes], object]
 
+FLUSH_TIMEOUT_S = 2 * DISK_STALL_TIMEOUT_S  # A command may wait for the flush in progress, and then for its own.
 _MAJORITY_TIMEOUT_S = 5.0
 _PEER_TIMEOUT_S = 1.0
 _DISPUTE_TIMEOUT_S = 1.0
@@ -88,7 +90,7 @@ class ReplicatedRecords:
         request_id = os.urandom(REQUEST_ID_BYTES)
         future = self._results[request_id] = asyncio.get_running_loop().create_future()
         try:
-            async with asyncio.timeout(_MAJORITY_TIMEOUT_S), self._command_limit:
+            async with asyncio.timeout(FLUSH_TIMEOUT_S), self._command_limit:
                 await self._copy_notifier.wait_until(
                     lambda: len(self._get_current_copy().pending_positions) < _MAX_PENDING_COMMANDS
                 )
@@ -104,6 +106,12 @@ class ReplicatedRecords:
 
     async def read_records(self) -> RecordReader:
         """Return records that include every write acknowledged before the call. They change at the next await."""
+        if not await self.wait_until_durable(await self.fetch_applied_revision(), FLUSH_TIMEOUT_S):
+            raise _create_majority_error()
+        return self.get_records()
+
+    async def fetch_applied_revision(self) -> int:
+        """Ask a majority for a revision that includes every write acknowledged before the call."""
         copy = self._get_current_copy()
         request = protocol.GetAppliedRevision(copy.applied_head.position.generation)
 
@@ -112,12 +120,12 @@ class ReplicatedRecords:
                 return self.get_applied_revision(request.generation)
             return await link.client.call(request, int, _MAJORITY_TIMEOUT_S)
 
-        revision = max((await self._pool.run_on_majority(fetch_revision)).values())
-        if not await self._copy_notifier.wait_until(
-            lambda: self._get_current_copy().durable_head.position.revision >= revision, _MAJORITY_TIMEOUT_S
-        ):
-            raise _create_majority_error()
-        return self.get_records()
+        return max((await self._pool.run_on_majority(fetch_revision)).values())
+
+    async def wait_until_durable(self, revision: int, timeout_s: float) -> bool:
+        return await self._copy_notifier.wait_until(
+            lambda: self._get_current_copy().durable_head.position.revision >= revision, timeout_s
+        )
 
     def get_records(self) -> RecordReader:
         """Return durable records, which may be outdated."""
@@ -323,4 +331,4 @@ class ReplicatedRecords:
 
 
 def _create_majority_error() -> ClusterUnavailableError:
-    return ClusterUnavailableError(f"no majority of stores flushed the records within {_MAJORITY_TIMEOUT_S:g} s")
+    return ClusterUnavailableError(f"no majority of stores flushed the records within {FLUSH_TIMEOUT_S:g} s")

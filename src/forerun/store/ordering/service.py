@@ -66,6 +66,10 @@ class OrderingService:
     def has_majority(self) -> bool:
         return self._supervisor.has_majority
 
+    @property
+    def is_late(self) -> bool:
+        return self._supervisor.is_late
+
     def get_contact_start_time(self) -> float:
         return self._supervisor.get_contact_start_time()
 

@@ -12,13 +12,13 @@ from forerun.concurrency import run_until_first
 from forerun.errors import ClusterUnavailableError
 from forerun.net.rpc import InternalError
 from forerun.sink.pool import StoreLink, StorePool
-from forerun.store.etcd.client import EtcdClient, EtcdError
+from forerun.store.etcd.client import REQUEST_TIMEOUT_S, EtcdClient, EtcdError
 from forerun.store.etcd.process import EtcdLauncher
 from forerun.store.ordering import startup
 from forerun.store.ordering.membership import Membership
 from forerun.store.ordering.planner import StartPlan, StartPlanner
 from forerun.store.ordering.protocol import PromoteMember, YieldLeadership
-from forerun.store.ordering.replication import ReplicatedRecords
+from forerun.store.ordering.replication import FLUSH_TIMEOUT_S, ReplicatedRecords
 from forerun.store.ordering.reports import POLL_INTERVAL_S, ReportExchange
 from forerun.store.ordering.watchdog import DiskWatchdog
 
@@ -27,7 +27,8 @@ Service = Callable[[], Coroutine[Any, Any, NoReturn]]
 
 _ETCD_PROBE_INTERVAL_S = 0.25
 _PROBE_TIMEOUT_S = 0.4
-_REPEATED_PROBE_TIMEOUT_S = 1.5
+_MAX_PROBE_DELAY_S = 1.5
+_DELAY_DECAY = 0.75
 _MAJORITY_PROBE_TIMEOUT_S = 3.0
 _MAX_RESTART_DELAY_S = 5.0
 _MIN_FAILURE_DELAY_S = 0.6  # Longer than the other stores' polls, so that one of them can become the learner.
@@ -60,6 +61,15 @@ class Supervisor:
         self._records = records
         self._watchdog = watchdog
         self._contact_started_at = self._last_contact_at = -math.inf
+        self._probe_delay_s = 0.0  # A decaying maximum.
+        self._late_at = math.inf  # When the probe in progress becomes late.
+        self._unflushed_revision = 0  # The oldest that a probe has seen applied, and not yet durable.
+        self._flushed_at = -math.inf  # When a probe last saw that become durable.
+
+    @property
+    def is_late(self) -> bool:
+        """Whether etcd takes much longer than it recently did, so that a caller should also try another store."""
+        return time.monotonic() > self._late_at
 
     def get_contact_start_time(self) -> float:
         """Return the time.monotonic() since which this store has been neither cut off from a majority nor paused."""
@@ -187,26 +197,44 @@ class Supervisor:
             stalled_s += min(time.monotonic() - probed_at, _MAJORITY_PROBE_TIMEOUT_S)
 
     async def _probe_quorum(self) -> bool:
-        """Return whether etcd commits and this store follows it. After a failure the timeout is longer."""
-        has_quorum = False
-        with suppress(EtcdError, TimeoutError):
-            timeout_s = _PROBE_TIMEOUT_S if self._exchange.report.has_quorum else _REPEATED_PROBE_TIMEOUT_S
-            async with asyncio.timeout(timeout_s):
-                await self._records.wait_for_entry(await self._etcd.probe_quorum())
-            has_quorum = True
+        """Return whether etcd commits and this store follows it. A late reply counts while etcd has a leader."""
+
+        async def pass_entry() -> None:
+            await self._records.wait_for_entry(await self._etcd.probe_quorum())
+            self._probe_delay_s = max(time.monotonic() - started_at, _DELAY_DECAY * self._probe_delay_s)
+
+        async def watch_leader() -> NoReturn:
+            while True:
+                await asyncio.sleep(_PROBE_TIMEOUT_S)
+                if not (await self._etcd.get_status()).leader:
+                    raise EtcdError("etcd has no leader")
+
+        has_quorum, started_at = False, time.monotonic()
+        self._late_at = started_at + min(max(2 * self._probe_delay_s, _PROBE_TIMEOUT_S), _MAX_PROBE_DELAY_S)
+        try:
+            with suppress(EtcdError, TimeoutError):
+                async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                    await run_until_first(pass_entry(), watch_leader())
+                has_quorum = True
+        finally:
+            self._late_at = math.inf
         self._exchange.update_report(has_quorum=has_quorum)
         return has_quorum
 
     async def _probe_majority(self) -> bool:
+        """Return whether a majority of stores answers, and flushes what it has applied within FLUSH_TIMEOUT_S."""
         with suppress(ClusterUnavailableError, TimeoutError):
             async with asyncio.timeout(_MAJORITY_PROBE_TIMEOUT_S):
-                await self._records.read_records()
-            return True
+                revision = await self._records.fetch_applied_revision()
+            self._unflushed_revision = self._unflushed_revision or revision
+            if await self._records.wait_until_durable(self._unflushed_revision, _PROBE_TIMEOUT_S):
+                self._unflushed_revision, self._flushed_at = 0, time.monotonic()
+            return time.monotonic() - self._flushed_at < FLUSH_TIMEOUT_S
         return False
 
     async def _list_voters(self) -> list[str]:
         return [name for name, member in (await self._membership.list_members()).items() if not member.is_learner]
 
     def _mark_stopped(self) -> None:
-        self.has_majority = False
+        self.has_majority, self._unflushed_revision, self._flushed_at = False, 0, -math.inf
         self._exchange.set_report(startup.apply_stop(self._exchange.report))

@@ -3,6 +3,7 @@
 The main thread only decrypts. That takes the GIL for every TLS record, which is why streams do not share a process.
 """
 
+import fcntl
 import mmap
 import os
 import socket
@@ -12,6 +13,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 
@@ -22,6 +24,7 @@ from forerun.errors import ForerunError
 from forerun.net.tls import Role, create_context, get_peer_role
 from forerun.sink.upload_stream import FILE_HEADER, STREAM_BLOCK_BYTES, STREAM_STALL_TIMEOUT_S, UploadStream
 from forerun.store.disk.packs import write_range
+from forerun.store.disk.window import SEGMENT_BYTES
 from forerun.store.receivers.messages import ReceiverConfig, ReceiverReport
 
 _BUFFER_COUNT = 4
@@ -33,6 +36,7 @@ Stage = Callable[[memoryview, int], object]
 class _Receiver:
     def __init__(self, config: ReceiverConfig, connection: ssl.SSLSocket) -> None:
         self._directory = Path(config.directory)
+        self._write_lock = os.open(self._directory.parent, os.O_RDONLY)  # All receivers of a store share it.
         self._connection = connection
         self._next_stream = None
         if config.next_address:
@@ -51,7 +55,7 @@ class _Receiver:
         with open(self._directory / digest.hex(), "xb", buffering=0) as file:
             stages: list[Stage] = [
                 lambda block, _: hasher.update(block),
-                lambda block, offset: write_range(file.fileno(), block, offset, is_aligned=True),
+                partial(self._write_block, file.fileno()),
             ]
             if stream := self._next_stream:
                 stream.send_bytes(header)
@@ -59,6 +63,16 @@ class _Receiver:
             self._run_stages(stages, size)
         check_digest(digest, hasher.digest())
         return hasher.digest()
+
+    def _write_block(self, descriptor: int, block: memoryview, offset: int) -> None:
+        """Receivers cannot share the store's WriteWindow, so they take turns, and flush each segment."""
+        fcntl.flock(self._write_lock, fcntl.LOCK_EX)
+        try:
+            write_range(descriptor, block, offset, is_aligned=True)
+        finally:
+            fcntl.flock(self._write_lock, fcntl.LOCK_UN)
+        if (offset + len(block)) % SEGMENT_BYTES == 0:
+            os.fdatasync(descriptor)
 
     def _run_stages(self, stages: Sequence[Stage], size: int) -> None:
         futures: deque[Future[object]] = deque()
