@@ -442,6 +442,7 @@ class LineageChecker:
             or task.command_error_count >= MIN_DISPUTED_ERROR_COUNT
             or task.termination_count >= MIN_TERMINATION_COUNT
             or self._mismatch_counts[task.index] >= min_mismatch_count
+            or (self._mismatch_counts[task.index] and self._has_step_never_agreed(task))
             or any(each.recomputation_counts["failed"] >= MIN_ERROR_COUNT for each in ancestors)
         )
         require(is_justified, "needless failure", "{} fails before its retries are exhausted", task)
@@ -452,6 +453,13 @@ class LineageChecker:
     def _has_run_on_released_inputs(self, task):
         """Other tasks fail without a live attempt only through omissions, which check_omissions covers."""
         return any(self.epoch in each.progress and self.has_released_inputs(each) for each in task.attempts[-1:])
+
+    def _has_step_never_agreed(self, task):
+        """No task of the partition's step is verified in this job, and two of them have failed all their audits."""
+        members = [each for each in self.job.list_step_tasks(task) if self._is_own(each)]
+        released = filter(None, (self._released.get(each.index) for each in members))
+        exhausted = [each for each in members if self._mismatch_counts[each.index] >= MIN_COMMAND_MISMATCH_COUNT]
+        return task.program.is_command and all(attempt.origin for attempt in released) and len(exhausted) > 1
 
     def _has_whole_step_failed(self, task):
         """No task of the partition's step is verified in this job, and one of them has used all its retries."""

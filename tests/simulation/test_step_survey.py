@@ -22,3 +22,33 @@ def test_failure_does_not_wait_for_many_other_undecided_steps():
 
     assert "bad/last" in job.get_failures()
     finish_job(cluster, job, "failed")
+
+
+def test_step_that_never_agrees_is_established_by_two_tasks():
+    lines = [make_command(f"s{index}/qc", [], Program(Behavior.NEVER_AGREES), step="qc") for index in range(50)]
+    cluster = start_cluster(tick_interval_s=0.1)
+    job = cluster.submit_job(lines)
+
+    finish_job(cluster, job, "failed")
+
+    messages = list(job.get_failures().values())
+    assert len(messages) == 50
+    assert sum("never agreed with its audit in 12 attempts" in each for each in messages) == 2
+    assert sum("Two other tasks of step 'qc' never agreed" in each for each in messages) == 48
+
+
+def test_tasks_that_wait_for_a_disagreeing_step_run_again_once_one_agrees():
+    lines = [make_command(f"bad{index}/qc", [], Program(Behavior.NEVER_AGREES), step="qc") for index in range(2)]
+    lines += [
+        make_command(f"s{index}/qc", [], Program(duration_s=1), step="qc", corrupt_attempts=1) for index in range(5)
+    ]
+    lines += [
+        make_command("delay", [], Program(duration_s=60)),
+        make_command("late/qc", ["delay"], Program(), step="qc"),
+    ]
+    cluster = start_cluster(tick_interval_s=0.1)
+    job = cluster.submit_job(lines)
+
+    finish_job(cluster, job, "failed")
+
+    assert job.get_failures().keys() == {"bad0/qc", "bad1/qc"}

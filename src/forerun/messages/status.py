@@ -64,6 +64,7 @@ class PartitionStatus(Struct):
     levels: LevelCounts | None
     forecast: Forecast | None = None
     awaited_workers: list[str] = []  # Absent, and the only holders of outputs that tasks need.
+    disagreeing_steps: list[str] = []  # Three or more of their tasks have failed an audit, and none has passed one.
     verified_count: int = 0  # Verified, and not committed yet.
 
 

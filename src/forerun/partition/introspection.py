@@ -53,6 +53,7 @@ def build_partition_status(
         counters=parts.statistics.copy_counters(),
         wait_reasons=[*placement_reasons, *_list_wait_reasons(parts, now)],
         levels=_count_levels(parts) if include_levels else None,
+        disagreeing_steps=parts.attribution.list_disagreeing_steps(),
     )
 
 

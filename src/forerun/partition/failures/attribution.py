@@ -2,7 +2,8 @@
 
 No observation tells bad data from a machine's limit that only one sample reaches, so only a *data error*, which the
 task declares with exit status 65, is omissible. After any other error, a task is *undecided*, and suspended, until a
-task of its step is verified or none can run. That bounds the cost of a typo.
+task of its step is verified or none can run. That bounds the cost of a typo. So is a command that fails its audit on
+verified inputs, unless it is one of the first two of its step. That bounds the cost of a timestamp.
 """
 
 from collections import defaultdict
@@ -13,7 +14,7 @@ from msgspec.structs import astuple, replace
 from forerun.costs.estimates import CostEstimates
 from forerun.lineage.tasks import FAILED, TaskTable
 from forerun.partition.commit.pipeline import CommitPipeline
-from forerun.partition.failures.retries import CapableWorker, TaskHistory
+from forerun.partition.failures.retries import MAX_COMMAND_MISMATCHES, CapableWorker, TaskHistory
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions
 from forerun.partition.state.attempts import AttemptTable
@@ -56,6 +57,22 @@ class FailureAttribution:
         self._early_vertices: set[int] = set()  # Undecided since before the first verified task of their step.
         self._unpinned_vertices: set[int] = set()  # Omissible once the tools of their errors are pinned.
         self._capable_workers: dict[tuple[object, ...], list[CapableWorker]] = {}  # By requirements, within one call.
+        self._disagreeing_vertices: defaultdict[Step, set[int]] = defaultdict(set)  # Undecided after a failed audit.
+        self._probe_vertices: defaultdict[Step, set[int]] = defaultdict(set)  # The two that are retried at once.
+        self._never_agreed_ids: defaultdict[Step, list[str]] = defaultdict(list)
+
+    def add_mismatch(self, vertex: int, failure: TaskFailure) -> None:
+        """Take a command whose attempt has failed its audit on verified inputs and is superseded."""
+        step = self._steps.get_step(vertex)
+        if len(probes := self._probe_vertices[step]) < 2:
+            probes.add(vertex)
+        if not (step.has_verified_task or vertex in probes):
+            self._disagreeing_vertices[step].add(vertex)
+            self.undecided[step][vertex] = failure
+            self._tasks.suspend_task(vertex)
+
+    def list_disagreeing_steps(self) -> list[str]:
+        return [step.name for step, vertices in self._disagreeing_vertices.items() if vertices]
 
     def add_failure(self, vertex: int, failure: TaskFailure) -> None:
         """Take a task whose attempt has failed in two domains and is superseded. A FAILED one does not run again."""
@@ -100,7 +117,11 @@ class FailureAttribution:
         """Fail the task or let it run again, or else return False."""
         history, step = self._attempts.histories[vertex], self._steps.get_step(vertex)
         self._unpinned_vertices.discard(vertex)
+        if vertex in self._disagreeing_vertices[step]:
+            return (is_step_exhausted or step.has_verified_task) and self._decide_disagreement(vertex, failure, step)
         if self._tasks.states[vertex] == FAILED:
+            if history.mismatch_count >= MAX_COMMAND_MISMATCHES:
+                self._never_agreed_ids[step].append(self._specs.read_task_id(vertex))
             return self._fail_task(vertex, failure)
         if step.has_verified_task and history.has_extra_attempts and vertex in self._early_vertices:
             self._early_vertices.remove(vertex)
@@ -124,6 +145,14 @@ class FailureAttribution:
             return self._fail_task(vertex, replace(failure, is_omissible=history.has_only_data_errors))
         reason = f"no task of step {step.name!r} has been executed and verified in this job"
         return is_step_exhausted and self._fail_task(vertex, _add_hint(failure, history, reason))
+
+    def _decide_disagreement(self, vertex: int, failure: TaskFailure, step: Step) -> bool:
+        """One failed audit may be one machine's fault, so it fails a task only after two others have never agreed."""
+        self._disagreeing_vertices[step].remove(vertex)
+        if step.has_verified_task or len(task_ids := self._never_agreed_ids[step]) < 2:
+            return True
+        hint = f"Two other tasks of step {step.name!r} never agreed; see {task_ids[0]!r} for what differs."
+        return self._fail_task(vertex, replace(failure, message=f"{failure.message}\n{hint}"))
 
     def _omit_task(self, vertex: int, failure: TaskFailure, history: TaskHistory) -> bool:
         """Like _decide_task. An omission enters a result, so it rests on the job's pinned tools as a result does."""

@@ -108,7 +108,10 @@ class FailureHandler:
             history.record_stall(
                 f"{worker.worker} and {auditor.worker} keep disagreeing, and no third failure domain can decide"
             )
+        failure = _build_failure(attempt, worker.worker, "The task did not agree with its audit.", attempt.command)
         self._rollbacks.supersede_attempt(attempt)
+        if self._tasks.flags[vertex] & COMMAND_FLAG and not self._tasks.unverified_counts[vertex]:
+            self._attribution.add_mismatch(vertex, failure)
 
     def _diagnose_mismatches(self, attempt: Attempt, primary_output: Output | None) -> None:
         assert attempt.worker and attempt.auditor
