@@ -23,7 +23,6 @@ SHORT_OUTPUT_TYPE = DIGEST_TYPE  # Synthetic outputs of the default size are kep
 class ReusePlan(Struct):
     """A *row* is one candidate. Rows are sorted by vertex, and then by preference."""
 
-    mount_fingerprints: dict[str, bytes]  # The plan is void if the job pins other ones.
     is_urgent: bool  # False if only other partitions have tasks that run. Those are matched first.
     flags: bytes  # By vertex, remote inputs included.
     row_counts: Column  # By own vertex.
@@ -47,6 +46,9 @@ class ReusePlan(Struct):
     logs_digest_indices: Column | None = None
     unreproducible_steps: list[str] = []  # As the earlier jobs found. Their needed outputs get checkpoints.
     input_times: dict[str, float] = {}  # As in CommitBatch. Empty up to version 4.
+    # By tree: the values of TreeId.reuse_digest on which every candidate is valid. Any other pin voids the plan.
+    reuse_digests: dict[str, list[bytes]] = {}
+    mount_fingerprints: dict[str, bytes] = {}  # Up to version 5, instead of reuse_digests.
 
 
-REUSE_PLAN_FORMAT = StoredFormat("reuse-plan", 5, ReusePlan, oldest_version=1)
+REUSE_PLAN_FORMAT = StoredFormat("reuse-plan", 6, ReusePlan, oldest_version=1)

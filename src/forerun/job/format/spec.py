@@ -8,7 +8,7 @@ from forerun.formats import StoredFormat
 from forerun.images.summary import ImageSummary
 
 # Raise this with any change to what a command can observe in its sandbox. Results of another version are not reused.
-SANDBOX_VERSION = 3
+SANDBOX_VERSION = 4
 
 
 class SyntheticSpec(Struct, array_like=True, tag=0, gc=False):
