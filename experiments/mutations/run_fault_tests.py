@@ -34,7 +34,7 @@ CASES = {
     ),
     "skip-catch-up": (
         Edit(
-            "src/forerun/store/maintenance.py",
+            "src/forerun/store/maintenance/repair.py",
             "if has_ended and self._fingerprints.get(bucket) == fingerprint:",
             "if True:",
         ),

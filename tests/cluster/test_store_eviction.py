@@ -23,7 +23,7 @@ from forerun.sink.blob_protocol import (
     get_staging_bucket,
 )
 from forerun.sink.restore import restore_sink
-from forerun.store.space import EVICTION_DELAY_S
+from forerun.store.maintenance.unlogged import UNLOGGED_TIMEOUT_S
 from tests.cluster.test_full_disks import MEGABYTE, mount_small_disk
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores, serve_worker_blobs
@@ -120,7 +120,7 @@ async def test_result_evicts_a_retained_blob_that_was_never_logged(tmp_path):
         bucket = get_result_bucket(store.job)
         await store.store_blobs(get_retained_bucket(bucket), create_blobs(3))
         await store.cluster.claim_partition(store.job)  # The new owner does not know of the blob.
-        deadline = time.monotonic() + EVICTION_DELAY_S + 10
+        deadline = time.monotonic() + UNLOGGED_TIMEOUT_S + 10
         async with serve_worker_blobs(store.cluster, [os.urandom(MEGABYTE) for _ in range(11)]) as (sources, digests):
             for digest in digests:
                 while not await store.store_blobs(bucket, BlobSet(published={digest: sources})):

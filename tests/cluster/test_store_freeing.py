@@ -8,7 +8,7 @@ import pytest
 from forerun.sink.backup import back_up_sink
 from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.restore import restore_sink
-from forerun.store.maintenance import REPAIR_INTERVAL_S
+from forerun.store.maintenance.retries import REPAIR_INTERVAL_S
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores, serve_worker_blobs
 
@@ -90,11 +90,35 @@ async def test_backup_and_restore_omit_a_blob_that_was_freed_meanwhile(tmp_path)
 async def test_all_jobs_share_the_space_for_retained_blobs(tmp_path):
     async with run_stores(tmp_path) as cluster:
         size = min(store.disk.available_bytes for store in await cluster.client.get_store_statuses()) // 3
-        reserve_space = cluster.scheduler.reserve_retained_space
+        first, second = [await cluster.submit_job(job_id) for job_id in "ab"]
+        reserve_space = cluster.scheduler.reserve_cut_space
 
-        assert await reserve_space({b"a" * 32: size})
-        assert not await reserve_space({b"b" * 32: size})
-        assert await reserve_space({b"a" * 32: size})
+        assert await reserve_space(first, {b"a" * 32: size}, False)
+        assert not await reserve_space(second, {b"b" * 32: size}, False)
+        assert await reserve_space(first, {b"a" * 32: size}, False)
+
+
+@run_async
+async def test_backup_ends_although_its_job_frees_each_cut_before_that_is_copied(tmp_path, monkeypatch):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        cuts = await retain_blobs(cluster, writer, [os.urandom(2 << 20)])
+        download_blobs = cluster.client.blobs.download_blobs
+
+        async def download_after_next_commit(digests):
+            if cuts[-1] in digests.values():
+                assert len(cuts) < 4
+                await writer.append_batch(freed_digests=cuts[-1:])
+                cuts.extend(await retain_blobs(cluster, writer, [os.urandom(2 << 20)]))
+                await asyncio.sleep(2 * REPAIR_INTERVAL_S)
+            await download_blobs(digests)
+
+        monkeypatch.setattr(cluster.client.blobs, "download_blobs", download_after_next_commit)
+
+        await back_up_sink(cluster.client, tmp_path / "backup")
+
+        assert BackupDirectory(tmp_path / "backup").is_blob_intact(cuts[-2])
+        await wait_until(lambda: not count_copies(cluster, cuts[:-1]))
 
 
 @run_async

@@ -22,7 +22,7 @@ from forerun.sink.blob_protocol import (
     get_submission_bucket,
 )
 from forerun.sink.restore import restore_sink
-from forerun.store.maintenance import REPAIR_INTERVAL_S
+from forerun.store.maintenance.retries import REPAIR_INTERVAL_S
 from forerun.store.recovery.salvage import SalvagedSink
 from tests.harness.blob_files import corrupt_blobs, find_blob_path, make_reads_fail
 from tests.harness.coroutines import run_async, wait_until

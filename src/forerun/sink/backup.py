@@ -3,7 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Collection, Mapping
-from contextlib import suppress
+from contextlib import AbstractContextManager, ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
@@ -21,7 +21,6 @@ from forerun.sink.backup_directory import (
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import map_eviction_markers
 
 _BLOBS_PER_FLUSH = 1000
 
@@ -29,7 +28,7 @@ _BLOBS_PER_FLUSH = 1000
 class _BlobSource(Protocol):
     async def download_blobs(self, digests: Mapping[Path, bytes]) -> None: ...
 
-    async def find_minority_digests(self, digests: Collection[bytes]) -> list[bytes]: ...
+    def hold_freed_blobs(self, job: JobRecord) -> AbstractContextManager[None]: ...
 
 
 class BackupSource(Protocol):
@@ -89,12 +88,6 @@ async def back_up_sink(sink: BackupSource, root: Path) -> BackupSummary:
         await asyncio.to_thread(directory.write_index, last_number + 1, index)
     if errors:
         raise BlobUnavailableError(f"backup {last_number + 1} could not copy {len(errors)} jobs; {errors[0]}")
-    if writer.lost_counts:
-        job_id, count = min(writer.lost_counts.items())
-        raise BlobUnavailableError(
-            f"backup {last_number + 1} saved {len(writer.lost_counts)} jobs without retained outputs that the stores "
-            f"have lost; job {job_id!r}: no store holds {count} blobs, which only a minority had evicted"
-        )
     writer.summary.job_count = len(index)
     return writer.summary
 
@@ -102,7 +95,6 @@ async def back_up_sink(sink: BackupSource, root: Path) -> BackupSummary:
 class _BackupWriter:
     def __init__(self, sink: BackupSource, directory: BackupDirectory, summary: BackupSummary) -> None:
         self.summary = summary
-        self.lost_counts: dict[str, int] = {}  # By job id: the blobs that were saved as evicted although they are lost.
         self._sink = sink
         self._directory = directory
         self._intact_digests: set[bytes] = set()  # Of the job that is being saved.
@@ -110,61 +102,46 @@ class _BackupWriter:
     async def save_job(self, job: JobRecord, previous_digest: bytes | None) -> bytes:
         """Return the digest of the SavedJob."""
         directory, image = self._directory, await self._sink.get_job_image(job.id)
-        failure: BlobUnavailableError | None = None
         with suppress(DamagedBackupError):
             if previous_digest is not None:
                 is_complete = await asyncio.to_thread(self._is_saved_completely, previous_digest, image)
                 if is_complete:
                     return previous_digest
         self._intact_digests.clear()
-        evicted: set[bytes] = set()
-        unexplained: set[bytes] = set()  # The digests of the last failure that no markers explained.
-        while True:
-            longer_logs = await self._sink.read_log_entries(job, dict.fromkeys(range(job.partition_count), 0))
-            logs = [longer_logs[partition][:length] for partition, length in enumerate(image.log_lengths)]
-            entries = [entry for log in logs for entry in log]
-            await self._copy_blobs(list_direct_digests(job, entries))
-            retained = await asyncio.to_thread(directory.load_retained_blobs, image.assignment.job, logs)
-            if failure and retained.partitions.keys() >= set(failure.digests):
-                if await self._copy_eviction_markers(job, failure.digests):
-                    evicted.update(failure.digests)
-                elif unexplained == set(failure.digests):
-                    raise failure
-                else:  # The job may have retained a freed or evicted blob again since the download.
-                    unexplained = set(failure.digests)
-            try:
-                await self._copy_blobs(retained.partitions.keys() - evicted)
-                break
-            except BlobUnavailableError as error:  # The job may have freed a retained blob since the image.
-                failure, image = error, await self._sink.get_job_image(job.id)
+        unavailable: set[bytes] = set()
+        with ExitStack() as stack:
+            while True:
+                logs = await self._copy_logs(job, image)
+                retained = await asyncio.to_thread(directory.load_retained_blobs, image.assignment.job, logs)
+                try:
+                    await self._copy_blobs(retained.partitions.keys() - filter(retained.is_optional, unavailable))
+                    break
+                except BlobUnavailableError as error:  # The job may have freed a retained blob since the image.
+                    if unavailable.issuperset(error.digests):
+                        raise
+                    if not unavailable:  # It might always free one before the last is copied.
+                        stack.enter_context(self._sink.blobs.hold_freed_blobs(job))
+                    unavailable.update(error.digests)
+                image = await self._sink.get_job_image(job.id)
+        entries = [entry for log in logs for entry in log]
         await self._copy_blobs(await asyncio.to_thread(directory.list_indirect_digests, job, entries))
         segments = [await asyncio.to_thread(self._write_segments, log) for log in logs]
-        if lost_count := await self._count_lost_blobs(job, evicted & retained.partitions.keys()):
-            self.lost_counts[job.id] = lost_count
         return directory.write_blob(SAVED_JOB_FORMAT.encode(SavedJob(image, segments)))
 
-    async def _count_lost_blobs(self, job: JobRecord, digests: Collection[bytes]) -> int:
-        """Count those of digests whose marker a majority lacks. A new copy, or the job's success, deletes it too."""
-        markers, find_minority = map_eviction_markers(job, digests), self._sink.blobs.find_minority_digests
-        lost = await find_minority([markers[each] for each in await find_minority(markers)])
-        if lost and (await self._sink.get_job_image(job.id)).assignment.job.state != "succeeded":
-            return len(lost)
-        return 0
+    async def _copy_logs(self, job: JobRecord, image: JobImage) -> list[list[LogEntry]]:
+        """Return the logs as of image, after copying the blobs of their entries."""
+        longer_logs = await self._sink.read_log_entries(job, dict.fromkeys(range(job.partition_count), 0))
+        logs = [longer_logs[partition][:length] for partition, length in enumerate(image.log_lengths)]
+        await self._copy_blobs(list_direct_digests(job, [entry for log in logs for entry in log]))
+        return logs
 
     def _is_saved_completely(self, digest: bytes, image: JobImage) -> bool:
-        """Return whether the SavedJob with digest has image, and no eviction marker instead of a blob."""
+        """Return whether the SavedJob with digest has image, and even its optional blobs."""
         saved, paths = self._directory.load_job(digest)
         if saved.image != image:
             return False
         retained = self._directory.load_retained_blobs(image.assignment.job, self._directory.load_logs(digest)[1])
         return retained.partitions.keys() <= paths.keys()
-
-    async def _copy_eviction_markers(self, job: JobRecord, digests: Collection[bytes]) -> bool:
-        """Returns False if no store has the marker of one of digests."""
-        with suppress(BlobUnavailableError):
-            await self._copy_blobs(map_eviction_markers(job, digests))
-            return True
-        return False
 
     async def _copy_blobs(self, digests: Collection[bytes]) -> None:
         directory, unchecked = self._directory, [each for each in digests if each not in self._intact_digests]

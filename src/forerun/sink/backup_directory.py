@@ -17,7 +17,7 @@ from forerun.locks import hold_lock_file
 from forerun.sink.formats import SEGMENT_FORMAT, decode_published_list
 from forerun.sink.protocol import JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import RetainedBlobs, map_eviction_markers
+from forerun.sink.retained import RetainedBlobs
 
 _CHECKSUM_BYTES = 32
 _STAGING_PREFIX = ".unflushed-"
@@ -150,9 +150,9 @@ class BackupDirectory:
         entries = [entry for log in logs for entry in log]
         digests |= list_direct_digests(job, entries) | self.list_indirect_digests(job, entries)
         retained = self.load_retained_blobs(job, logs)
-        absent = (each for each in retained.partitions if not self.get_path(each).exists())
-        evicted = {key: each for key, each in map_eviction_markers(job, absent).items() if self.get_path(key).exists()}
-        digests |= evicted.keys() | (retained.partitions.keys() - evicted.values())
+        digests.update(
+            each for each in retained.partitions if not retained.is_optional(each) or self.get_path(each).exists()
+        )
         return saved, {each: self.check_blob(each) for each in digests}
 
     def _read_blob(self, digest: bytes) -> bytes:

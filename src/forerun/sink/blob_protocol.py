@@ -2,17 +2,18 @@
 
 A store keeps each blob in a *bucket*, the unit of deletion. A job has two: its *submission bucket*, which exists before
 the job has a key, and its *result bucket*. A blob in a submission bucket counts as present in its result buckets.
-A result bucket may have a *retained bucket* for irreplaceable intermediates, which goes when the job succeeds.
+A result bucket may have a *retained bucket* for the blobs of its cuts, which goes when the job succeeds.
 So does the *staging bucket* of a restored job, whose blobs count as present in its retained bucket.
 """
 
+from collections.abc import Iterable
 from hashlib import sha256
 from typing import Annotated
 
 from msgspec import Meta, Struct
 
 from forerun.blobs.protocol import MAX_BATCH_BLOBS, Bucket, Digest
-from forerun.errors import BlobUnavailableError, ClusterUnavailableError
+from forerun.errors import BlobUnavailableError, ClusterUnavailableError, InvalidInputError
 from forerun.formats import StoredFormat
 from forerun.sink.records import JobRecord
 from forerun.sink.upload_stream import TOKEN_BYTES
@@ -31,6 +32,14 @@ class MissingUploadError(BlobUnavailableError):
 
 class StoreFullError(ClusterUnavailableError):
     """Blobs do not fit the disk of a store or, if a StorePool raises it, of a majority."""
+
+
+class OversizedBlobError(InvalidInputError):
+    """Each of digests exceeds the file systems of too many stores, so no deletion can make room for it."""
+
+    def __init__(self, message: str, digests: Iterable[bytes] = ()) -> None:
+        super().__init__(message)
+        self.digests = list(digests)
 
 
 class BlobSet(Struct):
@@ -68,7 +77,6 @@ class CheckSpace(Struct, tag=True):
     """Raises StoreFullError unless the store has room for a submission that adds byte_count bytes."""
 
     byte_count: Annotated[int, Meta(ge=0)]
-    may_evict: bool = True  # Whether the retained outputs of ended jobs yield their space.
 
 
 class CopyBlobs(Struct, tag=True):
@@ -98,13 +106,29 @@ class PublishBlobs(Struct, tag=True):
 
     bucket: Bucket
     sources: Annotated[dict[Digest, list[str]], Meta(max_length=MAX_BATCH_BLOBS)]
-    owner: tuple[int, int] | None = None  # The partition and epoch of the owner that will log the blobs as retained.
 
 
-class ReserveRetainedSpace(Struct, tag=True):
-    """Answered by whether the retained outputs of all jobs stay within MAX_RETAINED_FRACTION with these blobs."""
+class ReserveCutSpace(Struct, tag=True):
+    """Answered by whether the job may copy blobs of these sizes to its retained bucket. See store/cut_space.py."""
 
+    job_key: int
     sizes: dict[Digest, int]
+    is_required: bool  # The job cannot continue without them.
+
+
+class ReleaseCutSpace(Struct, tag=True):
+    job_key: int
+    digests: list[Digest]
+
+
+class GetCapacity(Struct, tag=True):
+    """Answered by the size of the largest blob that the store's file system could hold."""
+
+
+class HoldFreedBlobs(Struct, tag=True):
+    """Never answered. Until it is cancelled, the store deletes the job's freed blobs only if it needs their space."""
+
+    bucket: Bucket  # The job's result bucket.
 
 
 class StoreBlobs(Struct, tag=True):
@@ -147,6 +171,11 @@ def get_staging_bucket(bucket: str) -> str:
 def get_owning_bucket(bucket: str) -> str:
     """Return the result bucket of a retained bucket, or the parent of a staging bucket. Any other owns itself."""
     return get_parent_bucket(bucket) if bucket == get_staging_bucket(bucket) else bucket.removesuffix(_RETAINED_SUFFIX)
+
+
+def get_bucket_job_key(bucket: str) -> int:
+    """Return the key in the name of a result or retained bucket, or 0 for any other."""
+    return int(bucket.removesuffix(_RETAINED_SUFFIX).partition("-")[2] or 0)
 
 
 def is_result_bucket(bucket: str) -> bool:

@@ -4,8 +4,8 @@ import asyncio
 import errno
 import math
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Awaitable, Callable, Container, Iterable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
@@ -15,7 +15,7 @@ from forerun.blobs.client import BlobClient
 from forerun.blobs.files import DigestMismatchError, DiskFullError
 from forerun.blobs.protocol import MAX_BATCH_BLOBS, ProbeServer, compute_copy_timeout_s
 from forerun.concurrency import run_for_each, run_until_first, split_batches
-from forerun.errors import BlobUnavailableError, ForerunError, InvalidInputError
+from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.messages.checkpoints import HeldCheckpoints, SyncCheckpoints
 from forerun.net.tls import Credentials, Role
 from forerun.sink.blob_protocol import (
@@ -24,8 +24,15 @@ from forerun.sink.blob_protocol import (
     CheckSpace,
     CopyBlobs,
     FindMissingBlobs,
+    GetCapacity,
+    HoldFreedBlobs,
+    HoldUploads,
+    OversizedBlobError,
     PrepareUpload,
     PublishBlobs,
+    ReleaseCutSpace,
+    ReserveCutSpace,
+    StoreFullError,
     VerifyBlobs,
     get_result_bucket,
     get_retained_bucket,
@@ -33,11 +40,11 @@ from forerun.sink.blob_protocol import (
     get_submission_bucket,
     is_result_bucket,
 )
-from forerun.sink.copy_counts import CopyCounts
 from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool, retry_operation, retry_write
 from forerun.sink.records import JobRecord
 from forerun.sink.upload_chains import UploadChains
-from forerun.sink.uploads import EarlyUploader, hold_uploads
+from forerun.sink.uploads import EarlyUploader, hold_request
+from forerun.text import format_bytes
 
 T = TypeVar("T")
 Publication = Mapping[bytes, tuple[int, Sequence[str]]]  # Digest -> size, and addresses of the workers that hold it.
@@ -103,10 +110,16 @@ class SinkBlobs:
     def create_uploader(self, job_id: str) -> EarlyUploader:
         return EarlyUploader(self._pool, self._blob_client, self._chains, job_id)
 
-    @contextmanager
-    def hold_uploads(self, job_id: str, bucket_key: bytes) -> Iterator[None]:
+    def hold_uploads(self, job_id: str, bucket_key: bytes) -> AbstractContextManager[None]:
         """Keep the stores from collecting the uploads of a job that they have not recorded yet."""
-        hold = asyncio.create_task(hold_uploads(self._pool, get_submission_bucket(job_id, bucket_key)))
+        return self._hold_request(HoldUploads(get_submission_bucket(job_id, bucket_key)))
+
+    def hold_freed_blobs(self, job: JobRecord) -> AbstractContextManager[None]:
+        return self._hold_request(HoldFreedBlobs(get_result_bucket(job)))
+
+    @contextmanager
+    def _hold_request(self, request: HoldUploads | HoldFreedBlobs) -> Iterator[None]:
+        hold = asyncio.create_task(hold_request(self._pool, request))
         try:
             yield
         finally:
@@ -142,21 +155,18 @@ class SinkBlobs:
         return staged
 
     async def restore_lost_blobs(
-        self, job: JobRecord, blobs: Mapping[bytes, bytes | Path], are_retained: bool = False, may_evict: bool = True
+        self, job: JobRecord, blobs: Mapping[bytes, bytes | Path], are_retained: bool = False
     ) -> bool:
-        """Make each of a job's blobs intact on a majority, and return whether a majority lacked one.
-
-        may_evict is as in CheckSpace.
-        """
+        """Make each of a job's blobs intact on a majority, and return whether a majority lacked one."""
         bucket = get_submission_bucket(job.id, job.bucket_key)
         bucket = get_staging_bucket(bucket) if are_retained else bucket
-        incomplete, is_any_lost = await self.find_incomplete_blobs(job, blobs)
+        incomplete, is_any_lost = await self._find_incomplete_blobs(job, blobs)
         if incomplete:
-            upload = partial(self._upload_blobs, bucket, incomplete, get_result_bucket(job), may_evict)
+            upload = partial(self._upload_blobs, bucket, incomplete, get_result_bucket(job))
             await retry_write(self._outage_timeout_s, upload)
         return is_any_lost
 
-    async def find_incomplete_blobs(self, job: JobRecord, blobs: Mapping[bytes, T]) -> tuple[dict[bytes, T], bool]:
+    async def _find_incomplete_blobs(self, job: JobRecord, blobs: Mapping[bytes, T]) -> tuple[dict[bytes, T], bool]:
         """Return those of a job's blobs that a store of a majority lacks, and whether all of those stores lack one."""
 
         async def verify_batch(digests: list[bytes]) -> dict[str, set[bytes]]:
@@ -192,13 +202,13 @@ class SinkBlobs:
         """Have a majority pull verified blobs, and return the digests that no source supplied. Outlasts outages.
 
         The stores keep those of blobs that are in retained_digests only until the job succeeds.
-        owner is as in PublishBlobs.
+        Waits for space, or raises OversizedBlobError. The blobs are durable only once an entry lists them.
         """
         bucket = get_result_bucket(job)
         retained = {digest: each for digest, each in blobs.items() if digest in retained_digests}
         published = {digest: each for digest, each in blobs.items() if digest not in retained}
         unavailable = await self._pull_into_bucket(bucket, published)
-        return unavailable + await self._pull_into_bucket(get_retained_bucket(bucket), retained, owner)
+        return unavailable + await self._pull_into_bucket(get_retained_bucket(bucket), retained)
 
     async def find_missing_digests(self, digests: Iterable[bytes]) -> frozenset[bytes]:
         """Return those of digests that every store of a majority lacks. Outlasts outages."""
@@ -213,20 +223,56 @@ class SinkBlobs:
             missing |= await retry_write(math.inf, partial(find_in_batch, batch))
         return frozenset(missing)
 
-    async def find_minority_digests(self, digests: Collection[bytes]) -> list[bytes]:
-        """Return those of digests that a majority of stores reports as missing. Asks every store once."""
-        await (counts := CopyCounts(self._pool)).query_stores(digests)
-        return list(filter(counts.is_missing_on_majority, digests))
+    async def reserve_cut_space(self, job_key: int, sizes: dict[bytes, int], is_required: bool) -> bool:
+        """See SinkClient.reserve_cut_space."""
+        request = ReserveCutSpace(job_key, sizes, is_required)
 
-    async def _pull_into_bucket(
-        self, bucket: str, blobs: Publication, owner: tuple[int, int] | None = None
-    ) -> list[bytes]:
+        async def reserve_on_store(link: StoreLink) -> None:
+            if not await link.call(request, bool):
+                raise StoreFullError("cuts have reached their limit")
+
+        async def reserve_once() -> bool:
+            try:
+                await self._pool.run_on_all(reserve_on_store)
+                return True
+            except StoreFullError:
+                pass
+            except ClusterUnavailableError:  # A minority's refusal counts only while a majority answers.
+                if all((await self._pool.run_on_majority(lambda link: link.call(request, bool))).values()):
+                    return True
+            # Otherwise three jobs could each keep the space of one store.
+            await self._pool.run_on_all(lambda link: link.call(ReleaseCutSpace(job_key, list(sizes)), None))
+            if is_required:
+                await self._refuse_oversized_blobs(sizes)
+            return False
+
+        return not sizes or await retry_write(math.inf, reserve_once)
+
+    async def _refuse_oversized_blobs(self, sizes: Mapping[bytes, int]) -> None:
+        """A store that does not answer may be large enough."""
+        calls = (link.client.call(GetCapacity(), int, _BLOB_STALL_TIMEOUT_S) for link in self._pool.links.values())
+        replies = await asyncio.gather(*calls, return_exceptions=True)
+        capacity = sorted(each if isinstance(each, int) else math.inf for each in replies)[-self._pool.majority]
+        if digests := [digest for digest, size in sizes.items() if size > capacity]:
+            raise OversizedBlobError(
+                f"an output of {format_bytes(sizes[digests[0]])} does not fit the stores, a majority of which can hold "
+                f"{format_bytes(int(capacity))} at most; give them larger disks, and retry the job",
+                digests,
+            )
+
+    async def _pull_into_bucket(self, bucket: str, blobs: Publication) -> list[bytes]:
+        async def publish_batch(sources: dict[bytes, list[str]]) -> None:
+            try:
+                await self._publish_batch(PublishBlobs(bucket, sources))
+            except StoreFullError:
+                await self._refuse_oversized_blobs({digest: size for digest, (size, _) in blobs.items()})
+                raise
+
         unavailable: list[bytes] = []
         for sources in _split_publication(blobs):
             while sources:
-                request = PublishBlobs(bucket, sources, owner)
                 try:
-                    await retry_write(math.inf, partial(self._publish_batch, request))
+                    await retry_write(math.inf, partial(publish_batch, sources))
                     break
                 except BlobUnavailableError as error:
                     unavailable += error.digests
@@ -294,15 +340,10 @@ class SinkBlobs:
         if len(digests) > MAX_LISTED_UPLOADS:
             contents = map(UPLOAD_LIST_FORMAT.encode, split_batches(digests, MAX_LISTED_UPLOADS))
             lists = {sha256(data).digest(): data for data in contents}
-        may_evict = not is_staging  # restore_lost_blobs has evicted what it may for these.
-        await retry_write(
-            self._outage_timeout_s, partial(self._upload_blobs, bucket, {**blobs, **lists}, "", may_evict)
-        )
+        await retry_write(self._outage_timeout_s, partial(self._upload_blobs, bucket, {**blobs, **lists}, ""))
         return BlobSet(upload_lists=list(lists)) if lists else BlobSet(uploaded=digests)
 
-    async def _upload_blobs(
-        self, bucket: str, blobs: Mapping[bytes, bytes | Path], result_bucket: str, may_evict: bool
-    ) -> None:
+    async def _upload_blobs(self, bucket: str, blobs: Mapping[bytes, bytes | Path], result_bucket: str) -> None:
         """A store skips the blobs of which the job of result_bucket has an intact copy."""
         # The first majority to answer receives the upload, and another store replaces one that fails.
         upload_limit = asyncio.Semaphore(self._pool.majority)
@@ -338,7 +379,7 @@ class SinkBlobs:
             await run_for_each(prepare_batch, _split_streams(list(blobs)), _STREAM_COUNT)
             if missing and not is_result_bucket(bucket):
                 byte_count = await asyncio.to_thread(_sum_sizes, map(blobs.__getitem__, missing))
-                await link.call(CheckSpace(byte_count, may_evict), None)
+                await link.call(CheckSpace(byte_count), None)
             await run_for_each(upload_batch, _split_streams(missing), _STREAM_COUNT)
 
         async def upload_to_store(link: StoreLink) -> None:

@@ -17,7 +17,7 @@ from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.messages.status import SchedulerStatus
 from forerun.sink import protocol
-from forerun.sink.blob_protocol import BlobSet, MissingUploadError, ReserveRetainedSpace, StoreFullError
+from forerun.sink.blob_protocol import BlobSet, MissingUploadError
 from forerun.sink.blobs import SinkBlobs, can_send_inline
 from forerun.sink.command_logs import has_inline_logs, split_logs
 from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT, PublishedList
@@ -292,6 +292,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         retained_digests: frozenset[bytes] = frozenset(),
         freed_digests: Sequence[bytes] = (),
         pinned_digests: list[bytes] | None = None,
+        logs: bytes = b"",
     ) -> None:
         """Commit batch as entry log_index (the first is 0) of a partition's log. Outlasts outages.
 
@@ -311,10 +312,10 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         has_list = published or freed_digests or pinned_digests
         list_digest = add_blob(PUBLISHED_LIST_FORMAT.encode(digests)) if has_list else None
         failure_digest = add_blob(BATCH_FORMAT.encode(_extract_failures(batch))) if batch.failures else None
-        logs_digest = None
-        if any(map(has_inline_logs, batch.commands.values())):
+        if not logs and any(map(has_inline_logs, batch.commands.values())):
             commands, logs = await asyncio.to_thread(split_logs, batch.commands)
-            batch, logs_digest = replace(batch, commands=commands), add_blob(logs)
+            batch = replace(batch, commands=commands)
+        logs_digest = add_blob(logs) if logs else None
         index_digest = add_blob(index) if index else None
         entry = LogEntry(add_blob(BATCH_FORMAT.encode(batch)), list_digest, failure_digest, logs_digest, index_digest)
 
@@ -327,23 +328,14 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         await retry_write(math.inf, append_once)
 
     async def reserve_retained_space(self, sizes: dict[bytes, int]) -> bool:
-        """Return whether a majority of stores has the space to retain blobs of these sizes. Outlasts outages."""
-        request = ReserveRetainedSpace(sizes)
+        return await self.blobs.reserve_cut_space(1, sizes, False)
 
-        async def reserve_on_store(link: StoreLink) -> None:
-            if not await link.call(request, bool):
-                raise StoreFullError("retained outputs have reached their limit")
+    async def reserve_cut_space(self, job: JobRecord, sizes: dict[bytes, int], is_required: bool) -> bool:
+        """Return whether a majority of stores lets job copy a cut's blobs of these sizes now. Outlasts outages.
 
-        async def reserve_once() -> bool:
-            try:
-                await self._pool.run_on_all(reserve_on_store)
-            except StoreFullError:
-                return False
-            except ClusterUnavailableError:  # A minority's refusal counts only while a majority answers.
-                return all((await self._pool.run_on_majority(lambda link: link.call(request, bool))).values())
-            return True
-
-        return not sizes or await retry_write(math.inf, reserve_once)
+        is_required says that the job cannot continue without them. It then raises OversizedBlobError.
+        """
+        return await self.blobs.reserve_cut_space(job.key, sizes, is_required)
 
     async def _read_assignment_page(
         self, known_revision: int, after_key: int, generation: int

@@ -1,23 +1,22 @@
 """Loads jobs from a backup directory into a running cluster. It never removes a result that the cluster holds."""
 
 import asyncio
-from collections import deque
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from dataclasses import dataclass, field
 from hashlib import sha256
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from forerun.errors import BlobUnavailableError, ClusterUnavailableError, InvalidInputError
+from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.sink.backup_directory import BackupDirectory, DamagedBackupError, Index, identify_job, list_direct_digests
 from forerun.sink.blob_protocol import StoreFullError
 from forerun.sink.client import SinkClient
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.protocol import JobVersion, LogEntry, Segment
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import RetainedBlobFollower, build_eviction_markers
+from forerun.sink.retained import RetainedBlobFollower
 
 _JobWithLogs = tuple[JobRecord, list[list[LogEntry]]]
 
@@ -27,47 +26,7 @@ class RestoreSummary:
     numbers: list[int]  # Of the backups that the jobs came from.
     job_count: int = 0
     unchanged_count: int = 0  # Of those jobs, the ones of which the cluster already had everything.
-    evicted_count: int = 0  # Of the evictable retained blobs that did not fit.
     skipped_numbers: list[int] = field(default_factory=list)  # Of the searched backups whose index is damaged.
-    evictable_digests: set[bytes] = field(
-        default_factory=set
-    )  # Restored for ended jobs. Any later upload may evict them.
-
-
-class _JobQueue:
-    """A job whose evictable blobs could take the space of later jobs is deferred: a second pass uploads them."""
-
-    def __init__(self, sink: SinkClient, directory: BackupDirectory, index: Index) -> None:
-        self.is_current_deferred = False
-        self.repeated: Index = []
-        self.upload_holds = ExitStack()  # Of the deferred jobs that only the second pass creates.
-        self._sink = sink
-        self._directory = directory
-        self._remaining = deque(index)
-        self._job_sizes: dict[bytes, int] = {}  # By the digest of the SavedJob.
-
-    def iterate_jobs(self) -> Iterator[tuple[JobRecord, bytes]]:
-        while self._remaining or self.repeated:
-            self.is_current_deferred = False
-            yield self._remaining.popleft() if self._remaining else self.repeated.pop(0)
-
-    async def defer_if_space_is_short(self, digest: bytes) -> bool:
-        """Return whether the current job, which has digest, and the later ones may not all fit a majority of stores."""
-        if self._remaining:
-            digests = [digest, *(each for _, each in self._remaining)]
-            byte_count = await asyncio.to_thread(lambda: sum(map(self._measure_job, digests)))
-            stores = await self._sink.get_store_statuses()
-            fitting_count = sum(bool(each.disk and each.disk.available_bytes >= byte_count) for each in stores)
-            self.is_current_deferred = 2 * fitting_count <= len(stores)
-        return self.is_current_deferred
-
-    def _measure_job(self, digest: bytes) -> int:
-        if digest not in self._job_sizes:
-            self._job_sizes[digest] = 0
-            with suppress(InvalidInputError):  # Its own restore reports the error.
-                paths = self._directory.load_job(digest)[1].values()
-                self._job_sizes[digest] = sum(path.stat().st_size for path in paths)
-        return self._job_sizes[digest]
 
 
 async def restore_sink(
@@ -91,25 +50,16 @@ async def restore_sink(
         _refuse_other_jobs(directory, await sink.list_jobs())
     summary, errors = RestoreSummary(sorted(indexes), skipped_numbers=skipped_numbers), []
     error_type: type[Exception] = InvalidInputError
-    queue = _JobQueue(sink, directory, [item for each in summary.numbers for item in indexes[each]])
-    written_digests = set()
-    with queue.upload_holds:
-        for job, digest in queue.iterate_jobs():
-            try:
-                if await _restore_job(sink, directory, digest, summary, queue):
-                    written_digests.add(digest)
-                if queue.is_current_deferred:
-                    queue.repeated.append((job, digest))
-                else:
-                    summary.unchanged_count += digest not in written_digests
-                    summary.job_count += 1
-            except (InvalidInputError, BlobUnavailableError, StoreFullError) as error:
-                error_type = StoreFullError if isinstance(error, StoreFullError) else error_type
-                errors.append(f"job {job.id!r}: {error}")
+    for job, digest in (item for each in summary.numbers for item in indexes[each]):
+        try:
+            summary.unchanged_count += not await _restore_job(sink, directory, digest)
+            summary.job_count += 1
+        except (InvalidInputError, BlobUnavailableError, StoreFullError) as error:
+            error_type = StoreFullError if isinstance(error, StoreFullError) else error_type
+            errors.append(f"job {job.id!r}: {error}")
     if errors:
         heading = f"restored {summary.job_count} of {summary.job_count + len(errors)} jobs"
         raise error_type("\n".join([heading, *errors]))
-    summary.evicted_count += len(await sink.blobs.find_minority_digests(summary.evictable_digests))
     return summary
 
 
@@ -152,9 +102,7 @@ def _iterate_intact_indexes(directory: BackupDirectory) -> Iterator[Index]:
             yield directory.read_index(number)
 
 
-async def _restore_job(
-    sink: SinkClient, directory: BackupDirectory, digest: bytes, summary: RestoreSummary, queue: _JobQueue
-) -> bool:
+async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: bytes) -> bool:
     """Make the cluster's job extend the saved one, and return whether that needed a write."""
     saved, logs = await asyncio.to_thread(directory.load_logs, digest)
     job, is_written = saved.image.assignment.job, False
@@ -166,11 +114,6 @@ async def _restore_job(
     blobs = {
         each: retained.pop(each) for each in entry_digests.union(each.digest for log in saved.segments for each in log)
     }
-    listed = await asyncio.to_thread(directory.load_retained_blobs, job, logs)
-    evictable = {each: retained.pop(each) for each in listed.list_evictable() if each in retained}
-    markers: dict[bytes, bytes] = {}
-    if evictable and job.state != "succeeded" and await queue.defer_if_space_is_short(digest):
-        markers, evictable = build_eviction_markers(job, evictable), {}
     while True:  # The write has no effect if the cluster's job changes meanwhile.
         replaced: JobVersion | None = None
         if existing := await sink.find_job(job.id):
@@ -184,8 +127,8 @@ async def _restore_job(
                 # Its log is readable, so it needs none of the saved segments.
                 referenced = {each: blobs[each] for each in entry_digests}
                 is_written |= await sink.blobs.restore_lost_blobs(existing, referenced)
-                if existing.state != "succeeded" and (retained or evictable):
-                    is_written |= await _restore_unfreed_blobs(sink, existing, retained | evictable, summary)
+                if existing.state != "succeeded" and retained:
+                    is_written |= await _restore_unfreed_blobs(sink, existing, retained)
                 return is_written
             if not _is_extension((job, logs), (existing, existing_logs)):
                 raise InvalidInputError(
@@ -196,55 +139,21 @@ async def _restore_job(
             # The stores could not collect abandoned uploads from the bucket of the existing job.
             job = replace(job, upload_key=digest)
         image = replace(saved.image, assignment=replace(saved.image.assignment, job=job))
-        with ExitStack() as upload_hold:
-            upload_hold.enter_context(sink.blobs.hold_uploads(job.id, job.bucket_key))
+        with sink.blobs.hold_uploads(job.id, job.bucket_key):
             # Unlike restore_job, this hashes what the stores kept of an earlier attempt.
             await sink.blobs.restore_lost_blobs(replace(job, key=0), retained, are_retained=True)
-            if evictable or queue.is_current_deferred:  # Evictable outputs must not take the space of blobs.
-                await sink.blobs.restore_lost_blobs(replace(job, key=0), blobs)
-            await sink.blobs.restore_lost_blobs(replace(job, key=0), markers, are_retained=True)
-            if queue.is_current_deferred and not existing:
-                # A job starts at its creation, and ignores evictable blobs that are uploaded later.
-                queue.upload_holds.push(upload_hold.pop_all())
-                return is_written
-            _, uploaded = await _restore_evictable_blobs(sink, replace(job, key=0), evictable)
-            await sink.restore_job(image, saved.segments, blobs, replaced, {**retained, **uploaded, **markers})
+            await sink.restore_job(image, saved.segments, blobs, replaced, retained)
         is_written = True
 
 
-async def _restore_unfreed_blobs(
-    sink: SinkClient, job: JobRecord, blobs: Mapping[bytes, Path], summary: RestoreSummary
-) -> bool:
+async def _restore_unfreed_blobs(sink: SinkClient, job: JobRecord, blobs: Mapping[bytes, Path]) -> bool:
     """Upload those of blobs that job may still retain, and return whether that needed a write."""
 
     async def read_blobs(listed: list[bytes]) -> list[bytes]:
         return list(map((await sink.blobs.read_blobs(listed)).__getitem__, listed))
 
-    follower = RetainedBlobFollower(sink.read_log_entries, read_blobs)
-    required = {each: blobs[each] for each in await follower.select_unfreed(job, list(blobs))}
-    evictable = {each: required.pop(each) for each in follower.list_evictable() if each in required}
-    is_written = await sink.blobs.restore_lost_blobs(job, required, are_retained=True)
-    is_evictable_written, uploaded = await _restore_evictable_blobs(sink, job, evictable)
-    summary.evicted_count += len(evictable.keys() - uploaded.keys())
-    if job.state != "running":
-        summary.evictable_digests |= evictable.keys() & uploaded.keys()
-    return is_written or is_evictable_written
-
-
-async def _restore_evictable_blobs(
-    sink: SinkClient, job: JobRecord, blobs: Mapping[bytes, Path]
-) -> tuple[bool, Mapping[bytes, bytes | Path]]:
-    """Return whether a write was needed, and blobs. Eviction markers replace the missing ones if those do not fit."""
-    may_evict = job.state == "running"  # It fails if it needs an omitted output that holds a date.
-    try:
-        return await sink.blobs.restore_lost_blobs(job, blobs, are_retained=True, may_evict=may_evict), blobs
-    except ClusterUnavailableError as error:  # Beside an absent store, one refusal prevents a majority.
-        if not (isinstance(error, StoreFullError) or isinstance(error.__cause__, StoreFullError)):
-            raise
-        incomplete, _ = await sink.blobs.find_incomplete_blobs(job, blobs)
-        markers = build_eviction_markers(job, incomplete)
-        is_written = await sink.blobs.restore_lost_blobs(job, markers, are_retained=True)
-        return is_written, {**markers, **{each: blobs[each] for each in blobs.keys() - incomplete}}
+    unfreed = await RetainedBlobFollower(sink.read_log_entries, read_blobs).select_unfreed(job, list(blobs))
+    return await sink.blobs.restore_lost_blobs(job, {each: blobs[each] for each in unfreed}, are_retained=True)
 
 
 def _encode_segments(

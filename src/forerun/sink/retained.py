@@ -1,7 +1,6 @@
 """Derives the blobs that a job retains from the published lists of its logs."""
 
-from collections.abc import Awaitable, Callable, Iterable, Mapping
-from hashlib import sha256
+from collections.abc import Awaitable, Callable, Mapping
 
 from forerun.concurrency import split_batches
 from forerun.errors import BlobUnavailableError
@@ -15,61 +14,34 @@ LogLoader = Callable[[JobRecord, Mapping[int, int]], Awaitable[dict[int, list[Lo
 LISTS_PER_READ = 256
 
 
-def build_eviction_marker(job: JobRecord, digest: bytes) -> bytes:
-    """Return the blob that a store writes before it evicts job's blob with digest.
-
-    A blob that no store holds is lost if a majority lacks its marker: one of those stores had the blob.
-    The marker does not depend on job.key, which `restore` changes.
-    """
-    return f"evicted {job.submitted_at:f} {job.id}".encode() + digest
-
-
-def map_eviction_markers(job: JobRecord, digests: Iterable[bytes]) -> dict[bytes, bytes]:
-    """Return digests by the digest of their eviction markers."""
-    return {sha256(build_eviction_marker(job, digest)).digest(): digest for digest in digests}
-
-
-def build_eviction_markers(job: JobRecord, digests: Iterable[bytes]) -> dict[bytes, bytes]:
-    """Return the eviction markers of digests, by their own digest."""
-    return {key: build_eviction_marker(job, digest) for key, digest in map_eviction_markers(job, digests).items()}
-
-
-def map_confirmations(job: JobRecord, digests: Iterable[bytes]) -> dict[bytes, bytes]:
-    """Return digests by the digest of their confirmations."""
-    return {sha256(build_confirmation(job, digest)).digest(): digest for digest in digests}
-
-
-def build_confirmation(job: JobRecord, digest: bytes) -> bytes:
-    """Return the blob that a store writes once no majority lacks the eviction marker of job's blob with digest."""
-    return b"confirmed " + build_eviction_marker(job, digest)
-
-
 class RetainedBlobs:
     """Several partitions can retain an equal blob. It is freed once all of them have freed it."""
 
     def __init__(self) -> None:
         self.partitions: dict[bytes, set[int]] = {}  # By retained digest.
         self.freed_digests: set[bytes] = set()  # A store removes those that it has deleted.
-        self._pinned_digests: set[bytes] = set()
+        self._unpinned: set[tuple[int, bytes]] = set()  # Partitions and digests.
 
-    def is_evictable(self, digest: bytes) -> bool:
-        return digest in self.partitions and digest not in self._pinned_digests
-
-    def list_evictable(self) -> list[bytes]:
-        return list(filter(self.is_evictable, self.partitions))
+    def is_optional(self, digest: bytes) -> bool:
+        """Return whether an earlier release may have evicted the blob, so that its absence is no damage."""
+        partitions = self.partitions.get(digest, ())
+        return bool(partitions) and all((partition, digest) in self._unpinned for partition in partitions)
 
     def apply_list(self, partition: int, listed: PublishedList) -> None:
         """The lists of one partition must be applied in their order."""
+        pinned = None if listed.pinned is None else set(listed.pinned)  # A later pin may have followed the eviction.
         for digest in listed.retained:
             self.partitions.setdefault(digest, set()).add(partition)
             self.freed_digests.discard(digest)
-        self._pinned_digests.update(listed.retained if listed.pinned is None else listed.pinned)
+            if pinned is None or digest in pinned:
+                self._unpinned.discard((partition, digest))
+            else:
+                self._unpinned.add((partition, digest))
         for digest in listed.freed:
             if remaining := self.partitions.pop(digest, set()) - {partition}:
                 self.partitions[digest] = remaining
             else:
                 self.freed_digests.add(digest)
-                self._pinned_digests.discard(digest)
 
 
 class RetainedBlobFollower(RetainedBlobs):

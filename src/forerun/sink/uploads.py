@@ -8,6 +8,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec import Struct
+
 from forerun.blobs.client import BlobClient
 from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.concurrency import run_until_all
@@ -24,13 +26,13 @@ MIN_STREAMED_BYTES = 64 << 20  # Of a submission so far. With less, starting the
 _CHAIN_RETRY_INTERVAL_S = 30.0
 
 
-async def hold_uploads(pool: StorePool, bucket: str) -> None:
-    """Keep every store from collecting bucket, until cancelled."""
+async def hold_request(pool: StorePool, request: Struct) -> None:
+    """Keep a request that is never answered open on every store, until cancelled."""
 
     async def hold_on_store(link: StoreLink) -> None:
         while True:
             with suppress(ForerunError):
-                await link.client.call(HoldUploads(bucket), None, None)
+                await link.client.call(request, None, None)
             await asyncio.sleep(STORE_RETRY_INTERVAL_S)
 
     await run_until_all(*map(hold_on_store, pool.links.values()))
@@ -57,7 +59,7 @@ class EarlyUploader:
     async def hold_uploads(self) -> None:
         """Run this until the submission has ended."""
         await self._has_started.wait()
-        await hold_uploads(self._pool, get_submission_bucket(self._job_id, self.upload_key))
+        await hold_request(self._pool, HoldUploads(get_submission_bucket(self._job_id, self.upload_key)))
 
     async def upload_file(self, digest: bytes, path: Path, size: int) -> None:
         """Bring the file to a majority, and send it at most once unless something fails."""

@@ -1,7 +1,8 @@
 """The blob half of a store, as its ordering half sees it."""
 
 import asyncio
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
+from contextlib import contextmanager
 from typing import Any, NoReturn, TypeVar, TypeVarTuple
 
 from forerun.blobs.client import BlobClient
@@ -13,7 +14,7 @@ from forerun.blobs.uploads import register_upload_handlers
 from forerun.concurrency import BackgroundTasks, discard_tasks, run_until_first
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
-from forerun.messages.checkpoints import HeldCheckpoints, SyncCheckpoints
+from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.metrics import Sample
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
@@ -22,13 +23,17 @@ from forerun.sink.blob_protocol import (
     CheckSpace,
     CopyBlobs,
     FindMissingBlobs,
+    GetCapacity,
+    HoldFreedBlobs,
     HoldUploads,
     PrepareUpload,
     PublishBlobs,
-    ReserveRetainedSpace,
+    ReleaseCutSpace,
+    ReserveCutSpace,
     StoreBlobs,
     StoreFullError,
     VerifyBlobs,
+    get_bucket_job_key,
     get_result_bucket,
     get_retained_bucket,
     get_submission_bucket,
@@ -37,12 +42,12 @@ from forerun.sink.pool import StoreLink, StorePool
 from forerun.sink.records import JobRecord
 from forerun.store.catalog import Acknowledgements, Catalog
 from forerun.store.checkpoints.service import CheckpointService
+from forerun.store.cut_space import CutSpace
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.disk.write_queue import DiskError
-from forerun.store.maintenance import Maintenance
+from forerun.store.maintenance.service import Maintenance
 from forerun.store.receivers.table import ReceiverTable
 from forerun.store.replica import Replica
-from forerun.store.retention_space import RetentionSpace
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -69,6 +74,8 @@ class BlobService:
         self._replica = Replica(node.name, self._storage, config.credentials, pool)
         self.receivers = ReceiverTable(config, self._storage.temporary_directory, self._replica.open_bucket)
         self._maintenance = Maintenance(self._replica, self._storage, catalog, pool, excluded_stores)
+        self._repairer = self._maintenance.repairer
+        self._cut_space = CutSpace(self._storage, self._repairer.has_ended)
         self._checkpoints = CheckpointService(
             node.data_dir / "checkpoints",
             self._storage,
@@ -87,24 +94,24 @@ class BlobService:
 
     def has_repaired_since(self, start_time: float) -> bool:
         """Return whether a complete repair began after start_time, and after the last failed write."""
-        return self._maintenance.repaired_until >= max(start_time, self._maintenance.write_failed_at)
+        return self._repairer.repaired_until >= max(start_time, self._repairer.write_failed_at)
 
     def describe_problem(self) -> str:
         """Return why the store is not ready, or an empty string."""
         if problem := self._storage.describe_problem():
             return problem
         if not self.has_caught_up:
-            return self._maintenance.last_error or "copying blobs from the other stores"
-        return self._maintenance.disk_error
+            return self._maintenance.errors.last_error or "copying blobs from the other stores"
+        return self._repairer.disk_error
 
     def describe_damage(self) -> str:
         """Return what this process has found wrong with its blobs, or an empty string."""
-        damage, maintenance = self._storage.damage, self._maintenance
-        if lost_count := maintenance.count_lost_blobs():
+        damage, repairer = self._storage.damage, self._repairer
+        if lost_count := repairer.count_lost_blobs():
             return f"blobs: no store holds {lost_count} that jobs refer to"
         if not damage.report_count:
             return ""
-        verb = "repaired" if maintenance.repaired_report_count == damage.report_count else "repairing"
+        verb = "repaired" if repairer.repaired_report_count == damage.report_count else "repairing"
         return f"blobs: {verb} damage (count={damage.report_count}), most recently: {damage.last_report}"
 
     def close(self) -> None:
@@ -155,17 +162,20 @@ class BlobService:
         register(PrepareUpload, lambda request: run(replica.prepare_upload, request.bucket, request.digests), writers)
         register(CheckSpace, lambda request: run(self._check_space, request), {Role.CLIENT})
         register(HoldUploads, lambda request: self._maintenance.collector.hold_bucket(request.bucket), {Role.CLIENT})
+        freed_blobs = self._maintenance.freed_blobs
+        register(HoldFreedBlobs, lambda request: freed_blobs.hold_bucket(request.bucket), {Role.CLIENT})
         register(CopyBlobs, lambda request: run(self._copy_blobs, request), writers)
         register(PublishBlobs, lambda request: run(self._publish_blobs, request), {Role.SCHEDULER})
-        reserve_space = RetentionSpace(storage).reserve_space
-        register(ReserveRetainedSpace, lambda request: run(reserve_space, request), {Role.SCHEDULER})
-        register(SyncCheckpoints, self._sync_checkpoints, {Role.SCHEDULER})
+        register(ReserveCutSpace, lambda request: run(self._cut_space.reserve_space, request), {Role.SCHEDULER})
+        register(ReleaseCutSpace, lambda request: run(self._cut_space.release_space, request), {Role.SCHEDULER})
+        register(GetCapacity, lambda _: self.space.get_capacity_bytes(), {Role.SCHEDULER})
+        register(SyncCheckpoints, self._checkpoints.sync_checkpoints, {Role.SCHEDULER})
         register(StoreBlobs, lambda request: self._store_blobs(request.bucket, request.blobs), {Role.STORE})
         register(VerifyBlobs, lambda request: run(self._verify_blobs, request), {Role.CLIENT})
         register(FindMissingBlobs, self._find_missing_blobs, {Role.STORE, *writers})
 
     def get_samples(self) -> list[Sample]:
-        maintenance, disk = self._maintenance, self.space.get_usage()
+        disk = self.space.get_usage()
         return [
             Sample("store_disk_bytes", "Size of the file system of data_dir.", disk.total_bytes),
             Sample("store_available_bytes", "Space for further jobs and results.", disk.available_bytes),
@@ -174,7 +184,7 @@ class BlobService:
             Sample("store_repaired_blobs_total", "Blobs copied from other stores.", self._replica.copied_count),
             Sample("store_collected_blobs_total", "Blobs deleted with their jobs.", self._storage.deleted_count),
             Sample("store_corrupt_blobs_total", "Damaged blobs or files found.", self._storage.damage.report_count),
-            Sample("store_lost_blobs", "Referenced blobs that no store holds.", maintenance.count_lost_blobs()),
+            Sample("store_lost_blobs", "Referenced blobs that no store holds.", self._repairer.count_lost_blobs()),
         ]
 
     def _has_reclaimable_files(self) -> bool:
@@ -200,14 +210,24 @@ class BlobService:
             discard_tasks(tasks)
 
     async def _store_blobs(self, bucket: str, blobs: BlobSet) -> int:
-        with self._maintenance.record_failed_writes():
+        digests = [*blobs.inline, *blobs.uploaded, *blobs.published, *blobs.retained]
+        with self._repairer.record_failed_writes(), self._track_write(bucket, digests):
             return await self._run_while_disk_works(self._replica.store_blobs, bucket, blobs)
 
     async def _publish_blobs(self, request: PublishBlobs) -> list[bytes]:
         if not self.has_caught_up:  # Uncommitted blobs must not take the space that its repair needs.
             raise ClusterUnavailableError("the store has not caught up")
-        self._maintenance.abandoned_blobs.record_publication(request)
-        return await self._replica.pull_blobs(request.bucket, request.sources)
+        with self._track_write(request.bucket, list(request.sources)):
+            return await self._replica.pull_blobs(request.bucket, request.sources)
+
+    @contextmanager
+    def _track_write(self, bucket: str, digests: list[bytes]) -> Iterator[None]:
+        with self._maintenance.unlogged_blobs.keep_blobs(digests):
+            try:
+                yield
+            except StoreFullError:
+                self._cut_space.record_blocked_job(get_bucket_job_key(bucket))
+                raise
 
     async def _copy_blobs(self, request: CopyBlobs) -> list[bytes]:
         sources = dict.fromkeys(request.digests, ())
@@ -216,13 +236,6 @@ class BlobService:
     async def _find_missing_blobs(self, request: FindMissingBlobs) -> list[bytes]:
         async with limit_total_duration(SLOW_READ_S):  # The caller's repair of every other job waits for the reply.
             return await self._storage.find_missing_digests(None, request.digests)
-
-    async def _sync_checkpoints(self, request: SyncCheckpoints) -> HeldCheckpoints:
-        reply = await self._checkpoints.sync_checkpoints(request)
-        reply.eviction_token = self._maintenance.eviction_token  # Read first: a later eviction must change it.
-        if request.retained:
-            reply.missing = await self._find_missing_blobs(FindMissingBlobs(request.retained))
-        return reply
 
     async def _verify_blobs(self, request: VerifyBlobs) -> set[bytes]:
         missing = await self._storage.verify_blobs(request.bucket, request.digests)
@@ -233,19 +246,7 @@ class BlobService:
             await self.space.check_submission(request.byte_count)
         except StoreFullError:  # Deleted jobs and abandoned uploads may still occupy the space.
             await self._maintenance.wait_for_collection()
-            if request.may_evict:
-                await self._evict_for_submission(request.byte_count)
-            else:
-                await self.space.check_submission(request.byte_count)
-
-    async def _evict_for_submission(self, byte_count: int) -> None:
-        while True:
-            try:
-                return await self.space.check_submission(byte_count)
-            except StoreFullError:
-                shortage_bytes = byte_count - self.space.get_unprotected_bytes()
-                if not await self._maintenance.evict_retained_bytes(shortage_bytes, is_result=False):
-                    raise
+            await self.space.check_submission(request.byte_count)
 
     async def _replicate_blobs(self, bucket: str, blobs: BlobSet) -> Acknowledgements:
         async def store_blobs(link: StoreLink) -> int:

@@ -30,9 +30,6 @@ class Catalog(Protocol):
 
     async def list_jobs(self) -> list[JobRecord]: ...
 
-    async def list_epochs(self, job: JobRecord) -> list[int]:
-        """Return the epoch of each partition, or an empty list unless the job with job.key is running."""
-
     async def list_tombstones(self) -> list[JobRecord]:
         """Return the last record of every deleted job."""
 

@@ -44,10 +44,6 @@ class JobReader:
     async def list_jobs(self) -> list[JobRecord]:
         return [assignment.job for assignment in (await self._read_records()).read_table(tables.JOBS).values()]
 
-    async def list_epochs(self, job: JobRecord) -> list[int]:
-        current = tables.get_assignment(await self._read_records(), job.key)
-        return [owner.epoch for owner in current.owners] if current and current.job.state == "running" else []
-
     async def list_tombstones(self) -> list[JobRecord]:
         return list((await self._read_records()).read_table(tables.TOMBSTONES).values())
 

@@ -114,6 +114,7 @@ class Replica:
 
     async def store_blobs(self, bucket: str, blobs: BlobSet) -> int:
         """Make blobs durable, and return the incarnation that acknowledges them."""
+        await self._storage.wait_for_bucket(bucket)
         incarnation = self.incarnation  # Read first: a collection that starts later must revoke this acknowledgement.
         if incarnation is None:
             raise ClusterUnavailableError("the store has not caught up")

@@ -5,7 +5,7 @@ import logging
 import math
 import shutil
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Protocol
@@ -19,8 +19,7 @@ logger = logging.getLogger(__name__)
 
 MAX_RESERVE_BYTES = 512 << 20
 RESERVE_FRACTION = 0.05
-_REFUSAL_LIFETIME_S = 5.0  # A writer that still waits for space repeats its request sooner.
-EVICTION_DELAY_S = 15.0  # By then, garbage is collected and the partitions have freed the outputs that they can.
+REFUSAL_LIFETIME_S = 5.0  # A writer that still waits for space repeats its request sooner.
 
 
 class Cache(Protocol):
@@ -42,14 +41,12 @@ class DiskSpace:
     A write that fits the last measurement, less the writes since, costs no system call. A refusal follows a new one.
 
     Any write evicts the cache's unprotected bytes. Only a result, without which no job ends and frees its checkpoints,
-    evicts the others, and only once no upload, garbage or recomputable retained blob takes the space.
+    evicts the others, and only once no upload or garbage takes the space.
     """
 
     def __init__(self, data_dir: Path) -> None:
         self.refused_at = -math.inf  # The time.monotonic() of the last refusal.
         self.has_reclaimable_files: Callable[[], bool] = lambda: False  # Uploads that are no job's yet, or garbage.
-        self.evict_recomputable_bytes: Callable[[int], Coroutine[None, None, bool]] | None = None
-        self._eviction: asyncio.Task[bool] | None = None
         self._submission_write_count = 0  # Of the admitted writes in progress, those that are not results.
         self._data_dir = data_dir
         self._cache: Cache | None = None
@@ -57,16 +54,21 @@ class DiskSpace:
         self._pending_bytes = self._written_bytes = 0  # Of the admitted writes that are in progress, and have ended.
         self._blocked_at = -math.inf  # Like refused_at, without submissions, which do not wait for space.
         self._blocked_bytes = 0
-        self._blocked_since = math.inf  # The first of the consecutive refusals that end with _blocked_at.
-        self._shortage_bytes = 0  # What the last blocked write would have lacked with an empty cache.
-        self._has_lasting_shortage = asyncio.Event()
         self._kept_bytes = 0  # The part of the cache that the last shortage was not allowed to evict.
 
     @property
     def is_full(self) -> bool:
         """Whether no blob fits, or one that does not fit is waiting."""
-        is_blocked = time.monotonic() - self._blocked_at < _REFUSAL_LIFETIME_S
+        is_blocked = time.monotonic() - self._blocked_at < REFUSAL_LIFETIME_S
         return self._get_available_bytes() < max(self._blocked_bytes * is_blocked, 1)
+
+    @property
+    def has_recent_refusal(self) -> bool:
+        return time.monotonic() - self.refused_at < REFUSAL_LIFETIME_S
+
+    def get_capacity_bytes(self) -> int:
+        """Return the space that blobs would have on an empty disk."""
+        return self._total_bytes - self._reserve_bytes
 
     def get_usage(self) -> DiskUsage:
         return DiskUsage(self._total_bytes, max(self._get_available_bytes(), 0))
@@ -98,16 +100,14 @@ class DiskSpace:
         self._total_bytes, free_bytes, self._reserve_bytes = await asyncio.to_thread(_measure_space, self._data_dir)
         self._free_bytes = free_bytes - (self._written_bytes - written_bytes)
 
-    async def wait_for_lasting_shortage(self) -> int:
-        """Return the bytes that the next refused result lacks, once results have been refused for EVICTION_DELAY_S."""
-        self._has_lasting_shortage.clear()
-        await self._has_lasting_shortage.wait()
-        return self._shortage_bytes
+    def record_refusal(self) -> None:
+        """Garbage that is kept while there is space is deleted after a refusal."""
+        self.refused_at = time.monotonic()
 
     async def check_submission(self, byte_count: int) -> None:
         """Raise StoreFullError unless byte_count more bytes fit. A running job's checkpoint may be an only copy."""
         if not await self._evict_until_fit(byte_count, is_result=False):
-            self.refused_at = time.monotonic()
+            self.record_refusal()
             raise StoreFullError(f"{self.describe_shortage()}, and the job needs {format_bytes(byte_count)}")
 
     async def check_reserve(self, is_result: bool) -> None:
@@ -152,10 +152,6 @@ class DiskSpace:
     async def _require_bytes(self, byte_count: int, is_result: bool) -> None:
         if not await self._evict_until_fit(byte_count, is_result):
             self._record_blocked_write(byte_count + self._kept_bytes)
-            shortage_bytes = byte_count - self._get_available_bytes()
-            if shortage_bytes > 0 and self._blocked_at >= self._blocked_since + EVICTION_DELAY_S:
-                self._shortage_bytes = shortage_bytes
-                self._has_lasting_shortage.set()
             raise StoreFullError(f"{self.describe_shortage()}, and writes need {format_bytes(byte_count)}")
 
     async def _evict_until_fit(self, byte_count: int, is_result: bool) -> bool:
@@ -169,9 +165,6 @@ class DiskSpace:
                 break
             if unprotected_bytes:
                 await self._cache.evict_bytes(shortage_bytes + self._reserve_bytes, keeps_only_copies=True)
-            elif await self._evict_recomputable_first(shortage_bytes):
-                await self.measure_disk()
-                break
             else:
                 await self.measure_disk()  # A concurrent write may have evicted enough.
                 await self._cache.evict_bytes(self._get_shortage_bytes(byte_count))
@@ -180,18 +173,8 @@ class DiskSpace:
                 break
         return not self._get_shortage_bytes(byte_count)
 
-    async def _evict_recomputable_first(self, shortage_bytes: int) -> bool:
-        """Return whether retained blobs yield the space, or may still. Their eviction can await the caller's write."""
-        if self.evict_recomputable_bytes is None:
-            return False
-        if self._eviction is None or self._eviction.done():
-            self._eviction = asyncio.create_task(self.evict_recomputable_bytes(shortage_bytes))
-        done, _ = await asyncio.wait([self._eviction], timeout=_REFUSAL_LIFETIME_S)
-        return all(task.result() for task in done)
-
     def _record_blocked_write(self, byte_count: int) -> None:
-        if time.monotonic() - self._blocked_at > _REFUSAL_LIFETIME_S:
-            self._blocked_since = time.monotonic()
+        if time.monotonic() - self._blocked_at > REFUSAL_LIFETIME_S:
             logger.error("%s", self.describe_shortage())
         self.refused_at = self._blocked_at = time.monotonic()
         self._blocked_bytes = byte_count

@@ -29,4 +29,4 @@ def test_previous_versions_pin_every_retained_blob(version):
     data, retained = msgpack.encode(("published-list", version, {"published": [], "retained": [b"b"]})), RetainedBlobs()
     retained.apply_list(0, decode_published_list(data, create_job(1)))
     retained.apply_list(0, PublishedList([], [b"c"], [], []))
-    assert retained.list_evictable() == [b"c"]
+    assert list(filter(retained.is_optional, retained.partitions)) == [b"c"]

@@ -20,8 +20,8 @@ from forerun.sink.blob_protocol import (
 from forerun.sink.blobs import SinkBlobs
 from forerun.sink.pool import MAX_LAGGING_OPERATIONS, StoreLink, StorePool
 from forerun.sink.records import JobRecord
-from forerun.store.collection import Collector
 from forerun.store.disk.storage import BlobStorage
+from forerun.store.maintenance.collection import Collector
 from forerun.store.replica import Replica
 from tests.harness.coroutines import run_async, wait_until
 
@@ -177,7 +177,7 @@ class Store:
 
 @run_async
 async def test_only_a_tombstone_deletes_a_job_and_only_behind_the_fence(tmp_path, monkeypatch):
-    monkeypatch.setattr("forerun.store.collection.ABANDONED_UPLOAD_TIMEOUT_S", 0)
+    monkeypatch.setattr("forerun.store.maintenance.collection.ABANDONED_UPLOAD_TIMEOUT_S", 0)
     store = Store(tmp_path)
     buckets = await store.write_job(1)
     await store.replica.store_blobs("0" * 32, create_blob_set(b"abandoned upload"))
@@ -223,7 +223,7 @@ async def test_upload_is_collected_only_once_its_client_stops_holding_it(tmp_pat
         with pytest.raises(StoreFullError):
             await store.storage.space.check_submission(1 << 60)
     else:
-        monkeypatch.setattr("forerun.store.collection.ABANDONED_UPLOAD_TIMEOUT_S", 0)
+        monkeypatch.setattr("forerun.store.maintenance.collection.ABANDONED_UPLOAD_TIMEOUT_S", 0)
     assert await store.collect_buckets() == {SUBMISSION_BUCKET}
     assert not store.collector.is_collection_due()
     await cancel_tasks([hold])

@@ -1,11 +1,11 @@
 import asyncio
 from contextlib import suppress
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
 
 from forerun.errors import ClusterUnavailableError
-from forerun.store import maintenance
 from forerun.store.catalog import RetainedJob
+from forerun.store.maintenance import scrub
+from forerun.store.maintenance.retries import ErrorLog
 from tests.harness.coroutines import run_async
 
 
@@ -21,14 +21,12 @@ async def test_scrub_returns_to_a_job_after_errors_and_checks_the_others_meanwhi
         if len(scrubbed) == len(error_counts):
             finished.set()
 
-    monkeypatch.setattr(maintenance, "REPAIR_INTERVAL_S", 0)
-    monkeypatch.setattr(maintenance.ReferenceCursor, "visit_new_references", visit_references)
+    monkeypatch.setattr(scrub, "REPAIR_INTERVAL_S", 0)
+    monkeypatch.setattr(scrub.ReferenceCursor, "visit_new_references", visit_references)
     jobs = {1: RetainedJob("old", []), 2: RetainedJob("new", [])}
-    catalog = SimpleNamespace(follow_jobs=lambda: AsyncMock(return_value=jobs))
-    service = maintenance.Maintenance(SimpleNamespace(read_blobs=None), None, catalog, None, set())
-    service._jobs.update(jobs)
-    scrub = asyncio.create_task(service._scrub_continuously())
+    scrubber = scrub.Scrubber(SimpleNamespace(read_blobs=None), None, None, SimpleNamespace(jobs=jobs), ErrorLog())
+    task = asyncio.create_task(scrubber.scrub_continuously())
     with suppress(TimeoutError):
         await asyncio.wait_for(finished.wait(), 20)
-    scrub.cancel()
+    task.cancel()
     assert scrubbed == ["old", "new"]

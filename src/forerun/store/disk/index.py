@@ -141,13 +141,10 @@ class BlobIndex:
         query = f"SELECT digest, ?, pack, start, size FROM blobs WHERE {_IN_BUCKET} AND pack = ?"
         return self._select_rows(list[Location], query, bucket, bucket, pack)
 
-    def count_retained_bytes(self) -> int:
-        """A blob that several retained buckets link counts once."""
-        query = (
-            "SELECT coalesce(sum(size), 0) FROM "
-            "(SELECT DISTINCT digest, size FROM blobs WHERE group_id IN (SELECT id FROM groups WHERE name LIKE ?))"
-        )
-        return self._select_rows(list[tuple[int]], query, get_retained_bucket("%"))[0][0]
+    def count_retained_bytes(self) -> dict[str, int]:
+        """Return the size of the blobs of each retained bucket."""
+        query = "SELECT name, (SELECT coalesce(sum(size), 0) FROM blobs WHERE group_id = groups.id) FROM groups"
+        return dict(self._select_rows(list[tuple[str, int]], f"{query} WHERE name LIKE ?", get_retained_bucket("%")))
 
     def count_blobs(self, bucket: str) -> int:
         return self._select_rows(list[tuple[int]], f"SELECT count(*) FROM blobs WHERE {_IN_BUCKET}", bucket)[0][0]

@@ -55,7 +55,7 @@ class BlobStorage:
         self._indexed_reset_count: int | None = None  # The index is complete while its reset_count equals this.
         self._index_error = ""
         self._read_error = ""
-        self._adoption_delays: dict[str, asyncio.Event] = {}  # By bucket.
+        self._bucket_locks: dict[str, asyncio.Event] = {}  # By bucket. Set when it is unlocked.
         with suppress(OSError):  # The first check reports it.
             self._writer.create_directories()
             self._writer.delete_temporary_files()
@@ -142,19 +142,18 @@ class BlobStorage:
         present = await self._run_reads(lambda: self._index.find_digests(digests, _list_searched_buckets(bucket)))
         return [digest for digest in digests if digest not in present]
 
-    async def find_sizes(self, bucket: str, digests: Collection[bytes]) -> dict[bytes, int]:
-        """Return the size of each of digests that find_missing_digests would not return."""
-        locations = await self._run_reads(lambda: self._index.find_locations(digests, _list_searched_buckets(bucket)))
-        return {digest: location.size for digest, location in locations.items()}
-
     @contextmanager
-    def delay_adoption(self, bucket: str) -> Iterator[None]:
-        """Every pull begins with adopt_blobs, so no later one relies on a blob that the context deletes."""
-        self._adoption_delays[bucket] = asyncio.Event()
+    def lock_bucket(self, bucket: str) -> Iterator[None]:
+        """Every write begins with wait_for_bucket, so no later one relies on a blob that the context deletes."""
+        self._bucket_locks[bucket] = asyncio.Event()
         try:
             yield
         finally:
-            self._adoption_delays.pop(bucket).set()
+            self._bucket_locks.pop(bucket).set()
+
+    async def wait_for_bucket(self, bucket: str) -> None:
+        while unlocked := self._bucket_locks.get(bucket):
+            await unlocked.wait()
 
     async def adopt_blobs(
         self, bucket: str, digests: Collection[bytes], max_packed_bytes: int | None = None
@@ -163,8 +162,7 @@ class BlobStorage:
 
         A copy from a pack that exceeds max_packed_bytes becomes a file, which further buckets link.
         """
-        while delay := self._adoption_delays.get(bucket):
-            await delay.wait()
+        await self.wait_for_bucket(bucket)
         missing = await self.find_missing_digests(bucket, digests)
         candidates = set(missing)
         with suppress(SlowReadError):  # Another node can supply the blob.
@@ -183,11 +181,8 @@ class BlobStorage:
         if blobs:
             await self._batcher.write_blobs(bucket, blobs)
 
-    async def write_into_reserve(
-        self, bucket: str, blobs: Mapping[bytes, bytes], may_exhaust_reserve: bool = False
-    ) -> None:
-        if not may_exhaust_reserve:
-            await self.space.check_reserved_write(sum(map(len, blobs.values())))
+    async def write_into_reserve(self, bucket: str, blobs: Mapping[bytes, bytes]) -> None:
+        await self.space.check_reserved_write(sum(map(len, blobs.values())))
         await self._run_write(bucket, lambda: self._writer.write_blobs(bucket, blobs))
 
     async def write_file(self, bucket: str, digest: bytes, data: bytes) -> None:
@@ -222,18 +217,8 @@ class BlobStorage:
         """Return the digests in bucket itself, without those that only count as present there."""
         return await self._run_reads(lambda: self._index.list_digests(bucket))
 
-    async def count_retained_bytes(self) -> int:
+    async def count_retained_bytes(self) -> dict[str, int]:
         return await self._run_reads(self._index.count_retained_bytes)
-
-    async def count_unused_pack_bytes(self, bucket: str) -> int:
-        """Return the bytes of bucket's packs that are no blob's content, such as deleted ones before a compaction."""
-
-        def count_bytes() -> int:
-            packs = self._index.list_packs(bucket)
-            locations = (each for pack in packs for each in self._index.list_packed_locations(bucket, pack))
-            return sum(packs.values()) - sum(each.size for each in locations)
-
-        return await self._run_reads(count_bytes)
 
     async def select_existing_buckets(self, buckets: list[str]) -> list[str]:
         return await self._run_reads(lambda: [each for each in buckets if self._layout.get_directory(each).is_dir()])

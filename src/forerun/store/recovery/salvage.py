@@ -2,7 +2,7 @@
 
 import shutil
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from hashlib import file_digest, sha256
 from pathlib import Path
 
@@ -40,7 +40,7 @@ class _BlobFiles:
         return [blob if isinstance(blob, bytes) else blob.read_bytes() for blob in map(self._find_blob, digests)]
 
     async def download_blobs(self, digests: Mapping[Path, bytes]) -> None:
-        """Copy every intact blob. A BlobUnavailableError lists the others, which may have been evicted."""
+        """Copy every intact blob. A BlobUnavailableError lists the others."""
         errors = {}
         for path, digest in digests.items():
             try:
@@ -53,9 +53,8 @@ class _BlobFiles:
         if errors:
             raise BlobUnavailableError(min(errors.values()), digests=errors)
 
-    async def find_minority_digests(self, digests: Collection[bytes]) -> list[bytes]:
-        """The files of one copy do not show what a majority lacks."""
-        return []
+    def hold_freed_blobs(self, job: JobRecord) -> AbstractContextManager[None]:
+        return nullcontext()  # Nothing deletes from this copy.
 
     def _list_directories(self) -> Iterator[Path]:
         return (layout.get_directory(bucket) for layout in self._layouts for bucket in self._buckets)

@@ -1,13 +1,13 @@
 """Enumerates the blobs that a job refers to, in bounded batches."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import cached_property
 
 from msgspec.structs import astuple
 
 from forerun.concurrency import split_batches
 from forerun.job.format.manifest import MANIFEST_FORMAT
-from forerun.sink.blob_protocol import get_result_bucket, get_retained_bucket, get_submission_bucket
+from forerun.sink.blob_protocol import get_owning_bucket, get_result_bucket, get_retained_bucket, get_submission_bucket
 from forerun.sink.formats import decode_published_list
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import JobRecord
@@ -30,6 +30,10 @@ class ReferenceCursor:
     @cached_property
     def retained(self) -> RetainedBlobFollower:
         return RetainedBlobFollower(self._catalog.read_logs, self._read_blobs, MAX_PAGE_ENTRIES)
+
+    def select_optional(self, bucket: str, digests: Iterable[bytes]) -> set[bytes]:
+        """Return those of digests, which are being visited in bucket, that an earlier release may have evicted."""
+        return set(filter(self.retained.is_optional, digests)) if bucket != get_owning_bucket(bucket) else set()
 
     async def visit_new_references(self, job: JobRecord, sealed_digests: list[bytes], visit: Visitor) -> None:
         """Advance to the end of the logs. After an error, the next call repeats the batch that had it."""
@@ -62,5 +66,5 @@ class ReferenceCursor:
         for batch in split_batches((digest for digest in list_digests if digest not in lost), LISTS_PER_READ):
             lists = [decode_published_list(data, job) for data in await self._read_blobs(batch)]
             await visit(bucket, [digest for each in lists for digest in each.published])
-            if retained := list(dict.fromkeys(key for each in lists for key in (*each.retained, *(each.pinned or ())))):
+            if retained := list(dict.fromkeys(digest for each in lists for digest in each.retained)):
                 await visit(get_retained_bucket(bucket), await self.retained.select_unfreed(job, retained))

@@ -1,0 +1,1 @@
+"""Keeps a store's blobs equal to what the catalog references."""
