@@ -46,8 +46,6 @@ def restore_backup(
     summary = asyncio.run(_run_with_sink(cluster, lambda sink: restore_sink(sink, directory, number, job_ids or ())))
     for skipped in summary.skipped_numbers:
         print(f"skipped backup {skipped}, whose index is damaged; it may hold a later state of these jobs")
-    if summary.evicted_count:
-        print(f"omitted {summary.evicted_count:,} retained outputs for lack of space; they are recomputed when needed")
     unchanged = f"; {summary.unchanged_count:,} needed no change" if summary.unchanged_count else ""
     print(f"restored {summary.job_count:,} jobs from backup {', '.join(map(str, summary.numbers))}{unchanged}")
 
