@@ -1,4 +1,4 @@
-"""Notices signals from outside a command, which it may hide. See journal/bugs/hidden-signal-commits-empty-output.md."""
+"""Notices signals from outside a command, which it may hide. See journal/supervision.md."""
 
 import os
 import signal
@@ -7,107 +7,177 @@ import time
 from array import array
 from contextlib import suppress
 
-from forerun.sandbox import linux, seccomp
-from forerun.sandbox.interruptions import is_signal_ignored, is_signal_pending, read_process_id
-from forerun.sandbox.linux import ORIG_RAX, RDI, RSI
-from forerun.sandbox.process_tree import ProcessTree
+from forerun.sandbox import linux
+from forerun.sandbox.process_tree import is_exiting, is_signal_ignored, list_processes, read_field, read_process_id
+from forerun.sandbox.signal_recipients import SentSignal, read_pid_namespace
 
-SHUTDOWN_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)  # Launchers and supervisors block these.
+SIGINFO = struct.Struct("i4xi4xi108x")  # si_signo, si_code, si_pid.
 
-_PTRACE_GETSIGINFO = 0x4202
-_SIGINFO_WORD_COUNT, _CODE_INDEX, _PID_INDEX, _SI_USER = 32, 2, 4, 0
-_SIGNAL_EVENT = struct.Struct("8xi")  # sigev_signo of a struct sigevent.
+# These can end no process. A scheduler suspends and resumes its jobs with some of them.
+_HARMLESS_SIGNALS = {
+    *(signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT),
+    *(signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU),
+}
+_HARMLESS_MASK = sum(1 << each - 1 for each in _HARMLESS_SIGNALS)
+_SIGNALFD_SIGINFO = struct.Struct("i4xii112x")  # ssi_signo, ssi_code, ssi_pid.
+_SENDER_CODES = (0, -1, -6)  # SI_USER, SI_QUEUE, SI_TKILL.
+_SI_TIMER = -2
+_PTRACE_GETSIGINFO, _PTRACE_PEEKSIGINFO, _PEEK_SHARED = 0x4202, 0x4209, 1
+_MAX_PEEKED_COUNT = 64
 
 
 class ExternalSignals:
-    """Linux does not name the sender of a SIGKILL, so a signal is external if the command has caused none like it."""
+    """A signal is external unless it names a sender in the sandbox, or the command has caused it for that process."""
 
     def __init__(self) -> None:
         self.signal_number = 0  # Of the first external signal.
         self.noticed_at = 0.0
-        self._own_signals: set[int] = set()
-        self._sender_ids: set[int] = set()  # Of the command's processes that have sent a signal.
-        self._has_unseen_senders = False
-        self._launcher_pid = os.getppid()
+        self.senders: dict[int, SentSignal] = {}  # By thread, between the entry and the exit of its call.
+        self._own_signals: dict[int, set[int]] = {}  # By process, until their delivery.
+        self._creators: dict[int, int] = {}  # By process, the thread that has forked it.
+        self._parent_death_signals: dict[int, tuple[int, int]] = {}  # By process: the signal and the parent thread.
+        self._signalfd_readers: dict[int, bool] | None = None  # By thread. None until the command creates a signalfd.
 
-    def discard_pending_signals(self) -> None:
-        """Call this before the command starts."""
-        self.take_pending_signals()
-        self.signal_number = 0
+    def record_fork(self, thread_id: int, child_id: int) -> None:
+        self._creators[child_id] = thread_id
 
-    def take_pending_signals(self) -> None:
-        """A shutdown signals the supervisor too."""
-        while information := signal.sigtimedwait(SHUTDOWN_SIGNALS, 0):
-            if not self._is_own_sender(information.si_pid):
-                self._record_signal(information.si_signo)
+    def record_parent_death_signal(self, thread_id: int, signal_number: int) -> None:
+        parent_id = self._creators.get(pid := read_process_id(thread_id))
+        if parent_id is None or is_exiting(parent_id):
+            parent_id = int(read_field(linux.read_process_file(pid, "status"), "PPid")[0])
+        self._parent_death_signals[pid] = signal_number, parent_id
 
-    def record_call(self, pid: int, registers: list[int]) -> None:
-        """Call this at the entry of each traced call."""
-        if not linux.is_native_call(registers):
-            self.allow_all_signals()
-        elif (register := seccomp.SIGNAL_REGISTERS.get(registers[ORIG_RAX])) is not None:
-            self.allow_signal(registers[register] & 0xFFFF_FFFF)
+    def record_own_signal(self, pids: set[int], signal_number: int) -> None:
+        for pid in pids:
+            self._own_signals.setdefault(pid, set()).add(signal_number)
+
+    def finish_sending(self, thread_id: int) -> None:
+        if (sent := self.senders.pop(thread_id, None)) and sent.signal_number not in _HARMLESS_SIGNALS:
+            self.record_own_signal(sent.list_recipients(), sent.signal_number)
+
+    def record_signalfd(self) -> None:
+        """Call this after a thread has created or changed a signalfd."""
+        self._signalfd_readers = {}
+
+    def record_program(self, thread_id: int) -> None:
+        if self._signalfd_readers:
+            self._signalfd_readers.pop(thread_id, None)
+
+    def may_read_signalfd(self, thread_id: int) -> bool:
+        """If so, the thread must stop at the exit of each call, because no filter can select the reads of one file."""
+        if (readers := self._signalfd_readers) is None:
+            return False
+        if thread_id not in readers:
             with suppress(OSError):
-                self._sender_ids.add(read_process_id(pid))
-        elif registers[ORIG_RAX] == seccomp.TIMER_CREATE and registers[RSI]:
-            with suppress(OSError):
-                self.allow_signal(_SIGNAL_EVENT.unpack(linux.read_memory(pid, registers[RSI], _SIGNAL_EVENT.size))[0])
-        elif (registers[ORIG_RAX], registers[RDI] & 0xFFFF_FFFF) == (seccomp.PRCTL, seccomp.PR_SET_PDEATHSIG):
-            self.allow_signal(registers[RSI] & 0xFFFF_FFFF)
+                readers[thread_id] = any(_is_signalfd(thread_id, fd) for fd in os.listdir(f"/proc/{thread_id}/fd"))
+        return readers.get(thread_id, False)
 
-    def allow_signal(self, signal_number: int) -> None:
-        self._own_signals.add(signal_number)
+    def forget_thread(self, thread_id: int) -> None:
+        self.record_program(thread_id)
+        for table in self._own_signals, self._creators, self._parent_death_signals:
+            table.pop(thread_id, None)
 
-    def allow_all_signals(self) -> None:
-        """Call this if some process of the command can send signals unseen."""
-        self._own_signals.update(SHUTDOWN_SIGNALS, [signal.SIGKILL])
-        self._has_unseen_senders = True
-
-    def check_delivery(self, pid: int, signal_number: int) -> None:
-        """Call this when the tracee pid is stopped before the delivery of signal_number."""
-        if signal_number in SHUTDOWN_SIGNALS and signal_number not in self._own_signals:
-            information = array("i", [0]) * _SIGINFO_WORD_COUNT
-            linux.call_ptrace(_PTRACE_GETSIGINFO, pid, 0, information.buffer_info()[0])
-            is_external = information[_CODE_INDEX] == _SI_USER and not self._is_own_sender(information[_PID_INDEX])
-            if is_external and not is_signal_ignored(pid, signal_number):
+    def check_delivery(self, thread_id: int, signal_number: int) -> None:
+        """Call this when the thread is stopped before the delivery of signal_number."""
+        if signal_number not in _HARMLESS_SIGNALS:
+            information = array("B", bytes(SIGINFO.size))
+            linux.call_ptrace(_PTRACE_GETSIGINFO, thread_id, 0, information.buffer_info()[0])
+            if self._is_external(thread_id, *SIGINFO.unpack(information)) and not is_signal_ignored(
+                thread_id, signal_number
+            ):
                 self._record_signal(signal_number)
 
-    def check_kill(self, pid: int) -> None:
-        """Call this before pid, which a SIGKILL has ended, is reaped."""
+    def check_taken_signal(self, thread_id: int, signal_number: int, code: int, sender_id: int) -> None:
+        """Call this when the thread has dequeued a signal without its delivery."""
+        if signal_number not in _HARMLESS_SIGNALS and self._is_external(thread_id, signal_number, code, sender_id):
+            self._record_signal(signal_number)
+
+    def check_read(self, thread_id: int, fd: int, address: int, size: int) -> None:
+        """Call this when the thread has read size bytes."""
+        if self.may_read_signalfd(thread_id) and not size % _SIGNALFD_SIGINFO.size and _is_signalfd(thread_id, fd):
+            for fields in _SIGNALFD_SIGINFO.iter_unpack(linux.read_memory(thread_id, address, size)):
+                self.check_taken_signal(thread_id, *fields)
+
+    def check_kill(self, thread_id: int) -> None:
+        """Call this at the exit stop of a thread that a SIGKILL ends, when no other process can have seen its end.
+
+        Call it again before the thread is reaped: one that is killed in another stop may skip that stop.
+        """
         with suppress(OSError):
-            if signal.SIGKILL not in self._own_signals and not _may_be_killed_by_kernel(pid):
+            status = linux.read_process_file(thread_id, "status")
+            pid, tracer_id = (int(read_field(status, name)[0]) for name in ("Tgid", "TracerPid"))
+            # The supervisor reaps an orphan twice: as its tracer, and then as its parent.
+            if not tracer_id or signal.SIGKILL in self._own_signals.get(pid, ()):
+                return
+            sent_kills = (each for each in self.senders.values() if each.signal_number == signal.SIGKILL)
+            if (
+                any(pid in each.list_recipients() for each in sent_kills)
+                or self._take_parent_death_signal(pid, signal.SIGKILL)
+                or _has_reached_own_cpu_limit(pid)
+                or _is_namespace_ending(pid)
+                or _is_killed_by_timer(thread_id)
+            ):
+                self.record_own_signal({pid}, signal.SIGKILL)
+            else:
                 self._record_signal(signal.SIGKILL)
 
-    def _is_own_sender(self, sender_id: int) -> bool:
-        """In a sandbox, only the command's own signals have a sender_id other than 0."""
-        if not sender_id:
+    def _is_external(self, thread_id: int, signal_number: int, code: int, sender_id: int) -> bool:
+        """sender_id is 0 for a sender outside the recipient's PID namespace, which the command may have created."""
+        if code not in _SENDER_CODES:
             return False
-        if os.getpid() == 1 or sender_id in self._sender_ids or sender_id in ProcessTree().list_descendants():
-            return True
-        return self._has_unseen_senders and not os.path.exists(f"/proc/{sender_id}") and not self._is_shutdown()
+        if signal_number in (own_signals := self._own_signals.get(pid := read_process_id(thread_id), set())):
+            own_signals.remove(signal_number)
+            return False
+        return not self._take_parent_death_signal(pid, signal_number) and not sender_id
 
-    def _is_shutdown(self) -> bool:
-        """Return whether the launcher, which is outside the command's session, has been signalled or has ended."""
-        with suppress(OSError):
-            is_signalled = any(is_signal_pending(self._launcher_pid, each) for each in SHUTDOWN_SIGNALS)
-            return is_signalled or os.getppid() != self._launcher_pid
-        return True
+    def _take_parent_death_signal(self, pid: int, signal_number: int) -> bool:
+        requested_signal, parent_id = self._parent_death_signals.get(pid, (0, 0))
+        if is_due := requested_signal == signal_number and is_exiting(parent_id):
+            self._creators.pop(pid, None)
+            self.record_parent_death_signal(pid, signal_number)
+        return is_due
 
     def _record_signal(self, signal_number: int) -> None:
         if not self.signal_number:
             self.signal_number, self.noticed_at = signal_number, time.monotonic()
 
 
-def _may_be_killed_by_kernel(pid: int) -> bool:
-    """Return whether the command has given pid a limit of CPU time, or a PID namespace with which it ends."""
-    has_limit = _read_cpu_limit(pid) != _read_cpu_limit(os.getpid())
-    return has_limit or _count_pid_namespaces(pid) > _count_pid_namespaces(os.getpid())
+def _is_signalfd(thread_id: int, fd: int | str) -> bool:
+    """Return False for one that can take only _HARMLESS_SIGNALS."""
+    with suppress(FileNotFoundError):
+        if os.readlink(f"/proc/{thread_id}/fd/{fd}") == "anon_inode:[signalfd]":
+            (mask,) = read_field(linux.read_process_file(thread_id, f"fdinfo/{fd}"), "sigmask")
+            return bool(int(mask, 16) & ~_HARMLESS_MASK)
+    return False
 
 
-def _read_cpu_limit(pid: int) -> list[str]:
-    """Return the hard limit, or an empty list if pid has been reaped."""
-    return linux.read_process_file(pid, "limits").partition("\nMax cpu time")[2].split()[1:2]
+def _has_reached_own_cpu_limit(pid: int) -> bool:
+    """A limit that the command has inherited is the host's."""
+    limit_s, inherited_limit_s = (
+        linux.read_process_file(each, "limits").partition("\nMax cpu time")[2].split()[1:2]
+        for each in (pid, os.getpid())
+    )
+    profiling_clock = ~pid << 3  # Linux compares the limit with this clock.
+    return limit_s not in (inherited_limit_s, []) and time.clock_gettime(profiling_clock) >= int(limit_s[0])
 
 
-def _count_pid_namespaces(pid: int) -> int:
-    return len(linux.read_process_file(pid, "status").partition("\nNSpid:")[2].partition("\n")[0].split())
+def _is_namespace_ending(pid: int) -> bool:
+    """The first process of a PID namespace kills the others when it exits, and remains until they are reaped."""
+    for other_pid in list_processes() - {pid} if read_pid_namespace(pid).depth else ():
+        with suppress(OSError):
+            is_first = read_field(linux.read_process_file(other_pid, "status"), "NSpid")[-1] == "1"
+            if is_first and is_exiting(other_pid) and read_pid_namespace(other_pid).contains_process(pid):
+                return True
+    return False
+
+
+def _is_killed_by_timer(thread_id: int) -> bool:
+    """Unlike any other SIGKILL, that of a POSIX timer has an entry in a queue of pending signals."""
+    entries = array("B", bytes(SIGINFO.size * _MAX_PEEKED_COUNT))
+    for flags in 0, _PEEK_SHARED:
+        arguments = array("I", [0, 0, flags, _MAX_PEEKED_COUNT])
+        with suppress(OSError):  # The thread is no longer stopped.
+            linux.call_ptrace(_PTRACE_PEEKSIGINFO, thread_id, arguments.buffer_info()[0], entries.buffer_info()[0])
+        if any(fields[:2] == (signal.SIGKILL, _SI_TIMER) for fields in SIGINFO.iter_unpack(entries)):
+            return True
+    return False

@@ -8,8 +8,9 @@ import time
 from contextlib import suppress
 
 from forerun.sandbox import linux, seccomp
-from forerun.sandbox.interruptions import is_signal_ignored, read_process_id, trap_other_threads
+from forerun.sandbox.interruptions import trap_other_threads
 from forerun.sandbox.linux import ORIG_RAX, RDI, RSI
+from forerun.sandbox.process_tree import is_signal_ignored, read_process_id
 
 _ITIMERVAL = struct.Struct("4q")  # Its it_interval and it_value, each in seconds and microseconds.
 _SIGEVENT = struct.Struct("8x2i")  # Its sigev_signo and sigev_notify.
@@ -28,15 +29,15 @@ class IgnoredTimers:
 
     def __contains__(self, pid: int) -> bool:
         """A process's only thread needs no such stops, because it also dequeues the signal."""
+        if not self._ignoring_processes:
+            return False
         with suppress(OSError):
             if any(os.path.exists(f"/proc/{each}/task/{pid}") for each in self._ignoring_processes):
                 return os.stat(f"/proc/{pid}/task").st_nlink != _SINGLE_THREAD_LINK_COUNT
         return False
 
     def record_call(self, pid: int, registers: list[int]) -> None:
-        """Call this at the entry of a call. Raises OSError."""
-        if not linux.is_native_call(registers) or registers[ORIG_RAX] not in (*seccomp.TIMER_CALLS, seccomp.SIGACTION):
-            return
+        """Call this at the entry of a native sigaction or one of seccomp.TIMER_CALLS. Raises OSError."""
         timers, dispositions = self._timers.setdefault(process_id := read_process_id(pid), set()), {}
         first, address = registers[RDI] & 0xFFFF_FFFF, registers[RSI]
         match registers[ORIG_RAX]:

@@ -1,6 +1,5 @@
 """Undoes the effects of ignored signals on a tracee. Linux discards them for any other process, but wakes a tracee."""
 
-import ctypes
 import errno
 import os
 import signal
@@ -9,31 +8,21 @@ import struct
 from contextlib import suppress
 from typing import Literal, NamedTuple
 
-from forerun.sandbox import linux, seccomp, transfers
+from forerun.sandbox import linux, transfers
 from forerun.sandbox.call_conventions import prepare_call, read_blocked_call, read_call
-from forerun.sandbox.linux import ORIG_RAX, RAX, RDI, RSI
-from forerun.sandbox.process_tree import ProcessTree
+from forerun.sandbox.linux import ORIG_RAX, RAX
+from forerun.sandbox.process_tree import is_signal_ignored, read_field, read_process_id
+from forerun.sandbox.signal_recipients import SentSignal
 from forerun.sandbox.transfers import Call
 
-_ERESTARTSYS, _ERESTARTNOINTR = 512, 513  # The first restarts a call only for a handler with SA_RESTART.
+_ERESTARTSYS = 512  # Restarts a call only for a handler with SA_RESTART.
 _ERESTARTNOHAND = 514  # Restarts the call, unless a handler runs first.
-_IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT)
 _RAISED_BY_WRITES = (signal.SIGPIPE, signal.SIGXFSZ)  # These mean that the rest cannot be written.
+_TRAPPING_SIGNALS = (signal.SIGCONT, signal.SIGKILL)  # These stop every thread by themselves.
 PTRACE_INTERRUPT = 0x4207
 # Linux does not keep the remaining time of these calls.
 _RELATIVE_WAITS = (128, 208, 220, 232, 281, 441)  # sigtimedwait, io_getevents, semtimedop and those of epoll.
-_SOCKET_WAITS = (
-    0,
-    1,
-    19,
-    20,
-    40,
-    *range(42, 48),
-    275,
-    288,
-    299,
-    307,
-)  # connect, accept, sending and receiving.
+_SOCKET_WAITS = (0, 1, 19, 20, 40, *range(42, 48), 275, 288, 299, 307)  # connect, accept, sending and receiving.
 _RECEIVING_CALLS = (45, 47, 299)  # recvfrom, recvmsg and recvmmsg. Every other transfer sends.
 _TIMEVAL = struct.Struct("ll")
 
@@ -59,10 +48,6 @@ class InterruptedCalls:
         self.cancel_transfer(pid)
         registers = linux.read_registers(pid)
         call, result = read_call(pid, registers), registers[RAX]
-        if result == -_ERESTARTSYS and call.number in seccomp.ANSWERED_CALLS and linux.is_native_call(registers):
-            registers[RAX] = -_ERESTARTNOINTR  # It waited for the supervisor. The kernel's own call never blocks.
-            linux.write_registers(pid, registers)
-            return False
         is_transfer = result > 0 and transfers.is_transfer(pid, call)
         if not (is_transfer or (registers[ORIG_RAX] >= 0 and result == -errno.EINTR)):
             return False
@@ -123,24 +108,18 @@ def may_be_interrupted(pid: int, registers: list[int], duration_s: float) -> boo
     return True
 
 
-def prepare_signal(pid: int, registers: list[int]) -> bool:
-    """Call this when pid enters one of seccomp.SIGNALLING_CALLS. With True, resume no other before the call's exit."""
-    target, signal_number = (ctypes.c_int(registers[each]).value for each in (RDI, RSI))
-    if not 0 < signal_number <= signal.SIGRTMAX or signal_number == signal.SIGCONT:  # That one traps every thread.
-        return False
-    with suppress(OSError):
-        has_same_ids = os.readlink(f"/proc/{pid}/ns/pid") == os.readlink("/proc/thread-self/ns/pid")
-        has_one_target = registers[ORIG_RAX] != seccomp.PIDFD_SEND_SIGNAL and target > 0 and has_same_ids
-        process_ids = [target] if has_one_target else ProcessTree().list_descendants()
-        return sum(_trap_transfers(each, signal_number) for each in process_ids) > 0
-    return False
+def trap_recipients(sent: SentSignal) -> None:
+    """Call this at the entry of the sender's call, and resume no other thread before its exit."""
+    for process_id in sent.list_recipients() if sent.signal_number not in _TRAPPING_SIGNALS else ():
+        _trap_transfers(process_id, sent.signal_number)
 
 
 def trap_writers_of_parent(pid: int) -> None:
     """Call this before the exited tracee pid is reaped, which sends SIGCHLD to its parent."""
     with suppress(OSError):
         status = linux.read_process_file(pid, "status")
-        if _read_field(status, "Tgid") == str(pid) and (parent := int(_read_field(status, "PPid"))) != os.getpid():
+        process_id, parent = (int(read_field(status, name)[0]) for name in ("Tgid", "PPid"))
+        if process_id == pid and parent != os.getpid():
             _trap_transfers(parent, signal.SIGCHLD)
 
 
@@ -150,12 +129,8 @@ def trap_other_threads(pid: int) -> None:
             linux.call_ptrace(PTRACE_INTERRUPT, thread_id, 0, 0)
 
 
-def _trap_transfers(process_id: int, signal_number: int) -> int:
-    """A signal may wake one thread and be taken by another. A trap makes the first stop nevertheless.
-
-    Returns the number of traps.
-    """
-    trap_count = 0
+def _trap_transfers(process_id: int, signal_number: int) -> None:
+    """A signal may wake one thread and be taken by another. A trap makes the first stop nevertheless."""
     with suppress(OSError):
         thread_ids = os.listdir(f"/proc/{process_id}/task")
         if len(thread_ids) > 1 and is_signal_ignored(process_id, signal_number):
@@ -166,8 +141,6 @@ def _trap_transfers(process_id: int, signal_number: int) -> int:
             for thread_id in (each for each, state in states.items() if state in trapped_states):
                 with suppress(OSError):
                     linux.call_ptrace(PTRACE_INTERRUPT, thread_id, 0, 0)
-                    trap_count += 1
-    return trap_count
 
 
 def _read_thread_state(thread_id: int) -> Literal["active", "timed", "idle"]:
@@ -196,26 +169,3 @@ def _read_timeouts(thread_id: int, call: Call) -> dict[int, float]:
             each: _TIMEVAL.unpack(duplicate.getsockopt(socket.SOL_SOCKET, each, _TIMEVAL.size)) for each in options
         }
     return {option: seconds + microseconds / 1e6 for option, (seconds, microseconds) in values.items()}
-
-
-def read_process_id(thread_id: int) -> int:
-    return int(_read_field(linux.read_process_file(thread_id, "status"), "Tgid"))
-
-
-def _read_field(status: str, name: str) -> str:
-    return status.partition(f"\n{name}:")[2].split()[0]
-
-
-def _has_signal(status: str, name: str, signal_number: int) -> bool:
-    return bool(int(_read_field(status, name), 16) >> (signal_number - 1) & 1)
-
-
-def is_signal_pending(pid: int, signal_number: int) -> bool:
-    """Return whether signal_number is pending for the whole process pid."""
-    return _has_signal(linux.read_process_file(pid, "status"), "ShdPnd", signal_number)
-
-
-def is_signal_ignored(pid: int, signal_number: int) -> bool:
-    status = linux.read_process_file(pid, "status")
-    is_ignored, is_caught = (_has_signal(status, name, signal_number) for name in ("SigIgn", "SigCgt"))
-    return is_ignored or (signal_number in _IGNORED_BY_DEFAULT and not is_caught)

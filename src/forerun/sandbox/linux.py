@@ -7,8 +7,6 @@ import os
 import socket
 import struct
 from array import array
-from collections.abc import Callable
-from contextlib import suppress
 
 CLONE_FS = 0x200
 CLONE_FILES = 0x400
@@ -23,8 +21,6 @@ MOUNT_ATTR_NODEV = 4
 
 PR_SET_DUMPABLE = 4
 PR_CAPBSET_DROP = 24
-PR_SET_CHILD_SUBREAPER = 36
-PR_SET_NO_NEW_PRIVS = 38
 
 _MS_BIND = 0x1000
 _MS_REC = 0x4000
@@ -42,13 +38,10 @@ _QUOTA_INFO_BYTES = 24  # A struct if_dqinfo.
 _CAPABILITY_VERSION_3 = 0x2008_0522
 _SIOCSIFFLAGS = 0x8914
 _IFF_UP = 1
-_SECCOMP_SET_MODE_FILTER = 1
-_FILTER_FLAGS = 0x4 | 0x8  # SECCOMP_FILTER_FLAG_SPEC_ALLOW, SECCOMP_FILTER_FLAG_NEW_LISTENER.
-_WAIT_KILLABLE = 0x20  # Since Linux 5.19: no signal interrupts a call that the supervisor is handling.
+_SYS_SECCOMP, _SECCOMP_SET_MODE_FILTER, _SECCOMP_FILTER_FLAG_SPEC_ALLOW = 317, 1, 0x4
 
-_SPEC_ALLOW = 0x4
 _PTRACE_GETREGS, _PTRACE_SETREGS = 12, 13
-R10, R8, RAX, RDX, RSI, RDI, ORIG_RAX, RIP, CS = 7, 9, 10, 12, 13, 14, 15, 16, 17  # Registers of x86-64, by index.
+R10, R8, RAX, RDX, RSI, RDI, ORIG_RAX, RIP, CS, RSP = 7, 9, 10, 12, 13, 14, 15, 16, 17, 19  # Indices on x86-64.
 SYSCALL_INSTRUCTION_BYTES = 2
 REGISTER_COUNT = 27
 NATIVE_CODE_SEGMENT = 0x33
@@ -59,6 +52,7 @@ _OPEN_IN_ROOT = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 0x10)
 _OPEN_IN_MOUNT = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC | os.O_NOFOLLOW, 0, 1)  # With RESOLVE_NO_XDEV.
 
 _libc = ctypes.CDLL(None, use_errno=True)
+_libc.ptrace.argtypes = [ctypes.c_long] * 4
 
 
 def _call_libc(name: str, *arguments: int | str | bytes | None) -> int:
@@ -154,42 +148,26 @@ def watch_files(paths: tuple[str, ...], event_mask: int) -> tuple[int, dict[int,
         raise
 
 
-def call_kernel(number: int, *arguments: int) -> int:
-    return _call_libc("syscall", number, *arguments)
-
-
 def enable_loopback() -> None:
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as control_socket:
         fcntl.ioctl(control_socket, _SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", _IFF_UP))
 
 
-def install_filter(seccomp_number: int, program: bytes) -> int:
-    """Install a seccomp filter, and return the descriptor of its notifications."""
+def install_filter(program: bytes) -> None:
     buffer = array("B", program)
-    header = _pack_filter_header(buffer)
-    return install_listener(lambda mode, flags: _call_libc("syscall", seccomp_number, mode, flags, header))
+    header = struct.pack("HP", len(program) // 8, buffer.buffer_info()[0])
+    _call_libc("syscall", _SYS_SECCOMP, _SECCOMP_SET_MODE_FILTER, _SECCOMP_FILTER_FLAG_SPEC_ALLOW, header)
 
 
-def install_listener(call_seccomp: Callable[[int, int], int]) -> int:
-    """call_seccomp takes the first two arguments of that system call."""
-    with suppress(OSError):
-        return call_seccomp(_SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS | _WAIT_KILLABLE)
-    return call_seccomp(_SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS)
+def create_signalfd(signal_number: int) -> int:
+    """Return a nonblocking descriptor that is readable while the signal, which must be blocked, is pending."""
+    return _call_libc("signalfd", -1, struct.pack("Q120x", 1 << signal_number - 1), os.O_NONBLOCK | os.O_CLOEXEC)
 
 
 def write_memory(pid: int, address: int, data: bytes) -> None:
     buffer = array("B", data)
     local, remote = (struct.pack("PN", start, len(data)) for start in (buffer.buffer_info()[0], address))
     _call_libc("process_vm_writev", pid, local, 1, remote, 1, 0)
-
-
-def install_trace_filter(seccomp_number: int, program: bytes) -> None:
-    buffer = array("B", program)
-    _call_libc("syscall", seccomp_number, _SECCOMP_SET_MODE_FILTER, _SPEC_ALLOW, _pack_filter_header(buffer))
-
-
-def _pack_filter_header(program: "array[int]") -> bytes:
-    return struct.pack("HP", len(program) // 8, program.buffer_info()[0])
 
 
 def has_link(path: str) -> bool:
@@ -214,7 +192,8 @@ def open_in_mount(directory_fd: int, name: str) -> int:
 
 
 def call_ptrace(request: int, pid: int, address: int, data: int) -> None:
-    _call_libc("ptrace", request, pid, address, data)
+    if _libc.ptrace(request, pid, address, data) < 0:
+        raise OSError(error_number := ctypes.get_errno(), f"ptrace: {os.strerror(error_number)}")
 
 
 def read_registers(pid: int) -> list[int]:

@@ -1,10 +1,12 @@
-"""Lists and measures the descendants of a process."""
+"""Lists and measures the processes of a sandbox. The caller is its supervisor, and PID 1."""
 
 import os
 import signal
 from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
+
+from forerun.sandbox import linux
 
 BLOCK_BYTES = 512  # The unit of st_blocks.
 
@@ -13,7 +15,10 @@ _PEAK_TOLERANCE_FACTOR = 1.02
 _PEAK_TOLERANCE_KB = 8192
 _MAX_DESCRIBED_PROCESS_COUNT = 10
 # nanosleep, clock_nanosleep, and restart_syscall, which continues them after an ignored signal.
-_SLEEPING_CALLS = (b"35", b"230", b"219") if os.uname().machine == "x86_64" else (b"101", b"115", b"128")
+_SLEEPING_CALLS = (b"35", b"230", b"219")
+_IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT)
+_FLAGS_INDEX, _PF_EXITING = 6, 0x4  # In the result of _read_stat_fields.
+_SHARED_MEMORY = "/dev/shm"
 _MEMFD_PREFIX = "/memfd:"
 _SEGMENT_RSS_COLUMN = 14  # In /proc/sysvipc/shm.
 
@@ -29,46 +34,22 @@ class Usage(NamedTuple):
 
 
 class ProcessTree:
-    """The descendants of this process, which must adopt its orphans as a subreaper or through a PID namespace."""
+    """The files of /dev/shm and all System V segments belong to the command too."""
 
-    def __init__(self, private_tmpfs: str | None = None) -> None:
-        """With private_tmpfs, its files and all System V segments belong to the descendants."""
-        self._private_tmpfs = private_tmpfs
+    def __init__(self) -> None:
         self.peak_memory_kb = 0
         self._confirmed_rss_kb = 0
-        self._previous_pids: set[int] = set()
-        self._unrelated_pids: set[int] = set()
-        self._descendants: set[int] = set()
         self._sampled_names: set[bytes] = set()  # Of the programs that sample_names has seen.
-
-    def list_descendants(self) -> set[int]:
-        """Return the current descendants. Only new processes are inspected."""
-        pids = {int(name) for name in os.listdir("/proc") if name.isdigit()}
-        children: dict[int, list[int]] = {}
-        for pid in pids - self._unrelated_pids - self._descendants:
-            children.setdefault(_sum_fields(pid, "status", (b"PPid:",)), []).append(pid)
-        pending = [os.getpid(), *self._descendants]
-        while pending:
-            new_descendants = children.pop(pending.pop(), [])
-            self._descendants.update(new_descendants)
-            pending += new_descendants
-        self._descendants &= pids
-        # A descendant whose parent exits during a scan seems unrelated, so each process is inspected twice.
-        self._unrelated_pids = (pids & self._previous_pids) - self._descendants
-        self._previous_pids = pids
-        return set(self._descendants)
 
     def sample_memory(self, limit_kb: float) -> None:
         """Update peak_memory_kb, the descendants' anonymous and shared memory. It is exact above limit_kb."""
-        pids = self.list_descendants()
+        pids = list_processes()
         # These objects count with their allocated size, and so their mappings do not count.
-        memfds = list_deleted_files(pids, _MEMFD_PREFIX)
-        objects_kb = sum(memfds.values()) >> 10
-        if tmpfs := self._private_tmpfs:
-            objects_kb += _measure_used_kb(tmpfs) + _measure_segments_kb()
+        memfds = _list_memfds(pids)
+        objects_kb = (sum(memfds.values()) >> 10) + _measure_used_kb(_SHARED_MEMORY) + _measure_segments_kb()
 
         def is_counted(device: int, inode: int, path: bytes) -> bool:
-            return (device, inode) in memfds or bool(tmpfs and path.startswith((f"{tmpfs}/".encode(), b"/SYSV")))
+            return (device, inode) in memfds or path.startswith((f"{_SHARED_MEMORY}/".encode(), b"/SYSV"))
 
         rss_kb = objects_kb + sum(_sum_fields(pid, "status", (b"RssAnon:", b"RssShmem:")) for pid in pids)
         # RSS counts a page once for every forked process that maps it. PSS does not, but costs a page table walk.
@@ -82,10 +63,10 @@ class ProcessTree:
 
     def sample_names(self) -> None:
         """Remember the running programs for describe_descendants."""
-        self._sampled_names.update(_list_program_names(self.list_descendants()))
+        self._sampled_names.update(_list_program_names(list_processes()))
 
     def measure_usage(self) -> Usage:
-        pids = self.list_descendants()
+        pids = list_processes()
         cpu_ticks = sum(int(field) for pid in pids for field in _read_stat_fields(pid, "stat")[11:15])
         return Usage(
             cpu_ticks / _CLOCK_TICKS_PER_S,
@@ -95,22 +76,22 @@ class ProcessTree:
             frozenset(each for pid in pids if not _is_orphaned_sleep(pid) for each in _list_timed_sleeps(pid)),
         )
 
-    def end_orphaned_sleeps(self, are_others_idle: bool) -> bool:
-        """End each `sleep` that no process waits for, unless others are at work, and return whether there was one.
+    def end_orphaned_sleeps(self, are_others_idle: bool) -> set[int]:
+        """End each `sleep` that no process waits for, unless others are at work, and return their ids.
 
         Its only remaining effect is to exit, so this skips nothing but time.
         """
-        sleeps = set(filter(_is_orphaned_sleep, pids := self.list_descendants()))
+        sleeps = set(filter(_is_orphaned_sleep, pids := list_processes()))
         if not (are_others_idle or sleeps == pids):
-            return False
+            return set()
         for pid in sleeps:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-        return bool(sleeps)
+        return sleeps
 
     def describe_descendants(self) -> str:
         """Return the program names of the descendants, for an error message. Arguments may hold secrets."""
-        names = _list_program_names(self.list_descendants())
+        names = _list_program_names(list_processes())
         names += sorted(self._sampled_names - set(names))  # A loop may be between two programs.
         descriptions = [repr(name.decode(errors="replace")) for name in names[:_MAX_DESCRIBED_PROCESS_COUNT]]
         if len(names) > len(descriptions):
@@ -118,15 +99,42 @@ class ProcessTree:
         return ", ".join(descriptions)
 
 
-def list_deleted_files(pids: set[int], prefix: str) -> dict[tuple[int, int], int]:
-    """Return the allocated bytes, by device and inode, of the open deleted files whose path starts with prefix."""
+def list_processes() -> set[int]:
+    """Return the ids of the command's processes, zombies included."""
+    return {int(name) for name in os.listdir("/proc") if name.isdigit()} - {os.getpid()}
+
+
+def read_field(text: str, name: str) -> list[str]:
+    """Return the words of a line of a file of /proc such as status, or an empty list if it has no such line."""
+    return text.partition(f"\n{name}:")[2].partition("\n")[0].split()
+
+
+def read_process_id(thread_id: int) -> int:
+    return int(read_field(linux.read_process_file(thread_id, "status"), "Tgid")[0])
+
+
+def is_signal_ignored(thread_id: int, signal_number: int) -> bool:
+    status = linux.read_process_file(thread_id, "status")
+    is_ignored, is_caught = (
+        int(read_field(status, name)[0], 16) >> signal_number - 1 & 1 for name in ("SigIgn", "SigCgt")
+    )
+    return bool(is_ignored) or (signal_number in _IGNORED_BY_DEFAULT and not is_caught)
+
+
+def is_exiting(thread_id: int) -> bool:
+    """Return whether the thread has passed its exit stop, or is gone."""
+    fields = _read_stat_fields(thread_id, f"task/{thread_id}/stat")
+    return not fields or bool(int(fields[_FLAGS_INDEX]) & _PF_EXITING)
+
+
+def _list_memfds(pids: set[int]) -> dict[tuple[int, int], int]:
+    """Return the allocated bytes of the open memfds, by device and inode."""
     files = {}
     for pid in pids:
         with suppress(OSError):
             for fd in os.listdir(f"/proc/{pid}/fd"):
                 with suppress(OSError):
-                    target = os.readlink(path := f"/proc/{pid}/fd/{fd}")
-                    if target.startswith(prefix) and target.endswith(" (deleted)"):
+                    if os.readlink(path := f"/proc/{pid}/fd/{fd}").startswith(_MEMFD_PREFIX):
                         status = os.stat(path)
                         files[status.st_dev, status.st_ino] = status.st_blocks * BLOCK_BYTES
     return files

@@ -3,7 +3,7 @@
 The worker passes one end of a socket pair to the launcher, which forks a supervisor for it.
 
 | The worker sends | The supervisor | and answers |
-| A Launch | stages the files and enters the sandbox, | END, or a ProcessResult if it cannot |
+| A Launch | stages the files, enters the sandbox and loads the shell, | END, or a ProcessResult if it cannot |
 | CONTINUE, once a slot is free | runs the script until its last process has ended, | A ProcessResult |
 | CONTINUE, after a success | hashes the outputs, | A ProcessResult with the files |
 | END, instead of any of these or after them | deletes the directory and unmounts the sandbox, | END |
@@ -16,7 +16,6 @@ import marshal
 from typing import Any, Literal, NamedTuple
 
 READY_MESSAGE = b"ready"
-INTERCEPTING_MESSAGE = b"intercepting"  # Replaces READY_MESSAGE if the supervisors intercept system calls.
 END, CONTINUE = (), (True,)
 LENGTH_BYTES = 8
 
@@ -50,17 +49,15 @@ Outcome = Literal[
     "exited",  # The script has exited, and so has every other process unless the script failed.
     "cancelled",
     "timeout",
-    "unfiltered-timeout",  # A timeout to which the stops at every system call have contributed.
     "memory",
     "disk-full",  # The disk was full or nearly so while the command ran, whatever its exit status.
     "directory-full",  # Likewise for the filesystem of the directory in detail, such as /dev/shm.
     "shared-write",  # The command wrote to one of its shared_paths, whatever its exit status.
     "signalled",  # A process got the signal whose number is in detail from outside, whatever the exit status.
-    "unmasked",  # The command may have opened a key. The result holds nothing that it wrote.
     "idle",  # The script succeeded, but left processes that made no progress.
     "invalid-outputs",
     "io-error",  # On the worker's disk.
-    "no-sandbox",  # The host does not allow confinement.
+    "no-sandbox",  # The host does not allow confinement or supervision.
     "not-started",
     "lost",  # The supervisor itself was killed.
 ]
@@ -80,11 +77,8 @@ class Launch(NamedTuple):
     layers: list[str]  # Of an overlay, from the top, relative to the parent of directory. If empty, there is none.
     outputs: list[tuple[str, bool, bool]] = []  # noqa: RUF012  # The fields of each OutputRule.
     inline_bytes: int = 0
-    traced_roots: tuple[str, ...] = ()  # The directories whose use is recorded. If empty, there is no Trace.
     shared_paths: tuple[str, ...] = ()  # In the sandbox: the staged files that lie in layers.
     copied_root: str = ""  # On the host: an image that is no layer. It is copied wherever entries have nothing.
-    forbids_privileges: bool = False  # An unconfined command gets no_new_privs, and thereby a seccomp filter.
-    start_time: float = 0  # As in DispatchEntry. It applies only if the command is confined and traced.
 
 
 class ProcessResult(NamedTuple):
@@ -97,12 +91,11 @@ class ProcessResult(NamedTuple):
     cpu_s: float = 0.0
     peak_memory_mb: float = 0.0
     files: tuple[CollectedFile, ...] = ()  # In path order.
-    trace: tuple[Any, ...] = ()  # The fields of a Trace or, if unconfined, a ProgramTrace. Empty if it was not traced.
-    freed_bytes: int = 0  # After "disk-full": by the end of the processes, whose files may have had no name.
+    programs: tuple[str, ...] = ()  # The absolute paths that were executed, and their interpreters, in order.
+    freed_bytes: int = 0  # After "disk-full": in deleted files that the command or its supervisor had open.
     refused_bytes: int = 0  # After "disk-full": the length of a failed fallocate.
     is_over_quota: bool = False  # After "disk-full": a write failed although the disk reported free space.
     written_paths: tuple[str, ...] = ()  # For "shared-write", a subset of Launch.shared_paths.
-    can_shift_clock: bool = False  # Launch.start_time would have applied to every program of the command.
 
     @property
     def stdout_text(self) -> str:

@@ -13,14 +13,12 @@ from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from typing import Any
 
+from forerun.sandbox import linux
 from forerun.sandbox.collection import OutputCollector
 from forerun.sandbox.confinement import Confinement
 from forerun.sandbox.disk_space import DiskMonitor
-from forerun.sandbox.external_signals import SHUTDOWN_SIGNALS
-from forerun.sandbox.interception import Interceptor, can_intercept, install_refusing_filter
 from forerun.sandbox.protocol import (
     END,
-    INTERCEPTING_MESSAGE,
     LENGTH_BYTES,
     READY_MESSAGE,
     ROOT_NAME,
@@ -30,6 +28,7 @@ from forerun.sandbox.protocol import (
     encode_message,
 )
 from forerun.sandbox.supervisor import Supervisor
+from forerun.sandbox.tracing import CannotSuperviseError
 from forerun.sandbox.trees import copy_tree, create_tree, remove_directory
 
 _TIOCSCTTY = 0x540E
@@ -42,27 +41,26 @@ def serve_worker(arguments: list[str]) -> None:
     arguments are ["network"] if the commands have the host's network.
     """
     os.umask(0o022)
+    if (machine := os.uname().machine) != "x86_64":
+        sys.exit(f"commands can be supervised only on x86-64, and this machine is {machine}")
     try:
-        intercepts = can_intercept()
         confinement = Confinement(has_network=arguments == ["network"])
     except OSError as error:
         sys.exit(str(error))
     gc.freeze()  # A collection in a supervisor would copy the pages that it shares with the launcher.
-    # A shutdown signals every process. Supervisors inherit these handlers, and so survive to report it.
-    for signal_number in SHUTDOWN_SIGNALS:
-        signal.signal(signal_number, _ignore_signal)
-    signal.pthread_sigmask(signal.SIG_BLOCK, SHUTDOWN_SIGNALS)  # ExternalSignals reads the launcher's pending ones.
+    # The launcher and each supervisor are PID 1, so a signal that they do not handle cannot end them.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
     signal.signal(signal.SIGCHLD, _reap_supervisors)
     with socket.socket(fileno=os.dup(sys.stdin.fileno())) as worker_socket, suppress(ConnectionError):
         with open(os.devnull, "rb") as null_device:
             os.dup2(null_device.fileno(), sys.stdin.fileno())
-        worker_socket.send(INTERCEPTING_MESSAGE if confinement and intercepts else READY_MESSAGE)
+        worker_socket.send(READY_MESSAGE)
         for connection_fd, *standard_fds in _receive_descriptors(worker_socket):
             with socket.socket(fileno=connection_fd) as connection:
                 if _fork_supervisor(connection, confinement):
                     try:
                         worker_socket.close()
-                        _Session(connection, standard_fds, confinement, intercepts).serve_executions()
+                        _Session(connection, standard_fds, confinement).serve_executions()
                     finally:
                         os._exit(0)
             for fd in standard_fds:
@@ -74,18 +72,14 @@ def _receive_descriptors(worker_socket: socket.socket) -> Iterator[list[int]]:
         yield fds
 
 
-def _fork_supervisor(connection: socket.socket, confinement: Confinement | None) -> bool:
-    """Return True in the child. An error must not end the launcher, which would end every confined command."""
+def _fork_supervisor(connection: socket.socket, confinement: Confinement) -> bool:
+    """Return True in the child. An error must not end the launcher, which would end every command."""
     try:
-        return (confinement.fork_supervisor() if confinement else os.fork()) == 0
+        return confinement.fork_supervisor() == 0
     except OSError as error:
         with suppress(ConnectionError):
             connection.sendall(encode_message(ProcessResult("not-started", str(error))))
         return False
-
-
-def _ignore_signal(*_: object) -> None:
-    """Unlike SIG_IGN, a handler is not inherited by programs, and it writes to the wakeup file descriptor."""
 
 
 def _reap_supervisors(*_: object) -> None:
@@ -95,23 +89,20 @@ def _reap_supervisors(*_: object) -> None:
 
 
 class _Session:
-    """A supervisor's side of its connection. It serves several commands only if confined and without standard_fds."""
+    """A supervisor's side of its connection. It serves several commands only without standard_fds."""
 
-    def __init__(
-        self, connection: socket.socket, standard_fds: list[int], confinement: Confinement | None, intercepts: bool
-    ) -> None:
+    def __init__(self, connection: socket.socket, standard_fds: list[int], confinement: Confinement) -> None:
         self._connection = connection
         self._reader = connection.makefile("rb")
         self._error_outcome: Outcome = "lost"  # What an error in the present step means.
         self._standard_fds = standard_fds
         self._confinement = confinement
-        self._intercepts = intercepts
         self._supervisor: Supervisor | None = None  # While a script runs.
         self._poller = select.poll()
         self._poller.register(connection, select.POLLRDHUP)
-        self._wakeup_fd, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
-        signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
-        signal.signal(signal.SIGCHLD, _ignore_signal)
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
+        self._wakeup_fd = linux.create_signalfd(signal.SIGCHLD)
         os.setsid()
         for fd in (connection.fileno(), *standard_fds):
             os.set_inheritable(fd, False)
@@ -119,9 +110,6 @@ class _Session:
             fcntl.ioctl(standard_fds[0], _TIOCSCTTY)
 
     def serve_executions(self) -> None:
-        if self._confinement is None:
-            (thread := threading.Thread(target=self._serve_execution)).start()
-            return self._join_thread(thread)
         try:
             self._confinement.isolate_supervisor()
         except OSError as error:
@@ -144,13 +132,14 @@ class _Session:
                 return True
             except Exception as error:  # A supervisor has no stderr.
                 outcome = self._error_outcome if isinstance(error, OSError | ValueError) else "lost"
+                if isinstance(error, CannotSuperviseError):
+                    outcome = "no-sandbox"
                 self._send_message(ProcessResult(outcome, repr(error) if outcome == "lost" else str(error)))
         return False
 
     def _run_command(self, cleanup: ExitStack) -> None:
         self._error_outcome = "no-sandbox"
-        if confinement := self._confinement:
-            confinement.create_sandbox()
+        self._confinement.create_sandbox()
         if not (fields := self._receive_message()):
             return
         launch, self._error_outcome = Launch(*fields), "io-error"
@@ -162,28 +151,25 @@ class _Session:
         if launch.copied_root:
             copy_tree(launch.copied_root, f"{launch.directory}/{ROOT_NAME}", self._raise_if_closed)
         collector = OutputCollector(launch, scratch_fd, self._raise_if_closed)
-        if confinement:
-            self._error_outcome = "no-sandbox"
-            confinement.mount_root(launch)
+        self._error_outcome = "no-sandbox"
+        self._confinement.mount_root(launch)
         self._error_outcome = "not-started"
-        if confinement:
-            confinement.enter_sandbox(launch)
-        interceptor = Interceptor(launch) if self._intercepts else None
-        if confinement and not interceptor:
-            install_refusing_filter()
-        supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, interceptor, disk)
+        self._confinement.enter_sandbox(launch)
+        machine_files = self._confinement.machine_files
+        supervisor = Supervisor(
+            launch, self._connection.fileno(), self._wakeup_fd, disk, machine_files, self._standard_fds
+        )
+        cleanup.callback(supervisor.kill_processes)
+        supervisor.load_script()
         if self._exchange_messages(END) and self._exchange_messages(result := self._run_script(supervisor)):
             self._exchange_messages(collector.collect_outputs(result))
 
     def _run_script(self, supervisor: Supervisor) -> ProcessResult:
-        self._error_outcome = "not-started"
-        supervisor.start_script(self._standard_fds)
         self._error_outcome, self._supervisor = "lost", supervisor
         try:
-            result = supervisor.wait_for_result()
+            return supervisor.run_script()
         finally:
             self._supervisor = None
-        return result
 
     def _exchange_messages(self, message: tuple[object, ...]) -> tuple[Any, ...]:
         self._send_message(message)

@@ -8,16 +8,14 @@ import signal
 import time
 from contextlib import suppress
 
-from forerun.sandbox import linux
 from forerun.sandbox.disk_space import DiskMonitor
 from forerun.sandbox.idleness import IdlenessDetector
-from forerun.sandbox.interception import Interceptor
 from forerun.sandbox.interruptions import trap_writers_of_parent
+from forerun.sandbox.machine_size import MachineFiles
 from forerun.sandbox.process_tree import ProcessTree
 from forerun.sandbox.protocol import Launch, Outcome, ProcessResult
 from forerun.sandbox.shared_writes import SharedWriteDetector
 from forerun.sandbox.tracing import Tracer
-from forerun.sandbox.unconfined_tracing import UnconfinedTracer
 
 _WAIT_ALL = 0x4000_0000  # __WALL: also threads.
 _MAX_STOP_BATCH_SIZE = 64  # Busy tracees must not keep the supervisor from enforcing limits.
@@ -31,95 +29,76 @@ _IGNORED_SIGNALS = [int(each) for each in signal.valid_signals() if signal.getsi
 
 
 class Supervisor:
-    """The calling process must have no other child. wakeup_fd is the reading end of signal.set_wakeup_fd."""
+    """The calling process is PID 1 of a sandbox. wakeup_fd is a signalfd of SIGCHLD.
+
+    shell_fds, unless empty, replace an empty stdin and the pipes that keep the end of stdout and stderr. Such a command
+    is interactive, and only its limits end it early.
+    """
 
     def __init__(
         self,
         launch: Launch,
         worker_fd: int,
         wakeup_fd: int,
-        interceptor: Interceptor | None,
         disk: DiskMonitor,
+        machine_files: MachineFiles,
+        shell_fds: list[int],
     ) -> None:
-        self._disk = disk
-        self._shared_writes = SharedWriteDetector(launch.shared_paths)
         self._launch = launch
         self._worker_fd = worker_fd
         self._wakeup_fd = wakeup_fd
-        self._interceptor = interceptor
-        self._tree = ProcessTree("/dev/shm" if launch.mounts else None)
-        if launch.mounts:
-            disk.watch_shared_memory()
-        self._exit_status: int | None = None
-        self._exited_at = 0.0
-        self._initial_cpu_s = _measure_children_cpu_s()
-        self._tracer = (Tracer if launch.mounts else UnconfinedTracer)(launch, disk)
+        self._disk = disk
+        self._machine_files = machine_files
+        self._shell_fds = shell_fds
+        self._is_shell = bool(shell_fds)
+        self._shared_writes = SharedWriteDetector(launch.shared_paths)
+        self._tree = ProcessTree()
+        self._tracer = Tracer(launch, None if self._is_shell else disk)
         self._signals = self._tracer.external_signals
+        self._script_pid = 0
+        self._exit_status: int | None = None
+        self._started_at = self._exited_at = time.monotonic()
+        self._initial_cpu_s = _measure_children_cpu_s()
         self._max_rss_kb = 0
         self._stalled_check_count = 0
-        if os.getpid() != 1:
-            linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
+        self._tails: dict[int, bytes] = {}  # By the reading end of stdout and of stderr.
+        self._poller = select.poll()
+        disk.watch_shared_memory()
+
+    def load_script(self) -> None:
+        """Do all that need not wait for a slot."""
         (stdout_reader, stdout_writer), (stderr_reader, stderr_writer) = os.pipe(), os.pipe()
         self._tails = {stdout_reader: b"", stderr_reader: b""}
-        self._poller = select.poll()
-        for fd in (worker_fd, self._wakeup_fd, *self._tails):
+        for fd in (self._worker_fd, self._wakeup_fd, *self._tails):
             self._poller.register(fd, select.POLLIN)
-        if interceptor is not None:
-            self._poller.register(interceptor.fd, select.POLLIN)
-        if isinstance(self._tracer, UnconfinedTracer):
-            self._poller.register(self._tracer.detached_calls.poller, select.POLLIN)
-        self._standard_fds = [os.open(os.devnull, os.O_RDONLY), stdout_writer, stderr_writer]
-        os.chdir(launch.working_directory)
-
-    def start_script(self, standard_fds: list[int]) -> None:
-        """standard_fds, unless empty, replace an empty stdin and the pipes that keep the end of stdout and stderr."""
-        self._started_at = time.monotonic()
-        self._is_shell = bool(standard_fds)
-        self._disk.restart()
-        self._signals.discard_pending_signals()
-        traced_pid = None if self._is_shell else self._tracer.start_process(self._execute_script)
-        if traced_pid is None:  # Nothing tells whether it writes there.
-            self._disk.watch_shared_memory()
-            self._signals.allow_all_signals()
-        self._script_pid = traced_pid or os.posix_spawn(
-            self._launch.arguments[0],
-            self._launch.arguments,
-            self._launch.environment,
-            file_actions=[
-                (os.POSIX_SPAWN_DUP2, fd, index) for index, fd in enumerate(standard_fds or self._standard_fds)
-            ],
-            setpgroup=os.getpgrp() if self._is_shell else 0,  # A shell must start in the terminal's foreground.
-            setsigdef=_IGNORED_SIGNALS,
-            setsigmask=(),
-        )
-        for fd in (*self._standard_fds, *standard_fds):
+        standard_fds = [os.open(os.devnull, os.O_RDONLY), stdout_writer, stderr_writer]
+        os.chdir(self._launch.working_directory)
+        self._script_pid = self._tracer.load_program(lambda: self._prepare_process(self._shell_fds or standard_fds))
+        for fd in (*standard_fds, *self._shell_fds):
             os.close(fd)
 
-    def wait_for_result(self) -> ProcessResult:
-        """Return once no descendant is left."""
+    def run_script(self) -> ProcessResult:
+        """Return once no process is left."""
+        self._started_at = time.monotonic()
+        self._disk.restart()
+        self._machine_files.update_statistics()
+        self._tracer.start_program(self._script_pid)
         try:
             outcome = self._wait_for_outcome()
-            self._signals.take_pending_signals()
             signal_number = 0 if self._is_shell else self._signals.signal_number  # Before the supervisor kills any.
-            if signal_number and outcome in ("exited", "idle", "timeout", "unfiltered-timeout"):
+            if signal_number and outcome in ("exited", "idle", "timeout"):
                 outcome = "signalled"
+            self._disk.deleted_files.collect_closed_files(checks_all=True)
             if self._disk.check_space() and not self._is_shell:
                 outcome = "directory-full" if self._disk.full_directory else "disk-full"
             detail = self._tree.describe_descendants() if outcome in ("idle", "timeout") else self._disk.full_directory
         finally:
-            self._kill_descendants()
+            self.kill_processes()
         self._shared_writes.check_unwatched_files()
         if outcome in ("exited", "idle", "timeout") and not self._is_shell and self._shared_writes.has_write():
             outcome = "shared-write"
         duration_s = time.monotonic() - self._started_at
         self._handle_events(timeout_s=0)
-        if self._interceptor is not None:  # From now on, an intercepted call of this thread fails instead of blocking.
-            os.close(self._interceptor.fd)
-        trace, start_error = self._tracer.finish_trace()
-        if start_error:
-            return ProcessResult("not-started", start_error)
-        if self._tracer.may_have_opened_key():
-            return ProcessResult("unmasked")
         stdout_tail, stderr_tail = self._tails.values()
         return ProcessResult(
             outcome,
@@ -131,64 +110,64 @@ class Supervisor:
             round(_measure_children_cpu_s() - self._initial_cpu_s, 6),
             # Samples miss a short peak, and the kernel records only that of the largest process.
             round(max(self._tree.peak_memory_kb, self._max_rss_kb) / 1024, 1),
-            trace=tuple(trace or ()),
-            freed_bytes=self._disk.measure_freed_bytes() if outcome == "disk-full" else 0,
+            programs=tuple(sorted(self._tracer.programs)),
+            freed_bytes=self._disk.deleted_files.measure_bytes() if outcome == "disk-full" else 0,
             refused_bytes=self._disk.refused_bytes,
             is_over_quota=self._disk.is_over_quota,
             written_paths=tuple(self._shared_writes.written_paths),
-            can_shift_clock=self._tracer.can_shift_clock,
         )
 
     def end_if_stalled(self, is_cancelled: bool) -> ProcessResult | None:
-        """Call this periodically from another thread, because wait_for_result hangs with a filesystem of the command.
+        """Call this periodically from another thread, because run_script hangs with a filesystem of the command.
 
         After a result, the process must exit.
         """
         self._stalled_check_count += 1
         duration_s = time.monotonic() - self._started_at
-        is_due = is_cancelled or duration_s >= (self._launch.timeout_s or math.inf) + self._tracer.clock_delay_s
+        is_due = is_cancelled or duration_s >= (self._launch.timeout_s or math.inf)
         if not is_due or self._stalled_check_count < _MIN_STALLED_CHECK_COUNT:
             return None
         _signal_descendants()
         return ProcessResult("cancelled" if is_cancelled else "timeout", duration_s=round(duration_s, 6))
 
-    def _execute_script(self) -> None:
-        """In a forked child, do what posix_spawn does in start_script."""
-        for index, fd in enumerate(self._standard_fds):
+    def kill_processes(self) -> None:
+        while self._reap_children():
+            _signal_descendants()
+            if select.select([self._wakeup_fd], [], [], _SAMPLE_INTERVAL_S)[0]:
+                os.read(self._wakeup_fd, _TAIL_BYTES)
+
+    def _prepare_process(self, standard_fds: list[int]) -> None:
+        for index, fd in enumerate(standard_fds):
             os.dup2(fd, index)
-        os.setpgid(0, 0)
+        if not self._is_shell:  # A shell must start in the terminal's foreground.
+            os.setpgid(0, 0)
         for signal_number in _IGNORED_SIGNALS:
             signal.signal(signal_number, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_SETMASK, ())
-        os.execve(self._launch.arguments[0], self._launch.arguments, self._launch.environment)
 
     def _wait_for_outcome(self) -> Outcome:
         launch = self._launch
         next_sample_at = self._started_at + _SAMPLE_INTERVAL_S
         limit_kb = launch.memory_mb * 1024 or math.inf
         detector, has_ended_sleeps = None, False
-        tracer = self._tracer if isinstance(self._tracer, UnconfinedTracer) else None
         while self._reap_children():
             now = time.monotonic()
-            self._disk.sample_space()
+            if now >= min(self._disk.next_sample_at, next_sample_at):  # Held files of /dev/shm would count as memory.
+                self._disk.sample_space()
             if self._disk.is_full and not self._is_shell:
                 return "disk-full"
             if not self._is_shell and self._shared_writes.has_write():
                 return "shared-write"
-            if self._tracer.may_have_opened_key():
-                return "unmasked"
-            self._signals.take_pending_signals()
             is_signalled = self._signals.signal_number and not self._is_shell
             if is_signalled and now - self._signals.noticed_at >= _FAILURE_GRACE_PERIOD_S:
                 return "signalled"
             ends_task = self._exit_status is not None and (self._exit_status != 0 or self._is_shell)
             if ends_task and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
                 return "exited"
-            if launch.timeout_s is not None and now - self._started_at >= launch.timeout_s + self._tracer.clock_delay_s:
-                return "unfiltered-timeout" if tracer and tracer.may_finish_with_filter(launch.timeout_s) else "timeout"
-            if tracer and tracer.has_denied_privileges():
-                break
+            if launch.timeout_s is not None and now - self._started_at >= launch.timeout_s:
+                return "timeout"
             if now >= next_sample_at:
+                self._machine_files.update_statistics()
                 self._tree.sample_memory(limit_kb)
                 if self._exit_status == 0:  # Samples of usage can keep falling between the programs of a loop.
                     self._tree.sample_names()
@@ -200,24 +179,20 @@ class Supervisor:
                 detector = detector or IdlenessDetector(launch.idle_timeout_s, now)
                 if now >= detector.next_sample_at:
                     detector.add_sample(self._tree.measure_usage(), now)
-                    if not has_ended_sleeps and self._tree.end_orphaned_sleeps(are_others_idle=detector.is_idle):
+                    if not has_ended_sleeps and (sleeps := self._tree.end_orphaned_sleeps(detector.is_idle)):
                         detector, has_ended_sleeps = None, True
-                        self._signals.allow_signal(signal.SIGKILL)
+                        self._signals.record_own_signal(sleeps, signal.SIGKILL)
                     elif detector.is_idle:
                         return "idle"
-            if not self._handle_events(min(_SAMPLE_INTERVAL_S, self._disk.sample_interval_s)):
+            if not self._handle_events(max(min(self._disk.next_sample_at, next_sample_at) - now, 0)):
                 return "cancelled"
-        return "timeout" if tracer and tracer.has_denied_privileges() else "exited"  # That of its first start stands.
+        return "exited"
 
     def _handle_events(self, timeout_s: float) -> bool:
-        """Wait for output, a signal or an intercepted call. Return False if the worker has closed its socket."""
+        """Wait for output, or a stop or exit of a tracee. Return False if the worker has closed its socket."""
         ready_fds = dict(self._poller.poll(1000 * timeout_s))
         for fd in ready_fds.keys() - {self._worker_fd}:
-            if self._interceptor is not None and fd == self._interceptor.fd:
-                self._interceptor.handle_call(self._disk)
-            elif isinstance(self._tracer, UnconfinedTracer) and fd == self._tracer.detached_calls.poller.fileno():
-                self._tracer.detached_calls.handle_calls()
-            elif not ready_fds[fd] & select.POLLIN:
+            if not ready_fds[fd] & select.POLLIN:
                 self._poller.unregister(fd)
             elif fd in self._tails:
                 self._tails[fd] = (self._tails[fd] + os.read(fd, _MAX_PIPE_BYTES))[-_TAIL_BYTES:]
@@ -251,22 +226,15 @@ class Supervisor:
                     exit_code = os.waitstatus_to_exitcode(wait_status)
                     self._exit_status = exit_code if exit_code >= 0 else 128 - exit_code
                     self._exited_at = time.monotonic()
-            signal.raise_signal(signal.SIGCHLD)  # The next poll must return at once.
+            os.kill(os.getpid(), signal.SIGCHLD)  # The next poll must return at once.
             return True
         return False
-
-    def _kill_descendants(self) -> None:
-        while self._reap_children():
-            _signal_descendants()
-            if select.select([self._wakeup_fd], [], [], _SAMPLE_INTERVAL_S)[0]:
-                os.read(self._wakeup_fd, _TAIL_BYTES)
 
 
 def _signal_descendants() -> None:
     """For PID 1 of a sandbox, -1 stands for exactly its descendants, and no fork can race with it."""
-    for pid in {-1} if os.getpid() == 1 else ProcessTree().list_descendants():
-        with suppress(ProcessLookupError, PermissionError):
-            os.kill(pid, signal.SIGKILL)
+    with suppress(ProcessLookupError):
+        os.kill(-1, signal.SIGKILL)
 
 
 def _measure_children_cpu_s() -> float:

@@ -10,18 +10,9 @@ import psutil
 import pytest
 
 from forerun.messages.worker import ErrorKind
-from forerun.sandbox.seccomp import CAN_TRACE
 from tests.unit.executor.harness import count_processes, create_command, create_sleep_command
-from tests.unit.executor.test_full_disk import DISABLE_TRACING, patch_launcher
+from tests.unit.executor.test_full_disk import patch_launcher
 from tests.unit.executor.test_processes import list_launcher_processes
-
-pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
-
-
-@pytest.fixture(params=["confined", "unconfined", "unfiltered"])
-def is_confined(request, restrict_launcher):
-    restrict_launcher(allows_filter=request.param != "unfiltered")
-    return request.param == "confined"
 
 
 def has_command_line(process, command):
@@ -30,18 +21,27 @@ def has_command_line(process, command):
     return False
 
 
-def run_with_signal(harness, script, signal_number, is_confined=True, signals_all=False):
-    """Return the kind of the error, if any. The signal goes to the process that replaces {} in script."""
+def start_sleep(harness, script):
+    """Return the task of script, and the process that replaces {} in it."""
     sleep_command = create_sleep_command()
-    request = create_command(script.format(sleep_command), confined=is_confined)
-    task = harness.start_task(harness.start_worker().executor.run_request(request))
-    harness.wait_until(lambda: count_processes(sleep_command) == 1)
-    for process in list_launcher_processes():
-        with suppress(psutil.NoSuchProcess):
-            if has_command_line(process, sleep_command) or (signals_all and process.name() != "bwrap"):
-                process.send_signal(signal_number)
-    harness.runner.run(asyncio.wait([task]))
+    worker = harness.start_worker()
+    task = harness.start_task(worker.executor.run_request(create_command(script.format(sleep_command))))
+    harness.wait_until(lambda: count_processes(sleep_command) == 1 or (task.done() and task.result()))
+    (sleeper,) = (each for each in list_launcher_processes() if has_command_line(each, sleep_command))
+    return task, sleeper
+
+
+def wait_for_error_kind(harness, task):
+    harness.wait_until(task.done)
     return task.exception() and task.exception().kind
+
+
+def run_with_signal(harness, script, signal_number, signals_all=False):
+    task, sleeper = start_sleep(harness, script)
+    for process in list_launcher_processes() if signals_all else [sleeper]:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
+    return wait_for_error_kind(harness, task)
 
 
 @pytest.mark.parametrize(
@@ -50,105 +50,120 @@ def run_with_signal(harness, script, signal_number, is_confined=True, signals_al
         ("touch out; : > >({} || :)", signal.SIGTERM, ErrorKind.TERMINATED),
         ("touch out; {} || :", signal.SIGKILL, ErrorKind.OUT_OF_MEMORY),
         ("{} || exit 65", signal.SIGHUP, ErrorKind.TERMINATED),
+        ("touch out; {} || :", signal.SIGUSR1, ErrorKind.TERMINATED),
+        ("touch out; {} || :", signal.SIGRTMIN + 1, ErrorKind.TERMINATED),
     ],
 )
-def test_hidden_signal_to_one_process_yields_no_result(harness, is_confined, script, signal_number, kind):
-    assert run_with_signal(harness, script, signal_number, is_confined) == kind
+def test_hidden_signal_to_one_process_yields_no_result(harness, script, signal_number, kind):
+    assert run_with_signal(harness, script, signal_number) == kind
 
 
-@pytest.mark.parametrize("code", ["pass", DISABLE_TRACING], ids=["traced", "untraced"])
-def test_shutdown_yields_no_result_of_a_script_that_uses_the_same_signal(harness, monkeypatch, confined, code):
-    patch_launcher(monkeypatch, code)
+def test_shutdown_yields_no_result_of_a_script_that_uses_the_same_signal(harness):
     script = "trap : TERM; kill $$; touch out; {} || :"
-    assert run_with_signal(harness, script, signal.SIGTERM, confined, signals_all=True) == ErrorKind.TERMINATED
+    assert run_with_signal(harness, script, signal.SIGTERM, signals_all=True) == ErrorKind.TERMINATED
 
 
-def test_shutdown_by_a_sender_that_has_exited_yields_no_result(harness, monkeypatch):
-    """The supervisor is stopped until the sender has been reaped."""
-    patch_launcher(monkeypatch, DISABLE_TRACING)
-    sleep_command = create_sleep_command()
-    request = create_command(f"trap : TERM; touch out; {sleep_command} || :", confined=False)
-    task = harness.start_task(harness.start_worker().executor.run_request(request))
-    harness.wait_until(lambda: count_processes(sleep_command) == 1)
-    (sleeper,) = (each for each in list_launcher_processes() if has_command_line(each, sleep_command))
-    script, supervisor, launcher = sleeper.parents()[:3]
-    supervisor.suspend()
-    try:
-        harness.wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED)
-        pids = [str(each.pid) for each in (launcher, supervisor, script, sleeper)]
-        subprocess.run(["sh", "-c", 'kill -TERM "$@"', "sh", *pids], check=True)
-    finally:
-        supervisor.resume()
-    harness.runner.run(asyncio.wait([task]))
-    assert (task.exception() and task.exception().kind) == ErrorKind.TERMINATED
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exited sender counts as the command's own")
-def test_shutdown_that_signals_the_launcher_last_yields_no_result(harness, monkeypatch):
-    """Each process has its own sender, and the command ends before the launcher is signalled."""
-    patch_launcher(monkeypatch, DISABLE_TRACING)
-    sleep_command = create_sleep_command()
-    request = create_command(f"trap : TERM; touch out; {sleep_command} || :", confined=False)
-    task = harness.start_task(harness.start_worker().executor.run_request(request))
-    harness.wait_until(lambda: count_processes(sleep_command) == 1)
-    (sleeper,) = (each for each in list_launcher_processes() if has_command_line(each, sleep_command))
+@pytest.mark.parametrize("has_one_sender", [True, False])
+def test_shutdown_by_senders_that_have_exited_yields_no_result(harness, has_one_sender):
+    """The supervisor is stopped until the senders have been reaped, and the launcher gets no signal."""
+    task, sleeper = start_sleep(harness, "trap : TERM; touch out; {} || :")
     script, supervisor = sleeper.parents()[:2]
     supervisor.suspend()
     try:
         harness.wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED)
-        for process in supervisor, script, sleeper:
-            subprocess.run(["sh", "-c", f"kill -TERM {process.pid}"], check=True)
+        pids = [str(each.pid) for each in (supervisor, script, sleeper)]
+        for arguments in [" ".join(pids)] if has_one_sender else pids:
+            subprocess.run(["sh", "-c", f"kill -TERM {arguments}"], check=True)
     finally:
         supervisor.resume()
-    harness.runner.run(asyncio.wait([task]))
-    assert (task.exception() and task.exception().kind) == ErrorKind.TERMINATED
+    assert wait_for_error_kind(harness, task) == ErrorKind.TERMINATED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a SIGKILL does not show its sender")
 @pytest.mark.parametrize(
-    ("code", "prefix"),
-    [(DISABLE_TRACING, ""), ("pass", "sh -c 'kill -9 $$' || :;"), ("pass", "ulimit -t 86400;")],
-    ids=["untraced", "own_signal", "own_limit"],
+    ("script", "signal_number"),
+    [
+        ("sh -c 'kill -9 $$' || :; {}", signal.SIGKILL),
+        ("timeout -s KILL 0.01 sleep 600 || :; {}", signal.SIGKILL),
+        ("sleep 600 & kill -9 -1; {}", signal.SIGKILL),
+        ("timeout 0.01 sleep 600 || :; {}", signal.SIGTERM),
+        ("""sh -c 'trap : TERM; kill $$; exec "$@"' sh {}""", signal.SIGTERM),
+        ("ulimit -t 86400; {}", signal.SIGKILL),
+        ("unshare -Upf sh -c '{} || :'", signal.SIGKILL),
+        ("unshare -Upf sh -c 'timeout -s KILL 0.01 sleep 600; {} || :'", signal.SIGKILL),
+        ("unshare -Upf sh -c '{} || :'", signal.SIGTERM),
+        ("setpriv --pdeathsig KILL {}", signal.SIGKILL),
+        ("setpriv --pdeathsig TERM {}", signal.SIGTERM),
+    ],
 )
-def test_hidden_kill_that_may_be_the_commands_own_yields_no_result(harness, monkeypatch, code, prefix):
-    patch_launcher(monkeypatch, code)
-    assert run_with_signal(harness, prefix + "touch out; {} || :", signal.SIGKILL) == ErrorKind.OUT_OF_MEMORY
+def test_signal_that_the_command_could_have_caused_yields_no_result(harness, script, signal_number):
+    expected = ErrorKind.OUT_OF_MEMORY if signal_number == signal.SIGKILL else ErrorKind.TERMINATED
+    assert run_with_signal(harness, f"touch out; {script} || :", signal_number) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the end of a PID namespace sends SIGKILL too")
-def test_hidden_kill_in_a_nested_pid_namespace_yields_no_result(harness):
-    script = "touch out; unshare -Upf sh -c '{} || :'"
-    assert run_with_signal(harness, script, signal.SIGKILL) == ErrorKind.OUT_OF_MEMORY
+def test_kill_in_a_pid_namespace_that_ends_before_the_supervisor_runs_yields_no_result(harness):
+    """The namespace's first process exits as soon as the pipe has no writer."""
+    code = "open P, q(-|), @ARGV; <P>; syscall 231, 0"
+    task, sleeper = start_sleep(harness, f"touch out; unshare -Upf perl -e '{code}' {{}}")
+    supervisor = sleeper.parents()[3]
+    supervisor.suspend()
+    try:
+        harness.wait_until(lambda: all(psutil.Process(each.id).status() == "stopped" for each in supervisor.threads()))
+        sleeper.kill()
+        harness.wait_until(lambda: sleeper.status() in (psutil.STATUS_TRACING_STOP, psutil.STATUS_ZOMBIE))
+    finally:
+        supervisor.resume()
+    assert wait_for_error_kind(harness, task) == ErrorKind.OUT_OF_MEMORY
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sigwait takes a signal without a stop of the tracee")
-def test_hidden_signal_that_sigwait_takes_yields_no_result(harness):
+# Each takes a blocked SIGTERM without its delivery.
+SIGNAL_WAITS = {
+    "sigwait": "signal.sigwait([15])",
+    "no-siginfo": "assert ctypes.CDLL(None).syscall(128, MASK, None, None, 8) == 15",
+    "signalfd": "os.read(ctypes.CDLL(None).signalfd(-1, MASK, 0), 128)",
+    "inherited-signalfd": "os.read(fd, 128)",
+}
+WAIT_PRELUDE = "import ctypes, os, signal, sys, threading; MASK = (1 << 14).to_bytes(128, 'little')\n"
+WAIT_PRELUDE += "signal.pthread_sigmask(signal.SIG_BLOCK, [15])\n"
+
+
+@pytest.mark.parametrize("name", SIGNAL_WAITS)
+def test_hidden_signal_that_is_taken_without_delivery_yields_no_result(harness, name):
     """Python blocks SIGTERM, and then executes a script that waits for it under the command line of the sleep."""
-    code = """import os, pathlib, signal, sys
-signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-pathlib.Path(sys.argv[2]).write_text("import signal; signal.sigwait([signal.SIGTERM])")
+    code = f"""{WAIT_PRELUDE}
+fd = ctypes.CDLL(None).signalfd(-1, MASK, 0) if {name == "inherited-signalfd"} else 0
+print({WAIT_PRELUDE!r} + "fd = %d; " % fd + {SIGNAL_WAITS[name]!r}, file=open(sys.argv[2], "w"), flush=True)
 os.execv(sys.executable, sys.argv[1:])"""
     script = f"touch out; python3 -c {shlex.quote(code)} {{}}"
     assert run_with_signal(harness, script, signal.SIGTERM) == ErrorKind.TERMINATED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the supervisor's signal counts as the command's")
-def test_signal_to_the_supervisor_alone_leaves_the_result(harness):
-    sleep_command = create_sleep_command()
-    request = create_command(f"touch out; {sleep_command} || :")
-    task = harness.start_task(harness.start_worker().executor.run_request(request))
-    harness.wait_until(lambda: count_processes(sleep_command) == 1)
-    (sleeper,) = (each for each in list_launcher_processes() if has_command_line(each, sleep_command))
-    sleeper.parents()[1].terminate()
-    with suppress(psutil.NoSuchProcess):
-        sleeper.send_signal(signal.SIGUSR1)
-    harness.runner.run(asyncio.wait([task]))
+@pytest.mark.parametrize("name", ["sigwait", "no-siginfo", "signalfd"])
+def test_own_signal_that_is_taken_without_delivery_leaves_the_result(worker, name):
+    senders = "os.kill(os.getpid(), 15)", "signal.pthread_kill(threading.get_ident(), 15)"
+    code = WAIT_PRELUDE + "".join(f"{sender}; {SIGNAL_WAITS[name]}\n" for sender in senders)
+    assert worker.read_stdout(f"python3 -c {shlex.quote(code)}; echo done") == "done\n"
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGINT, signal.SIGHUP])
+def test_signal_to_the_supervisor_and_the_launcher_leaves_the_result(harness, worker, signal_number):
+    with harness.pause_command(worker, "touch out") as task:
+        processes = [each for each in list_launcher_processes() if each.name().startswith(("bwrap", "python"))]
+        assert len(processes) >= 3
+        for process in processes:
+            process.send_signal(signal_number)
     assert task.exception() is None
+    assert worker.read_stdout("echo next") == "next\n"
 
 
-def test_untraced_command_may_signal_its_supervisor(harness, monkeypatch, confined):
-    patch_launcher(monkeypatch, DISABLE_TRACING)
-    harness.start_worker().run_command("sh -c 'kill -TERM $0' $PPID; touch out", confined=confined)
+def test_suspension_and_ignored_signals_leave_the_result(harness):
+    task, sleeper = start_sleep(
+        harness, "trap '' HUP; touch out; {} & echo > paused; while [[ -s paused ]]; do sleep 0.01; done; kill $!"
+    )
+    for signal_number in signal.SIGSTOP, signal.SIGCONT, signal.SIGWINCH, signal.SIGHUP:
+        sleeper.send_signal(signal_number)
+    harness.wait_until(lambda: harness.workers[0].find_marker("paused"))
+    harness.workers[0].find_marker("paused").write_bytes(b"")
+    assert wait_for_error_kind(harness, task) is None
 
 
 def test_cpu_limit_of_the_worker_hides_no_kill(harness, monkeypatch):
@@ -156,7 +171,7 @@ def test_cpu_limit_of_the_worker_hides_no_kill(harness, monkeypatch):
     assert run_with_signal(harness, "touch out; {} || :", signal.SIGKILL) == ErrorKind.OUT_OF_MEMORY
 
 
-def test_signals_that_a_command_causes_leave_its_result(harness, is_confined):
+def test_signals_that_a_command_causes_leave_its_result(harness):
     parent_death = "import ctypes, os, time; reader, writer = os.pipe()\nif os.fork(): os.read(reader, 1)\n"
     parent_death += "else: ctypes.CDLL(None).prctl(1, {}); os.write(writer, b'x'); time.sleep(600)"
     threads = "import os, threading, time; threading.Thread(target=time.sleep, args=[600]).start(); "
@@ -176,12 +191,19 @@ def test_signals_that_a_command_causes_leave_its_result(harness, is_confined):
         *(f"python3 -c {shlex.quote(program)}" for program in programs),
         *(f"timeout -s {name} 0.1 sleep 600" for name in ("TERM", "INT", "HUP", "KILL")),
         "unshare -Urpf sh -c 'sleep 600 &'",
+        "unshare -Urpf sh -c 'timeout -s KILL 0.1 sleep 600; sleep 600 & kill -9 $!; sleep 600 & kill -9 -1'",
+        "timeout 0.2 unshare -Urpf sh -c 'sleep 600 | sleep 600'",
+        "timeout -s KILL 0.2 unshare -Urp --kill-child sh -c 'setsid sleep 600 | sleep 600'",
+        "timeout -s KILL 0.2 unshare -Urp --kill-child=TERM setsid sh -c 'trap exit TERM; sleep 600 & wait'",
+        "setsid -w sh -c 'sleep 600 & sleep 600 & kill -9 0'",
+        "timeout -s KILL 0.2 sh -c 'while :; do sleep 600 & kill -9 $!; done'",
+        "perl -e 'if ($pid = fork) { kill 9, $pid; select undef, undef, undef, 0.1 } else { sleep 600 }'",
         "(ulimit -t 1; while :; do :; done)",
         "(sleep 600 &)",
         "sh -c 'kill -TERM $0' $PPID",
     ]
     worker = harness.start_worker()
-    requests = [create_command(f"{script} || :; touch out", confined=is_confined) for script in scripts]
+    requests = [create_command(f"{script} || :; touch out") for script in scripts]
     tasks = [harness.start_task(worker.executor.run_request(request)) for request in requests]
     harness.runner.run(asyncio.wait(tasks))
     assert [task.exception() for task in tasks] == [None] * len(scripts)

@@ -21,7 +21,8 @@ NAMESPACE_VARIABLE = "FORERUN_TEST_NAMESPACE"
 FILL_BLOCKS = "cat /dev/zero > filler 2> /dev/null || :"
 ALLOCATE = "head -c {}M /dev/zero > filler; touch out"
 HIDE_DISK_SIZE = "disk_space.measure_free_space = lambda _: (1 << 50, 1 << 40)"
-DISABLE_TRACING = "tracing.seccomp.CAN_TRACE = False"
+DISABLE_SAMPLING = "disk_space.DiskMonitor.sample_space = lambda self: setattr(self, 'next_sample_at', 1e99)"
+DISABLE_HOLDING = "deleted_files._keeps_deleted_file = lambda _: False"  # As on NFS.
 FILL_INODES = "for ((index = 0; index < 3000; index++)); do { echo -n > filler$index; } 2> /dev/null || break; done"
 
 
@@ -59,11 +60,11 @@ def start_worker(harness):
 
 @use_small_disk
 @pytest.mark.parametrize("fill", [FILL_BLOCKS, FILL_INODES], ids=["blocks", "inodes"])
-def test_command_that_hides_a_full_disk_yields_no_result(harness, confined, fill):
+def test_command_that_hides_a_full_disk_yields_no_result(harness, fill):
     worker = start_worker(harness)
-    error = worker.get_error(f"{fill}; sleep 1; rm filler*; touch out", confined=confined)
+    error = worker.get_error(f"{fill}; sleep 1; rm filler*; touch out")
     assert error.kind == ErrorKind.OUT_OF_SPACE
-    assert worker.read_stdout("head -c 50M /dev/zero | tee filler | wc -c", confined=confined) == f"{50 << 20}\n"
+    assert worker.read_stdout("head -c 50M /dev/zero | tee filler | wc -c") == f"{50 << 20}\n"
 
 
 @use_small_disk
@@ -71,9 +72,7 @@ def test_command_that_hides_a_full_disk_yields_no_result(harness, confined, fill
 @pytest.mark.parametrize("has_image", [False, True])
 def test_full_disk_is_noticed_however_briefly_it_lasts(harness, monkeypatch, release, has_image):
     """Sampling is turned off, as if the supervisor got no CPU time."""
-    code = "from forerun.sandbox import disk_space; disk_space.DiskMonitor.sample_space = int\n"
-    launcher_code = sys.modules["forerun.sandbox.launcher"]._LAUNCHER_CODE
-    monkeypatch.setattr("forerun.sandbox.launcher._LAUNCHER_CODE", launcher_code.replace("from ", f"{code}from "))
+    patch_launcher(monkeypatch, DISABLE_SAMPLING)
     code_layer = create_base_layer("rm", "mv", "truncate")
     image = harness.store_file("image", create_image([code_layer])) if has_image else None
     assert (
@@ -172,7 +171,7 @@ def test_share_of_a_disk_blocks_others_only_while_its_holder_runs(tmp_path, monk
 
 
 def patch_launcher(monkeypatch, code):
-    imports = "from forerun.sandbox import confinement, disk_space, linux, tracing"
+    imports = "from forerun.sandbox import confinement, deleted_files, disk_space, linux, tracing"
     launcher_code = sys.modules["forerun.sandbox.launcher"]._LAUNCHER_CODE
     launcher_code = launcher_code.replace("serve_worker(sys", f"{imports}\n{code}\nserve_worker(sys")
     monkeypatch.setattr("forerun.sandbox.launcher._LAUNCHER_CODE", launcher_code)
@@ -185,8 +184,8 @@ def test_command_that_hides_full_shared_memory_yields_no_truncated_output(harnes
 def mount_filesystem(kind, path, options=None, mount=linux.mount_filesystem):
     mount(kind, path, "size=8m" if path == confinement._MEMORY else options)
 linux.mount_filesystem = mount_filesystem
-disk_space.DiskMonitor.sample_space = int"""
-    patch_launcher(monkeypatch, code)
+"""
+    patch_launcher(monkeypatch, code + DISABLE_SAMPLING)
     worker = harness.start_worker()
     command = f"head -c {{}} /dev/zero > /dev/shm/file || :; wc -c < /dev/shm/file; {release}"
     assert worker.read_stdout(command.format(6 << 20)) == f"{6 << 20}\n"
@@ -200,14 +199,14 @@ disk_space.DiskMonitor.sample_space = int"""
 
 @use_small_disk
 @pytest.mark.parametrize("fill", [FILL_BLOCKS, FILL_INODES], ids=["blocks", "inodes"])
-def test_command_that_hides_an_exceeded_quota_yields_no_result(harness, monkeypatch, confined, fill):
+def test_command_that_hides_an_exceeded_quota_yields_no_result(harness, monkeypatch, fill):
     """A real quota needs root. As under one, statvfs reports far more space than the command can use."""
     patch_launcher(monkeypatch, HIDE_DISK_SIZE)
     monkeypatch.setattr("forerun.worker.command.disk_shares.measure_free_space", lambda _: (1 << 50, 1 << 40))
     worker = start_worker(harness)
-    error = worker.get_error(f": > out; {fill}; {'rm filler*' if confined else ':'}", confined=confined)
+    error = worker.get_error(f": > out; {fill}; rm filler*")
     assert (error.kind, "Disk quota exceeded" in str(error)) == (ErrorKind.OUT_OF_SPACE, True)
-    assert worker.read_stdout("head -c 50M /dev/zero | tee filler | wc -c", confined=confined) == f"{50 << 20}\n"
+    assert worker.read_stdout("head -c 50M /dev/zero | tee filler | wc -c") == f"{50 << 20}\n"
 
 
 @use_small_disk
@@ -251,9 +250,11 @@ def test_refused_large_write_to_a_deleted_file_yields_no_result(harness, monkeyp
 
 
 @use_small_disk
-@pytest.mark.parametrize("has_image", [False, True])
-def test_quota_is_checked_however_a_deleted_file_is_closed(harness, monkeypatch, has_image):
-    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; disk_space.DiskMonitor.sample_space = int")
+@pytest.mark.parametrize(
+    ("has_image", "code"), [(False, ""), (True, ""), (False, DISABLE_HOLDING)], ids=["host", "image", "unheld"]
+)
+def test_quota_is_checked_however_a_deleted_file_is_closed(harness, monkeypatch, has_image, code):
+    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; {DISABLE_SAMPLING}; {code}")
     worker = start_worker(harness)
     image = harness.store_file("image", create_image([create_base_layer("perl")])) if has_image else None
     for ending in "close F", "syscall 33, 0, fileno F", "syscall 436, 3, 9, 0", "exec qw(bash -c :)", "kill 9, $$":
@@ -265,7 +266,7 @@ def test_quota_is_checked_however_a_deleted_file_is_closed(harness, monkeypatch,
 
 @use_small_disk
 def test_refused_write_to_a_deleted_file_with_a_high_descriptor_yields_no_result(harness, monkeypatch):
-    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; disk_space.DiskMonitor.sample_space = int")
+    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; {DISABLE_SAMPLING}")
     code = "open F, q(>filler); unlink q(filler); syscall 33, fileno F, 1024; close F; $data = q(x) x (1 << 20);"
     check_no_result(harness, f"perl -e '{code} syscall 1, 1024, $data, 1 << 20 for 1..70; syscall 3, 1024'; : > out")
 
@@ -273,7 +274,7 @@ def test_refused_write_to_a_deleted_file_with_a_high_descriptor_yields_no_result
 @use_small_disk
 def test_every_kind_of_write_to_a_high_descriptor_is_checked(harness, monkeypatch):
     """Each single call is short, and returns no error."""
-    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; disk_space.DiskMonitor.sample_space = int")
+    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; {DISABLE_SAMPLING}")
     worker = start_worker(harness)
     calls = "write(fd, data)", "pwrite(fd, data, 5)", "writev(fd, [b'x', data])", "sendfile(fd, source, 0, len(data))"
     for call in calls:
@@ -291,14 +292,14 @@ os.close(fd)"""
 @use_small_disk
 @pytest.mark.parametrize("killer", ["process", "thread"])
 def test_quota_is_checked_if_a_process_is_killed_in_a_stop(harness, monkeypatch, killer):
-    """The tracer then mistakes the exit stop of the main thread for the earlier stop, and ends it unexamined."""
+    """The tracer then mistakes the exit stop of a thread for the earlier stop, and ends it unexamined."""
     code = """
 def resume_tracee(self, pid, status, resume=tracing.Tracer.resume_tracee):
-    if status >> 16 == tracing._EVENT_EXIT and tracing.read_process_id(pid) == pid:
+    if status >> 16 == tracing._EVENT_EXIT:
         return self._resume_thread(pid, tracing._CONTINUE, 0)
     resume(self, pid, status)
 tracing.Tracer.resume_tracee = resume_tracee"""
-    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; disk_space.DiskMonitor.sample_space = int{code}")
+    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; {DISABLE_SAMPLING}{code}")
     ending = {"process": "os.kill(os.getpid(), 9)", "thread": "threading.Thread(target=os._exit, args=[0]).start()"}
     code = "import os, threading, time; os.write(os.open('.', os.O_TMPFILE | os.O_RDWR), bytes(70 << 20))"
     check_no_result(harness, f'python3 -c "{code}; {ending[killer]}; time.sleep(600)" || :; : > out')
@@ -311,23 +312,58 @@ def test_closing_of_every_possible_descriptor_causes_few_stops(harness):
 
 
 @use_small_disk
-def test_small_temporary_files_cause_few_large_probes(harness, monkeypatch):
-    """The 50th large probe fails."""
+@pytest.mark.parametrize(
+    "command",
+    [
+        "mkdir parts; seq 1000 | split -l 1 -a 3 - parts/; rm -r parts",
+        "python3 -c 'import tempfile\nfor _ in range(1000):\n with tempfile.TemporaryFile() as file: file.write(bytes(1))'",
+        "perl -e 'for (1..1000) { open F, q(>new); print F $_; close F; rename q(new), q(old) }'",
+    ],
+    ids=["unlink", "close", "rename"],
+)
+def test_deletions_share_their_probes(harness, monkeypatch, command):
+    """The 20th probe fails."""
     code = """
-def write_probe(name, data, dir_fd, sizes=[]):
-    sizes.append(len(data))
-    if sum(size >= 4 << 20 for size in sizes) >= 50:
-        raise OSError(disk_space.errno.EDQUOT, "too many probes")
-disk_space.write_file = write_probe"""
-    patch_launcher(monkeypatch, HIDE_DISK_SIZE + code)
-    code = "import tempfile\nfor _ in range(500):\n with tempfile.TemporaryFile() as file: print(file.write(b'x'))"
-    assert start_worker(harness).read_stdout(f"python3 -c {shlex.quote(code)}") == "1\n" * 500
+probes = iter(range(20))
+disk_space.DiskMonitor._is_write_refused = lambda _: next(probes, None) is None
+"""
+    patch_launcher(monkeypatch, code + DISABLE_SAMPLING)
+    assert start_worker(harness).read_stdout(f"{command}; echo done") == "done\n"
+
+
+@use_small_disk
+@pytest.mark.parametrize("code", ["", HIDE_DISK_SIZE], ids=["disk", "quota"])
+def test_space_of_a_deleted_file_can_be_used_at_once(harness, monkeypatch, code):
+    patch_launcher(monkeypatch, f"{DISABLE_SAMPLING}; {code}")
+    write = "head -c 40M /dev/zero"
+    command = (
+        f"{write} > a; rm a; for name in b c; do exec 3> $name; rm $name; {write} >&3; exec 3>&-; done; {write} > d"
+    )
+    assert start_worker(harness).read_stdout(f"{command}; wc -c < d") == f"{40 << 20}\n"
+
+
+@use_small_disk
+@pytest.mark.parametrize("code", ["", HIDE_DISK_SIZE], ids=["disk", "quota"])
+def test_every_way_to_free_space_is_preceded_by_a_check(harness, monkeypatch, code):
+    patch_launcher(monkeypatch, f"{DISABLE_SAMPLING}; {code}")
+    worker, i386_program = start_worker(harness), "import os; data, local = bytes(8), open('/dev/null')" + I386_PROGRAM
+    i386_program += "run_i386_call([10, BUFFER], [], b'filler' + bytes(2), int)"  # It calls unlink.
+    commands = [
+        f"{FILL_BLOCKS}; exec 3< filler; rm filler; exec 3<&-",
+        *(f"{FILL_BLOCKS}; {release}" for release in ("fallocate -p -l 60M filler", "ln -s . link; rm link/filler")),
+        f"exec 3> filler; {FILL_BLOCKS}; : > /dev/fd/3",
+        f"{{ {FILL_BLOCKS}; : > /dev/stdout; }} > filler",
+        "exec 3> filler; rm filler; cat /dev/zero >&3 || :; exec 3>&-",
+        f"touch filler; python3 -c {shlex.quote(i386_program)}; test ! -e filler; {FILL_BLOCKS}; ./program || :",
+    ]
+    for command in commands:
+        assert worker.get_error(f"touch out; {command}").kind == ErrorKind.OUT_OF_SPACE, command
 
 
 @use_small_disk
 def test_closing_of_a_small_deleted_file_hides_no_shortage_of_quota(harness, monkeypatch):
     """Under 4 MiB remain before the closing, and over 4 MiB after it."""
-    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; disk_space.DiskMonitor.sample_space = int")
+    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; {DISABLE_SAMPLING}")
     code = "open F, q(>filler); open S, q(>small); unlink q(small); syswrite S, q(x) x (480 << 10);"
     check_no_result(harness, f"perl -e '{code} syswrite F, q(x) x (61000 << 10); close S'; touch out")
 
@@ -348,73 +384,9 @@ tracing.ExternalSignals.check_kill = lambda *_: None  # That SIGKILL stands for 
     assert start_worker(harness).read_stdout(command) == "9"
 
 
-@use_small_disk
-def test_unconfined_command_that_hides_a_refused_preallocation_yields_no_result(harness):
-    check_no_result(harness, "fallocate -l 100M filler || :; touch out", confined=False)
-
-
-@use_small_disk
-def test_untraced_command_that_hides_a_refused_preallocation_yields_no_result(harness, monkeypatch):
-    patch_launcher(monkeypatch, DISABLE_TRACING)
-    check_no_result(harness, "fallocate -l 100M filler || :; touch out")
-
-
-def test_preallocation_of_an_untraced_command_has_its_result(harness, monkeypatch):
-    patch_launcher(monkeypatch, DISABLE_TRACING)
+def test_preallocation_has_its_result(harness):
     command = "fallocate -o 5 -l 1000 a; wc -c < a; perl -e 'syscall 285, 0, 0, 0, 1; print $!' < a"
     assert harness.start_worker().read_stdout(command) == "1005\nBad file descriptor"
-
-
-@use_small_disk
-def test_unconfined_command_that_hides_another_full_filesystem_yields_no_result(harness):
-    worker, options = harness.start_worker(), {"confined": False, "environment": {"OTHER": str(mount_disk(harness))}}
-    for fill in FILL_BLOCKS, "fallocate -l 100M filler || :", "mkdir filler{1..2100} 2> /dev/null || :":
-        error = worker.get_error(f'touch out; cd "$OTHER"; {fill}; rm -r filler*', **options)
-        assert f"No space left in {harness.directory}/disk " in str(error)
-    assert worker.read_stdout("echo x > /dev/full || echo refused", **options) == "refused\n"
-
-
-@use_small_disk
-def test_short_write_of_an_unconfined_command_to_another_full_filesystem_yields_no_result(harness):
-    worker, options = harness.start_worker(), {"confined": False, "environment": {"OTHER": str(mount_disk(harness))}}
-    calls = [f"syscall {number}, 1, $vector = pack(q(pQ), $data, length $data), 1, 0, 0" for number in (20, 296)]
-    for call in "syswrite STDOUT, $data", "syscall 18, 1, $data, length $data, 0", *calls:
-        command = f"""perl -e '$data = q(x) x (SIZE << 20); {call}' > "$OTHER/filler"; rm "$OTHER/filler"; touch out"""
-        assert "No space left in " in str(worker.get_error(command.replace("SIZE", "70"), **options))
-        worker.run_command(command.replace("SIZE", "64"), **options)
-
-
-@use_small_disk
-def test_short_pwritev2_and_32_bit_writes_to_another_full_filesystem_yield_no_result(harness):
-    worker, path = harness.start_worker(), mount_disk(harness) / "filler"
-    i386_calls = ("4, 0, BUFFER, size", "181, 0, BUFFER, size, 9", "334, 0, WORDS, 1, 9")
-    calls = [f"os.pwritev(local.fileno(), [data], 9, os.{flag})" for flag in ("RWF_DSYNC", "RWF_APPEND")]
-    for call in *calls, *(f"run_i386_call([{each}], [BUFFER, size], data, int)" for each in i386_calls):
-        code = f"import os; data, local = bytes(SIZE << 20), open('{path}', 'wb'){I386_PROGRAM}{call}"
-        command = f"python3 -c {shlex.quote(code)}; rm {path}; touch out"
-        assert "No space left in " in str(worker.get_error(command.replace("SIZE", "70"), confined=False))
-        worker.run_command(command.replace("SIZE", "1"), confined=False)
-
-
-@use_small_disk
-def test_untraced_unconfined_command_that_hides_full_shared_memory_yields_no_result(harness, monkeypatch):
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", "/dev/shm"], check=True)
-    patch_launcher(monkeypatch, DISABLE_TRACING)
-    error = harness.start_worker().get_error(f"touch out; cd /dev/shm; {FILL_BLOCKS}", confined=False)
-    assert "No space left in /dev/shm" in str(error)
-
-
-@use_small_disk
-def test_full_shared_memory_of_the_host_fails_only_unconfined_commands_that_write_there(harness):
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", "/dev/shm"], check=True)
-    worker = harness.start_worker()
-    command = "head -c {} /dev/zero > /dev/shm/file || :; wc -c < /dev/shm/file"
-    assert worker.read_stdout(command.format(1000), confined=False) == "1000\n"
-    for _ in range(2):  # The second execution finds the file of the first.
-        with pytest.raises(ExecutionError, match="No space left in /dev/shm"):
-            worker.read_stdout(command.format(16 << 20), confined=False)
-    subprocess.run(FILL_BLOCKS, shell=True, cwd="/dev/shm", check=True)
-    assert worker.read_stdout("echo unaffected", confined=False) == "unaffected\n"
 
 
 @use_small_disk
@@ -467,35 +439,3 @@ def test_execution_waits_for_the_space_that_copies_of_other_executions_use(harne
 def test_input_whose_copy_takes_most_of_the_free_space_can_be_changed(harness):
     files = [harness.store_file("a", bytes(25 << 20))]
     assert start_worker(harness).read_stdout("echo >> a; wc -c < a", files=files) == f"{(25 << 20) + 1}\n"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a tracer checks the space before a deletion")
-@use_small_disk
-def test_untraced_command_that_hides_a_briefly_full_disk_yields_no_result(harness, monkeypatch):
-    """Sampling is turned off, as if the supervisor got no CPU time."""
-    patch_launcher(monkeypatch, f"{DISABLE_TRACING}; disk_space.DiskMonitor.sample_space = int")
-    check_no_result(harness, f"{FILL_BLOCKS}; rm filler; touch out")
-
-
-@use_small_disk
-def test_untraced_command_that_hides_a_refused_preallocation_yields_no_result_if_unconfined(harness, monkeypatch):
-    patch_launcher(monkeypatch, DISABLE_TRACING)
-    check_no_result(harness, "fallocate -l 100M filler || :; touch out", confined=False)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither a tracer nor a filter sees its fallocate")
-@use_small_disk
-def test_untraced_command_that_hides_a_refused_preallocation_yields_no_result_if_unfiltered(
-    harness, monkeypatch, restrict_launcher
-):
-    restrict_launcher(allows_filter=False)
-    patch_launcher(monkeypatch, DISABLE_TRACING)
-    check_no_result(harness, "fallocate -l 100M filler || :; touch out", confined=False)
-
-
-@use_small_disk
-def test_preallocation_of_an_untraced_unconfined_command_has_its_result(harness, monkeypatch):
-    patch_launcher(monkeypatch, DISABLE_TRACING)
-    command = "fallocate -o 5 -l 1000 a; wc -c < a; perl -e 'syscall 285, 0, 0, 0, 1; print $!' < a; nproc"
-    expected = f"1005\nBad file descriptor{len(os.sched_getaffinity(0))}\n"
-    assert start_worker(harness).read_stdout(f"unset ${{!OMP_*}}; {command}", confined=False) == expected

@@ -4,10 +4,6 @@ import shlex
 
 import pytest
 
-from forerun.sandbox.seccomp import CAN_TRACE
-
-pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
-
 PRELUDE = """
 import fcntl, os, random, signal, socket, threading, time
 data, parent = random.randbytes(4_000_000), os.getpid()
@@ -71,12 +67,9 @@ def run_i386_call(arguments, words, buffer, peer):
 """
 
 
-@pytest.fixture(params=["confined", "unconfined", "unfiltered"])
-def run_python(request, restrict_launcher):
-    restrict_launcher(allows_filter=request.param != "unfiltered")
-    worker = request.getfixturevalue("worker")
-    options = {"timeout_s": 120, "confined": request.param == "confined"}
-    return lambda code: worker.read_stdout(f"python3 -c {shlex.quote(PRELUDE + code)}", **options)
+@pytest.fixture
+def run_python(worker):
+    return lambda code: worker.read_stdout(f"python3 -c {shlex.quote(PRELUDE + code)}", timeout_s=120)
 
 
 @pytest.mark.parametrize(

@@ -23,9 +23,9 @@ def create_process_tree(sleep_command):
     return f"{sleep_command} & timeout 600 {sleep_command} & (setsid {sleep_command} &>/dev/null &)"
 
 
-def test_failure_names_command_exit_status_and_end_of_stderr(worker, confined):
+def test_failure_names_command_exit_status_and_end_of_stderr(worker):
     command = "seq 200000 >&2; echo truncated input > /dev/stderr; exit 3"
-    error = worker.get_error(command, confined=confined)
+    error = worker.get_error(command)
     assert error.kind == ErrorKind.TASK_FAILED
     assert f"command: {command}\nexit status: 3\n" in str(error)
     assert str(error).endswith("200000\ntruncated input")
@@ -37,15 +37,15 @@ def test_script_runs_with_errexit_nounset_and_pipefail(worker, command):
     assert "exit status: 1" in str(worker.get_error(command))
 
 
-def test_script_may_exceed_the_argument_limit(worker, confined):
+def test_script_may_exceed_the_argument_limit(worker):
     padding = f"# {'x' * 3_000_000}\n"
-    assert worker.read_stdout(f"{padding}echo done", confined=confined) == "done\n"
-    assert len(str(worker.get_error(f"{padding}false", confined=confined))) < 5000
+    assert worker.read_stdout(f"{padding}echo done") == "done\n"
+    assert len(str(worker.get_error(f"{padding}false"))) < 5000
 
 
-def test_cancellation_kills_the_process_tree_and_keeps_no_file(harness, worker, confined):
+def test_cancellation_kills_the_process_tree_and_keeps_no_file(harness, worker):
     sleep_command = create_sleep_command()
-    request = create_command(f"seq 5000 > out; {create_process_tree(sleep_command)}; wait", confined=confined)
+    request = create_command(f"seq 5000 > out; {create_process_tree(sleep_command)}; wait")
     task = harness.start_task(worker.executor.run_request(request))
     harness.wait_until(lambda: count_processes(sleep_command) == 3)
     task.cancel()
@@ -54,9 +54,9 @@ def test_cancellation_kills_the_process_tree_and_keeps_no_file(harness, worker, 
     assert worker.list_files() == []
 
 
-def test_cancellation_at_any_moment_holds_no_output(harness, worker, confined):
+def test_cancellation_at_any_moment_holds_no_output(harness, worker):
     sleep_command = create_sleep_command()
-    request = create_command(f"{sleep_command} & seq 5000 > out; kill $!", confined=confined)
+    request = create_command(f"{sleep_command} & seq 5000 > out; kill $!")
     for delay_ms in range(0, 60, 2):
         task = harness.start_task(worker.executor.run_request(request))
         harness.runner.run(asyncio.sleep(delay_ms / 1000))
@@ -70,9 +70,9 @@ def test_cancellation_at_any_moment_holds_no_output(harness, worker, confined):
     assert count_processes(sleep_command) == 0
 
 
-def test_timeout_kills_the_process_tree(worker, confined):
+def test_timeout_kills_the_process_tree(worker):
     sleep_command = create_sleep_command()
-    error = worker.get_error(f"touch out; {create_process_tree(sleep_command)}; wait", timeout_s=0.3, confined=confined)
+    error = worker.get_error(f"touch out; {create_process_tree(sleep_command)}; wait", timeout_s=0.3)
     assert error.kind == ErrorKind.TASK_FAILED
     assert "exceeded timeout_s=0.3; still running: 'bash'" in str(error)
     assert count_processes(sleep_command) == 0
@@ -87,23 +87,23 @@ def test_timeout_kills_the_process_tree(worker, confined):
         "(setsid sh -c 'sleep 0.2; seq 200000 > out' &> /dev/null &)",
     ],
 )
-def test_outputs_are_collected_after_the_last_process(worker, confined, command):
-    assert worker.read_outputs(command, confined=confined)["out"].split() == [b"%d" % n for n in range(1, 200_001)]
+def test_outputs_are_collected_after_the_last_process(worker, command):
+    assert worker.read_outputs(command)["out"].split() == [b"%d" % n for n in range(1, 200_001)]
 
 
-def test_idle_background_processes_fail_the_task_and_are_named(worker, confined, monkeypatch):
+def test_idle_background_processes_fail_the_task_and_are_named(worker, monkeypatch):
     monkeypatch.setattr(runner, "IDLE_TIMEOUT_S", 1)
     sleep_command = create_sleep_command()
-    error = worker.get_error(f"{create_process_tree(sleep_command)}; touch out", confined=confined)
+    error = worker.get_error(f"{create_process_tree(sleep_command)}; touch out")
     assert error.kind == ErrorKind.TASK_FAILED
     assert "idle for 1 s" in str(error)
     assert str(error).splitlines()[0].count("'sleep'") == 1  # The two that nothing waits for were ended.
     assert count_processes(sleep_command) == 0
 
 
-def test_busy_background_process_outlasts_the_idle_timeout(worker, confined, monkeypatch):
+def test_busy_background_process_outlasts_the_idle_timeout(worker, monkeypatch):
     monkeypatch.setattr(runner, "IDLE_TIMEOUT_S", 0.5)
-    assert worker.read_stdout("(while ((SECONDS < 2)); do :; done; echo done) &", confined=confined) == "done\n"
+    assert worker.read_stdout("(while ((SECONDS < 2)); do :; done; echo done) &") == "done\n"
 
 
 @pytest.mark.parametrize(
@@ -127,15 +127,15 @@ def test_idleness_follows_cpu_time_and_io(usage_per_s, expected_idle_at_s):
     assert min(idle_times_s, default=None) == expected_idle_at_s
 
 
-def test_limits_apply_to_processes_that_outlive_the_script(worker, confined):
-    assert "timeout_s=0.3" in str(worker.get_error("touch out; sleep 600 &", timeout_s=0.3, confined=confined))
+def test_limits_apply_to_processes_that_outlive_the_script(worker):
+    assert "timeout_s=0.3" in str(worker.get_error("touch out; sleep 600 &", timeout_s=0.3))
     command = "touch out; dd if=/dev/zero bs=80M count=1 | sleep 600 &"
-    assert worker.get_error(command, memory_mb=50, confined=confined).kind == ErrorKind.OUT_OF_MEMORY
+    assert worker.get_error(command, memory_mb=50).kind == ErrorKind.OUT_OF_MEMORY
 
 
-def test_failed_script_ends_its_background_processes(worker, confined):
+def test_failed_script_ends_its_background_processes(worker):
     sleep_command = create_sleep_command()
-    error = worker.get_error(f"{create_process_tree(sleep_command)}; exit 3", confined=confined)
+    error = worker.get_error(f"{create_process_tree(sleep_command)}; exit 3")
     assert str(error).startswith("the command failed\n")
     assert count_processes(sleep_command) == 0
 
@@ -151,8 +151,8 @@ def test_failed_script_ends_its_background_processes(worker, confined):
         ("kill -INT $$", ErrorKind.TERMINATED, "got a SIGINT"),
     ],
 )
-def test_failure_names_the_signal_and_the_end_of_stdout(worker, confined, command, kind, expected):
-    error = worker.get_error(command, confined=confined)
+def test_failure_names_the_signal_and_the_end_of_stdout(worker, command, kind, expected):
+    error = worker.get_error(command)
     assert error.kind == kind
     assert expected in str(error)
     assert len(str(error)) < 5000
@@ -180,22 +180,22 @@ def test_killed_launcher_ends_its_commands_and_is_replaced(harness, worker):
     assert worker.read_stdout("echo ran") == "ran\n"
 
 
-def test_idle_launcher_stops_and_restarts_on_demand(harness, worker, confined, monkeypatch):
+def test_idle_launcher_stops_and_restarts_on_demand(harness, worker, monkeypatch):
     monkeypatch.setattr("forerun.sandbox.launcher.LAUNCHER_IDLE_TIMEOUT_S", 0.05)
     for _ in range(2):
-        assert worker.read_stdout("sleep 0.1; echo ran", confined=confined) == "ran\n"
+        assert worker.read_stdout("sleep 0.1; echo ran") == "ran\n"
         harness.wait_until(lambda: not list_launcher_processes())
 
 
-def run_in_own_process_group(directory, command, confined):
+def run_in_own_process_group(directory, command):
     os.setsid()
     with asyncio.Runner() as runner:
-        Harness(runner, directory).start_worker().run_command(command, confined=confined)
+        Harness(runner, directory).start_worker().run_command(command)
 
 
-def test_sigkill_of_the_worker_kills_the_process_tree(harness, tmp_path, confined):
+def test_sigkill_of_the_worker_kills_the_process_tree(harness, tmp_path):
     sleep_command = create_sleep_command()
-    arguments = (tmp_path / "killed", f"{create_process_tree(sleep_command)}; wait", confined)
+    arguments = (tmp_path / "killed", f"{create_process_tree(sleep_command)}; wait")
     process = multiprocessing.get_context("spawn").Process(target=run_in_own_process_group, args=arguments)
     process.start()
     try:
@@ -206,9 +206,9 @@ def test_sigkill_of_the_worker_kills_the_process_tree(harness, tmp_path, confine
     harness.wait_until(lambda: count_processes(sleep_command) == 0)
 
 
-def test_memory_limit_applies_to_the_sum_over_processes(worker, confined):
+def test_memory_limit_applies_to_the_sum_over_processes(worker):
     allocate = "dd if=/dev/zero bs=30M count=1 status=none | sleep 600"
-    error = worker.get_error(f"({allocate} &); {allocate}", memory_mb=50, confined=confined)
+    error = worker.get_error(f"({allocate} &); {allocate}", memory_mb=50)
     assert error.kind == ErrorKind.OUT_OF_MEMORY
     assert "memory_mb=50" in str(error)
 
@@ -224,8 +224,8 @@ def test_page_cache_and_pages_shared_by_fork_are_not_counted_repeatedly(worker):
     assert worker.read_stdout(command, memory_mb=60) == "done\n"
 
 
-def test_sigkill_that_the_worker_did_not_send_counts_as_out_of_memory(worker, confined):
-    error = worker.get_error("kill -KILL $$", confined=confined)
+def test_sigkill_that_the_worker_did_not_send_counts_as_out_of_memory(worker):
+    error = worker.get_error("kill -KILL $$")
     assert error.kind == ErrorKind.OUT_OF_MEMORY
     assert "exit status: 137" in str(error)
 
@@ -236,13 +236,13 @@ def test_full_disk_is_a_worker_fault_unless_the_command_filled_it(worker, monkey
     assert worker.get_error("seq 10 > /dev/full").kind == expected_kind
 
 
-def test_executions_leak_no_file_descriptor(harness, worker, confined):
-    worker.run_command("touch out", confined=confined)
+def test_executions_leak_no_file_descriptor(harness, worker):
+    worker.run_command("touch out")
     initial_fd_count = psutil.Process().num_fds()
     for _ in range(3):
-        assert worker.read_stdout("ls /proc/self/fd/", confined=confined).split() == ["0", "1", "2", "3"]
-        worker.get_error("false", confined=confined)
-        worker.get_error("sleep 600", timeout_s=0.05, confined=confined)
+        assert worker.read_stdout("ls /proc/self/fd/").split() == ["0", "1", "2", "3"]
+        worker.get_error("false")
+        worker.get_error("sleep 600", timeout_s=0.05)
     harness.wait_until(lambda: psutil.Process().num_fds() <= initial_fd_count)
 
 
@@ -255,12 +255,12 @@ def test_executions_leak_no_file_descriptor(harness, worker, confined):
     ],
     ids=["one-long", "many-short"],
 )
-def test_memory_shared_with_a_vfork_child_counts_once(worker, confined, code):
+def test_memory_shared_with_a_vfork_child_counts_once(worker, code):
     require_programs("python3")
     command = (
         f"""mkfifo fifo; (sleep 1; : > fifo) & python3 -c "import os, subprocess; data = b'x' * (310 << 20); {code}" """
     )
-    record = worker.run(create_command(command, outputs=[], memory_mb=500, confined=confined)).command
+    record = worker.run(create_command(command, outputs=[], memory_mb=500)).command
     assert 310 < record.peak_memory_mb < 400
 
 
@@ -271,8 +271,8 @@ def test_shared_memory_directory_is_a_tmpfs_that_counts_as_memory(worker):
 
 
 @pytest.mark.parametrize("script", ["mkdir d; touch d/f; chmod 500 d", "mkdir -p $(printf 'd/%.0s' {1..1500})"])
-def test_directory_that_its_supervisor_cannot_delete_is_deleted(harness, worker, confined, script):
-    worker.run_command(f"{script}; touch out", confined=confined)
+def test_directory_that_its_supervisor_cannot_delete_is_deleted(harness, worker, script):
+    worker.run_command(f"{script}; touch out")
     root = worker.data_dir / "executor/executions"
     harness.wait_until(lambda: not any(name.isdigit() for name in os.listdir(root)))
 
@@ -317,9 +317,9 @@ def test_each_kind_of_shared_memory_counts_once(worker, name):
     ],
     ids=["monitor", "watchdog-with-a-pipe", "delayed-write"],
 )
-def test_processes_that_end_by_themselves_do_not_fail_the_task(worker, confined, monkeypatch, command):
+def test_processes_that_end_by_themselves_do_not_fail_the_task(worker, monkeypatch, command):
     monkeypatch.setattr(runner, "IDLE_TIMEOUT_S", 2)
-    assert worker.read_stdout(f"{command}\nsleep 0.5", confined=confined) == "done\n"
+    assert worker.read_stdout(f"{command}\nsleep 0.5") == "done\n"
 
 
 def test_report_of_an_idle_loop_names_a_program_that_has_just_ended(worker, monkeypatch):

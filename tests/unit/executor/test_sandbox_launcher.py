@@ -11,7 +11,7 @@ from tests.unit.executor.harness import count_processes, create_command, create_
 
 
 def get_launcher(worker):
-    return worker.executor._command_runner._confined_launcher
+    return worker.executor._command_runner._launchers[False]
 
 
 def wait_for_supervisors(harness, worker):

@@ -6,7 +6,6 @@ import re
 import signal
 
 from forerun.messages.worker import ErrorKind
-from forerun.sandbox.external_signals import SHUTDOWN_SIGNALS
 from forerun.sandbox.protocol import Launch, ProcessResult
 from forerun.worker.command.trial import build_unavailable_error
 from forerun.worker.request import ExecutionError
@@ -14,9 +13,10 @@ from forerun.worker.request import ExecutionError
 MAX_QUOTED_COMMAND_LENGTH = 4096
 
 FULL_DISK_MESSAGES = (os.strerror(errno.ENOSPC), os.strerror(errno.EDQUOT))
+_MISSING_PROGRAM_MESSAGE = ": command not found"
 _MACHINE_FAULT_MESSAGES = (
     *map(os.strerror, (errno.EIO, errno.ESTALE, errno.ENOTCONN, errno.EUCLEAN)),
-    *(": command not found", ": error while loading shared libraries"),
+    ": error while loading shared libraries",
     *("ModuleNotFoundError: ", "there is no package called", ".pm in @INC"),
 )
 # A program whose allocation fails, or whose child the kernel kills, often exits with an ordinary status.
@@ -25,6 +25,7 @@ _find_memory_errors = re.compile(
     r"|(cannot|could not|couldn't|unable to|failed to) allocate|\bkilled\b|SIGKILL|signal 9\b"
 ).finditer
 _FULL_HEAP_MESSAGES = ("OutOfMemoryError: Java heap space", "OutOfMemoryError: GC overhead limit exceeded")
+_SHUTDOWN_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 _SIGNALS_BY_EXIT_STATUS: dict[int | None, signal.Signals] = {128 + number: number for number in signal.Signals}
 # The errors by which a sandbox differs from a plain directory.
 _SANDBOX_HINTS = {
@@ -43,8 +44,6 @@ def classify_failure(result: ProcessResult, launch: Launch) -> ExecutionError:
             is_full = any(message in result.detail for message in FULL_DISK_MESSAGES)
             kind = ErrorKind.OUT_OF_SPACE if is_full else ErrorKind.WORKER_FAULT
             return ExecutionError(kind, f"I/O error on the worker: {result.detail}")
-        case "unmasked":
-            return ExecutionError(ErrorKind.WORKER_FAULT, "the worker's keys were replaced inside a mount")
         case "directory-full":
             reason = f"No space left in {result.detail} while the command ran; write to $TMPDIR instead"
             return ExecutionError(ErrorKind.TASK_FAILED, reason, is_inconclusive=True)
@@ -64,7 +63,7 @@ def classify_failure(result: ProcessResult, launch: Launch) -> ExecutionError:
         case "memory":
             reason = f"out of memory: the command exceeded memory_mb={launch.memory_mb}"
             return ExecutionError(ErrorKind.OUT_OF_MEMORY, reason)
-        case "timeout" | "unfiltered-timeout":
+        case "timeout":
             reason = f"the command exceeded timeout_s={launch.timeout_s:g}; still running: {result.detail}"
             return ExecutionError(ErrorKind.TASK_FAILED, reason)
         case "idle":
@@ -74,7 +73,7 @@ def classify_failure(result: ProcessResult, launch: Launch) -> ExecutionError:
                 f"or more: {result.detail}. The outputs may be incomplete. `wait` for these processes or `kill` them.",
             )
         case "signalled":
-            return _build_signal_error(signal.Signals(int(result.detail)))
+            return _build_signal_error(int(result.detail))
         case "exited":
             return _classify_exit_status(result, launch)
 
@@ -98,9 +97,10 @@ def _mentions_lack_of_memory(text: str, task_id: str) -> bool:
     )
 
 
-def _build_signal_error(signal_number: signal.Signals) -> ExecutionError:
-    reason = f"the command got a {signal_number.name} that the worker did not send"
-    if signal_number is signal.SIGKILL:
+def _build_signal_error(signal_number: int) -> ExecutionError:
+    name = next((each.name for each in signal.Signals if each == signal_number), f"signal {signal_number}")
+    reason = f"the command got a {name} that the worker did not send"
+    if signal_number == signal.SIGKILL:
         return ExecutionError(ErrorKind.OUT_OF_MEMORY, f"probably out of memory: {reason}")
     return ExecutionError(ErrorKind.TERMINATED, reason)
 
@@ -108,7 +108,7 @@ def _build_signal_error(signal_number: signal.Signals) -> ExecutionError:
 def _classify_exit_status(result: ProcessResult, launch: Launch) -> ExecutionError:
     fatal_signal = _SIGNALS_BY_EXIT_STATUS.get(result.exit_status)
     text = f"{result.stderr_text}\n{result.stdout_text}"  # A script may redirect either stream to the other.
-    if fatal_signal and fatal_signal in (signal.SIGKILL, *SHUTDOWN_SIGNALS):
+    if fatal_signal and fatal_signal in (signal.SIGKILL, *_SHUTDOWN_SIGNALS):
         return _build_signal_error(fatal_signal)
     if reason := _describe_full_heap(result, launch):
         return ExecutionError(ErrorKind.OUT_OF_MEMORY, reason)
@@ -122,7 +122,9 @@ def _classify_exit_status(result: ProcessResult, launch: Launch) -> ExecutionErr
         )
     elif fatal_signal is not None:
         reason += f" with {fatal_signal.name} ({signal.strsignal(fatal_signal)})"
-    hints = [hint for code, hint in _SANDBOX_HINTS.items() if launch.mounts and os.strerror(code) in text]
+    hints = [hint for code, hint in _SANDBOX_HINTS.items() if os.strerror(code) in text]
+    if _MISSING_PROGRAM_MESSAGE in text:
+        hints.append("a job sees only the programs that most hosts have; list others in `mounts`, or use an image")
     # A sign of a machine's fault overrides EX_DATAERR, because a script may map every error to that status.
     is_inconclusive = (
         result.exit_status != os.EX_DATAERR

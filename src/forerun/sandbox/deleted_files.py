@@ -1,0 +1,95 @@
+"""Keeps the space of a command's deleted files allocated, so that one check of the disk covers many deletions."""
+
+import fcntl
+import os
+import resource
+import stat
+from contextlib import suppress
+
+from forerun.sandbox.process_tree import BLOCK_BYTES
+
+_MAX_CLOSED_BYTES, _MAX_CLOSED_COUNT = 1 << 20, 256
+_TRIAL_NAME = "deleted"
+
+
+class DeletedFiles:
+    """Holds an O_PATH descriptor of each file, which frees nothing until it is released."""
+
+    def __init__(self, directory_fd: int) -> None:
+        self.is_supported = _keeps_deleted_file(directory_fd)
+        self._max_open_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
+        self._open_fds: list[int] = []  # Of the files that the command has open, and may still write.
+        self._closed_fds: list[int] = []
+        self._closed_bytes = 0
+
+    @property
+    def has_closed_files(self) -> bool:
+        return bool(self._closed_fds)
+
+    @property
+    def needs_release(self) -> bool:
+        """Whether the command would miss the space of the closed files, or the supervisor their descriptors."""
+        return self._closed_bytes >= _MAX_CLOSED_BYTES or len(self._closed_fds) >= _MAX_CLOSED_COUNT
+
+    def add_file(self, fd: int) -> None:
+        """Takes ownership of fd."""
+        if len(self._open_fds) < self._max_open_count and _is_open(fd):
+            self._open_fds.append(fd)
+        else:
+            self._add_closed_file(fd)
+
+    def collect_closed_files(self, checks_all: bool) -> None:
+        """Without checks_all, stop at the newest file that is still open, which takes constant time on average."""
+        open_fds: list[int] = []
+        while self._open_fds and (checks_all or not open_fds):
+            if _is_open(fd := self._open_fds.pop()):
+                open_fds.append(fd)
+            else:
+                self._add_closed_file(fd)
+        self._open_fds += reversed(open_fds)
+
+    def release_closed_files(self) -> None:
+        while self._closed_fds:
+            os.close(self._closed_fds.pop())
+        self._closed_bytes = 0
+
+    def measure_bytes(self) -> int:
+        """Return the space that only these descriptors keep allocated."""
+        statuses = map(os.fstat, self._open_fds + self._closed_fds)
+        return sum({each.st_ino: each.st_blocks * BLOCK_BYTES for each in statuses if not each.st_nlink}.values())
+
+    def _add_closed_file(self, fd: int) -> None:
+        self._closed_fds.append(fd)
+        self._closed_bytes += os.fstat(fd).st_blocks * BLOCK_BYTES
+
+
+def _reopen_file(fd: int) -> int:
+    return os.open(f"/proc/thread-self/fd/{fd}", os.O_RDONLY | os.O_NONBLOCK)
+
+
+def _is_open(fd: int) -> bool:
+    """Linux grants a write lease only to the sole opener of a file. An O_PATH descriptor does not count."""
+    if not stat.S_ISREG(os.fstat(fd).st_mode):
+        return False
+    try:
+        reader = _reopen_file(fd)
+        try:
+            fcntl.fcntl(reader, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        finally:
+            os.close(reader)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
+
+
+def _keeps_deleted_file(directory_fd: int) -> bool:
+    """NFS would rename a held file instead of deleting it, and most FUSE servers would free its space."""
+    os.close(os.open(_TRIAL_NAME, os.O_CREAT | os.O_WRONLY, 0o600, dir_fd=directory_fd))
+    fd = os.open(_TRIAL_NAME, os.O_PATH, dir_fd=directory_fd)
+    is_kept = False
+    with suppress(OSError):
+        os.unlink(_TRIAL_NAME, dir_fd=directory_fd)
+        os.close(_reopen_file(fd))
+        is_kept = not os.fstat(fd).st_nlink and not _is_open(fd)
+    os.close(fd)
+    return is_kept
