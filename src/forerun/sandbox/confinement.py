@@ -15,8 +15,8 @@ from contextlib import suppress
 
 from forerun.sandbox import linux
 from forerun.sandbox.binds import add_mounts, write_resolver_files
+from forerun.sandbox.machine_size import MachineFiles
 from forerun.sandbox.protocol import ROOT_NAME, Launch
-from forerun.sandbox.trees import write_file
 
 # The launcher covers this directory with a tmpfs. Every host has it, and no mount of a command lies below it.
 _TEMPLATE = "/dev/pts"
@@ -52,12 +52,11 @@ class Confinement:
         with open("/proc/sys/kernel/cap_last_cap", "rb") as file:
             for capability in range(int(file.read()) + 1):
                 linux.set_process_option(linux.PR_CAPBSET_DROP, capability)
-        with open("/proc/cpuinfo", "rb") as file:
-            self._processor_descriptions = file.read().decode(errors="replace").strip().split("\n\n")
         linux.mount_filesystem("tmpfs", _TEMPLATE)
         for name in ("root", "dev"):
             os.mkdir(f"{_TEMPLATE}/{name}")
         _create_device_directory(f"{_TEMPLATE}/dev")
+        self.machine_files = MachineFiles(f"{_TEMPLATE}/machine")
 
     def fork_supervisor(self) -> int:
         """Like os.fork, but the child is PID 1 of a new PID namespace."""
@@ -118,8 +117,10 @@ class Confinement:
         """Add launch.mounts, and give up the host's files and all capabilities."""
         linux.mount_filesystem("proc", f"{_ROOT}/proc")
         resolver_mounts = write_resolver_files(launch.directory) if self._has_network else []
-        add_mounts(_ROOT, launch.mounts + resolver_mounts, launch.directory)
-        self._limit_processors(launch.cpus)
+        system_mounts, process_mounts = self.machine_files.create_files(launch)
+        add_mounts(_ROOT, system_mounts + launch.mounts + resolver_mounts, launch.directory)
+        for source, destination in process_mounts:
+            linux.bind_tree(source, _ROOT + destination)
         # This covers /proc, where the root user needs no capability to change the kernel's settings.
         linux.restrict_tree(_ROOT, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV)
         linux.clear_mount_attributes(_ROOT, linux.MOUNT_ATTR_RDONLY)
@@ -136,22 +137,6 @@ class Confinement:
             with suppress(FileNotFoundError), open(os.open(f"self/{path}", 0, dir_fd=self._proc_fd), "rb", 0) as file:
                 state.append(file.read().partition(b"\nTCP: ")[0])  # From there on, sockstat has the host's totals.
         return state
-
-    def _limit_processors(self, cpus: int) -> None:
-        """Cover the files from which programs count processors. Interceptor answers sched_getaffinity."""
-        descriptions = self._processor_descriptions[:cpus]
-        texts = {
-            "/proc/cpuinfo": "".join(f"{description}\n\n" for description in descriptions),
-            "/sys/devices/system/cpu/online": f"0-{len(descriptions) - 1}\n" if len(descriptions) > 1 else "0\n",
-        }
-        for path, text in texts.items():
-            if not os.access(source := f"{_TEMPLATE}/{path.rpartition('/')[2]}-{len(descriptions)}", os.F_OK):
-                # Other supervisors share the directory, and replacing the file would detach their mounts.
-                write_file(private_path := f"{source}-{os.urandom(8).hex()}", text.encode())
-                with suppress(FileExistsError):
-                    os.link(private_path, source)
-            with suppress(FileNotFoundError):
-                linux.bind_tree(source, _ROOT + path)
 
     def _enter_root(self) -> None:
         """Make a copy of the sandbox the root directory, in a mount namespace that has none of the host's mounts.

@@ -21,8 +21,8 @@ from forerun.sandbox.directory import remove_tree
 from forerun.sandbox.protocol import (
     CONTINUE,
     END,
-    INTERCEPTING_MESSAGE,
     LENGTH_BYTES,
+    READY_MESSAGE,
     SANDBOX_HOST_NAME,
     SANDBOX_USER_ID,
     Launch,
@@ -238,7 +238,7 @@ class _LauncherProcess:
             )
         assert self._process.stderr is not None
         with self._process.stderr as stderr:
-            if self._socket.recv(_RECEIVE_BYTES) != INTERCEPTING_MESSAGE:
+            if self._socket.recv(_RECEIVE_BYTES) != READY_MESSAGE:
                 self.stop()
                 message = stderr.read().decode(errors="replace").strip()
                 raise ForerunError(message or f"the launcher exited with status {self._process.returncode}")

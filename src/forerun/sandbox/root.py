@@ -9,8 +9,6 @@ from typing import NamedTuple
 from forerun.job.format.paths import iterate_ancestors
 from forerun.sandbox.protocol import TEMPORARY_DIRECTORIES, Entry, Mount
 
-TOPOLOGY_DIRECTORY = "/sys/devices/system"  # Every sandbox has the host's.
-
 
 class Root(NamedTuple):
     """With an image, these are added to it. Nothing else of the host is visible."""
@@ -21,18 +19,13 @@ class Root(NamedTuple):
     links: tuple[tuple[str, str], ...] = ()  # (Absolute path, target), such as ("/bin", "usr/bin").
 
 
-def list_mounts(root: Root) -> list[Mount]:
-    """Return Launch.mounts."""
-    return [(TOPOLOGY_DIRECTORY, TOPOLOGY_DIRECTORY)] * _has_topology() + list(root.binds)
-
-
 @lru_cache(maxsize=64)
 def list_root_entries(root: Root) -> tuple[Entry, ...]:
     """Return the root directory of a command without an image. Its mount points save each execution their creation."""
     covered_paths = [path for path, _ in root.links]
-    directories = ["/proc", "/dev", *(f"/{name}" for name in TEMPORARY_DIRECTORIES)]
+    directories = ["/proc", "/dev", "/sys", *(f"/{name}" for name in TEMPORARY_DIRECTORIES)]
     directories += map(os.path.dirname, covered_paths)
-    for _, destination in list_mounts(root):
+    for _, destination in root.binds:
         if not is_inside(destination, *covered_paths):
             covered_paths.append(destination)
             directories.append(destination)
@@ -47,8 +40,3 @@ def list_directory_entries(paths: Iterable[str]) -> list[Entry]:
 
 def is_inside(path: str, *directories: str) -> bool:
     return f"{path}/".startswith(tuple(f"{directory}/" for directory in directories))
-
-
-@lru_cache(maxsize=1)
-def _has_topology() -> bool:
-    return os.path.isdir(TOPOLOGY_DIRECTORY)

@@ -23,7 +23,7 @@ from forerun.sandbox.configuration import copy_configuration
 from forerun.sandbox.directory import measure_tree, remove_tree
 from forerun.sandbox.launcher import Launcher, SupervisorConnection
 from forerun.sandbox.protocol import SHELL, Entry, Launch, ProcessResult
-from forerun.sandbox.root import list_mounts, list_root_entries
+from forerun.sandbox.root import list_root_entries
 from forerun.sandbox.trees import MAX_COPY_FRACTION, create_tree
 from forerun.sink.records import CommandRecord
 from forerun.worker.cache.blobs import BlobCache
@@ -254,7 +254,7 @@ class CommandRunner:
             cpus=request.cpus,
             memory_mb=request.memory_mb,
             idle_timeout_s=IDLE_TIMEOUT_S,
-            mounts=list_mounts(root),
+            mounts=list(root.binds),
             directory=str(directory),
             entries=entries,
             layers=layers,

@@ -2,8 +2,8 @@
 
 import os
 
-from forerun.sandbox.root import TOPOLOGY_DIRECTORY, Root
-from forerun.worker.mounts.layout import PROGRAM_ROOTS, SYSTEM_DIRECTORIES, plan_mounts
+from forerun.sandbox.root import Root
+from forerun.worker.mounts.layout import PROGRAM_ROOTS, SYSTEM_DIRECTORIES, TOPOLOGY_DIRECTORY, plan_mounts
 from forerun.worker.request import ExecutionRequest
 
 CONFIGURATION_DIRECTORY = "/etc"
