@@ -15,7 +15,8 @@ itself, when unverified_counts is 0.
 | PRODUCED                   | AUDITED    | mark_audited      | Its audit agrees                             |
 | AUDITED                    | VERIFIED   | advance_frontier  | Its tag is empty                          |
 | WAITING                    | VERIFIED   | verify_reused     | It reuses a result, and its tag is empty  |
-| VERIFIED                   | COMMITTED  | mark_committed    | The log has it                               |
+| VERIFIED                   | COMMITTED  | mark_committed    | The log has it as a committed row            |
+| VERIFIED                   | AUDITED    | revoke_verified   | Its lost output was not reproduced           |
 | PRODUCED (remote)          | COMMITTED  | advance_frontier  | Its own partition's log has it               |
 | RUNNING, PRODUCED, AUDITED | SUPERSEDED | roll_back         | Its tag names a failed attempt            |
 | The same (remote)          | WAITING    | roll_back         | Its own partition has superseded it          |
@@ -34,7 +35,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from forerun.job.arrays import RaggedArray
-from forerun.job.format.graph import HUB_FLAG, PartitionGraph
+from forerun.job.format.graph import HUB_FLAG, NETWORK_FLAG, PartitionGraph
 from forerun.lineage.edges import remove_entries
 from forerun.lineage.tags import TASK_BITS, HubTable, encode_hub, make_attempt_id
 
@@ -249,6 +250,28 @@ class TaskTable:
 
     def mark_committed(self, vertices: NDArray[np.int32]) -> None:
         np.frombuffer(self.states, np.uint8)[vertices] = COMMITTED
+
+    def revoke_verified(self, root: int) -> list[int]:
+        """Make a VERIFIED task and its VERIFIED descendants live again, for roll_back. Returns them, root first."""
+        states, revoked = self.states, [root]
+        states[root] = AUDITED
+        for vertex in revoked:
+            for consumer in self.get_consumers(vertex):
+                self.unverified_counts[consumer] += 1
+                assert states[consumer] != COMMITTED
+                if states[consumer] == VERIFIED:
+                    states[consumer] = AUDITED
+                    revoked.append(consumer)
+        self.live_count += len(revoked)
+        return revoked
+
+    def is_frontier_idle(self) -> bool:
+        """Return whether no further task can be verified before some task commits."""
+        states = np.frombuffer(self.states, np.uint8, self.task_count)
+        awaits_commit = (states == WAITING) & (np.frombuffer(self.flags, np.uint8) & NETWORK_FLAG > 0)
+        is_open = ((states <= PRODUCED) | (states == SUPERSEDED)) & ~awaits_commit
+        blockers = np.frombuffer(self.missing_counts, np.int32) | np.frombuffer(self.unverified_counts, np.int32)
+        return not (is_open & (blockers == 0)).any()
 
     def roll_back(self, roots: list[int]) -> list[int]:
         """Supersede the live attempts of roots and every attempt whose tag names one. Returns them, roots first.

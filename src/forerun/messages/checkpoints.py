@@ -4,9 +4,9 @@ from msgspec import Struct
 
 
 class Checkpoint(Struct, array_like=True, gc=False):
-    """The blobs of one committed output."""
+    """The blobs of one verified output."""
 
-    task: int  # Task index.
+    attempt_id: int  # Earlier releases stored the task index, which reads as attempt number 0.
     sizes: dict[bytes, int]  # By blob digest.
     sources: list[str]  # Blob addresses of workers.
 
@@ -16,13 +16,13 @@ class SyncCheckpoints(Struct, tag=True):
 
     job_key: int
     added: list[Checkpoint]
-    dropped: list[int]  # Task indices.
+    dropped: list[int]  # Attempt ids.
     is_redundant: bool = False  # Workers still hold every output that the partition needs.
     retained: list[bytes] = []  # Digests of retained blobs to look up.
 
 
 class HeldCheckpoints(Struct):
-    tasks: bytes  # An int32 for each of the job's tasks that has a checkpoint on the store.
+    attempt_ids: bytes  # An int64 for each of the job's attempts that has a checkpoint on the store.
     free_bytes: int  # For further checkpoints.
     available_bytes: int  # The same after an eviction of all checkpoints.
     missing: list[bytes] = []  # Those of SyncCheckpoints.retained that the store lacks.

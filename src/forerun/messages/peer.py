@@ -17,8 +17,7 @@ class RemoteOutput(Struct, array_like=True, gc=False):
     output: Output | None  # None if the attempt is committed and its output must be recomputed.
     committed_digest: bytes  # Empty while the attempt is uncommitted.
     holders: dict[str, str] = {}  # Some of the workers that hold the output's blobs, with their blob addresses.
-    is_published: bool = False  # The stores hold them too.
-    is_checkpointed: bool = False  # One store does, for now.
+    durability: int = 0  # See partition/state/durability.py.
 
 
 class Subscribe(Message):
@@ -31,19 +30,6 @@ class Consumed(Message):
     """Consumer to producer: every consumer of these tasks is committed."""
 
     tasks: list[int]
-    is_final: bool = False  # No recomputation would need them either, even if every worker vanished.
-
-
-class ObsolescenceQuery(Message):
-    """Producer to consumer: asks for an Obsolete for each of these tasks, as soon as that is true."""
-
-    tasks: list[int]
-
-
-class Obsolete(Message):
-    """Consumer to producer: nothing would need these outputs, even if every worker and checkpoint vanished."""
-
-    tasks: list[int]
 
 
 class Missing(Message):
@@ -51,7 +37,7 @@ class Missing(Message):
 
     attempt_id: int  # Attempt number 0 stands for the committed attempt.
     failed_holders: list[str]
-    has_checkpoint_failed: bool = False
+    has_store_read_failed: bool = False
 
 
 class RequestsEnded(Message):
@@ -91,7 +77,7 @@ class Blocked(Message):
 
 
 class Unrecoverable(Message):
-    """The lost output of a committed task cannot be reproduced."""
+    """The lost output of a task that an earlier release has committed cannot be reproduced."""
 
     task: int
     reason: str
@@ -116,19 +102,10 @@ class StepReport(Message):
     idle_task_count: int | None  # The unsettled tasks if none of them can make progress, or else None.
 
 
-class UnreproducibleSteps(Message):
-    """Repeated, because it may be lost."""
-
-    steps: list[int]
-    released_tasks: list[int]  # Irreplaceable, and released without being retained. Their consumers stand in for them.
-
-
-StepMessage = StepQuery | StepReport | UnreproducibleSteps
+StepMessage = StepQuery | StepReport
 EdgeMessage = (
     Subscribe
     | Consumed
-    | ObsolescenceQuery
-    | Obsolete
     | Missing
     | RequestsEnded
     | NotLoaded

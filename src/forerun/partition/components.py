@@ -12,26 +12,25 @@ from forerun.messages.worker import DefinePartition
 from forerun.partition.checkpoints.policy import CheckpointPolicy
 from forerun.partition.checkpoints.redo import RedoCosts
 from forerun.partition.checkpoints.table import CheckpointTable
-from forerun.partition.commit.freeing import RetainedOutputs
+from forerun.partition.commit.cuts import CutTable
 from forerun.partition.commit.frontier import Frontier
+from forerun.partition.commit.pending import PendingCommits
 from forerun.partition.commit.pipeline import CommitPipeline
+from forerun.partition.commit.planner import CommitPlanner
 from forerun.partition.commit.publication import Publisher
-from forerun.partition.commit.retention import OutputRetention
+from forerun.partition.commit.segments import SegmentTable
 from forerun.partition.edges.exports import Exports
 from forerun.partition.edges.imports import Imports
 from forerun.partition.failures.absence import AbsentOutputs
 from forerun.partition.failures.attribution import FailureAttribution
 from forerun.partition.failures.handler import FailureHandler
-from forerun.partition.failures.logged_outputs import LoggedOutputs
 from forerun.partition.failures.omissions import Omissions
-from forerun.partition.failures.original_times import OriginalTimes
 from forerun.partition.failures.recovery import Recovery
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Claim, Instructions, Replicas
 from forerun.partition.launch.builder import DispatchBuilder
 from forerun.partition.launch.policy import ReadyQueue
 from forerun.partition.launch.throttle import ExposureEstimator
-from forerun.partition.reuse.deferrals import DeferralTable
 from forerun.partition.state.attempts import AttemptTable
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.specs import SpecTable
@@ -39,6 +38,7 @@ from forerun.partition.state.statistics import Statistics
 from forerun.partition.state.steps import StepTable
 from forerun.partition.takeover.adoption import Adoption
 from forerun.partition.takeover.replay import replay_log
+from forerun.partition.takeover.restoration import Restoration
 from forerun.partition.tools.checks import ToolChecks
 from forerun.sink.records import CommitBatch, Counters
 
@@ -81,29 +81,16 @@ class Components:
         self.queue = queue = ReadyQueue(graph, tasks, exposures, costs, claim.job.speculation)
         self.exports = exports = Exports(graph, tasks, outputs, exposures, replicas, instructions)
         self.imports = imports = Imports(manifest.partition_starts, tasks, outputs, instructions)
-        logged = LoggedOutputs(batches, tasks, instructions)
-        self.retained = retained = RetainedOutputs(log.stored_vertices, tasks, steps, outputs, exports, imports, logged)
+        self.cuts = cuts = CutTable(log.stored_vertices, tasks, outputs)
         self.checkpoints = CheckpointPolicy(
-            claim.job.partition_count,
-            next((batch.committed_at for batch in batches if batch.tasks), None),
-            stored.previous_turnover,
-            tasks,
-            outputs,
-            retained,
-            exports,
-            imports,
-            table,
-            redo_costs,
-            statistics,
-            replicas,
+            stored.previous_turnover, tasks, outputs, table, redo_costs, statistics, replicas
         )
         self.omissions = omissions = Omissions(stored.graph, log, stored.omitted_tasks, tasks, exports)
-        self.deferrals = deferrals = DeferralTable(tasks, attempts)
         self.commits = commits = CommitPipeline(
-            claim, log, tasks, outputs, retained, exports, omissions, statistics, costs, steps, instructions
+            claim, log, tasks, attempts, outputs, cuts, exports, omissions, statistics, costs, steps, instructions
         )
         self.rollbacks = rollbacks = Rollbacks(
-            batches, tasks, attempts, outputs, deferrals, exports, commits, statistics, instructions
+            batches, tasks, attempts, outputs, exports, commits, statistics, instructions
         )
         settings, has_commands = decode_settings(manifest.settings), bool((graph.flags & COMMAND_FLAG).any())
         self.tools = ToolChecks(settings, has_commands, steps, attempts, rollbacks, instructions)
@@ -111,27 +98,28 @@ class Components:
         absent = AbsentOutputs(
             claim.job.partition_count, tasks, outputs, queue, table, redo_costs, replicas, instructions
         )
-        self.recovery = Recovery(
-            tasks, attempts, outputs, exports, imports, rollbacks, absent, logged, replicas, instructions
-        )
-        self.retention = OutputRetention(
-            claim.job.partition_count,
-            batches,
+        self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, absent, replicas, instructions)
+        self.publisher = publisher = Publisher(tasks, outputs, cuts, table, self.recovery, replicas, instructions)
+        publisher.request_copies(log.uncopied_vertices)
+        segments = SegmentTable(graph, tasks)
+        self.planner = planner = CommitPlanner(
             tasks,
-            steps,
+            attempts,
             outputs,
-            retained,
-            exports,
-            table,
+            segments,
+            cuts,
+            PendingCommits(tasks, attempts, outputs, segments, exports, publisher),
+            publisher,
+            commits,
+            omissions,
+            self.checkpoints,
+            self.recovery,
             statistics,
-            replicas,
             instructions,
         )
-        self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)
         self.attribution = FailureAttribution(
             specs, steps, tasks, attempts, costs, rollbacks, commits, self.tools, instructions, manifest.may_omit_inputs
         )
-        self.original_times = OriginalTimes(batches, tasks)
         self.failures = failures = FailureHandler(
             specs,
             steps,
@@ -142,24 +130,14 @@ class Components:
             commits,
             rollbacks,
             self.recovery,
-            self.original_times,
+            planner,
             self.attribution,
             instructions,
         )
         self.frontier = Frontier(
-            claim.job.id,
-            steps,
-            tasks,
-            attempts,
-            outputs,
-            deferrals,
-            commits,
-            publisher,
-            self.retention,
-            rollbacks,
-            failures,
-            statistics,
+            claim.job.id, steps, tasks, attempts, outputs, planner, rollbacks, failures, statistics
         )
+        self.restoration = Restoration(claim, log.verified_rows, tasks, attempts, outputs, rollbacks, self.frontier)
         definition = DefinePartition(
             claim.key,
             claim.ownership.epoch,

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.peer import EdgeMessage, StepMessage
-from forerun.messages.worker import Cause, DefinePartition, Message, PartitionKey, Replicate
+from forerun.messages.worker import Cause, Message, PartitionKey
 from forerun.partition.failures.retries import CapableWorker, Site
 from forerun.partition.state.attempts import Attempt, Requirements
 from forerun.partition.state.steps import StepVerdicts
@@ -39,7 +39,7 @@ class Append(Struct):
     index: bytes  # From LogIndexer.
     retained_digests: frozenset[bytes]  # Those of published that belong to no published task.
     freed_digests: list[bytes]  # As in PublishedList.freed.
-    pinned_digests: list[bytes]  # As in PublishedList.pinned.
+    logs: bytes  # From split_logs, if the commands of batch refer to a new blob.
 
 
 class Fleet(NamedTuple):
@@ -91,20 +91,16 @@ class Instructions(Protocol):
     def append_batch(self, append: Append) -> None:
         """Commit; then PartitionReactor.confirm_entry."""
 
-    def publish_blobs(self, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes]) -> None:
+    def publish_blobs(
+        self, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes], is_required: bool
+    ) -> None:
         """Copy verified blobs to a majority of stores; then PartitionReactor.end_publication.
 
-        retained_digests is as in Append.
+        retained_digests is as in Append. is_required says that the job cannot go on without them.
         """
-
-    def replicate_outputs(self, worker: str, definition: DefinePartition, request: Replicate) -> None:
-        """Send request once to a responsive worker; then PartitionReactor.add_replicas, unless it becomes absent."""
 
     def sync_checkpoints(self, store_index: int, request: SyncCheckpoints) -> None:
         """Send request once; then CheckpointTable.end_request."""
-
-    def read_logged_outputs(self, tasks_by_entry: dict[int, set[int]]) -> None:
-        """Read the outputs of tasks, given by log index; then Recovery.end_log_read."""
 
     def count_stores(self) -> int: ...
 
@@ -113,9 +109,6 @@ class Instructions(Protocol):
 
 class Replicas(Protocol):
     """The workers' copies of the partition's outputs and inputs. placement.replicas.ReplicaIndex documents it."""
-
-    @property
-    def has_seen_drain(self) -> bool: ...
 
     def add_hold(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None: ...
 
@@ -132,8 +125,6 @@ class Replicas(Protocol):
     def get_absent_since(self, task: int, digest: bytes) -> float: ...
 
     def get_responsive_since(self, worker: str) -> float | None: ...
-
-    def has_left_in_drain(self, task: int, digest: bytes) -> bool: ...
 
     def measure_fleet(self) -> Fleet: ...
 

@@ -48,8 +48,9 @@ def build_partition_status(
         ready_count=parts.queue.ready_count + parts.tasks.running_count - running_count,
         throttled_count=parts.queue.count_throttled(),
         running_count=running_count,
-        unverified_count=parts.tasks.live_count - parts.tasks.running_count + parts.commits.uncommitted_count,
+        unverified_count=parts.tasks.live_count - parts.tasks.running_count,
         committed_count=parts.commits.committed_count,
+        verified_count=parts.commits.count_verified(),
         counters=parts.statistics.copy_counters(),
         wait_reasons=[*placement_reasons, *_list_wait_reasons(parts, now)],
         levels=_count_levels(parts) if include_levels else None,
@@ -70,7 +71,8 @@ def _count_levels(parts: Components) -> LevelCounts:
         levels_per_bin=levels_per_bin,
         total=by_state.sum(axis=0).tolist(),
         launched=by_state[states.RUNNING].tolist(),
-        unverified=by_state[states.PRODUCED : states.COMMITTED].sum(axis=0).tolist(),
+        unverified=by_state[states.PRODUCED : states.VERIFIED].sum(axis=0).tolist(),
+        verified=by_state[states.VERIFIED].tolist(),
         committed=by_state[states.COMMITTED].tolist(),
         blocked=by_state[[states.FAILED, states.BLOCKED]].sum(axis=0).tolist(),
     )
@@ -88,11 +90,11 @@ def _list_wait_reasons(parts: Components, now: float) -> Iterator[str]:
     for subscription in parts.imports.subscriptions.values():
         if subscription.state is not SubscriptionState.SYNCHRONIZED:
             yield f"Tasks wait for a snapshot from partition {subscription.partition}."
-    if parts.publisher.list_attempts():
+    if parts.publisher.is_short_of_space():
+        yield "Commits wait for space on the stores. They continue once space is added or other jobs are deleted."
+    elif parts.publisher.requested:
         yield "Verified outputs are being copied to the stores."
-    if parts.deferrals.deferred:
-        yield "Reused results wait until it is known whether a task needs their files."
-    elif parts.tasks.live_count and not parts.tasks.running_count:
+    if parts.tasks.live_count and not parts.tasks.running_count:
         yield "Results wait for audits."
 
 
@@ -104,13 +106,13 @@ def explain_task(reactor: PartitionReactor, task: int, attempt_budget: int) -> T
         return None
     attempt, history = parts.attempts.live.get(vertex), parts.attempts.histories.get(vertex)
     tag = [*([vertex] if attempt else []), *islice(tasks.walk_tag(vertex), attempt_budget)]
-    attempt_number = tasks.attempt_numbers[vertex]
+    attempt_number, verified = tasks.attempt_numbers[vertex], parts.attempts.verified.get(vertex)
     return TaskExplanation(
         task=task,
         state=_get_task_state(parts, vertex),
         attempt=attempt_number if attempt_number % ATTEMPTS_PER_EPOCH else 0,
-        worker=None,
-        auditor=None,
+        worker=verified.worker.worker if verified and verified.worker else None,
+        auditor=verified.auditor.worker if verified and verified.auditor else None,
         history=[*(history.notes if history else ()), *parts.tools.void_notes.get(vertex, ())],
         tag=[
             (tasks.get_task(each), tasks.attempt_numbers[each], tasks.states[each] == states.AUDITED)

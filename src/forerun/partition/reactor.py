@@ -3,7 +3,7 @@
 from collections.abc import Callable, Container, Hashable, Sequence
 from typing import Any
 
-from forerun.job.format.graph import COMMAND_FLAG, PUBLISH_FLAG
+from forerun.job.format.graph import COMMAND_FLAG
 from forerun.lineage.tags import TASK_MASK, get_attempt_epoch
 from forerun.lineage.tasks import COMMITTED, SUPERSEDED, VERIFIED, WAITING
 from forerun.messages.peer import Envelope, StepMessage
@@ -20,7 +20,6 @@ from forerun.messages.worker import (
 )
 from forerun.outputs import FileSet, Output, compute_output_digest
 from forerun.partition.activity import ShortExecutionMeter
-from forerun.partition.commit.retention import RETENTION_BATCH_ID
 from forerun.partition.components import Components, StoredPartition
 from forerun.partition.edges.handler import apply_envelope
 from forerun.partition.failures.reboots import RebootChecks
@@ -48,7 +47,7 @@ class PartitionReactor:
         self._may_omit_inputs = stored.manifest.may_omit_inputs
         self._reboots = RebootChecks(self.parts.rollbacks)
         self._survey = StepSurvey(claim.partition, self.parts, instructions)
-        self._reuse = ResultReuse(claim, stored.reuse_plan, self.parts, instructions) if stored.reuse_plan else None
+        self._reuse = ResultReuse(claim, stored.reuse_plan, self.parts) if stored.reuse_plan else None
 
     # Launches
 
@@ -63,7 +62,7 @@ class PartitionReactor:
     def count_remaining(self) -> int:
         """Count the tasks that may still run and have no output."""
         tasks, commits = self.parts.tasks, self.parts.commits
-        return commits.count_unsettled() - commits.uncommitted_count - tasks.live_count + tasks.running_count
+        return max(commits.count_unsettled() - commits.count_verified(), 0) - tasks.live_count + tasks.running_count
 
     def count_launchable(self) -> int:
         """Return an upper bound on the attempts that launch_attempts can open now."""
@@ -124,7 +123,12 @@ class PartitionReactor:
         """Return the output of an own task if it is needed and no majority of stores holds it."""
         outputs, vertex = self.parts.outputs, self.parts.tasks.get_vertex(task)
         blob = outputs.find_blob(vertex)
-        if blob is None or vertex >= self.parts.tasks.task_count or outputs.is_published(vertex):
+        if (
+            blob is None
+            or vertex >= self.parts.tasks.task_count
+            or outputs.is_durable(vertex)
+            or not outputs.is_needed(vertex)
+        ):
             return None
         return blob
 
@@ -251,8 +255,7 @@ class PartitionReactor:
         else:
             if digest != parts.outputs.get_digest(attempt.vertex) and isinstance(output, FileSet):
                 parts.replicas.release_worker_holds(site.worker, [(attempt.id & TASK_MASK, digest)])
-            duration_s = result.command.duration_s if result.command else 0
-            parts.failures.handle_wrong_recomputation(attempt, site, digest, duration_s)
+            parts.failures.handle_wrong_recomputation(attempt, site, digest)
 
     def accept_error(self, site: Site, execution: EndedExecution, failure: Failure) -> None:
         if any(self.parts.tools.remove_void_executions(site, [execution], [failure])):
@@ -289,6 +292,8 @@ class PartitionReactor:
     def adopt_attempts(self, inventories: list[Inventory], now: float) -> None:
         """Open the attempts of earlier epochs that can continue. The caller then applies their executions."""
         parts = self.parts
+        parts.restoration.release_rows(parts.commits.has_present_pins)
+        verified_count = parts.commits.committed_count + parts.commits.count_verified() + parts.tasks.live_count
         adopted = parts.adoption.adopt_attempts(inventories, parts.levels.tolist(), now)
         parts.commits.add_adopted([attempt.id for attempt in adopted])
         parts.commits.launches.add_launches(vertices := [attempt.vertex for attempt in adopted], now)
@@ -296,7 +301,7 @@ class PartitionReactor:
             not entry.cpus and bool(self.find_awaiting_attempt(entry)) for each in inventories for entry in each.entries
         )
         result_count -= sum(inventory.started_count for inventory in inventories)  # The caller adds these.
-        parts.statistics.count_adoption(len(adopted), result_count, parts.commits.committed_count)
+        parts.statistics.count_adoption(len(adopted), result_count, verified_count)
         parts.adoption.check_inputs(vertices)
 
     def add_reported_successes(self, successes: list[tuple[int, bytes]]) -> None:
@@ -321,26 +326,25 @@ class PartitionReactor:
         vertex = (entry.attempt_id & TASK_MASK) - tasks.first_task
         if not (0 <= vertex < tasks.task_count and tasks.get_attempt_id(vertex) == entry.attempt_id):
             return SUPERSEDED
-        if attempt := self.parts.attempts.live.get(vertex):
+        if (attempt := self.parts.attempts.live.get(vertex)) and not attempt.is_logged:
             return VERIFIED if entry.execution in (attempt.primary_execution, attempt.audit_execution) else SUPERSEDED
         if tasks.states[vertex] == VERIFIED and self.parts.commits.has_result(entry.execution):
             return VERIFIED
-        return COMMITTED if tasks.states[vertex] == COMMITTED else SUPERSEDED
+        attempt = attempt or self.parts.attempts.verified.get(vertex)
+        return COMMITTED if tasks.states[vertex] == COMMITTED or (attempt and attempt.is_logged) else SUPERSEDED
 
     def add_replica(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None:
         """Record a hold, even that of a refused result, and release it at once if nothing can need it."""
         tasks = self.parts.tasks
         if tasks.has_task(task):
             self.parts.replicas.add_hold(task, digest, worker, is_complete)
-            if not self.parts.outputs.reference_counts[tasks.get_vertex(task)]:
+            if not self.parts.outputs.is_needed(tasks.get_vertex(task)):
                 self.parts.replicas.release_holds([task])
 
     def add_replicas(self, worker: str, replicas: list[tuple[int, bytes, bool]]) -> None:
         """Apply Replicated.replicas."""
         for task, digest, is_complete in replicas:
             self.add_replica(task, digest, worker, is_complete)
-        if self._reuse:
-            self._reuse.end_hold_request(worker, replicas)
 
     # Other partitions and the sink
 
@@ -381,78 +385,50 @@ class PartitionReactor:
         return self.parts.commits.appended_at
 
     def is_entry_due(self, now: float) -> bool:
-        if self.parts.retention.delays_commits:
-            return False
         queue = self.parts.queue
         return self.parts.commits.is_entry_due(now, queue.estimates.turnaround_s, queue.ready_count > 0)
 
     def append_entry(self, now: float) -> None:
-        self._survey.announce_unreproducible_steps()
         self.parts.commits.append_entry(now)
 
     def confirm_entry(self) -> None:
-        assert self.parts.commits.in_flight is not None
-        self.parts.recovery.logged.record_entry(self.parts.commits.in_flight)
-        self.parts.original_times.record_entry(self.parts.commits.in_flight)
-        self.parts.retention.record_entry(self.parts.commits.in_flight)
-        self.parts.redo_costs.record_commits(vertices := self.parts.commits.confirm_entry())
+        vertices = self.parts.commits.confirm_entry()
         self.parts.rollbacks.forget_successes((vertices + self.parts.tasks.first_task).data)
-        self.parts.retained.confirm_entry(self._instructions.get_time())
+        self.parts.imports.send_consumed()
 
     def start_publications(self) -> None:
-        self.parts.publisher.start_batches(self.parts.retention.get_batch_limit_bytes())
-        self.parts.retention.start_batch()
-        for vertex in self.parts.retention.take_unchecked_pins():
-            self.parts.recovery.sink_checks.suspect_output(vertex)
+        self.parts.planner.advance_commits(self._instructions.get_time())
         self.parts.recovery.sink_checks.start_batch()
 
     def end_publication(
-        self, batch_id: int, unavailable_digests: list[bytes], refused_digests: frozenset[bytes]
+        self,
+        batch_id: int,
+        unavailable_digests: list[bytes],
+        refused_digests: frozenset[bytes],
+        errors: dict[bytes, str],
     ) -> None:
-        """The stores have no space to retain refused_digests."""
-        if refused_digests:
-            self.parts.retention.record_refusal()
-        if batch_id == RETENTION_BATCH_ID:
-            return self.parts.retention.end_batch(unavailable_digests, refused_digests)
+        """The stores have no space for refused_digests, and never will for the keys of errors."""
         if batch_id == CHECK_BATCH_ID:
             lost = self.parts.recovery.sink_checks.end_batch([*unavailable_digests, *refused_digests])
-            return self.parts.retention.add_lost_outputs(lost)
-        for attempt in self.parts.publisher.take_refused(batch_id, refused_digests):
-            self.parts.retention.cancel_admission(attempt.vertex)
-            if attempt.phase != CLOSED and self._reuse and attempt.reused_from:
-                self._reuse.discard_candidates(attempt)
-            elif attempt.phase != CLOSED:
-                self.parts.frontier.release_attempts([attempt.vertex])
-        stored = self.parts.publisher.end_batch(batch_id, unavailable_digests)
-        if self._reuse:
-            self._reuse.end_copies(stored)
-        self.parts.frontier.release_attempts([attempt.vertex for attempt in stored if attempt.phase != CLOSED])
+            self.parts.publisher.request_copies(lost)
+        else:
+            self.parts.publisher.end_batch(batch_id, unavailable_digests, bool(refused_digests), errors)
 
     def run_tick(self, now: float, reachable_schedulers: Container[str | None]) -> None:
         parts = self.parts
         if released := parts.tools.select_decidable(self._reboots.take_released()):
             self._apply_verdicts(released, now)
         parts.imports.send_subscriptions(reachable_schedulers)
-        parts.imports.send_consumed()
+        if not self.is_appending:
+            parts.imports.send_consumed()
         if aliases := parts.tasks.hub_table.take_unannounced_aliases():
             self._instructions.announce_aliases(aliases)
         parts.adoption.request_executions()
         parts.queue.update_ranks()
         parts.queue.recheck_throttled(now)
         parts.recovery.check_missing(now)
-        parts.checkpoints.record_wall_time(self._instructions.get_wall_time())
-        parts.retention.check_evictions(now)
         parts.checkpoints.run_tick(now)
-        if not self.is_appending:
-            parts.retained.review_outputs(now)
-        parts.frontier.release_attempts(parts.publisher.retry_stalled())
-        parts.frontier.release_attempts(parts.retention.take_deferred())
-        publishing = (
-            [each.vertex for each in parts.publisher.list_attempts() if each.phase != CLOSED]
-            if parts.retained.blobs
-            else []
-        )
-        parts.retention.yield_to_results([each for each in publishing if parts.tasks.flags[each] & PUBLISH_FLAG], now)
+        parts.planner.run_tick(now)
         parts.failures.request_due_retries(now)
         self._survey.run_tick(now)
         if self._reuse:

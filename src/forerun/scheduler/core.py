@@ -49,7 +49,6 @@ from forerun.messages.worker import (
     list_replicas,
 )
 from forerun.net.clocks import RemoteClock
-from forerun.outputs import Output
 from forerun.partition.interfaces import Claim
 from forerun.partition.reactor import PartitionReactor
 from forerun.placement.disk import DEPTH_FIRST_USAGE, DiskPressure
@@ -368,17 +367,14 @@ class Scheduler:
         batch_id: int,
         unavailable_digests: list[bytes],
         refused_digests: frozenset[bytes] = frozenset(),
+        errors: dict[bytes, str] | None = None,
     ) -> None:
         if reactor := self.partitions.find_reactor(claim):
-            reactor.end_publication(batch_id, unavailable_digests, refused_digests)
+            reactor.end_publication(batch_id, unavailable_digests, refused_digests, errors or {})
 
     def end_checkpoint_request(self, claim: Claim, store_index: int, reply: HeldCheckpoints | None) -> None:
         if reactor := self.partitions.find_reactor(claim):
             reactor.parts.checkpoints.table.end_request(store_index, reply, self.effects.get_time())
-
-    def end_log_read(self, claim: Claim, outputs: dict[int, Output]) -> None:
-        if reactor := self.partitions.find_reactor(claim):
-            reactor.parts.recovery.end_log_read(outputs)
 
     def abandon_partition(self, claim: Claim) -> None:
         """Stop a partition that cannot commit. It restarts in a new epoch, unless another scheduler has taken it."""

@@ -40,15 +40,12 @@ class SchedulerEffects(Protocol):
         """Commit; then Scheduler.confirm_commit, or Scheduler.abandon_partition if it can never succeed."""
 
     def publish_blobs(
-        self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes]
+        self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes], is_required: bool
     ) -> None:
         """Copy verified blobs to a majority of stores; then Scheduler.end_publication."""
 
     def sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:
         """Send request to one store; then Scheduler.end_checkpoint_request."""
-
-    def read_logged_outputs(self, claim: Claim, tasks_by_entry: dict[int, set[int]]) -> None:
-        """Read the outputs of tasks, given by log index; then Scheduler.end_log_read, with those that were readable."""
 
     def count_stores(self) -> int: ...
 

@@ -19,6 +19,7 @@ from forerun.partition.interfaces import Claim
 from forerun.partition.takeover.replay import collect_omitted_tasks
 from forerun.sink.client import SinkClient
 from forerun.sink.records import CommitBatch, Counters, JobRecord
+from forerun.sink.verified_rows import VerifiedRowFilter
 
 ENTRIES_PER_READ = 64
 SEED_TIMEOUT_S = 1.0  # The partition starts without a seed if the stores that hold it are silent.
@@ -84,9 +85,10 @@ async def _read_logs(sink: SinkClient, claim: Claim) -> tuple[list[CommitBatch],
 
 
 async def _read_entries(sink: SinkClient, digests: list[bytes]) -> list[CommitBatch]:
-    """Return log entries without their provenance, which takes most of their memory and is not replayed."""
-    return [
-        replace(batch, input_digests=b"", workers=[], auditors=[], domains={}, commands={})
-        for start in range(0, len(digests), ENTRIES_PER_READ)
-        for batch in await sink.read_batches(digests[start : start + ENTRIES_PER_READ])
-    ]
+    """Return log entries without provenance and obsolete revocable rows, which take most of their memory."""
+    row_filter, batches = VerifiedRowFilter(), []
+    for start in reversed(range(0, len(digests), ENTRIES_PER_READ)):
+        for batch in reversed(await sink.read_batches(digests[start : start + ENTRIES_PER_READ])):
+            batch = replace(batch, verified=row_filter.filter_rows(batch))
+            batches.append(replace(batch, input_digests=b"", workers=[], auditors=[], domains={}, commands={}))
+    return batches[::-1]

@@ -3,7 +3,7 @@
 from forerun.lineage.tags import create_hub_matcher
 from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.peer import EdgeMessage, Envelope, HubAliases, PeerMessage, StepMessage
-from forerun.messages.worker import Cancel, Cause, DefinePartition, Message, Recheck, Replicate, Revoke
+from forerun.messages.worker import Cancel, Cause, Message, Recheck, Revoke
 from forerun.partition.failures.retries import CapableWorker, Site
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 from forerun.partition.state.attempts import Attempt, Requirements
@@ -129,18 +129,13 @@ class PartitionRouter:
     def append_batch(self, append: Append) -> None:
         self._effects.append_batch(self._claim, append)
 
-    def publish_blobs(self, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes]) -> None:
-        self._effects.publish_blobs(self._claim, batch_id, blobs, retained_digests)
-
-    def replicate_outputs(self, worker: str, definition: DefinePartition, request: Replicate) -> None:
-        self._tables.outbox.define_partition(worker, definition)
-        self._tables.outbox.queue_message(worker, request)
+    def publish_blobs(
+        self, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes], is_required: bool
+    ) -> None:
+        self._effects.publish_blobs(self._claim, batch_id, blobs, retained_digests, is_required)
 
     def sync_checkpoints(self, store_index: int, request: SyncCheckpoints) -> None:
         self._effects.sync_checkpoints(self._claim, store_index, request)
-
-    def read_logged_outputs(self, tasks_by_entry: dict[int, set[int]]) -> None:
-        self._effects.read_logged_outputs(self._claim, tasks_by_entry)
 
     def count_stores(self) -> int:
         return self._effects.count_stores()

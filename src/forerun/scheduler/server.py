@@ -32,7 +32,6 @@ from forerun.net.listener import Listener
 from forerun.net.reader_set import ReaderSet
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
-from forerun.outputs import Output
 from forerun.partition.failures.sink_checks import CHECK_BATCH_ID
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 from forerun.placement.tables import Partition
@@ -47,8 +46,8 @@ from forerun.scheduler.metrics import collect_samples
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
 from forerun.scheduler.preloading import Preloader
 from forerun.scheduler.stored_outputs import store_outputs
+from forerun.sink.blob_protocol import OversizedBlobError
 from forerun.sink.client import SinkClient
-from forerun.sink.formats import decode_batch_in_part
 from forerun.sink.protocol import STATUS_INTERVAL_S, PinTools
 
 P = ParamSpec("P")
@@ -246,15 +245,12 @@ class SchedulerServer:
         self._tasks.create_task(self._append_batch(claim, append))
 
     def publish_blobs(
-        self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes]
+        self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes], is_required: bool
     ) -> None:
-        self._start_operation(claim, self._publish_blobs(claim, batch_id, blobs, retained_digests))
+        self._start_operation(claim, self._publish_blobs(claim, batch_id, blobs, retained_digests, is_required))
 
     def sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:
         self._start_operation(claim, self._sync_checkpoints(claim, store_index, request))
-
-    def read_logged_outputs(self, claim: Claim, tasks_by_entry: dict[int, set[int]]) -> None:
-        self._start_operation(claim, self._read_logged_outputs(claim, tasks_by_entry))
 
     def count_stores(self) -> int:
         return len(self._config.stores)
@@ -315,7 +311,7 @@ class SchedulerServer:
                 append.index,
                 append.retained_digests,
                 append.freed_digests,
-                append.pinned_digests,
+                logs=append.logs,
             )
         except ForerunError as error:
             logger.warning("partition %d of job %s cannot commit: %s", claim.partition, claim.job.id, error)
@@ -332,26 +328,20 @@ class SchedulerServer:
                 await asyncio.sleep(SINK_RETRY_INTERVAL_S)
 
     async def _publish_blobs(
-        self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes]
+        self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes], is_required: bool
     ) -> None:
-        has_space = await self._sink.reserve_retained_space({each: blobs[each][0] for each in retained_digests})
-        refused_digests = frozenset[bytes]() if has_space else retained_digests
-        admitted = {digest: each for digest, each in blobs.items() if digest not in refused_digests}
-        owner = claim.partition, claim.ownership.epoch
-        unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, admitted, retained_digests, owner)
+        unavailable_digests, refused_digests, errors = list[bytes](), retained_digests, {}
+        try:
+            sizes = {digest: blobs[digest][0] for digest in retained_digests}
+            if await self._sink.reserve_cut_space(claim.job, sizes, is_required):
+                refused_digests = frozenset()
+            admitted = {digest: each for digest, each in blobs.items() if digest not in refused_digests}
+            unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, admitted, retained_digests)
+        except OversizedBlobError as error:
+            errors = dict.fromkeys(error.digests, str(error))
         if batch_id == CHECK_BATCH_ID:  # A lack of space for another copy does not show that a blob is lost.
             refused_digests = await self._sink.blobs.find_missing_digests(refused_digests)
-        self._deliver_event(self._core.end_publication, claim, batch_id, unavailable_digests, refused_digests)
-
-    async def _read_logged_outputs(self, claim: Claim, tasks_by_entry: dict[int, set[int]]) -> None:
-        outputs: dict[int, Output] = {}
-        with suppress(ForerunError):
-            log = (await self._sink.read_logs(claim.job, {claim.partition: 0}))[claim.partition]
-            for log_index, digest in enumerate(log):
-                if tasks := tasks_by_entry.get(log_index):
-                    batch = await asyncio.to_thread(decode_batch_in_part, await self._sink.read_blob(digest), tasks)
-                    outputs |= {task: each for task, each in zip(batch.tasks, batch.outputs, strict=True) if each}
-        self._deliver_event(self._core.end_log_read, claim, outputs)
+        self._deliver_event(self._core.end_publication, claim, batch_id, unavailable_digests, refused_digests, errors)
 
     async def _sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:
         reply = None

@@ -1,4 +1,4 @@
-"""Copies committed outputs from workers to the stores. A client may not read workers, whose blobs may be unverified."""
+"""Copies verified outputs from workers to the stores. A client may not read workers, whose blobs may be unverified."""
 
 from forerun.messages.stored_outputs import StoreOutputs
 from forerun.outputs import FileSet
@@ -6,6 +6,7 @@ from forerun.placement.registry import WorkerRegistry
 from forerun.sink.client import SinkClient
 from forerun.sink.formats import BATCH_FORMAT
 from forerun.sink.records import CommitBatch
+from forerun.sink.verified_rows import VerifiedRowFilter
 
 _MAX_OTHER_SOURCE_COUNT = 30  # Besides the two workers that executed a task, some that may have fetched its output.
 
@@ -13,12 +14,13 @@ _MAX_OTHER_SOURCE_COUNT = 30  # Besides the two workers that executed a task, so
 async def store_outputs(sink: SinkClient, registry: WorkerRegistry, request: StoreOutputs) -> None:
     """The digests come from the job's log, never from the client."""
     job, _ = await sink.get_job(request.job_id)
-    remaining_tasks = set(request.tasks)
-    for digest in (await sink.read_logs(job, {request.partition: 0}))[request.partition]:
+    remaining_tasks, row_filter = set(request.tasks), VerifiedRowFilter()
+    for digest in reversed((await sink.read_logs(job, {request.partition: 0}))[request.partition]):
         batch = BATCH_FORMAT.decode(await sink.read_blob(digest))
-        if rows := [row for row, task in enumerate(batch.tasks) if task in remaining_tasks]:
-            await sink.blobs.publish_blobs(job, _locate_blobs(registry, batch, rows))
-            remaining_tasks.difference_update(batch.tasks)
+        for each in filter(None, [batch, row_filter.filter_rows(batch)]):
+            if rows := [row for row, task in enumerate(each.tasks) if task in remaining_tasks]:
+                await sink.blobs.publish_blobs(job, _locate_blobs(registry, each, rows))
+                remaining_tasks.difference_update(each.tasks)
         if not remaining_tasks:
             return
 

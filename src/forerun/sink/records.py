@@ -70,7 +70,6 @@ class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
     logs_digest: bytes = b""  # In a stored batch: the blob with both streams. See command_logs.py.
     logs_index: int = 0
     started_at: float = 0  # Unix time on the worker. A stored batch has it in start_times instead.
-    is_unreplayable: bool = False  # A recomputation could not be shown the date that this execution saw.
 
 
 Commands = dict[int, CommandRecord]
@@ -165,9 +164,7 @@ class CommitBatch(Struct):
     launches: Launches | None = None
     tool_sets: ToolSets = {}  # Of commands.
     start_times: list[float] = []  # A column of CommandRecord.started_at. Empty without commands, and in version 4.
-    unreplayable: list[int] | None = None  # The tasks with CommandRecord.is_unreplayable. Unknown up to version 5.
-    durations_s: list[float] = []  # CommandRecord.duration_s for each of start_times. Empty up to version 6.
-    input_times: dict[str, float] = {}  # Key of reused_from -> that job's JobRecord.input_time, if it is known.
+    input_times: dict[str, float] = {}  # No longer written.
     verified: "CommitBatch | None" = None  # Revocable rows, with the fields that describe rows. See verified_rows.py.
     has_durable_cut: bool = False  # stored has each row whose blobs a later task may read. From version 8 on.
 

@@ -23,7 +23,7 @@ class RedoCost(NamedTuple):
 
 
 class RedoCosts:
-    """Commits are only queued until something asks for costs, so a job that loses no worker computes none."""
+    """Tasks are only queued until something asks for costs, so a job that loses no worker computes none."""
 
     def __init__(
         self,
@@ -35,7 +35,7 @@ class RedoCosts:
         costs: CostEstimates,
     ) -> None:
         graph = log.graph
-        # By own task, and 0 until update_costs has reached its commit.
+        # By own task, and 0 until update_costs has reached it.
         self.work_s = np.zeros(graph.task_count, np.float32)
         self._paths_s = np.zeros(graph.task_count, np.float32)
         self._tasks = tasks
@@ -44,13 +44,13 @@ class RedoCosts:
         self._costs = costs
         self._cpus = narrow_integers(graph.cpus)
         self._levels = narrow_integers(graph.levels)
-        committed = np.flatnonzero(log.committed[: graph.task_count]).astype(np.int32)
-        self._queued = deque([committed[graph.levels[committed].argsort(kind="stable")]])
-        # For a committed task whose step has no samples: the time that a level of the job has taken.
-        level_count = int(graph.levels[committed].max(initial=0)) + 1
+        unprotected = np.array(log.unprotected_vertices, np.int32)
+        self._queued = deque([unprotected[graph.levels[unprotected].argsort(kind="stable")]])
+        # For a verified task whose step has no samples: the time that a level of the job has taken.
+        level_count = int(graph.levels[log.committed[: graph.task_count]].max(initial=0)) + 1
         self._unknown_duration_s = max(log.committed_at - submitted_at, 0) / level_count
 
-    def record_commits(self, vertices: NDArray[np.int32]) -> None:
+    def add_verified(self, vertices: NDArray[np.int32]) -> None:
         """Inputs precede their consumers in vertices."""
         self._queued.append(vertices)
 
@@ -59,7 +59,7 @@ class RedoCosts:
         self._add_costs(np.array([vertex], np.int32))
 
     def update_costs(self) -> bool:
-        """Returns whether every commit has been reached."""
+        """Returns whether every queued task has been reached."""
         remaining_count = MAX_UPDATED_TASKS
         while self._queued and remaining_count:
             vertices, rest = np.split(self._queued.popleft(), [remaining_count])
@@ -91,7 +91,7 @@ class RedoCosts:
 
     def _estimate_attempt_duration_s(self, vertex: int, now: float) -> float:
         attempt = self._attempts.live[vertex]
-        if attempt.reused_from:
+        if attempt.reused_from or attempt.is_logged:
             return attempt.command.duration_s if attempt.command else self._costs.estimate_duration_s(vertex) or 0
         age_s = now - attempt.launched_at  # Also bounds a damaged report.
         return attempt.duration_s if attempt.duration_s is not None and 0 <= attempt.duration_s < age_s else age_s

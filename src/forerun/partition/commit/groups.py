@@ -1,6 +1,7 @@
 """Tells clients which groups are released, without their reading the log. job/compile/groups.py numbers the groups."""
 
 import zlib
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -38,7 +39,8 @@ class GroupCounter:
             self.shared_groups = zlib.compress(self._shared_states.astype("<u2").data, zlib.Z_BEST_SPEED)
 
 
-def encode_task_bitmap(tasks: TaskTable, states: list[int]) -> bytes:
-    """Return a zlib-compressed bit for each own task, which is set if the task has one of states."""
+def encode_task_bitmap(tasks: TaskTable, states: list[int], vertices: Sequence[int] = ()) -> bytes:
+    """Return a zlib-compressed bit for each own task, which is set if it has one of states or is one of vertices."""
     is_selected = np.isin(np.frombuffer(tasks.states, np.uint8, tasks.task_count), states, kind="sort")
+    is_selected[list(vertices)] = True
     return zlib.compress(np.packbits(is_selected).data, zlib.Z_BEST_SPEED)

@@ -1,133 +1,198 @@
-"""Copies published and retained blobs to the stores before their attempts join the log. Other commits go ahead."""
+"""Copies results and cuts to a majority of stores before their commit. Other commits go ahead."""
 
 from collections import deque
+from dataclasses import dataclass, field
 from itertools import count
+from math import inf
+from typing import NamedTuple
 
+from forerun.job.format.graph import PUBLISH_FLAG
+from forerun.lineage.tasks import TaskTable
+from forerun.partition.checkpoints.table import CheckpointTable
+from forerun.partition.commit.cuts import CutTable
 from forerun.partition.failures.recovery import Recovery
 from forerun.partition.interfaces import Instructions, PublishedBlobs, Replicas
-from forerun.partition.state.attempts import CLOSED, Attempt
-from forerun.partition.state.outputs import OutputTable
+from forerun.partition.state.durability import Durability
+from forerun.partition.state.outputs import BlobOutput, OutputTable
 
-MAX_PUBLICATIONS_IN_FLIGHT = 2  # Small outputs pass while a large one is copied.
+MAX_PUBLICATIONS_IN_FLIGHT = 2  # Of results, and as many of cuts. Small outputs pass while a large one is copied.
 MAX_PUBLICATION_BLOBS = 2048
 MAX_PUBLICATION_BYTES = 64 << 20
 
 
+class _Copy(NamedTuple):
+    output: BlobOutput
+    blobs: PublishedBlobs
+
+
+@dataclass
+class _Lane:
+    """Results wait for space on the stores, and cuts are refused, so they share no batch."""
+
+    queue: deque[int] = field(default_factory=deque)  # Entries are validated when they are taken.
+    in_flight: dict[int, dict[int, _Copy]] = field(default_factory=dict)  # By batch id and vertex.
+    max_batch_bytes: int = MAX_PUBLICATION_BYTES  # Halved by a refusal.
+    min_refused_bytes: float = inf  # Since the last retry.
+
+
 class Publisher:
-    """An attempt is queued, in flight, stalled because no holder is reachable, or stored."""
+    """A requested output is queued, in flight, stalled because no copy is reachable, or refused for lack of space."""
 
     def __init__(
-        self, outputs: OutputTable, recovery: Recovery, replicas: Replicas, instructions: Instructions
+        self,
+        tasks: TaskTable,
+        outputs: OutputTable,
+        cuts: CutTable,
+        checkpoints: CheckpointTable,
+        recovery: Recovery,
+        replicas: Replicas,
+        instructions: Instructions,
     ) -> None:
+        self.requested: set[int] = set()
+        self.stalled: set[int] = set()
+        self.refused: set[int] = set()
+        self.errors: dict[int, str] = {}  # For those of refused that exceed the stores' disks.
+        self._tasks = tasks
         self._outputs = outputs
+        self._cut_table = cuts
+        self._checkpoints = checkpoints
         self._recovery = recovery
         self._replicas = replicas
         self._instructions = instructions
-        self._queue: deque[Attempt] = deque()
-        self._in_flight: dict[int, dict[Attempt, PublishedBlobs]] = {}  # By batch id.
-        self._stalled: list[Attempt] = []
-        self._withheld: list[Attempt] = []  # Unpublished ones whose output left with a drained worker.
-        self._stored: set[Attempt] = set()
+        self._results, self._cuts = _Lane(), _Lane()
+        self._retried: set[int] = set()  # Refused before the last retry.
+        self._are_cuts_required = False
+        self._copied: list[int] = []
         self._batch_ids = count()
 
     @property
     def is_copying(self) -> bool:
-        return bool(self._queue or self._in_flight)
+        return len(self.requested) > len(self.stalled) + len(self.refused) + len(self._retried)
 
-    def list_attempts(self) -> list[Attempt]:
-        return [*self._queue, *self._stalled, *(attempt for batch in self._in_flight.values() for attempt in batch)]
+    def is_short_of_space(self) -> bool:
+        sizes = [copy.output.size for batch in self._results.in_flight.values() for copy in batch.values()]
+        available_bytes = self._checkpoints.query_available_bytes() if sizes else None
+        return bool(self.refused or self._retried or (available_bytes is not None and sum(sizes) > available_bytes))
 
-    def ensure_stored(self, attempt: Attempt) -> bool:
-        """Return whether the stores have the blobs of an attempt whose tag is empty, and otherwise queue it."""
-        if attempt in self._stored:
-            self._stored.remove(attempt)
-            return True
-        self._queue.append(attempt)
-        return False
+    def request_copies(self, vertices: list[int]) -> None:
+        for vertex in vertices:
+            if vertex not in self.requested:
+                self.requested.add(vertex)
+                self._get_lane(vertex).queue.append(vertex)
 
-    def has_stored(self, attempt: Attempt) -> bool:
-        return attempt in self._stored
+    def cancel_copies(self, vertices: list[int]) -> None:
+        """The stores delete what no log lists."""
+        for vertices_in_state in self.requested, self.stalled, self.refused, self._retried:
+            vertices_in_state.difference_update(vertices)
+        for vertex in vertices if self.errors else ():
+            self.errors.pop(vertex, None)
 
-    def ensure_held(self, attempt: Attempt) -> bool:
-        """Return False, and await the output, if it was unverified in a drain and so could not be copied.
+    def take_copied(self) -> list[int]:
+        vertices, self._copied = self._copied, []
+        return vertices
 
-        If it does not return, its attempt is superseded. A commit would rely on a recomputation giving the same bytes.
-        """
-        blob = self._outputs.find_blob(attempt.vertex) if self._replicas.has_seen_drain else None
-        if not (blob and self._replicas.has_left_in_drain(blob.task, blob.digest)):
-            return True
-        self._recovery.request_output(attempt.vertex)
-        self._withheld.append(attempt)
-        return False
+    def retry_copies(self, are_cuts_required: bool) -> None:
+        """Queue the refused outputs, and the stalled ones that are back. A required cut may use more of the stores."""
+        self._are_cuts_required, self.errors = are_cuts_required, {}
+        self.cancel_copies([each for each in self.stalled | self.refused if not self._outputs.reference_counts[each]])
+        returned = set(filter(self._outputs.is_available, self.stalled))
+        for vertex in sorted(returned | self.refused):
+            self._get_lane(vertex).queue.append(vertex)
+        self.stalled -= returned
+        self._retried |= self.refused
+        self.refused = set()
+        for lane in self._results, self._cuts:
+            lane.min_refused_bytes = inf
+            lane.max_batch_bytes = min(2 * lane.max_batch_bytes + 1, MAX_PUBLICATION_BYTES)
 
-    def store_reused(self, attempt: Attempt, is_urgent: bool) -> None:
-        """Copy the blobs of a reused result. The stores may have them even if no worker does."""
-        self._queue.insert(0 if is_urgent else len(self._queue), attempt)
+    def start_batches(self) -> None:
+        for lane in self._results, self._cuts:
+            while lane.queue and len(lane.in_flight) < MAX_PUBLICATIONS_IN_FLIGHT:
+                if batch := self._take_batch(lane):
+                    lane.in_flight[batch_id := next(self._batch_ids)] = batch
+                    blobs = {digest: location for each in batch.values() for digest, location in each.blobs.items()}
+                    retained = frozenset(blobs if lane is self._cuts else ())
+                    self._instructions.publish_blobs(batch_id, blobs, retained, self._are_cuts_required)
 
-    def retry_stalled(self) -> list[int]:
-        """Returns the vertices for which ensure_held returned False, and whose output is back."""
-        stalled, self._stalled = self._stalled, []
-        for attempt in stalled:
-            (self._stalled if attempt.vertex in self._recovery.missing else self._queue).append(attempt)
-        withheld = [attempt for attempt in self._withheld if attempt.phase != CLOSED]
-        self._withheld = [attempt for attempt in withheld if attempt.vertex in self._recovery.missing]
-        return [attempt.vertex for attempt in withheld if attempt.vertex not in self._recovery.missing]
+    def _get_lane(self, vertex: int) -> _Lane:
+        return self._results if self._tasks.flags[vertex] & PUBLISH_FLAG else self._cuts
 
-    def start_batches(self, max_batch_bytes: int) -> None:
-        while self._queue and len(self._in_flight) < MAX_PUBLICATIONS_IN_FLIGHT:
-            if batch := self._take_batch(max_batch_bytes):
-                self._in_flight[batch_id := next(self._batch_ids)] = batch
-                blobs = {digest: location for each in batch.values() for digest, location in each.items()}
-                retained = self._outputs.select_retained_digests({each.vertex: batch[each] for each in batch})
-                self._instructions.publish_blobs(batch_id, blobs, retained)
+    def _get_batch_limit_bytes(self, lane: _Lane) -> int:
+        """A batch of results commits, and so frees the cuts that it read, only if all of it fits the stores."""
+        may_free_space = lane is self._results and self._cut_table.blobs
+        if may_free_space and (available_bytes := self._checkpoints.query_available_bytes()) is not None:
+            return min(available_bytes // (2 * MAX_PUBLICATIONS_IN_FLIGHT), lane.max_batch_bytes)
+        return lane.max_batch_bytes
 
-    def _take_batch(self, max_bytes: int) -> dict[Attempt, PublishedBlobs]:
-        batch = {}
+    def _take_batch(self, lane: _Lane) -> dict[int, _Copy]:
+        outputs, batch, max_bytes = self._outputs, dict[int, _Copy](), self._get_batch_limit_bytes(lane)
         blob_count = byte_count = 0
-        while self._queue and blob_count < MAX_PUBLICATION_BLOBS and byte_count < max_bytes:
-            attempt = self._queue.popleft()
-            if attempt.phase == CLOSED:
+        while lane.queue and blob_count < MAX_PUBLICATION_BLOBS:
+            if not self._is_active(vertex := lane.queue.popleft()):
                 continue
-            if attempt.reused_from or self._outputs.is_available(attempt.vertex):
-                batch[attempt] = self._outputs.locate_blobs(attempt.vertex)
-                blob_count += len(batch[attempt])
-                byte_count += sum(size for size, _ in batch[attempt].values())
+            if not (outputs.is_available(vertex) or self._recovery.offer_reused_output(vertex)):
+                self._suspend_copy(vertex, self.stalled)
+            elif (blob := outputs.find_blob(vertex)) is None:  # A reused result without a value has become inline.
+                self._end_copy(vertex)
+            elif blob.size >= lane.min_refused_bytes:
+                self._suspend_copy(vertex, self.refused)
+            elif batch and byte_count + blob.size > max_bytes:
+                lane.queue.appendleft(vertex)
+                break
             else:
-                self._recovery.request_output(attempt.vertex)
-                self._stalled.append(attempt)
+                batch[vertex] = _Copy(blob, outputs.locate_blobs(vertex))
+                blob_count += len(batch[vertex].blobs)
+                byte_count += blob.size
         return batch
 
-    def take_refused(self, batch_id: int, refused_digests: frozenset[bytes]) -> list[Attempt]:
-        batch = self._in_flight[batch_id]
-        refused = [attempt for attempt, blobs in batch.items() if not refused_digests.isdisjoint(blobs)]
-        for attempt in refused:
-            del batch[attempt]
-        return refused
+    def _is_active(self, vertex: int) -> bool:
+        return vertex in self.requested and vertex not in self.stalled and vertex not in self.refused
 
-    def end_batch(self, batch_id: int, unavailable_digests: list[bytes]) -> list[Attempt]:
-        """Returns the attempts whose blobs are stored. The others are queued again, or wait for a holder."""
-        batch, unavailable = self._in_flight.pop(batch_id), set(unavailable_digests)
+    def _suspend_copy(self, vertex: int, suspended: set[int]) -> None:
+        self._retried.discard(vertex)
+        suspended.add(vertex)
+
+    def _end_copy(self, vertex: int) -> None:
+        self.cancel_copies([vertex])
+        self._copied.append(vertex)
+
+    def end_batch(
+        self, batch_id: int, unavailable_digests: list[bytes], is_refused: bool, errors: dict[bytes, str]
+    ) -> None:
+        """Nothing was copied if is_refused. errors has the message for each blob that exceeds the stores' disks."""
+        lane = self._results if batch_id in self._results.in_flight else self._cuts
+        sent, values = lane.in_flight.pop(batch_id), self._outputs.values
+        batch = {key: each for key, each in sent.items() if values[key] is each.output and self._is_active(key)}
+        if errors:
+            return self._record_errors(lane, batch, errors)
+        if is_refused:
+            byte_count = sum(each.output.size for each in sent.values())
+            if len(sent) == 1:
+                lane.min_refused_bytes = min(lane.min_refused_bytes, byte_count)
+            lane.max_batch_bytes = min(lane.max_batch_bytes, byte_count // 2)
+            return lane.queue.extendleft(reversed(batch))
+        unavailable = set(unavailable_digests)
         # A blob that several outputs have was requested from the holders of the last one.
-        requesters = {digest: attempt for attempt, blobs in batch.items() for digest in blobs if digest in unavailable}
-        failed_sources = {attempt: batch[attempt][digest][1] for digest, attempt in requesters.items()}
-        stored = []
-        for attempt, blobs in batch.items():
-            if attempt.phase == CLOSED:
-                continue
+        requesters = {digest: vertex for vertex, each in sent.items() for digest in each.blobs if digest in unavailable}
+        failed_sources = {vertex: sent[vertex].blobs[digest][1] for digest, vertex in requesters.items()}
+        for vertex, (output, blobs) in batch.items():
             if unavailable.isdisjoint(blobs):
-                stored.append(attempt)
+                self._outputs.mark_presumed(vertex)
+                self._end_copy(vertex)
                 continue
-            blob = self._outputs.find_blob(attempt.vertex)
-            assert blob is not None
-            if attempt.reused_from and attempt in failed_sources:
-                for address in self._replicas.list_sources(blob.task, blob.digest):
-                    if address in failed_sources[attempt]:  # It is still there, so it has evicted the blob.
-                        self._replicas.record_failed_fetch(blob.task, blob.digest, address, reader=None)
-                self._recovery.request_reused_output(attempt)
-                self._stalled.append(attempt)
-                continue
-            self._queue.append(attempt)
-            for address in failed_sources.get(attempt, ()):
-                self._replicas.record_failed_fetch(blob.task, blob.digest, address, reader=f"publication {batch_id}")
-        self._stored.update(attempt for attempt in stored if not attempt.reused_from)
-        return stored
+            lane.queue.append(vertex)
+            if vertex in failed_sources:
+                # A worker that only caches a reused output has probably evicted it.
+                is_cached = self._outputs.get_durability(vertex) is Durability.PRESUMED
+                for address in failed_sources[vertex]:
+                    reader = None if is_cached else f"publication {batch_id}"
+                    self._replicas.record_failed_fetch(output.task, output.digest, address, reader)
+                self._recovery.record_failed_store_read(vertex)
+
+    def _record_errors(self, lane: _Lane, batch: dict[int, _Copy], errors: dict[bytes, str]) -> None:
+        for vertex, copy in batch.items():
+            if message := next(filter(None, map(errors.get, copy.blobs)), None):
+                self._suspend_copy(vertex, self.refused)
+                self.errors[vertex] = message
+            else:
+                lane.queue.append(vertex)

@@ -11,7 +11,6 @@ from forerun.messages.peer import (
     MAX_MESSAGE_BYTES,
     Blocked,
     EdgeMessage,
-    ObsolescenceQuery,
     Outputs,
     RemoteOutput,
     Snapshot,
@@ -54,12 +53,7 @@ class Exports:
         partitions = np.unique(graph.export_partitions).tolist()
         self._vertices = {partition: producers[graph.export_partitions == partition] for partition in partitions}
         self._needed = {partition: np.ones(len(vertices), np.bool_) for partition, vertices in self._vertices.items()}
-        self._unretired = self._vertices.copy()  # Those that the partition may need, if only for a recomputation.
         self._requested: dict[int, set[int]] = {}  # By partition: the tasks with a Missing and no RequestsEnded.
-        # Vertices by partition. A new subscription repeats the queries, because a message may have been lost.
-        self._obsolete = {partition: set[int]() for partition in partitions}
-        self._queried: dict[int, set[int]] = {}
-        self._unsent_queries: dict[int, list[int]] = {}
 
     def is_subscriber(self, partition: int, epoch: int) -> bool:
         return partition in self._subscribers and self._subscribers[partition].epoch == epoch
@@ -68,7 +62,7 @@ class Exports:
         if owner.epoch < self._subscribers.get(partition, owner).epoch:
             return
         self._subscribers[partition] = owner
-        self._requested[partition], self._queried[partition] = set(), set()
+        self._requested[partition] = set()
         self.set_needed(partition, tasks, True)
         first_task = self._tasks.first_task
         vertices = [task - first_task for task in tasks]
@@ -101,31 +95,6 @@ class Exports:
     def is_requested(self, vertex: int) -> bool:
         """Return whether a launched task of another partition has asked for the output, and may not have read it."""
         return any(self._tasks.get_task(vertex) in tasks for tasks in self._requested.values())
-
-    def retire_tasks(self, partition: int, tasks: list[int]) -> None:
-        vertices = np.array(tasks, np.int32) - np.int32(self._tasks.first_task)
-        self._unretired[partition] = np.setdiff1d(self._unretired[partition], vertices)
-
-    def collect_unretired(self) -> set[int]:
-        return {vertex for vertices in self._unretired.values() for vertex in vertices.tolist()}
-
-    def query_obsolete(self, vertex: int) -> bool:
-        """Return whether every consuming partition has sent Obsolete. The next send_queries asks the others."""
-        partitions = self._partitions[self._offsets[vertex] : self._offsets[vertex + 1]]
-        remaining = [partition for partition in partitions if vertex not in self._obsolete[partition]]
-        for partition in remaining:
-            if partition in self._subscribers and vertex not in self._queried[partition]:
-                self._queried[partition].add(vertex)
-                self._unsent_queries.setdefault(partition, []).append(vertex)
-        return not remaining
-
-    def send_queries(self) -> None:
-        queries, self._unsent_queries = self._unsent_queries, {}
-        for partition, vertices in queries.items():
-            self._send(partition, ObsolescenceQuery(list(map(self._tasks.get_task, vertices))))
-
-    def record_obsolete(self, partition: int, tasks: list[int]) -> None:
-        self._obsolete[partition].update(map(self._tasks.get_vertex, tasks))
 
     def announce_outputs(self, vertices: Iterable[int]) -> None:
         descriptions = self._describe_outputs(filter(self.is_exported.__getitem__, vertices))
@@ -175,8 +144,7 @@ class Exports:
             # the logs is closed under ancestry.
             committed_digest=outputs.get_digest(vertex) if tasks.states[vertex] == COMMITTED else b"",
             holders=self._replicas.locate_holders(blob.task, blob.digest) if blob else {},
-            is_published=outputs.is_published(vertex),
-            is_checkpointed=outputs.is_checkpointed(vertex),
+            durability=outputs.get_durability(vertex),
         )
 
     def _send(self, partition: int, body: EdgeMessage) -> Message:

@@ -8,8 +8,6 @@ from forerun.messages.peer import (
     Envelope,
     Missing,
     NotLoaded,
-    ObsolescenceQuery,
-    Obsolete,
     Outputs,
     RemoteOutput,
     RequestsEnded,
@@ -21,6 +19,7 @@ from forerun.messages.peer import (
 from forerun.outputs import compute_output_digest
 from forerun.partition.components import Components
 from forerun.partition.edges.imports import Subscription, SubscriptionState
+from forerun.partition.state.durability import Durability
 from forerun.sink.records import Ownership
 
 
@@ -47,14 +46,8 @@ def apply_envelope(parts: Components, scheduler: str, envelope: Envelope) -> boo
         case Subscribe(subscribed_tasks):
             owner = Ownership(scheduler, epoch=envelope.sender_epoch)
             parts.exports.add_subscriber(envelope.sender, owner, subscribed_tasks)
-        case Consumed(consumed_tasks, is_final=True):
-            parts.exports.retire_tasks(envelope.sender, consumed_tasks)
         case Consumed(consumed_tasks):
             parts.exports.set_needed(envelope.sender, consumed_tasks, False)
-        case ObsolescenceQuery(queried_tasks):
-            parts.imports.record_query(envelope.sender, queried_tasks)
-        case Obsolete(obsolete_tasks):
-            parts.exports.record_obsolete(envelope.sender, obsolete_tasks)
         case Missing() as missing:
             parts.recovery.answer_request(envelope.sender, missing)
         case RequestsEnded(requested_tasks):
@@ -65,7 +58,7 @@ def apply_envelope(parts: Components, scheduler: str, envelope: Envelope) -> boo
 def _is_sender_current(parts: Components, envelope: Envelope) -> bool:
     if isinstance(envelope.body, Subscribe):
         return True
-    if isinstance(envelope.body, Consumed | Obsolete | Missing | RequestsEnded):
+    if isinstance(envelope.body, Consumed | Missing | RequestsEnded):
         return parts.exports.is_subscriber(envelope.sender, envelope.sender_epoch)
     subscription = parts.imports.subscriptions[envelope.sender]
     is_in_sequence = subscription.state is SubscriptionState.SYNCHRONIZED or isinstance(
@@ -123,18 +116,21 @@ def _store_outputs(parts: Components, received: dict[int, RemoteOutput]) -> None
         vertex: each.output for vertex, each in received.items() if each.output is not None and values[vertex] is None
     }
     outputs.store_outputs(list(new), list(new.values()))
+    durable = []
     for vertex, remote in received.items():
         if remote.output is not None:
-            if remote.is_published:
-                outputs.mark_published(vertex)
-            if remote.is_checkpointed:
-                outputs.mark_checkpointed(vertex, is_readable=True)
+            if remote.durability == Durability.DURABLE:
+                durable.append(vertex)
+            elif remote.durability:
+                outputs.mark_presumed(vertex)
             if outputs.has_blobs and (blob := outputs.find_blob(vertex)):
                 parts.replicas.add_holders(blob.task, blob.digest, remote.holders)
                 if vertex in missing:
                     parts.replicas.add_relayed_sources(blob.task, blob.digest, remote.holders)
-            if vertex in missing:
-                parts.recovery.resume_if_available(vertex)
+    if durable:
+        outputs.mark_durable(durable)
+    for vertex in [vertex for vertex, remote in received.items() if vertex in missing and remote.output is not None]:
+        parts.recovery.resume_if_available(vertex)
 
 
 def _is_replaced(parts: Components, vertex: int, remote: RemoteOutput) -> bool:

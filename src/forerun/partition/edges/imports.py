@@ -1,7 +1,7 @@
 """The consumer's side of the edges that enter a partition: its subscriptions and requests."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Collection, Container
+from collections.abc import Container
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from itertools import pairwise
@@ -13,7 +13,6 @@ from forerun.messages.peer import (
     Consumed,
     EdgeMessage,
     Missing,
-    Obsolete,
     RemoteOutput,
     RequestsEnded,
     Snapshot,
@@ -39,8 +38,6 @@ class Subscription:
     owner: Ownership = field(default_factory=Ownership)
     state: SubscriptionState = SubscriptionState.UNSENT
     snapshot_outputs: list[RemoteOutput] = field(default_factory=list)  # Of the parts that have arrived.
-    unretired: Collection[int] = ()  # The vertices of which the present owner has had no final Consumed.
-    queried: set[int] = field(default_factory=set)  # The vertices with an unanswered ObsolescenceQuery.
 
 
 class Imports:
@@ -89,11 +86,14 @@ class Imports:
         return replace(part, outputs=outputs)
 
     def mark_synchronized(self, subscription: Subscription) -> None:
-        subscription.state, subscription.unretired = SubscriptionState.SYNCHRONIZED, subscription.vertices
+        subscription.state = SubscriptionState.SYNCHRONIZED
         self._outputs.release_unreferenced(list(subscription.vertices))
 
     def send_consumed(self) -> None:
-        """Tell the producers which of their outputs this partition has released."""
+        """Tell the producers which of their outputs this partition has released.
+
+        No entry may be in flight: the reference counts already reflect its commits, and producers free their copies.
+        """
         self.send_to_producers(Consumed, self._outputs.take_released_remote_vertices())
 
     def send_to_producers(self, message_type: type[Consumed | RequestsEnded], vertices: list[int]) -> None:
@@ -103,33 +103,11 @@ class Imports:
         for partition, tasks in tasks_by_partition.items():
             self._send_if_synchronized(partition, message_type(tasks))
 
-    def list_unretired(self) -> list[int]:
-        return [vertex for subscription in self.subscriptions.values() for vertex in subscription.unretired]
-
-    def retire_inputs(self, vertices: set[int]) -> None:
-        """Let the producers drop the checkpoints of the remote inputs among vertices."""
-        for partition, subscription in self.subscriptions.items():
-            if retired := [self._tasks.get_task(each) for each in subscription.unretired if each in vertices]:
-                subscription.unretired = [each for each in subscription.unretired if each not in vertices]
-                self._send_if_synchronized(partition, Consumed(retired, is_final=True))
-
-    def record_query(self, partition: int, tasks: list[int]) -> None:
-        self.subscriptions[partition].queried.update(map(self._tasks.get_vertex, tasks))
-
-    def list_queried(self) -> list[int]:
-        return [vertex for subscription in self.subscriptions.values() for vertex in subscription.queried]
-
-    def report_obsolete(self, vertices: set[int]) -> None:
-        for partition, subscription in self.subscriptions.items():
-            if obsolete := subscription.queried & vertices:
-                subscription.queried -= obsolete
-                self._send_if_synchronized(partition, Obsolete(sorted(map(self._tasks.get_task, obsolete))))
-
-    def send_missing(self, vertex: int, failed_holders: list[str], has_checkpoint_failed: bool = False) -> None:
+    def send_missing(self, vertex: int, failed_holders: list[str], has_store_read_failed: bool = False) -> None:
         task = self._tasks.get_task(vertex)
         attempt_id = self._tasks.get_attempt_id(vertex) if self._tasks.is_live(vertex) else task
         self._send_if_synchronized(
-            self._find_partition(task), Missing(attempt_id, failed_holders, has_checkpoint_failed)
+            self._find_partition(task), Missing(attempt_id, failed_holders, has_store_read_failed)
         )
 
     def _find_partition(self, task: int) -> int:

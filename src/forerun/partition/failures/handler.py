@@ -15,9 +15,9 @@ from forerun.lineage.tasks import TaskTable
 from forerun.messages.worker import COMPARE, PRIMARY, RECOMPUTE, ErrorKind, Failure
 from forerun.outputs import FileSet, Output
 from forerun.partition.commit.pipeline import CommitPipeline
+from forerun.partition.commit.planner import CommitPlanner
 from forerun.partition.failures.attribution import MAX_REASON_LENGTH, FailureAttribution
 from forerun.partition.failures.held_errors import HeldError, HeldErrors
-from forerun.partition.failures.original_times import OriginalTimes
 from forerun.partition.failures.recovery import Recovery
 from forerun.partition.failures.retries import (
     ATTEMPT_LIMITS,
@@ -63,7 +63,7 @@ class FailureHandler:
         commits: CommitPipeline,
         rollbacks: Rollbacks,
         recovery: Recovery,
-        original_times: OriginalTimes,
+        planner: CommitPlanner,
         attribution: FailureAttribution,
         instructions: Instructions,
     ) -> None:
@@ -77,7 +77,7 @@ class FailureHandler:
         self._commits = commits
         self._rollbacks = rollbacks
         self._recovery = recovery
-        self._original_times = original_times
+        self._planner = planner
         self._attribution = attribution
         self._instructions = instructions
         self._comparisons: dict[int, _Comparison] = {}  # By vertex.
@@ -137,23 +137,18 @@ class FailureHandler:
         self._outputs.discard_outputs([vertex])
         self._attribution.add_failure(vertex, replace(failure, message=f"{failure.message}\n{description}"))
 
-    def handle_wrong_recomputation(self, attempt: Attempt, site: Site, digest: bytes, duration_s: float) -> None:
-        vertex = attempt.vertex
+    def handle_wrong_recomputation(self, attempt: Attempt, site: Site, digest: bytes) -> None:
+        if (vertex := attempt.vertex) in self._attempts.verified:
+            return self._planner.revoke_attempt(vertex)
         history = self._attempts.get_history(vertex)
         history.add_note(attempt.id, [site], "was recomputed with another digest")
         history.record_mismatch([_build_observation(site, b"", digest)], inputs_verified=True)
-        history.record_recomputation(site.worker, duration_s)
         self._recheck_inputs(vertex, [site])
-        max_count = max(self._get_mismatch_limit(vertex), self._original_times.count_candidates(vertex))
-        if history.mismatch_count >= max_count:
+        if history.mismatch_count >= self._get_mismatch_limit(vertex):
             if not history.is_explained_by_one_domain(_build_observation(site, b"", self._outputs.get_digest(vertex))):
                 return self._abandon_recomputation(vertex, "its digest differs from the committed digest")
             history.record_stall(f"{site.worker} does not reproduce its committed output, and no other domain can try")
         self._reissue_execution(attempt, RECOMPUTE)
-
-    def select_times(self, vertex: int, worker: str) -> tuple[float, float]:
-        """Return DispatchEntry.start_time and input_time of a recomputation on worker."""
-        return self._original_times.select_times(vertex, self._attempts.histories.get(vertex), worker)
 
     def check_reproducibility(self, verified: Attempt) -> None:
         """Count toward a command's step whether an execution of each of its failed audits had the verified output."""
@@ -337,6 +332,9 @@ class FailureHandler:
                 self.fail_attempt(attempt, _describe_space_failure(site))
 
     def _abandon_recomputation(self, vertex: int, cause: str) -> None:
+        """A revocable task runs again instead, and fails as any other would."""
+        if vertex in self._attempts.verified:
+            return self._planner.revoke_attempt(vertex)
         task_id = self._specs.read_task_id(vertex)
         message = f"The committed output of {task_id!r} was lost and cannot be recomputed"
         if self._recovery.absent.has_absent_store():
@@ -345,7 +343,9 @@ class FailureHandler:
 
     def fail_consumers(self, lost_vertex: int, message: str) -> None:
         for attempt in self._recovery.abandon_output(lost_vertex, message):
-            if attempt.phase != CLOSED:
+            if attempt.phase != CLOSED and attempt.role == RECOMPUTE:
+                self._abandon_recomputation(attempt.vertex, message)
+            elif attempt.phase != CLOSED:
                 self._fail_task(attempt, _build_failure(attempt, "", message, None))
 
     def _fail_task(self, attempt: Attempt, failure: TaskFailure) -> None:
@@ -359,8 +359,8 @@ class FailureHandler:
 
 def _describe_space_failure(site: Site) -> str:
     return (
-        f"The task does not fit on the disk of {site.worker} beside committed outputs that the stores have no "
-        "space to retain. Add disk space to the workers or the stores, then run `retry`."
+        f"The task does not fit on the disk of {site.worker} beside verified outputs that the stores have no "
+        "space for. Add disk space to the workers or the stores, then run `retry`."
     )
 
 

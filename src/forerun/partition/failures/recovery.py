@@ -6,16 +6,15 @@ from forerun.lineage.tags import TASK_MASK
 from forerun.lineage.tasks import AUDITED, COMMITTED, VERIFIED, TaskTable
 from forerun.messages.peer import Missing, RequestsEnded
 from forerun.messages.worker import AUDIT, RECOMPUTE, Failure
-from forerun.outputs import Output, compute_output_digest
 from forerun.partition.edges.exports import Exports
 from forerun.partition.edges.imports import Imports
 from forerun.partition.failures.absence import AbsentOutputs
-from forerun.partition.failures.logged_outputs import LoggedOutputs
 from forerun.partition.failures.retries import Site
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.failures.sink_checks import SinkChecks
 from forerun.partition.interfaces import Instructions, Replicas
 from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable
+from forerun.partition.state.durability import Durability
 from forerun.partition.state.outputs import OutputTable
 
 CHECK_INTERVAL_S = 0.25
@@ -23,17 +22,11 @@ MIN_CHECK_INTERVAL_PER_OUTPUT_S = 0.0002  # Keeps checks to a few percent of a c
 
 
 class ReuseHooks(Protocol):
-    def is_deferred(self, vertex: int) -> bool:
-        """Return whether the output of a live, reused attempt is yet to be found."""
+    def offer_earlier_copies(self, vertex: int) -> bool:
+        """Offer, once, what an earlier job may have left of an output. Returns whether that is anything."""
 
-    def restore_result(self, vertex: int) -> bool:
-        """Take the discarded output of a verified task from an earlier job, if that is possible."""
-
-    def restore_holders(self, attempt: Attempt) -> bool:
-        """Offer the workers again that may still cache the output of a reused attempt. Returns whether any do."""
-
-    def discard_candidates(self, attempt: Attempt) -> None:
-        """Supersede a reused attempt whose bytes are gone, and run its task."""
+    def discard_candidates(self, vertex: int) -> None:
+        """Run the task from now on, because the bytes of its reused result are gone."""
 
 
 class Recovery:
@@ -51,15 +44,13 @@ class Recovery:
         imports: Imports,
         rollbacks: Rollbacks,
         absent: AbsentOutputs,
-        logged: LoggedOutputs,
         replicas: Replicas,
         instructions: Instructions,
     ) -> None:
         self.missing: dict[int, list[tuple[Attempt, int]]] = {}  # Vertex -> the (attempt, role) that wait for it.
-        self.lost_sizes: dict[int, int] = {}  # By vertex, of those that are committed.
+        self.lost_sizes: dict[int, int] = {}  # By vertex, of those that are verified.
         self.lost_bytes = 0  # Their sum.
         self.absent = absent
-        self.logged = logged
         self.sink_checks = SinkChecks(tasks, outputs, instructions)
         self._tasks = tasks
         self._attempts = attempts
@@ -71,7 +62,6 @@ class Recovery:
         self._instructions = instructions
         self._unchecked: list[int] = []
         self._suspended_audits: set[Attempt] = set()
-        self._uncopied: dict[int, Attempt] = {}  # By vertex: reused attempts whose present holders lack the output.
         self._requesters: dict[int, list[Attempt]] = {}  # By remote input: the attempts that have waited for it.
         self._next_check_at = 0.0
         self._reuse: ReuseHooks | None = None
@@ -79,15 +69,14 @@ class Recovery:
     def set_reuse_hooks(self, hooks: ReuseHooks) -> None:
         self._reuse = hooks
 
-    def request_reused_output(self, attempt: Attempt) -> None:
-        self._uncopied[attempt.vertex] = attempt
-        self.request_output(attempt.vertex)
+    def offer_reused_output(self, vertex: int) -> bool:
+        return self._reuse is not None and self._reuse.offer_earlier_copies(vertex)
 
     def request_output(self, vertex: int) -> None:
         if vertex not in self.missing:
             self.missing[vertex] = []
             self._unchecked.append(vertex)
-            if self._tasks.states[vertex] == COMMITTED:
+            if self._tasks.states[vertex] in (VERIFIED, COMMITTED):
                 self.lost_sizes[vertex] = int(self._outputs.unpublished_bytes[vertex])
                 self.lost_bytes += self.lost_sizes[vertex]
 
@@ -112,29 +101,22 @@ class Recovery:
                 for address in failure.failed_sources[index]:
                     reader = site.domain if address in failure.unreachable_sources else None
                     self._replicas.record_failed_fetch(blob.task, blob.digest, address, reader)
-                had_sources |= self._record_failed_checkpoint(input_vertex)
-                self._suspect_sink(input_vertex)
+                had_sources |= self.record_failed_store_read(input_vertex)
         return had_sources
 
-    def _suspect_sink(self, vertex: int) -> None:
-        if not self._outputs.is_published(vertex):
-            return
-        if vertex < self._tasks.task_count:
+    def record_failed_store_read(self, vertex: int) -> bool:
+        """Returns whether the output had a copy on the stores that may be gone without any fault."""
+        durability = self._outputs.get_durability(vertex)
+        if vertex >= self._tasks.task_count and durability:
+            self._outputs.mark_lost([vertex], durability)  # Until the producer answers.
+            self._imports.send_missing(vertex, [], has_store_read_failed=True)
+        elif durability is Durability.DURABLE:
             self.sink_checks.suspect_output(vertex)
-        else:
-            self._outputs.remove_from_sink([vertex])  # Until the producer answers.
-            self._imports.send_missing(vertex, [], has_checkpoint_failed=True)
-
-    def _record_failed_checkpoint(self, vertex: int) -> bool:
-        """Returns whether the output has one."""
-        if not self._outputs.is_checkpointed(vertex):
-            return False
-        if vertex < self._tasks.task_count:
+        elif durability is Durability.CHECKPOINTED:
             self.absent.record_failed_checkpoint(vertex)
         else:
-            self._outputs.mark_checkpointed(vertex, is_readable=False)
-            self._imports.send_missing(vertex, [], has_checkpoint_failed=True)
-        return True
+            self._outputs.mark_lost([vertex], Durability.PRESUMED)
+        return durability in (Durability.PRESUMED, Durability.CHECKPOINTED)
 
     def answer_request(self, partition: int, missing: Missing) -> None:
         task = missing.attempt_id & TASK_MASK
@@ -144,9 +126,8 @@ class Recovery:
             self._exports.record_request(partition, task)
             if blob := self._outputs.find_blob(vertex):
                 self._replicas.remove_holders(task, blob.digest, missing.failed_holders)
-            if missing.has_checkpoint_failed:
-                self._record_failed_checkpoint(vertex)
-                self._suspect_sink(vertex)
+            if missing.has_store_read_failed:
+                self.record_failed_store_read(vertex)
             self.request_output(vertex)
 
     def check_missing(self, now: float) -> None:
@@ -156,33 +137,22 @@ class Recovery:
             self.absent.end_expired_bypasses(now)
             vertices = list(self.missing)
             self._next_check_at = now + max(CHECK_INTERVAL_S, len(vertices) * MIN_CHECK_INTERVAL_PER_OUTPUT_S)
-        tasks, absent, logged = self._tasks, [], []
+        tasks, absent = self._tasks, []
         for vertex in vertices:
             if vertex not in self.missing or self.resume_if_available(vertex) or not tasks.has_output(vertex):
                 continue
             if vertex >= tasks.task_count:
                 self._imports.send_missing(vertex, self._replicas.take_failed_holders(tasks.get_task(vertex)))
-            elif self.logged.has_output(vertex):
-                logged.append(vertex)
+            elif self.offer_reused_output(vertex):
+                self.resume_if_available(vertex)
             elif self._is_copy_expected(vertex):
                 self.absent.end_wait(vertex, has_returned=False)
             else:
                 absent.append(vertex)
-        self.logged.start_read(logged)
         blocking = {vertex for vertex in absent if any(role == RECOMPUTE for _, role in self.missing[vertex])}
         for vertex in self.absent.select_lost(absent, blocking, now) if absent else ():
             if tasks.has_output(vertex):  # Otherwise it descends from an attempt that this loop has superseded.
                 self._restore_output(vertex)
-
-    def end_log_read(self, outputs: dict[int, Output]) -> None:
-        self.logged.end_read()
-        for task, output in outputs.items():
-            vertex = self._tasks.get_vertex(task)
-            # A later generation of the stores may have another log.
-            is_committed = compute_output_digest(output) == self._outputs.get_digest(vertex)
-            if is_committed and vertex in self.missing and self._outputs.reference_counts[vertex]:
-                self._outputs.store_output(vertex, output)
-                self.resume_if_available(vertex)
 
     def _end_remote_requests(self) -> None:
         for attempts in self._requesters.values():
@@ -196,17 +166,30 @@ class Recovery:
     def resume_if_available(self, vertex: int) -> bool:
         """End the wait for a missing output if it is back, or no longer needed. Returns whether it has ended."""
         tasks = self._tasks
-        is_needed = self._outputs.reference_counts[vertex] and (tasks.is_live(vertex) or tasks.has_output(vertex))
+        is_needed = self._outputs.is_needed(vertex) and (tasks.is_live(vertex) or tasks.has_output(vertex))
         if is_needed and not self._outputs.is_available(vertex):
             return False
-        for attempt, role in self._end_wait(vertex, has_returned=bool(is_needed)):
-            self._instructions.request_executions([attempt], role)
         if is_needed and vertex < tasks.task_count:
             self._exports.announce_outputs([vertex])
-            self.sink_checks.record_return(vertex)
+        self.end_recovery(vertex, has_returned=bool(is_needed))
+        return True
+
+    def end_recovery(self, vertex: int, has_returned: bool = False) -> None:
+        for attempt, role in self._end_wait(vertex, has_returned):
+            self._instructions.request_executions([attempt], role)
         if self._is_recomputing(vertex):
             self._end_recomputation(vertex)
-        return True
+
+    def supersede_revoked(self, attempts: list[Attempt]) -> None:
+        """Roll back what TaskTable.revoke_verified has returned."""
+        for attempt in attempts:
+            self._attempts.add_reported(attempt)
+            self._end_wait(attempt.vertex, has_returned=False)  # Only descendants wait.
+            if self._is_recomputing(attempt.vertex):
+                self._end_recomputation(attempt.vertex)
+        if self._reuse:
+            self._reuse.discard_candidates(attempts[0].vertex)
+        self._rollbacks.supersede_attempt(attempts[0])
 
     def _is_recomputing(self, vertex: int) -> bool:
         return vertex in self._attempts.auxiliary and self._attempts.auxiliary[vertex].role == RECOMPUTE
@@ -216,30 +199,23 @@ class Recovery:
         waiting = self.missing.pop(vertex, [])
         self.lost_bytes -= self.lost_sizes.pop(vertex, 0)
         self._suspended_audits.difference_update([attempt for attempt, role in waiting if role == AUDIT])
-        self._uncopied.pop(vertex, None)
         self.absent.end_wait(vertex, has_returned)
         return waiting
 
     def _is_copy_expected(self, vertex: int) -> bool:
-        """Return whether a recomputation, an audit or the request for a reused result will supply the output."""
+        """Return whether a recomputation or an audit will supply the output."""
         if (attempt := self._attempts.live.get(vertex)) is None:
             return self._is_recomputing(vertex)
-        if self._reuse and attempt.reused_from:
-            return self._reuse.is_deferred(vertex) and self._uncopied.get(vertex) is not attempt
         # Audits that wait for each other's outputs would take one audit delay each.
         return self._tasks.states[vertex] < AUDITED and attempt not in self._suspended_audits
 
     def _restore_output(self, vertex: int) -> None:
         if attempt := self._attempts.live.get(vertex):
             if self._reuse and attempt.reused_from:
-                if not self._reuse.restore_holders(attempt):
-                    self._reuse.discard_candidates(attempt)
-            else:
-                self._supersede_lost_attempt(attempt)
-        elif self._reuse and self._reuse.restore_result(vertex):
-            self.resume_if_available(vertex)
+                self._reuse.discard_candidates(vertex)
+            self._supersede_lost_attempt(attempt)
         else:
-            self._outputs.change_references(self._tasks.get_inputs(vertex).tolist(), 1)
+            self._outputs.start_recomputation(vertex)
             self._instructions.request_executions([self._attempts.open_auxiliary(vertex, RECOMPUTE)], RECOMPUTE)
 
     def _supersede_lost_attempt(self, attempt: Attempt) -> None:
@@ -257,7 +233,10 @@ class Recovery:
         self._rollbacks.supersede_attempt(attempt)
 
     def abandon_output(self, vertex: int, reason: str) -> list[Attempt]:
-        """Abandon a lost output and the recomputations that need it. Returns the attempts that can never run."""
+        """Abandon a lost, committed output and the recomputations of committed tasks that need it.
+
+        Returns the other attempts and recomputations that can never run.
+        """
         blocked = []
         abandoned = [vertex]
         for current in abandoned:
@@ -267,7 +246,7 @@ class Recovery:
                     continue
                 self._exports.announce_unrecoverable(current, reason)
             for attempt, role in self._end_wait(current, has_returned=False):
-                if role == RECOMPUTE and attempt.awaits_result(role):
+                if role == RECOMPUTE and attempt.awaits_result(role) and attempt.vertex not in self._attempts.verified:
                     abandoned.append(attempt.vertex)
                 elif attempt.awaits_result(role):
                     blocked.append(attempt)
@@ -276,5 +255,4 @@ class Recovery:
     def _end_recomputation(self, vertex: int) -> None:
         self._instructions.withdraw_executions([self._attempts.close_auxiliary(vertex)], None)
         self._attempts.pop_history(vertex)
-        self._outputs.change_references(self._tasks.get_inputs(vertex).tolist(), -1)
-        self._outputs.release_unreferenced([vertex])
+        self._outputs.end_recomputation(vertex)

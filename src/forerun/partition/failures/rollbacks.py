@@ -6,11 +6,9 @@ from forerun.job.format.graph import COMMAND_FLAG, HUB_FLAG
 from forerun.lineage.tags import encode_hub
 from forerun.lineage.tasks import COMMITTED, TaskTable
 from forerun.messages.worker import Cause
-from forerun.outputs import combine_input_digests
 from forerun.partition.commit.pipeline import CommitPipeline
 from forerun.partition.edges.exports import Exports
 from forerun.partition.interfaces import Instructions
-from forerun.partition.reuse.deferrals import DeferralTable
 from forerun.partition.state.attempts import Attempt, AttemptTable
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
@@ -26,7 +24,6 @@ class Rollbacks:
         tasks: TaskTable,
         attempts: AttemptTable,
         outputs: OutputTable,
-        deferrals: DeferralTable,
         exports: Exports,
         commits: CommitPipeline,
         statistics: Statistics,
@@ -35,7 +32,6 @@ class Rollbacks:
         self._tasks = tasks
         self._attempts = attempts
         self._outputs = outputs
-        self._deferrals = deferrals
         self._exports = exports
         self._commits = commits
         self._statistics = statistics
@@ -74,8 +70,7 @@ class Rollbacks:
 
     def has_success(self, vertex: int) -> bool:
         """Return whether record_successes has seen a result on the task's present inputs, which must be verified."""
-        input_digest = combine_input_digests(map(self._outputs.get_digest, self._tasks.get_inputs(vertex)))
-        return input_digest in self._successes.get(self._tasks.get_task(vertex), ())
+        return self._outputs.compute_input_digest(vertex) in self._successes.get(self._tasks.get_task(vertex), ())
 
     def supersede_attempt(self, attempt: Attempt) -> None:
         """Roll back a live attempt of this partition and everything that descends from it."""
@@ -100,7 +95,5 @@ class Rollbacks:
         messages += self._exports.announce_superseded(own, cause)
         self.record_successes(own)
         self._commits.add_superseded(own, is_urgent=bool(cause.revoked_hubs))
-        self._deferrals.remove_deferrals(own_vertices)
-        self._outputs.unmark_published(superseded)
         self._outputs.discard_outputs(superseded, kept_replicas=self._attempts.auxiliary)
         self._statistics.record_rollback(cause, len(superseded) - len(roots), broadcast_sizes, messages, started_at)

@@ -1,7 +1,8 @@
 """Takes over the results of earlier jobs (journal/reuse.md).
 
 A task whose inputs exist and have the digests that a candidate read gets an attempt that is audited from the start.
-Like any other attempt, it is rolled back with its inputs and released after them.
+Like any other attempt, it is rolled back with its inputs and verified after them. If its bytes are needed and gone, it
+is recomputed, and revoked if they then differ.
 """
 
 from math import ceil
@@ -9,28 +10,24 @@ from math import ceil
 import numpy as np
 
 from forerun.job.arrays import Array
-from forerun.job.format.graph import HUB_FLAG, PUBLISH_FLAG
-from forerun.job.format.reuse import DELAYED_FLAG, DIGEST_TYPE, UNNEEDED_FLAG, VERIFIED_INPUTS_FLAG, ReusePlan
+from forerun.job.format.graph import PUBLISH_FLAG
+from forerun.job.format.reuse import DIGEST_TYPE, UNNEEDED_FLAG, VERIFIED_INPUTS_FLAG, ReusePlan
 from forerun.lineage.tags import TASK_BITS
-from forerun.lineage.tasks import COMMITTED, PRODUCED, SUPERSEDED, VERIFIED, WAITING
+from forerun.lineage.tasks import VERIFIED, WAITING
 from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
 from forerun.partition.components import Components
-from forerun.partition.edges.imports import SubscriptionState
-from forerun.partition.interfaces import Claim, Instructions
+from forerun.partition.interfaces import Claim
 from forerun.partition.reuse.candidates import CandidateTable, Match, Result
-from forerun.partition.reuse.hold_requests import HoldRequests
 from forerun.partition.state.attempts import CLOSED, REPORTED, Attempt
 
 MAX_MATCHES_PER_TICK = 12_288  # Bounds the time for which the scheduler answers nothing else.
 BACKGROUND_SHARE = 1 / 16
 MIN_BULK_COUNT = 16  # Fewer tasks do not repay the overhead of numpy.
 BULK_SPEEDUP = 8  # This many tasks in bulk count as one match.
-MIN_REVIEW_INTERVAL_S = 0.05
-MIN_REVIEW_INTERVAL_PER_ATTEMPT_S = 0.00004  # Keeps reviews to a tenth of a core.
 
 
 class ResultReuse:
-    def __init__(self, claim: Claim, plan: ReusePlan, parts: Components, instructions: Instructions) -> None:
+    def __init__(self, claim: Claim, plan: ReusePlan, parts: Components) -> None:
         self._key = claim.key
         self._plan = plan
         self._parts = parts
@@ -38,21 +35,15 @@ class ResultReuse:
         self._has_candidates = bytearray((candidates.row_counts > 0).tobytes())
         is_unneeded = np.frombuffer(plan.flags, np.uint8, parts.tasks.task_count) & UNNEEDED_FLAG > 0
         may_be_needed = ~is_unneeded | (np.frombuffer(parts.tasks.flags, np.uint8) & PUBLISH_FLAG > 0)
-        self._may_be_needed = may_be_needed.tobytes()
+        parts.outputs.expect_reused_results((~may_be_needed).tobytes())
         is_exported = np.frombuffer(parts.exports.is_exported, np.bool_, parts.tasks.task_count)
-        # On verified inputs, these need no live attempt: nothing defers them, and no other partition reads them.
+        # On irrevocable inputs, these need no live attempt: they need no copy, and no other partition reads them.
         self._is_simple = (candidates.row_counts == 1) & ~is_exported & (candidates.has_short_output | ~may_be_needed)
         self._is_undecoded = bytearray(len(parts.outputs.values))  # Verified in bulk, and without a value so far.
         self._are_mounts_pinned = not plan.mount_fingerprints
         self._unmatched: list[int] = []  # Entries are validated when they are taken.
-        self._needed: list[int] = []  # Deferred results whose bytes are to be requested.
-        self._next_review_at = 0.0
-        self._hold_requests = HoldRequests(claim.key, parts, instructions)
-        for index in np.unique(parts.steps.indices[candidates.row_counts > 0]).tolist():
-            if (step := parts.steps.by_index[index]).name in plan.unreproducible_steps:
-                parts.steps.mark_unreproducible(step)
+        self._is_offered = bytearray(parts.tasks.task_count)  # See offer_earlier_copies.
         parts.recovery.set_reuse_hooks(self)
-        parts.commits.set_input_times(plan.input_times)
         parts.commits.set_attempt_factory(self._create_verified_attempts)
 
     def set_mount_fingerprints(self, pinned: dict[str, bytes]) -> None:
@@ -71,8 +62,14 @@ class ResultReuse:
         parts = self._parts
         parts.queue.offer_tasks(vertices)
         inputs = [each for vertex in dict.fromkeys(vertices) for each in parts.tasks.get_inputs(vertex)]
-        self._needed += filter(parts.deferrals.deferred.__contains__, inputs)
         self._store_undecoded(inputs)
+        for vertex in dict.fromkeys(inputs):
+            if (
+                vertex < parts.tasks.task_count
+                and parts.tasks.has_output(vertex)
+                and not parts.outputs.is_available(vertex)
+            ):
+                self.offer_earlier_copies(vertex)
 
     def _store_undecoded(self, vertices: list[int]) -> None:
         undecoded = list(dict.fromkeys(filter(self._is_undecoded.__getitem__, vertices)))
@@ -95,11 +92,6 @@ class ResultReuse:
             self._match_tasks(others[:budget])
             budget -= len(vertices) // BULK_SPEEDUP + len(others)
             self.offer_tasks(parts.take_runnable())
-        self._request_needed()
-        if not self._unmatched and parts.deferrals.deferred and now >= self._next_review_at:
-            self._review_deferrals(now)
-            self._request_needed()
-        self._hold_requests.send_requests()
 
     # Matching
 
@@ -118,6 +110,10 @@ class ResultReuse:
             & (np.frombuffer(tasks.unverified_counts, np.int32)[offered] == 0)
             & ~np.isin(offered, [*parts.attempts.histories, *parts.omissions.omitted])
         )
+        if revocable := parts.attempts.verified:
+            inputs = tasks.gather_inputs(offered)
+            is_revocable = np.fromiter(map(revocable.__contains__, inputs.values.tolist()), np.bool_)
+            is_selected[inputs.row_indices[is_revocable]] = False
         selected: Array = offered[is_selected]
         is_selected[is_selected] = self._candidates.compare_inputs(
             selected, tasks.gather_inputs(selected), np.frombuffer(parts.outputs.digests, DIGEST_TYPE)
@@ -173,14 +169,8 @@ class ResultReuse:
         parts, tasks, vertices = self._parts, self._parts.tasks, [vertex for vertex, _, _ in matches]
         tasks.open_attempts(vertices)
         for attempt in self._create_attempts(matches, REPORTED):
-            parts.attempts.add_reused(attempt)
-        for vertex in vertices:
-            if self._may_be_needed[vertex] and (
-                parts.outputs.values[vertex] is None or parts.outputs.find_blob(vertex)
-            ):
-                parts.deferrals.defer_commit(vertex)
-                if tasks.flags[vertex] & (PUBLISH_FLAG | HUB_FLAG) or parts.exports.is_exported[vertex]:
-                    self._needed.append(vertex)
+            self._is_offered[attempt.vertex] = False
+            parts.attempts.add_reported(attempt)
         tasks.mark_produced(vertices)
         tasks.mark_audited(vertices)
         parts.exports.announce_outputs(vertices)
@@ -206,110 +196,34 @@ class ResultReuse:
                 file_count=len(output.files) if type(output) is FileSet else 0,
                 command=command,
                 reused_from=candidates.get_origin(row),
+                original_number=candidates.attempt_numbers[row],
             )
-            if numbers[vertex] != candidates.attempt_numbers[row]:
-                parts.commits.set_original_attempt(attempt.id, candidates.attempt_numbers[row])
             attempts.append(attempt)
         return attempts
 
-    # Deferred results
-
-    def _review_deferrals(self, now: float) -> None:
-        parts, tasks = self._parts, self._parts.tasks
-        if any(each.state is not SubscriptionState.SYNCHRONIZED for each in parts.imports.subscriptions.values()):
-            return
-        self._next_review_at = now + max(MIN_REVIEW_INTERVAL_S, tasks.live_count * MIN_REVIEW_INTERVAL_PER_ATTEMPT_S)
-        released, boundary = parts.deferrals.review_deferrals()
-        parts.frontier.release_attempts(released)
-        may_wait = not parts.deferrals.take_is_expedited() and (bool(released) or self._expects_progress())
-        self._needed += [vertex for vertex in boundary if not may_wait or self._has_certain_reader(vertex)]
-
-    def _has_certain_reader(self, vertex: int) -> bool:
-        """A failed or blocked consumer counts, because `retry` may run it."""
-        lost_vertices = self._parts.omissions.lost_vertices
-        consumers = self._parts.tasks.get_consumers(vertex)
-        return any(not self._has_candidates[each] or each in lost_vertices for each in consumers)
-
-    def _expects_progress(self) -> bool:
-        """Return whether some outcome is due that no deferral delays. It may show that a result is not needed."""
-        parts, task_count = self._parts, self._parts.tasks.task_count
-        states = np.frombuffer(parts.tasks.states, np.uint8)
-        is_open = (states[:task_count] <= PRODUCED) | (states[:task_count] == SUPERSEDED)
-        is_delayed = np.frombuffer(self._plan.flags, np.uint8)[task_count:] & DELAYED_FLAG > 0
-        awaited_inputs = task_count + np.flatnonzero((states[task_count:] != COMMITTED) & ~is_delayed)
-        return bool(
-            (is_open & (np.frombuffer(parts.tasks.unverified_counts, np.int32) == 0)).any()
-            or not parts.omissions.lost_vertices.issuperset(awaited_inputs.tolist())
-            or parts.publisher.list_attempts()
-            or self._hold_requests.is_pending
-        )
-
-    def _request_needed(self) -> None:
-        parts = self._parts
-        needed, self._needed = self._needed, []
-        for vertex in needed:
-            if parts.deferrals.deferred.get(vertex) is not False:
-                continue
-            attempt, blob = parts.attempts.live[vertex], parts.outputs.find_blob(vertex)
-            assert attempt.worker and attempt.auditor
-            if blob is None:
-                self.discard_candidates(attempt)
-                continue
-            parts.deferrals.mark_requested(vertex)
-            parts.replicas.add_holders(blob.task, blob.digest, [attempt.worker.worker, attempt.auditor.worker])
-            if parts.tasks.flags[vertex] & PUBLISH_FLAG:
-                has_consumers = parts.tasks.count_consumers(vertex) or parts.exports.is_exported[vertex]
-                parts.publisher.store_reused(attempt, is_urgent=bool(has_consumers))
-            else:
-                self._hold_requests.request_hold(attempt)
-
-    def end_copies(self, stored: list[Attempt]) -> None:
-        vertices = [attempt.vertex for attempt in stored if attempt.reused_from]
-        for vertex in vertices:
-            self._parts.outputs.mark_published(vertex)
-        self._end_deferrals(vertices)
-
-    def end_hold_request(self, worker: str, replicas: list[tuple[int, bytes, bool]]) -> None:
-        for attempt in self._hold_requests.end_request(worker, replicas):
-            if attempt.phase == CLOSED:  # It descends from an earlier one.
-                continue
-            if self._parts.retention.admit_output(attempt.vertex):
-                self._parts.publisher.store_reused(attempt, is_urgent=True)
-                self._parts.recovery.resume_if_available(attempt.vertex)
-            else:
-                self.discard_candidates(attempt)
-        self._hold_requests.send_requests()
-
-    def _end_deferrals(self, vertices: list[int]) -> None:
-        self._parts.deferrals.remove_deferrals(vertices)
-        for vertex in vertices:
-            self._parts.recovery.resume_if_available(vertex)
-
     # ReuseHooks
 
-    def is_deferred(self, vertex: int) -> bool:
-        return vertex in self._parts.deferrals.deferred
-
-    def restore_result(self, vertex: int) -> bool:
-        """The task may no longer reproduce its output, so the plan and the earlier job's workers come first."""
-        parts, candidates = self._parts, self._candidates
-        has_tried_holders = parts.outputs.values[vertex] is not None
+    def offer_earlier_copies(self, vertex: int) -> bool:
+        """The task may no longer reproduce its output, so the plan, the earlier workers and the stores come first."""
+        parts, candidates, attempt = self._parts, self._candidates, self._parts.attempts.live.get(vertex)
+        if self._is_offered[vertex] or (attempt and not attempt.reused_from):
+            return False
         self._store_undecoded([vertex])
-        for row in candidates.list_rows_with_digest(vertex, digest := parts.outputs.get_digest(vertex)):
-            output = candidates.decode_result(row).output
-            if isinstance(output, FileSet) and output.list_blob_digests():
-                if has_tried_holders or not parts.outputs.has_verified_sizes(vertex, output):
-                    continue
+        digest = attempt.digest if attempt else parts.outputs.get_digest(vertex)
+        for row in candidates.list_rows_with_digest(vertex, digest):
+            output, is_known = candidates.decode_result(row).output, parts.outputs.values[vertex] is not None
+            has_blobs = isinstance(output, FileSet) and output.list_blob_digests()
+            if output is None or ((has_blobs or is_known) and not parts.outputs.has_verified_sizes(vertex, output)):
+                continue
+            if not is_known:
+                parts.outputs.store_output(vertex, output)
+            if has_blobs:
                 workers = [candidates.sites[column[row]].worker for column in (candidates.workers, candidates.auditors)]
                 parts.replicas.add_holders(parts.tasks.get_task(vertex), digest, workers)
-            if output is not None:
-                parts.outputs.store_output(vertex, output)
-                return True
+                parts.outputs.mark_presumed(vertex)
+                self._is_offered[vertex] = True
+            return parts.outputs.is_available(vertex)
         return False
 
-    def restore_holders(self, attempt: Attempt) -> bool:
-        return self._hold_requests.restore_holders(attempt)
-
-    def discard_candidates(self, attempt: Attempt) -> None:
-        self._has_candidates[attempt.vertex] = 0
-        self._parts.rollbacks.supersede_attempt(attempt)
+    def discard_candidates(self, vertex: int) -> None:
+        self._has_candidates[vertex] = 0

@@ -1,13 +1,14 @@
-"""Attempts, from their launch until they are verified or superseded.
+"""Attempts, from their launch until they are irrevocable or superseded.
 
 | From                 | To             | Method                       |
 | (new)                | AWAITS_BOTH    | open_attempts                |
 | (new)                | AWAITS_PRIMARY | open_auxiliary               |
-| (new)                | REPORTED       | add_reused                   |
+| (new)                | REPORTED       | add_reported                 |
 | AWAITS_BOTH          | AWAITS_AUDIT   | record_results: the primary  |
 | AWAITS_BOTH          | AWAITS_PRIMARY | record_results: the audit    |
 | AWAITS_AUDIT/PRIMARY | REPORTED       | record_results: the other    |
 | Any                  | CLOSED         | close_attempts               |
+| CLOSED, if revocable | REPORTED       | add_reported                 |
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -75,11 +76,15 @@ class Attempt(Struct, gc=False, eq=False):
     command: CommandRecord | None = None
     audit_tool_set: bytes = b""
     reused_from: str = ""  # The job that ran the two executions, if it is another one.
+    original_number: int = 0  # The attempt's number in that job.
     held_error_sites: dict[int, Site] | None = None  # By role. Placement treats a held error like a result.
+    is_logged: bool = False  # As a revocable row.
 
-    @property
-    def is_unreplayable(self) -> bool:
-        return self.command is not None and self.command.is_unreplayable
+    def mark_logged(self) -> None:
+        self.is_logged = True
+
+    def replace_command(self, command: CommandRecord) -> None:
+        self.command = command
 
     def discard_audit_files(self) -> None:
         assert self.audit_files is not None
@@ -108,10 +113,11 @@ class RecordedResults(NamedTuple):
 
 
 class AttemptTable:
-    """Holds the live attempts by vertex, and the history of each task that has had a failure."""
+    """Holds the live and the revocable attempts by vertex, and the history of each task that has had a failure."""
 
     def __init__(self, key: PartitionKey, graph: PartitionGraph, tasks: TaskTable) -> None:
         self.live: dict[int, Attempt] = {}
+        self.verified: dict[int, Attempt] = {}  # The revocable ones.
         self.auxiliary: dict[int, Attempt] = {}
         self.histories: dict[int, TaskHistory] = {}
         self._key = key
@@ -147,8 +153,16 @@ class AttemptTable:
             opened.append(attempt)
         return opened
 
-    def add_reused(self, attempt: Attempt) -> None:
+    def add_reported(self, attempt: Attempt) -> None:
+        """Make a reused, restored or revoked attempt live."""
+        attempt.phase = REPORTED
         self.live[attempt.vertex] = attempt
+
+    def add_verified(self, attempt: Attempt) -> None:
+        self.verified[attempt.vertex] = attempt
+
+    def remove_verified(self, vertices: list[int]) -> list[Attempt]:
+        return list(map(self.verified.pop, vertices))
 
     def open_auxiliary(self, vertex: int, role: int) -> Attempt:
         attempt = Attempt(vertex, self._tasks.get_attempt_id(vertex), self._key, phase=AWAITS_PRIMARY, role=role)

@@ -1,6 +1,7 @@
-"""The outputs that a partition's tasks can still need, and their reference counts."""
+"""The outputs that a partition's tasks can still need, with their reference counts and durability."""
 
 import struct
+from collections import Counter
 from collections.abc import Iterable
 from typing import Self
 
@@ -8,15 +9,25 @@ import numpy as np
 from msgspec import Struct, msgpack
 from numpy.typing import NDArray
 
-from forerun.job.format.graph import PUBLISH_FLAG, PartitionGraph
-from forerun.lineage.tasks import COMMITTED, TaskTable
-from forerun.outputs import DIGEST_BYTES, MAX_INLINE_BYTES, FileSet, Output, compute_output_digest
+from forerun.job.format.graph import PartitionGraph
+from forerun.lineage.tasks import VERIFIED, TaskTable
+from forerun.outputs import (
+    DIGEST_BYTES,
+    MAX_INLINE_BYTES,
+    FileSet,
+    Output,
+    combine_input_digests,
+    compute_output_digest,
+)
 from forerun.partition.interfaces import PublishedBlobs, Replicas
+from forerun.partition.state.attempts import Attempt
+from forerun.partition.state.durability import Durability, Need
 from forerun.partition.takeover.replay import INLINE_SIZE_MASK, ReplayedLog, compute_layout, find_published_inputs
 
 MIN_SHARED_BYTES = 256
 MIN_SHARED_CONSUMERS = 128
 MAX_SHARED_INPUTS = 16
+_REMAINING_COPY_COUNTS = {Need.SURPLUS: 2, Need.SPACE: 1, Need.LAST: 1}
 
 _encode_listing = msgpack.Encoder().encode
 _decode_listing = msgpack.Decoder(FileSet).decode
@@ -62,31 +73,46 @@ class OutputTable:
     """Holds each output, unchanged and without its location, until its reference count is 0.
 
     A vertex is referenced by its own pending commit, by each uncommitted consumer, by each other partition that needs
-    it, and by each recomputation that reads it. An output that the stores hold outlives its references, but its
-    replicas do not.
+    it, by each recomputation that reads it, and by each *unprotected* consumer: one that an earlier release committed
+    without a durable copy. Workers release an output earlier if it is *consumed*: it is in no cut, and all its
+    consumers are verified.
     """
 
     def __init__(self, graph: PartitionGraph, tasks: TaskTable, log: ReplayedLog, replicas: Replicas) -> None:
         self.values: list[Output | BlobOutput | None] = [None] * len(log.committed)
         self.digests = log.digests  # Of verified and committed vertices.
         self.has_blobs = False  # Whether any value has been a BlobOutput.
-        self.unpublished_bytes = np.zeros(len(log.committed), np.float32)  # Of each vertex's latest BlobOutput.
+        self.has_reused_results = False
+        self.unpublished_bytes = np.zeros(len(log.committed), np.float32)  # Of each BlobOutput that is not durable.
         self.shared: dict[int, bytes] = {}  # Widely used values. Replaced, never changed.
         self.reference_counts = log.consumer_counts
         self.reference_counts[: graph.task_count] += np.diff(graph.export_offsets) + ~log.committed[: graph.task_count]
         self._tasks = tasks
         self._replicas = replicas
         self._layouts = log.layouts.data  # They outlive the values.
-        self._is_published_input = find_published_inputs(graph)
-        self._published: set[int] = set(log.stored_vertices)  # Consumers can read these from the sink.
-        self._unlogged_retained: set[int] = set()
-        self._checkpoints: dict[int, bool] = {}  # By vertex: whether workers can read its checkpoint now.
+        self._is_published_input = find_published_inputs(graph).tobytes()  # Its value outlives its references.
+        self._is_dispensable = b""
+        self._durabilities: dict[int, Durability] = {}  # Without the volatile ones.
+        self._is_consumed = np.zeros(len(log.committed), np.bool_)
+        self._protected: set[int] = set()  # The last copy of these revocable outputs is never dropped.
+        self._read_counts = Counter[int]()  # The references of recomputations.
+        self._unprotected: set[int] = set()
         self._released_remote_vertices: list[int] = []
+        self._released_durable_vertices: list[int] = []
         for vertex, output in log.outputs.items():
             if output is not None:
                 self.store_output(vertex, output)
-        self.mark_committed(np.fromiter(log.outputs, np.int32))
-        self.unpublished_bytes[log.stored_vertices] = 0
+        self.mark_durable([*log.stored_vertices, *filter(self._is_published_input.__getitem__, log.outputs)])
+        self._unprotected.update(log.unprotected_vertices)
+        np.add.at(self.reference_counts, tasks.gather_inputs(np.array(log.unprotected_vertices, np.int32)).values, 1)
+
+    def expect_reused_results(self, is_dispensable: bytes) -> None:
+        """is_dispensable says, by own task, that every consumer is certain to be reused if the task is."""
+        self.has_reused_results, self._is_dispensable = True, is_dispensable
+
+    def compute_input_digest(self, vertex: int) -> bytes:
+        """Return what a task reads from its inputs, which must be verified."""
+        return combine_input_digests(map(self.get_digest, self._tasks.get_inputs(vertex)))
 
     def get_digest(self, vertex: int) -> bytes:
         return self.digests[vertex * DIGEST_BYTES : (vertex + 1) * DIGEST_BYTES]
@@ -142,84 +168,91 @@ class OutputTable:
             self.has_blobs = True
         self.unpublished_bytes[vertex] = sum(sizes)
 
-    def mark_committed(self, vertices: NDArray[np.int32]) -> None:
-        published = vertices[self._is_published_input[vertices]]
-        self._published.update(published.tolist())
-        self.unpublished_bytes[published] = 0
+    # Durability
 
-    def mark_published(self, vertex: int) -> None:
-        self._published.add(vertex)
-        self.unpublished_bytes[vertex] = 0
+    def get_durability(self, vertex: int) -> Durability:
+        return self._durabilities.get(vertex, Durability.VOLATILE)
 
-    def mark_retained(self, vertex: int) -> None:
-        """The sink has the output of a verified own task that is not published. The next entry that can says so."""
-        self.mark_published(vertex)
-        self._unlogged_retained.add(vertex)
-
-    @property
-    def has_unlogged_retained(self) -> bool:
-        return bool(self._unlogged_retained)
-
-    def collect_unlogged_digests(self) -> set[bytes]:
-        return {digest for vertex in self._unlogged_retained for digest in self.locate_blobs(vertex)}
-
-    def remove_from_sink(self, vertices: list[int]) -> None:
-        """Record that the sink no longer holds these outputs."""
-        self._published.difference_update(vertices)
-        self._unlogged_retained.difference_update(vertices)
-        for vertex in vertices:
-            if blob := self.find_blob(vertex):
-                self.unpublished_bytes[vertex] = blob.size
-            if not (self.reference_counts[vertex] or vertex in self._checkpoints):
-                self.values[vertex] = None
-
-    def take_retained_vertices(self, committing: NDArray[np.int32], max_blob_count: int) -> tuple[list[int], bool]:
-        """Return those of CommitBatch.stored for the entry that commits these vertices, and whether more are due.
-
-        The outputs of earlier entries' tasks end with the one that reaches max_blob_count.
-        """
-        if not (unlogged := self._unlogged_retained):
-            return [], False
-        vertices, blob_count = unlogged.intersection(committing.tolist()), 0
-        committed = [vertex for vertex in unlogged if self._tasks.states[vertex] == COMMITTED]
-        while committed and blob_count < max_blob_count:
-            vertices.add(vertex := committed.pop())
-            blob_count += len(self.locate_blobs(vertex))
-        unlogged -= vertices
-        return sorted(vertices), bool(committed)
-
-    def select_retained_digests(self, blobs: dict[int, PublishedBlobs]) -> frozenset[bytes]:
-        """Return those of the blobs, given by vertex, that belong to no published task."""
-        published = (each for vertex, each in blobs.items() if self._tasks.flags[vertex] & PUBLISH_FLAG)
-        return frozenset[bytes]().union(*blobs.values()).difference(*published)
-
-    def unmark_published(self, superseded: list[int]) -> None:
-        """A reused result is stored before it is verified. The task's next output is not."""
-        if self._published:
-            self._published.difference_update(superseded)
-
-    def is_published(self, vertex: int) -> bool:
-        return vertex in self._published
-
-    def mark_checkpointed(self, vertex: int, is_readable: bool) -> None:
-        self._checkpoints[vertex] = is_readable
-
-    def unmark_checkpointed(self, vertices: list[int]) -> None:
-        for vertex in vertices:
-            del self._checkpoints[vertex]
-            # The entry that commits the last consumer may be in flight, and then releases the replicas.
-            if not (self.reference_counts[vertex] or vertex in self._published):
-                self.values[vertex] = None
+    def is_durable(self, vertex: int) -> bool:
+        return self._durabilities.get(vertex) is Durability.DURABLE
 
     def is_checkpointed(self, vertex: int) -> bool:
-        return self._checkpoints.get(vertex, False)
+        return self._durabilities.get(vertex) is Durability.CHECKPOINTED
 
     def is_stored(self, vertex: int) -> bool:
-        """Return whether a worker could read the vertex's output from the stores."""
-        return vertex in self._published or self._checkpoints.get(vertex, False)
+        """Return whether a worker should try to read the vertex's output from the stores."""
+        return vertex in self._durabilities
 
-    def is_committed_blob(self, vertex: int) -> bool:
-        return self._tasks.states[vertex] == COMMITTED and type(self.values[vertex]) is BlobOutput
+    def mark_presumed(self, vertex: int) -> None:
+        self._durabilities.setdefault(vertex, Durability.PRESUMED)
+
+    def mark_checkpointed(self, vertex: int) -> None:
+        self._durabilities[vertex] = max(self.get_durability(vertex), Durability.CHECKPOINTED)
+
+    def mark_durable(self, vertices: list[int]) -> None:
+        self._durabilities |= dict.fromkeys(vertices, Durability.DURABLE)
+        self.unpublished_bytes[vertices] = 0
+        if self._unprotected:
+            self.release_unreferenced(self._remove_unprotected(vertices))
+
+    def mark_lost(self, vertices: Iterable[int], durability: Durability) -> None:
+        """Record that the stores lack the copies that durability describes."""
+        for vertex in vertices:
+            if self._durabilities.get(vertex) is durability:
+                del self._durabilities[vertex]
+                self.unpublished_bytes[vertex] = blob.size if (blob := self.find_blob(vertex)) else 0
+
+    def needs_copy(self, attempt: Attempt) -> bool:
+        """Return whether a consumer could not take the output of a verified attempt from the attempt's row."""
+        value = self.values[attempt.vertex]
+        is_inline = value is not None and type(value) is not BlobOutput
+        return not (is_inline or (attempt.reused_from and self._is_dispensable[attempt.vertex]))
+
+    def has_uncommitted_consumer(self, vertex: int) -> bool:
+        """The task must have dropped the reference of its own commit."""
+        return bool(self.reference_counts[vertex] > self._read_counts.get(vertex, 0))
+
+    def is_needed(self, vertex: int) -> bool:
+        """Return whether workers should hold the output."""
+        return bool(self.reference_counts[vertex]) and (not self._is_consumed[vertex] or vertex in self._read_counts)
+
+    def find_needed(self, vertices: NDArray[np.integer]) -> NDArray[np.bool_]:
+        """Return is_needed of each of vertices."""
+        is_unread = self._is_consumed[vertices] & ~np.isin(vertices, list(self._read_counts))
+        is_needed: NDArray[np.bool_] = (self.reference_counts[vertices] > 0) & ~is_unread
+        return is_needed
+
+    def may_drop_copy(self, vertex: int, other_holder_count: int, need: Need) -> bool:
+        """Return whether a worker may give up its copy. Every drop of an output that is needed is decided here.
+
+        An output that was replaced once keeps its last copy, or it could be evicted and replaced for ever.
+        """
+        copy_count = other_holder_count + (self.get_durability(vertex) >= Durability.CHECKPOINTED)
+        if copy_count >= _REMAINING_COPY_COUNTS[need] or not self.is_needed(vertex):
+            return True
+        if vertex >= self._tasks.task_count:  # Its own partition keeps a copy.
+            return need is not Need.SURPLUS
+        return need is Need.LAST and self._tasks.states[vertex] == VERIFIED and vertex not in self._protected
+
+    def mark_in_cut(self, vertices: list[int]) -> None:
+        self._protected.update(vertices)
+        self.unmark_consumed(vertices)
+
+    def mark_replaced(self, vertices: list[int]) -> None:
+        self._protected.update(vertices)
+
+    def mark_consumed(self, vertices: list[int]) -> None:
+        self._is_consumed[vertices] = True
+        self._release_consumed(vertices)
+
+    def unmark_consumed(self, vertices: list[int]) -> None:
+        self._is_consumed[vertices] = False
+
+    def _release_consumed(self, vertices: list[int]) -> None:
+        released = [each for each in vertices if self._is_consumed[each] and each not in self._read_counts]
+        self._replicas.release_holds(map(self._tasks.get_task, released))
+
+    # Locations
 
     def is_available(self, vertex: int) -> bool:
         """Return whether a worker could read the vertex's output now."""
@@ -238,10 +271,25 @@ class OutputTable:
         sources = self._replicas.list_sources(blob.task, blob.digest)
         return {file.digest: (file.size, sources) for file in blob.decode_files().files if file.data is None}
 
+    # References
+
     def change_references(self, vertices: NDArray[np.int32] | list[int], change: int) -> None:
         """Add change to the count of each distinct vertex, and release those that reach 0."""
         self.reference_counts[vertices] += change
         self.release_unreferenced(vertices)
+
+    def start_recomputation(self, vertex: int) -> None:
+        self._read_counts.update(inputs := self._tasks.get_inputs(vertex).tolist())
+        self.change_references(inputs, 1)
+
+    def end_recomputation(self, vertex: int) -> None:
+        self._read_counts.subtract(inputs := self._tasks.get_inputs(vertex).tolist())
+        for each in inputs:
+            if not self._read_counts[each]:
+                del self._read_counts[each]
+        self.change_references(inputs, -1)
+        self.release_unreferenced([vertex])
+        self._release_consumed([*inputs, vertex])
 
     def drop_commit_references(self, own: NDArray[np.int32]) -> list[int]:
         """Remove the references that tasks hold until their commit. Returns the vertices left without any."""
@@ -253,9 +301,27 @@ class OutputTable:
 
     def release_unreferenced(self, vertices: NDArray[np.int32] | list[int]) -> None:
         candidates = np.array(vertices, np.int32)
-        released = candidates[self.reference_counts[candidates] == 0]
-        self.discard_outputs(released.tolist())
-        self._released_remote_vertices += released[released >= self._tasks.task_count].tolist()
+        while len(released := candidates[self.reference_counts[candidates] == 0]):
+            listed = released.tolist()
+            self._released_remote_vertices += released[released >= self._tasks.task_count].tolist()
+            if self._durabilities:
+                self._released_durable_vertices += filter(self.is_durable, listed)
+            if self._protected:
+                self._protected.difference_update(listed)
+            self.discard_outputs(listed)
+            candidates = self._remove_unprotected(listed) if self._unprotected else released[:0]
+
+    def _remove_unprotected(self, vertices: list[int]) -> NDArray[np.int32]:
+        """Drop the references of those that are unprotected. Returns their inputs."""
+        removed = sorted(self._unprotected.intersection(vertices))
+        self._unprotected.difference_update(removed)
+        inputs, counts = np.unique(self._tasks.gather_inputs(np.array(removed, np.int32)).values, return_counts=True)
+        self.reference_counts[inputs] -= counts
+        return inputs
+
+    def take_released_durable_vertices(self) -> list[int]:
+        vertices, self._released_durable_vertices = self._released_durable_vertices, []
+        return vertices
 
     def take_released_remote_vertices(self) -> list[int]:
         """Return the remote inputs that have lost their last reference since the previous call."""
@@ -264,12 +330,17 @@ class OutputTable:
 
     def discard_outputs(self, vertices: list[int], kept_replicas: Iterable[int] = ()) -> None:
         """Forget the outputs of vertices, and release their replicas, apart from those of kept_replicas."""
-        values, kept = self.values, set(kept_replicas)
-        forgotten = [vertex for vertex in vertices if vertex not in self._published] if self._published else vertices
-        if checkpoints := self._checkpoints:
-            for vertex in [vertex for vertex in forgotten if vertex >= self._tasks.task_count]:
-                checkpoints.pop(vertex, None)
-            forgotten = [vertex for vertex in forgotten if vertex not in checkpoints]
+        values, kept, forgotten, task_count = self.values, set(kept_replicas), vertices, self._tasks.task_count
+        if self._durabilities:
+            forgotten = [
+                each
+                for each in vertices
+                if not (each < task_count and self._is_published_input[each] and self.is_durable(each))
+            ]
+            for vertex in forgotten:
+                self._durabilities.pop(vertex, None)
+        if self.has_blobs or self.has_reused_results:
+            self.unmark_consumed(vertices)
         for vertex in forgotten:
             values[vertex] = None
         if any(values[vertex] is None for vertex in self.shared):

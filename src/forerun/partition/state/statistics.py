@@ -41,11 +41,11 @@ class Statistics:
         self._counters.peak_worker_count = max(self._counters.peak_worker_count, fleet.worker_count)
         return self._counters.turnover
 
-    def count_adoption(self, adopted_count: int, result_count: int, committed_count: int) -> None:
+    def count_adoption(self, adopted_count: int, result_count: int, verified_count: int) -> None:
         """Also restore what the previous owner had counted since its last entry, as far as the adopted work shows."""
         counters = self._counters
         counters.adopted_count += adopted_count
-        compared_count = committed_count - counters.reused_count + counters.audit_failure_count
+        compared_count = verified_count - counters.reused_count + counters.audit_failure_count
         counters.attempt_count = max(
             counters.attempt_count, compared_count + counters.invalidated_count + adopted_count
         )

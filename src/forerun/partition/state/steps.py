@@ -38,7 +38,7 @@ class Step:
         self.name = name
         self.own_task_count = own_task_count
         self.job_task_count: int | None = None  # Unknown until the other partitions have been asked.
-        self.has_verified_task = False  # One of its tasks was executed and committed in this job.
+        self.has_verified_task = False  # One of its tasks was executed and verified in this job.
         self.is_reproducible = True
         # Verified tasks with failed audits, by whether one execution of each audit had the verified output.
         self.explained_count = self.unexplained_count = 0
@@ -49,11 +49,6 @@ class Step:
     def has_mostly_explained_failures(self) -> bool:
         """Faulty machines rarely spoil both executions of an audit, and a date usually does."""
         return self.explained_count > max(self.unexplained_count, 1)
-
-    @property
-    def is_irreplaceable(self) -> bool:
-        """Every marked step is retained. If faulty machines may explain the mark, its outputs yield to a full disk."""
-        return not (self.is_reproducible or self.has_mostly_explained_failures)
 
     def record_job_evidence(self, task_count: int, has_verified_task: bool) -> None:
         self.job_task_count = task_count
@@ -72,7 +67,8 @@ class StepTable:
         for step in self.by_index.values() if manifest.partition_count == 1 else ():
             step.job_task_count = step.own_task_count
         for batch in batches:
-            self.record_commits(batch)
+            self._record_commits(batch)
+        self._unverified_indices = {index for index, step in self.by_index.items() if not step.has_verified_task}
         for index, evidence in batches[-1].unreproducible_steps.items() if batches else ():
             self.mark_unreproducible(step := self.by_index[index])
             step.explained_count, step.unexplained_count = evidence
@@ -100,7 +96,14 @@ class StepTable:
         steps = map(self.by_index.__getitem__, self.unreproducible_indices)
         return {step.index: (step.explained_count, step.unexplained_count) for step in steps}
 
-    def record_commits(self, batch: CommitBatch) -> None:
+    def record_verified(self, attempts: list[Attempt]) -> None:
+        if unverified := self._unverified_indices:
+            indices = self._indices
+            for index in unverified.intersection([indices[each.vertex] for each in attempts if not each.reused_from]):
+                self.by_index[index].has_verified_task = True
+                unverified.remove(index)
+
+    def _record_commits(self, batch: CommitBatch) -> None:
         tasks = np.array(batch.tasks, np.int64)
         for reused_tasks in batch.reused_from.values():
             tasks = tasks[~np.isin(tasks, reused_tasks)]

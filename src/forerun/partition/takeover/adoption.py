@@ -66,7 +66,7 @@ class Adoption:
             local_inputs = (each for each in tasks.get_inputs(vertex) if each < tasks.task_count)
             remote_attempts = self._list_remote_attempts(vertex, first)
             if (
-                all(tasks.states[each] in (RUNNING, COMMITTED) for each in local_inputs)
+                all(RUNNING <= tasks.states[each] <= COMMITTED for each in local_inputs)
                 and all(remote_numbers[each] == number for each, number in remote_attempts)
                 and _are_consistent(entries)
             ):

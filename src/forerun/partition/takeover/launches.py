@@ -28,11 +28,11 @@ class UnloggedLaunches:
             self.first_launched_at = now
         self._vertices += vertices
 
-    def take_launches(self, committed_vertices: NDArray[np.int32]) -> Launches | None:
-        """Return the oldest of those that the entry neither commits nor supersedes, so that ancestors come first."""
+    def take_launches(self, logged_vertices: NDArray[np.int32]) -> Launches | None:
+        """Return the oldest of those that the entry has no row for and does not supersede, ancestors first."""
         tasks, vertices = self._tasks, np.array(self._vertices, np.int32)
         states = np.frombuffer(tasks.states, np.uint8)[vertices]
-        vertices = vertices[(states >= RUNNING) & (states <= VERIFIED) & ~np.isin(vertices, committed_vertices)]
+        vertices = vertices[(states >= RUNNING) & (states <= VERIFIED) & ~np.isin(vertices, logged_vertices)]
         # A task that was launched again counts at its latest position.
         vertices = vertices[np.sort(len(vertices) - 1 - np.unique(vertices[::-1], return_index=True)[1])]
         count = min(len(vertices), MAX_LAUNCH_BYTES // ID_BYTES // 2)

@@ -1,4 +1,4 @@
-"""Rebuilds a partition's committed state from its log."""
+"""Rebuilds a partition's state from its log."""
 
 from dataclasses import dataclass, replace
 from itertools import chain
@@ -13,6 +13,7 @@ from forerun.lineage.tags import ATTEMPTS_PER_EPOCH
 from forerun.outputs import DIGEST_BYTES, FileSet, Output
 from forerun.partition.interfaces import Claim
 from forerun.sink.records import CommitBatch, TaskFailure
+from forerun.sink.verified_rows import collect_verified_rows
 
 INLINE_SIZE_MASK = 0x1FFF
 
@@ -29,7 +30,10 @@ class ReplayedLog:
     digests: mmap  # DIGEST_BYTES per vertex. Slices faster than a bytearray, and takes memory only once written.
     consumer_counts: NDArray[np.int32]  # By vertex: its uncommitted consumers in this partition.
     outputs: dict[int, Output | None]  # Of the committed tasks that a consumer or a recomputation may still read.
-    file_sets: dict[int, FileSet]  # Of the committed tasks that have one, by vertex.
+    uncopied_vertices: list[int]  # Committed by an earlier release and still needed, although only workers hold them.
+    unprotected_vertices: list[int]  # Those, and the ancestors that their recomputation would recompute.
+    verified_rows: list[CommitBatch]  # The revocable ones.
+    has_file_sets: bool
     layouts: NDArray[np.int64]  # By vertex: compute_layout of a committed FileSet, or else 0.
     failures: list[TaskFailure]  # Of this run.
     latest_failures: dict[int, TaskFailure]  # By task index, of any run.
@@ -61,14 +65,21 @@ def replay_log(claim: Claim, graph: PartitionGraph, batches: list[CommitBatch]) 
 
     logged_outputs = list(chain.from_iterable(batch.outputs for batch in batches))
     layouts = np.zeros(vertex_count, np.int64)
-    file_sets = {}
+    is_volatile = np.zeros(task_count, np.bool_)
     for vertex, output in zip(vertices.tolist(), logged_outputs, strict=True):
-        if type(output) is FileSet:
-            layouts[vertex], file_sets[vertex] = compute_layout(output), output
-    is_needed = (consumer_counts[:task_count] + np.diff(graph.export_offsets) > 0) | find_published_inputs(graph)
+        if not isinstance(output, bytes):
+            is_volatile[vertex] = output is None or bool(output.list_blob_digests())
+            layouts[vertex] = compute_layout(output) if output else 0
     stored_vertices = [task - graph.first_task for task in sorted(collect_retained_tasks(batches))]
+    is_volatile[stored_vertices] = is_volatile[graph.flags & PUBLISH_FLAG > 0] = False
+    has_durable_cut = np.repeat([each.has_durable_cut for each in batches], [len(each.tasks) for each in batches])
+    is_volatile[vertices[has_durable_cut.astype(np.bool_)]] = False
+    is_needed = consumer_counts[:task_count] + np.diff(graph.export_offsets) > 0
+    uncopied_vertices = np.flatnonzero(is_needed & is_volatile).tolist()
+    unprotected_vertices = _list_unprotected(graph, uncopied_vertices, is_volatile, is_needed)
+    is_needed |= find_published_inputs(graph)
     is_needed[stored_vertices] = True
-    rows = np.flatnonzero(is_needed[vertices])
+    rows, verified_rows = np.flatnonzero(is_needed[vertices]), collect_verified_rows(batches)
     return ReplayedLog(
         graph=graph,
         omitted_edges=omitted_edges,
@@ -83,10 +94,26 @@ def replay_log(claim: Claim, graph: PartitionGraph, batches: list[CommitBatch]) 
         failures=[failure for batch in batches if batch.run == claim.job.run for failure in batch.failures],
         latest_failures={failure.task: failure for batch in batches for failure in batch.failures},
         stored_vertices=stored_vertices,
-        file_sets=file_sets,
+        uncopied_vertices=uncopied_vertices,
+        unprotected_vertices=unprotected_vertices,
+        verified_rows=verified_rows,
+        has_file_sets=bool(verified_rows or layouts.any()),
         layouts=layouts,
         committed_at=max((batch.committed_at for batch in batches), default=0),
     )
+
+
+def _list_unprotected(
+    graph: PartitionGraph, uncopied: list[int], is_volatile: NDArray[np.bool_], is_needed: NDArray[np.bool_]
+) -> list[int]:
+    """Return the tasks that would be recomputed if no worker held any output, and set is_needed for their inputs."""
+    unprotected = uncopied.copy()
+    for vertex in unprotected:
+        for each in graph.inputs[graph.input_offsets[vertex] : graph.input_offsets[vertex + 1]].tolist():
+            if each < graph.task_count and not is_needed[each]:
+                is_needed[each] = True
+                unprotected += [each] if is_volatile[each] else []
+    return unprotected
 
 
 def _list_omitted_edges(claim: Claim, graph: PartitionGraph, batches: list[CommitBatch]) -> list[tuple[int, int]]:

@@ -1,0 +1,273 @@
+"""Decides when verified attempts commit, and revokes those whose output is gone (journal/durable-frontier.md).
+
+A revocable output is *open* while only unverified tasks of its own segment still need it. The verified part of a
+segment commits whenever it has no open output, because its cut then holds only what the stores need in any case. A
+*root* that stays revocable forces the commits of its ancestors' segments, with the open outputs in their cuts.
+"""
+
+import logging
+from collections import deque
+from dataclasses import dataclass, field
+from math import inf
+
+from forerun.job.format.graph import PUBLISH_FLAG
+from forerun.lineage.tags import TASK_BITS
+from forerun.lineage.tasks import COMMITTED, TaskTable
+from forerun.partition.checkpoints.policy import CheckpointPolicy
+from forerun.partition.commit.cuts import CutTable
+from forerun.partition.commit.pending import PendingCommits
+from forerun.partition.commit.pipeline import CommitPipeline
+from forerun.partition.commit.publication import Publisher
+from forerun.partition.commit.rows import MAX_BATCH_FILES, MAX_BATCH_TASKS, add_domains, count_row_files
+from forerun.partition.commit.segments import SegmentTable
+from forerun.partition.failures.omissions import Omissions
+from forerun.partition.failures.recovery import Recovery
+from forerun.partition.interfaces import Instructions
+from forerun.partition.state.attempts import Attempt, AttemptTable
+from forerun.partition.state.outputs import OutputTable
+from forerun.partition.state.statistics import Statistics
+from forerun.sink.records import TaskFailure
+
+logger = logging.getLogger(__name__)
+
+MAX_ROOT_WAIT_S = 3.0  # For a published task, or one without consumers, before it forces its commit.
+MAX_SETTLEMENT_WAIT_S = 10.0  # For the commits of a failed partition that no root needs.
+REVIEW_INTERVAL_S = 0.25
+MIN_REVIEW_INTERVAL_PER_OUTPUT_S = 0.0002  # Keeps reviews to a few percent of a core.
+
+
+@dataclass
+class _Segment:
+    """The revocable attempts of a segment that are in no commit yet. They fit one entry."""
+
+    attempts: dict[int, Attempt] = field(default_factory=dict)  # By vertex, in the order of their verification.
+    open_outputs: dict[int, int] = field(default_factory=dict)  # Vertex -> the number of its unverified consumers.
+    domains: dict[str, str] = field(default_factory=dict)
+    file_count: int = 0
+
+
+class CommitPlanner:
+    def __init__(
+        self,
+        tasks: TaskTable,
+        attempts: AttemptTable,
+        outputs: OutputTable,
+        table: SegmentTable,
+        cuts: CutTable,
+        pending: PendingCommits,
+        publisher: Publisher,
+        commits: CommitPipeline,
+        omissions: Omissions,
+        checkpoints: CheckpointPolicy,
+        recovery: Recovery,
+        statistics: Statistics,
+        instructions: Instructions,
+    ) -> None:
+        self._tasks = tasks
+        self._attempts = attempts
+        self._revocable = attempts.verified
+        self._outputs = outputs
+        self._table = table
+        self._cuts = cuts
+        self._pending = pending
+        self._publisher = publisher
+        self._commits = commits
+        self._omissions = omissions
+        self._checkpoints = checkpoints
+        self._recovery = recovery
+        self._statistics = statistics
+        self._instructions = instructions
+        self._segments: dict[int, _Segment] = {}  # By number.
+        self._roots: set[int] = set()  # The revocable ones.
+        self._root_deadlines: deque[tuple[float, Attempt]] = deque()
+        self._urgent_roots: list[Attempt] = []
+        self._settlement_deadline = inf
+        self._next_review_at = 0.0
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether an entry or a copy to the stores is in progress."""
+        return bool(self._commits.uncommitted_count) or self._publisher.is_copying
+
+    @property
+    def has_revocable_roots(self) -> bool:
+        return bool(self._roots)
+
+    def add_verified(self, attempts: list[Attempt]) -> None:
+        """Inputs precede their consumers in attempts."""
+        outputs, revocable = self._outputs, self._revocable
+        if not (revocable or outputs.has_blobs or outputs.has_reused_results or attempts[0].is_logged):
+            return self._commits.add_irrevocable(attempts)
+        is_revocable, get_inputs, irrevocable, added = revocable.__contains__, self._tasks.get_inputs, [], []
+        for attempt in attempts:
+            if outputs.needs_copy(attempt) or attempt.is_logged or any(map(is_revocable, get_inputs(attempt.vertex))):
+                self._add_revocable(attempt)
+                added.append(attempt)
+            else:
+                irrevocable.append(attempt)
+        self._commits.add_irrevocable(irrevocable)
+        self._commits.add_revocable(added)
+        self._checkpoints.add_verified([attempt.vertex for attempt in added])
+
+    def _add_revocable(self, attempt: Attempt) -> None:
+        tasks, vertex, number = self._tasks, attempt.vertex, self._table.numbers[attempt.vertex]
+        self._attempts.add_verified(attempt)
+        if self._table.is_awaited[vertex] or vertex in self._omissions.omitted:
+            self._roots.add(vertex)
+            self._urgent_roots.append(attempt)
+        elif tasks.flags[vertex] & PUBLISH_FLAG or not tasks.count_consumers(vertex):
+            self._roots.add(vertex)
+            self._root_deadlines.append((self._instructions.get_time() + MAX_ROOT_WAIT_S, attempt))
+        is_open = self._may_be_open(attempt) and tasks.count_consumers(vertex) > 0
+        segment = self._segments.get(number)
+        if not is_open and (segment is None or segment.attempts.keys().isdisjoint(tasks.get_inputs(vertex))):
+            return self._pending.add_commit([attempt])
+        if segment is None or not _add_to_segment(segment, attempt):
+            self._end_segment(number)
+            _add_to_segment(segment := self._segments.setdefault(number, _Segment()), attempt)
+        open_outputs = segment.open_outputs
+        if is_open:
+            open_outputs[vertex] = tasks.count_consumers(vertex)
+        elif self._may_be_open(attempt):
+            self._outputs.mark_consumed([vertex])
+        for each in filter(open_outputs.__contains__, tasks.get_inputs(vertex)):
+            open_outputs[each] -= 1
+            if not open_outputs[each]:
+                del open_outputs[each]
+                self._outputs.mark_consumed([each])
+        if not open_outputs:
+            self._end_segment(number)
+
+    def _may_be_open(self, attempt: Attempt) -> bool:
+        return self._outputs.needs_copy(attempt) and not self._table.is_boundary[attempt.vertex]
+
+    def _end_segment(self, number: int) -> None:
+        """Move the segment's attempts into a commit."""
+        if (segment := self._segments.pop(number, None)) and segment.attempts:
+            self._pending.add_commit(list(segment.attempts.values()))
+
+    def advance_commits(self, now: float) -> None:
+        """Call this after every batch of events, once the partition has adopted its attempts."""
+        if self._revocable or self._publisher.requested:
+            self._force_due_roots(now)
+            self._publisher.start_batches()
+        for vertex in self._publisher.take_copied():
+            if vertex in self._pending.by_vertex:
+                self._pending.record_copy(vertex, now)
+            elif self._tasks.states[vertex] == COMMITTED:
+                self._cuts.add_repaired(vertex)
+        if self._revocable and not self._commits.has_abandoned_revocable:
+            for attempts in self._pending.take_ready(now):
+                self._make_irrevocable(attempts)
+
+    def _force_due_roots(self, now: float) -> None:
+        roots, self._urgent_roots = self._urgent_roots, []
+        while self._root_deadlines and self._root_deadlines[0][0] <= now:
+            roots.append(self._root_deadlines.popleft()[1])
+        queue = [root.vertex for root in roots if self._revocable.get(root.vertex) is root]
+        for vertex in filter(self._revocable.__contains__, queue):
+            if vertex not in self._pending.by_vertex:
+                self._end_segment(self._table.numbers[vertex])
+            queue += self._pending.force_commit(vertex)
+
+    def _make_irrevocable(self, attempts: list[Attempt]) -> None:
+        for attempt in attempts:
+            # Independent of the walk that a revocation makes: no input has been replaced since the verification.
+            if attempt.input_digest != self._outputs.compute_input_digest(attempt.vertex):
+                logger.critical(
+                    "task %d read inputs that are not the verified ones", self._tasks.get_task(attempt.vertex)
+                )
+                self._statistics.add_counts(input_mismatch_count=1)
+                return self.revoke_attempt(attempt.vertex)
+        self._remove_revocable([attempt.vertex for attempt in attempts])
+        self._commits.add_irrevocable(attempts, is_atomic=True)
+
+    def _remove_revocable(self, vertices: list[int]) -> list[Attempt]:
+        attempts = self._attempts.remove_verified(vertices)
+        self._roots.difference_update(vertices)
+        self._pending.remove_tasks(vertices)
+        return attempts
+
+    def revoke_attempt(self, vertex: int) -> None:
+        """Roll back a revocable attempt and its descendants, like a failed audit."""
+        if self._commits.has_abandoned_revocable:
+            return self._recovery.end_recovery(vertex)
+        tasks = self._tasks
+        vertices = tasks.revoke_verified(vertex)
+        for each in vertices:
+            if (segment := self._segments.get(self._table.numbers[each])) and each in segment.attempts:
+                self._remove_from_segment(segment, each)
+        attempts = self._remove_revocable(vertices)
+        for number in {self._table.numbers[each] for each in vertices} & self._segments.keys():
+            if not self._segments[number].open_outputs:
+                self._end_segment(number)
+        self._statistics.add_counts(revoked_count=len(vertices))
+        self._outputs.mark_replaced(vertices)
+        self._checkpoints.remove_verified(vertices)
+        self._recovery.supersede_revoked(attempts)
+
+    def _remove_from_segment(self, segment: _Segment, vertex: int) -> None:
+        del segment.attempts[vertex]
+        segment.open_outputs.pop(vertex, None)
+        for each in self._tasks.get_inputs(vertex):
+            if each in segment.attempts and self._may_be_open(segment.attempts[each]):
+                segment.open_outputs[each] = segment.open_outputs.get(each, 0) + 1
+                self._outputs.unmark_consumed([each])
+
+    def run_tick(self, now: float) -> None:
+        if self._commits.has_abandoned_revocable:
+            return
+        is_settling = self._is_settling()
+        if not is_settling:
+            self._settlement_deadline = inf
+        elif self._settlement_deadline == inf:
+            self._settlement_deadline = now + MAX_SETTLEMENT_WAIT_S
+            for number in list(self._segments):
+                self._end_segment(number)
+            return
+        if now >= self._next_review_at:
+            self._review_copies(is_settling, now)
+        if is_settling:
+            self.advance_commits(now)
+            if self._revocable and (now >= self._settlement_deadline or not self._publisher.is_copying):
+                self._publisher.cancel_copies(list(self._revocable))
+                self._commits.abandon_revocable()
+
+    def _is_settling(self) -> bool:
+        """Return whether every revocable task is needed only by tasks that are failed or blocked."""
+        commits = self._commits
+        is_idle = commits.count_unsettled() == commits.uncommitted_count + len(self._revocable)
+        return bool(self._revocable) and is_idle and commits.has_losses and not self._roots
+
+    def _review_copies(self, is_settling: bool, now: float) -> None:
+        """An output that cannot be copied leaves its cut if it can. A lost one is otherwise recomputed."""
+        publisher, revocable = self._publisher, self._revocable
+        blocked = sorted(revocable.keys() & (publisher.stalled | publisher.refused))
+        self._next_review_at = now + max(REVIEW_INTERVAL_S, len(publisher.requested) * MIN_REVIEW_INTERVAL_PER_OUTPUT_S)
+        self._pending.avoid_copies(blocked)
+        # While other tasks can be verified, the consumers of a blocked output may yet join its commit.
+        is_required = bool(blocked) and not is_settling and self._tasks.is_frontier_idle()
+        for vertex in () if is_settling else filter(revocable.__contains__, blocked):
+            may_wait = self._pending.may_avoid_copy(vertex) and not is_required
+            if vertex in publisher.errors and not may_wait:
+                self._fail_task(revocable[vertex], publisher.errors[vertex])
+            elif vertex in publisher.stalled and not (may_wait and revocable[vertex].reused_from):
+                self._recovery.request_output(vertex)
+        publisher.retry_copies(is_required)
+
+    def _fail_task(self, attempt: Attempt, message: str) -> None:
+        self.revoke_attempt(attempt.vertex)
+        self._tasks.mark_failed([attempt.vertex])
+        self._commits.add_failure(
+            TaskFailure(self._tasks.get_task(attempt.vertex), attempt.id >> TASK_BITS, "", message)
+        )
+
+
+def _add_to_segment(segment: _Segment, attempt: Attempt) -> bool:
+    """Returns False if one entry could not hold the segment with attempt."""
+    if len(segment.attempts) >= MAX_BATCH_TASKS or segment.file_count >= MAX_BATCH_FILES:
+        return False
+    if fits := add_domains(segment.domains, attempt):
+        segment.attempts[attempt.vertex] = attempt
+        segment.file_count += count_row_files(attempt)
+    return fits
