@@ -42,7 +42,7 @@ class NearlyFullStore:
 
     async def count_checkpoints(self, added=()):
         request = SyncCheckpoints(self.job.key, list(added), [])
-        return len(array("i", (await self.cluster.scheduler.blobs.sync_checkpoints("store-0", request)).tasks))
+        return len(array("q", (await self.cluster.scheduler.blobs.sync_checkpoints("store-0", request)).attempt_ids))
 
     async def store_blobs(self, bucket, blobs, name="store-0"):
         """Return whether blobs fit."""

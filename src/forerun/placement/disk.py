@@ -4,9 +4,10 @@ from collections.abc import Iterable, Mapping
 
 import numpy as np
 
-from forerun.lineage.tasks import COMMITTED
+from forerun.lineage.tasks import COMMITTED, VERIFIED
 from forerun.messages.worker import AUDIT, PartitionKey
 from forerun.partition.state.attempts import AWAITS_AUDIT, AWAITS_PRIMARY
+from forerun.partition.state.durability import Need
 from forerun.partition.state.outputs import BlobOutput
 from forerun.placement.batches import Subqueue
 from forerun.placement.loads import WorkerLoad
@@ -75,14 +76,12 @@ class DiskPressure:
                 if load.is_disk_full or load.has_disk_shortage:
                     outcomes += [self._release_unusable_outputs(each, load) for each in self._partitions.values()]
                 is_freeing_space = any(outcomes)
-                if load.has_disk_shortage and any(_list_committed(*each) for each in holds):
+                if load.has_disk_shortage and any(_list_verified(*each) for each in holds):
                     has_progress = has_commits or previous_counts.get(load) != self._result_counts[load]
                     blocked_count = 0 if has_progress else load.blocked_check_count
                     blocked_count += not is_freeing_space and self._is_quiescent(loads, self._partitions)
                 if load.is_disk_full and not any(outcomes):
                     outcomes = [_evict_outputs(*each, load, load in stalled, now) for each in holds]
-                    if blocked_count:
-                        outcomes += [_release_irreplaceable(*each, load) for each in holds]
                 if load.is_disk_full and not any(outcomes):
                     self._irreducible.add(load)
             self._tables.loads.record_disk_check(load, is_freeing_space, blocked_count)
@@ -116,7 +115,7 @@ class DiskPressure:
         by_worker = self._tables.executions.by_worker
         executions = (each for load in loads for each in by_worker.get(load.worker.name, {}).values())
         return all(each.attempt.requirements.avoided for each in executions) and not any(
-            self._partitions[key].reactor.parts.commits.uncommitted_count for key in keys
+            self._partitions[key].reactor.parts.planner.is_busy for key in keys
         )
 
     def _release_unusable_outputs(self, partition: Partition, load: WorkerLoad) -> bool:
@@ -166,25 +165,15 @@ def _free_space(partition: Partition, unused: dict[int, BlobOutput], load: Worke
     parts, name = partition.reactor.parts, load.worker.name
     needs_space = load.is_disk_full or load.has_disk_shortage
 
-    def is_surplus(vertex: int, blob: BlobOutput) -> bool:
-        if parts.retention.is_unprotected(vertex):
-            return partition.replicas.count_remaining_holders(blob.task, blob.digest, name) >= 2
-        return _count_other_copies(partition, blob, load) >= (1 if needs_space else 2)
-
-    released = [blob for vertex, blob in unused.items() if is_surplus(vertex, blob)]
+    need = Need.SPACE if needs_space else Need.SURPLUS
+    released = [blob for blob in unused.values() if _may_drop_copy(partition, blob, load, need)]
     if released and (needs_space or partition.replicas.has_seen_drain):
         parts.checkpoints.table.record_lost_replicas()
     if needs_space and not released:
-        own = _list_committed(partition, unused)
-        if movable := parts.retention.select_movable(own):
-            # The size of a refused allocation is unknown.
-            parts.retention.move_outputs(movable if load.has_disk_shortage else _select_needed_last(partition, movable))
-            return True
-        uncopied = [vertex for vertex in own if load.is_disk_full and not parts.outputs.is_stored(vertex)]
-        if parts.checkpoints.rescue_outputs(np.array(_select_needed_last(partition, uncopied), np.int32)):
-            return True
-        # The producer of a remote input keeps a copy for as long as it is needed.
-        released = [blob for vertex, blob in unused.items() if vertex >= parts.tasks.task_count]
+        own = _list_verified(partition, unused)
+        # The size of a refused allocation is unknown.
+        moved = own if load.has_disk_shortage else _select_needed_last(partition, own)
+        return parts.checkpoints.rescue_outputs(np.array(moved, np.int32))
     partition.replicas.release_worker_holds(name, [(blob.task, blob.digest) for blob in released])
     return bool(released)
 
@@ -194,51 +183,31 @@ def _evict_outputs(
 ) -> bool:
     """Give up copies that the stores cannot retain, if is_stalled. Returns whether the worker has any to give up."""
     parts = partition.reactor.parts
-    unused = {vertex: blob for vertex, blob in unused.items() if not _is_irreplaceable(partition, blob, load)}
-    own = _list_committed(partition, unused)
-    duplicated = [vertex for vertex, blob in unused.items() if _count_other_copies(partition, blob, load)]
-    unaudited = [] if duplicated else _list_unaudited_holds(partition, load)
+    own = [vertex for vertex, blob in unused.items() if _may_drop_copy(partition, blob, load, Need.LAST)]
+    unaudited = _list_unaudited_holds(partition, load)
     evictable = [each for each in own if not _is_awaited(partition, each)]
     # Another partition may be about to read an exported output, so that stays until an execution has failed.
     if now >= load.worker.backoff_until + REPEATED_FAULT_WINDOW_S:
         evictable = [each for each in evictable if not parts.exports.is_exported[each]]
     if load.has_disk_shortage and not (evictable or unaudited):
         evictable = own  # The launched tasks' inputs together leave no space for any of them to run.
-    evicted = [unused[vertex] for vertex in duplicated or _select_needed_last(partition, evictable)]
+    evicted = [unused[vertex] for vertex in _select_needed_last(partition, evictable)]
     holds = unaudited or [(blob.task, blob.digest) for blob in evicted]
     if holds and is_stalled:
-        parts.retention.record_eviction()
         parts.checkpoints.table.record_lost_replicas()
         partition.replicas.release_worker_holds(load.worker.name, holds)
     return bool(holds)
 
 
-def _release_irreplaceable(partition: Partition, unused: dict[int, BlobOutput], load: WorkerLoad) -> bool:
-    """Leave outputs to their checkpoints, because a task would otherwise fail for space. Returns whether any can go."""
+def _may_drop_copy(partition: Partition, blob: BlobOutput, load: WorkerLoad, need: Need) -> bool:
     parts = partition.reactor.parts
-    checkpointed = filter(parts.checkpoints.table.has_confirmed_copy, _list_committed(partition, unused))
-    irreplaceable = [each for each in checkpointed if _is_irreplaceable(partition, unused[each], load)]
-    vertices = _select_needed_last(partition, irreplaceable)
-    if vertices and not parts.checkpoints.replicate_checkpoints(vertices, parts.steps.indices):
-        parts.retention.record_eviction()
-        holds = [(unused[each].task, unused[each].digest) for each in vertices]
-        partition.replicas.release_worker_holds(load.worker.name, holds)
-    return bool(vertices)
-
-
-def _is_irreplaceable(partition: Partition, blob: BlobOutput, load: WorkerLoad) -> bool:
-    """Return whether the worker is the last holder of a verified output that a recomputation would not restore."""
-    parts = partition.reactor.parts
-    vertex = parts.tasks.get_vertex(blob.task)
-    if not parts.retention.is_unprotected(vertex) or not parts.steps.get_step(vertex).is_irreplaceable:
-        return False
     holder_count = partition.replicas.count_remaining_holders(blob.task, blob.digest, load.worker.name)
-    return not holder_count and partition.reactor.is_verified(blob.task)
+    return parts.outputs.may_drop_copy(parts.tasks.get_vertex(blob.task), holder_count, need)
 
 
-def _list_committed(partition: Partition, vertices: Iterable[int]) -> list[int]:
+def _list_verified(partition: Partition, vertices: Iterable[int]) -> list[int]:
     tasks = partition.reactor.parts.tasks
-    return [each for each in vertices if each < tasks.task_count and tasks.states[each] == COMMITTED]
+    return [each for each in vertices if each < tasks.task_count and tasks.states[each] in (VERIFIED, COMMITTED)]
 
 
 def has_recomputation_backlog(subqueue: Subqueue) -> bool:
@@ -252,13 +221,6 @@ def has_recomputation_backlog(subqueue: Subqueue) -> bool:
         return False
     stores = parts.checkpoints.table  # A partition that only reads large outputs has not asked them yet.
     return stores.query_available_bytes() is None or parts.recovery.lost_bytes > stores.max_free_bytes
-
-
-def _count_other_copies(partition: Partition, blob: BlobOutput, load: WorkerLoad) -> int:
-    """The worker's own copy takes space even if it is not offered, as after an execution that failed."""
-    parts = partition.reactor.parts
-    is_stored = parts.outputs.is_stored(parts.tasks.get_vertex(blob.task))
-    return sum(name != load.worker.name for name in partition.replicas.list_holders(blob.task, blob.digest)) + is_stored
 
 
 def _list_unaudited_holds(partition: Partition, load: WorkerLoad) -> list[tuple[int, bytes]]:

@@ -8,8 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from forerun.blobs.protocol import MIN_DISK_BYTES_PER_S, compute_copy_timeout_s
-from forerun.lineage.tasks import COMMITTED, VERIFIED
+from forerun.blobs.protocol import compute_copy_timeout_s
 from forerun.messages.worker import DrainProgress, PartitionKey, Replicate, Replicated
 from forerun.outputs import FileSet
 from forerun.placement.registry import RECONNECTION_S, Worker
@@ -17,7 +16,6 @@ from forerun.placement.replicas import MAX_LISTED_SOURCES
 from forerun.placement.selection import TRANSFER_BYTES_PER_S
 from forerun.placement.tables import Partition, PlacementTables
 
-RETENTION_TIMEOUT_S = 20.0  # Without progress, apart from the time of the transfer.
 MAX_REQUEST_OUTPUTS = 256
 MAX_REQUEST_BYTES = 256 << 20
 MAX_FAILED_REQUESTS = 8  # For one worker's outputs. Whatever is not copied can be recomputed.
@@ -33,8 +31,6 @@ class _Request(NamedTuple):
 class Replicator:
     """A draining worker hands over what no other worker holds: to a worker that stays, or else to a store.
 
-    The stores also retain each output of a command that fewer than two other workers hold.
-
     An absent worker's outputs get a second copy again if that is cheaper than their expected loss.
     """
 
@@ -46,8 +42,6 @@ class Replicator:
         self._failure_counts: Counter[str] = Counter()  # By departing worker.
         self._finished: set[str] = set()  # The departing workers for which the latest check found nothing to copy.
         self._sent_tasks: dict[str, set[tuple[PartitionKey, int]]] = {}  # By departing worker, once they have arrived.
-        # By draining worker and partition: the number of outputs that await retention, and since when.
-        self._retention_waits: dict[str, dict[PartitionKey, tuple[int, float]]] = {}
         self._rotation = count()
 
     def reset_worker(self, name: str) -> None:
@@ -56,7 +50,6 @@ class Replicator:
         self._failure_counts.pop(name, None)
         self._finished.discard(name)
         self._sent_tasks.pop(name, None)
-        self._retention_waits.pop(name, None)
 
     def end_request(self, target: str, reply: Replicated) -> None:
         """reply may also answer a partition's HoldRequests."""
@@ -97,8 +90,6 @@ class Replicator:
         is_incomplete = False
         for key, partition in self._partitions.items():
             targets = targets_by_job[key.job_key] if self._failure_counts[departing.name] < MAX_FAILED_REQUESTS else []
-            if departing.is_responsive:
-                is_incomplete |= self._await_retention(partition, departing.name, now)
             if not targets:
                 is_incomplete |= departing.is_responsive and _copy_to_stores(partition, departing.name)
                 continue
@@ -135,16 +126,6 @@ class Replicator:
                 self._tables.outbox.queue_message(target, request)
         return is_incomplete
 
-    def _await_retention(self, partition: Partition, worker: str, now: float) -> bool:
-        """Returns False once the stores have retained the worker's outputs, or have stopped taking them."""
-        output_count, waits = _retain_outputs(partition, worker), self._retention_waits.setdefault(worker, {})
-        if waits.get(key := partition.reactor.key, (None, now))[0] != output_count:
-            waits[key] = output_count, now
-        timeout_s = (
-            RETENTION_TIMEOUT_S + partition.reactor.parts.retention.count_unlogged_bytes() / MIN_DISK_BYTES_PER_S
-        )
-        return output_count > 0 and now < waits[key][1] + timeout_s
-
     def _find_underreplicated(
         self, partition: Partition, task: int, digest: bytes, departing: Worker
     ) -> tuple[FileSet, list[str]] | None:
@@ -170,23 +151,9 @@ class Replicator:
         return (replace(blob.decode_files(), sources=sources), holders) if needs_copy else None
 
 
-def _retain_outputs(partition: Partition, worker: str) -> int:
-    """Returns how many of the outputs that would be left with fewer than two holders the stores have yet to retain."""
-    parts, replicas = partition.reactor.parts, partition.replicas
-    if not (parts.retention.has_commands and parts.retention.leaves_space_for_checkpoints()):
-        return 0
-    holds = [hold for hold in replicas.list_holds(worker) if replicas.count_remaining_holders(*hold, worker) < 2]
-    movable = parts.retention.select_movable(parts.tasks.get_vertex(task) for task, _ in holds)
-    parts.retention.move_outputs(movable)
-    return len(movable) + sum(parts.tasks.states[parts.tasks.get_vertex(task)] == VERIFIED for task, _ in holds)
-
-
 def _copy_to_stores(partition: Partition, worker: str) -> bool:
     """Returns whether an output of the worker awaits its checkpoint, or may do so after the next commit."""
     parts = partition.reactor.parts
     vertices = np.array(partition.replicas.list_held_tasks(worker), np.int32) - np.int32(parts.tasks.first_task)
     vertices = vertices[(vertices >= 0) & (vertices < parts.tasks.task_count)]
-    has_commits = parts.commits.uncommitted_count or parts.publisher.is_copying
-    has_uncommitted = (np.frombuffer(parts.tasks.states, np.uint8)[vertices] != COMMITTED).any()
-    is_due = (has_commits and has_uncommitted) or (parts.retention.delays_commits and len(vertices))
-    return parts.checkpoints.rescue_outputs(vertices) or bool(is_due)
+    return parts.checkpoints.rescue_outputs(vertices) or (parts.planner.is_busy and len(vertices) > 0)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from forerun.blobs.protocol import compute_copy_timeout_s
 from forerun.concurrency import run_for_each, run_until_first
 from forerun.errors import ClusterUnavailableError, ForerunError
+from forerun.lineage.tags import TASK_MASK, make_attempt_id
 from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
 from forerun.messages.worker import (
     FromWorker,
@@ -24,11 +25,13 @@ from forerun.messages.worker import (
 )
 from forerun.outputs import FileSet, compute_output_digest
 from forerun.partition.checkpoints.table import MAX_CHECKPOINT_BLOBS, MAX_CHECKPOINT_BYTES
+from forerun.partition.takeover.replay import collect_retained_tasks
 from forerun.placement.replication import MAX_FAILED_REQUESTS
 from forerun.scheduler.core import Scheduler
 from forerun.sink.client import SinkClient
 from forerun.sink.formats import decode_batch_in_part
 from forerun.sink.records import JobRecord
+from forerun.sink.verified_rows import collect_verified_rows
 
 PROGRESS_INTERVAL_S = 1.0
 
@@ -109,14 +112,14 @@ class EndedJobHandover:
         listings = await self._send_checkpoints(job, {name: [] for name in self._store_names})
 
         def select_underreplicated() -> list[_HeldOutput]:
-            counts = Counter(array("i", b"".join(listings.values())))
-            return [each for each in remaining if 2 * counts[each.checkpoint.task] <= len(self._store_names)]
+            counts = Counter(array("q", b"".join(listings.values())))
+            return [each for each in remaining if 2 * counts[each.checkpoint.attempt_id] <= len(self._store_names)]
 
         for shift in range(len(listings)):
             names = sorted(listings)
             shares: dict[str, list[Checkpoint]] = {name: [] for name in names}
             for _, _, checkpoint in select_underreplicated():
-                shares[names[(checkpoint.task + shift) % len(names)]].append(checkpoint)
+                shares[names[(checkpoint.attempt_id + shift) % len(names)]].append(checkpoint)
             listings = await self._send_checkpoints(job, shares)
         remaining = select_underreplicated()
         for partition in sorted({each.partition for each in remaining}):
@@ -126,7 +129,7 @@ class EndedJobHandover:
     async def _copy_to_workers(self, key: PartitionKey, outputs: list[_HeldOutput]) -> None:
         """What no worker takes either is left to be recomputed."""
         files, queue = (
-            {each.checkpoint.task: each.files for each in outputs},
+            {each.checkpoint.attempt_id: each.files for each in outputs},
             deque(each.checkpoint for each in outputs),
         )
         failed_targets: set[str] = set()
@@ -140,8 +143,8 @@ class EndedJobHandover:
             if not usages:
                 return
             target, batch = min(usages, key=usages.__getitem__), _take_batch(queue)
-            tasks = [each.task for each in batch]
-            request = Replicate(key, tasks, [replace(files[each.task], sources=each.sources) for each in batch])
+            tasks = [each.attempt_id & TASK_MASK for each in batch]
+            request = Replicate(key, tasks, [replace(files[each.attempt_id], sources=each.sources) for each in batch])
             if not await self._replicate_outputs(target, request):
                 failed_targets.add(target)
                 queue.extend(batch)
@@ -160,29 +163,31 @@ class EndedJobHandover:
         return request.tasks == [task for task, _, is_complete in reply.replicas if is_complete]
 
     async def _list_held_outputs(self, job: JobRecord, requests: _Requests) -> list[_HeldOutput]:
-        """Only the log says which outputs are committed. A worker may also hold those of superseded attempts."""
+        """Only the log says which outputs are verified. A worker may also hold those of superseded attempts."""
         sources = defaultdict(list)
         for name, request in requests.items():
             if worker := self._core.tables.registry.workers.get(name):
                 for replica in request.replicas:
                     sources[replica].append(worker.hello.blob_address)
-        tasks, held, retained_tasks = {task for task, _ in sources}, [], set()
+        tasks, held = {task for task, _ in sources}, []
         for partition, log in (await self._sink.read_logs(job, dict.fromkeys(range(job.partition_count), 0))).items():
-            for digest in log:
-                batch = await asyncio.to_thread(decode_batch_in_part, await self._sink.read_blob(digest), tasks)
-                retained_tasks.update(batch.stored)
-                retained_tasks.difference_update(batch.freed)
-                for task, output in zip(batch.tasks, batch.outputs, strict=True):
-                    if isinstance(output, FileSet) and (holders := sources.get((task, compute_output_digest(output)))):
+            batches = [
+                await asyncio.to_thread(decode_batch_in_part, await self._sink.read_blob(each), tasks) for each in log
+            ]
+            durable_tasks = collect_retained_tasks(batches)
+            for batch in *batches, *collect_verified_rows(batches):
+                for task, number, output in zip(batch.tasks, batch.attempts, batch.outputs, strict=True):
+                    if not isinstance(output, FileSet) or task in durable_tasks:
+                        continue
+                    if holders := sources.get((task, compute_output_digest(output))):
                         sizes = {file.digest: file.size for file in output.files if file.data is None}
-                        held.append(_HeldOutput(partition, output, Checkpoint(task, sizes, holders)))
-        retained = [each.checkpoint for each in held if each.checkpoint.task in retained_tasks]
-        evicted = await self._sink.blobs.find_missing_digests({digest for each in retained for digest in each.sizes})
-        retained_tasks.difference_update(each.task for each in retained if not evicted.isdisjoint(each.sizes))
-        return [each for each in held if each.checkpoint.task not in retained_tasks]
+                        held.append(
+                            _HeldOutput(partition, output, Checkpoint(make_attempt_id(task, number), sizes, holders))
+                        )
+        return held
 
     async def _send_checkpoints(self, job: JobRecord, shares: dict[str, list[Checkpoint]]) -> dict[str, bytes]:
-        """Return HeldCheckpoints.tasks of each store that answers."""
+        """Return HeldCheckpoints.attempt_ids of each store that answers."""
         listings: dict[str, bytes] = {}
 
         async def send_share(store: str) -> None:
@@ -190,7 +195,7 @@ class EndedJobHandover:
             with suppress(ForerunError, TimeoutError):
                 while queue or store not in listings:
                     request = SyncCheckpoints(job.key, _take_batch(queue), [])
-                    listings[store] = (await self._sink.blobs.sync_checkpoints(store, request)).tasks
+                    listings[store] = (await self._sink.blobs.sync_checkpoints(store, request)).attempt_ids
 
         await run_for_each(send_share, shares, len(self._store_names))
         if not listings:

@@ -70,7 +70,7 @@ class Store:
             for task, contents in dict(added).items()
         ]
         reply = await self.service.sync_checkpoints(SyncCheckpoints(job_key, checkpoints, list(dropped)))
-        return sorted(array("i", reply.tasks))
+        return sorted(array("q", reply.attempt_ids))
 
     async def read_blobs(self, contents=CONTENTS, timeout_s=MAX_READ_S):
         return await run_reads(lambda: self.service.read_entries(list(map(get_digest, contents))), timeout_s)

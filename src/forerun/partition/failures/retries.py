@@ -113,7 +113,6 @@ class TaskHistory:
         self.has_data_error = False  # Some execution has declared its input bad.
         self.data_error_sites: dict[bytes, Site] = {}  # One for each tool set of a data error on verified inputs.
         self.mismatch_count = 0  # On verified inputs.
-        self.recomputation_durations_s: dict[str, float] = {}  # By worker: of its latest one with another digest.
         self.stall_count = 0  # Failures that moving the task did not prevent, and that use no retry.
         self.stall_reason = ""
         self._first_space_error_at = inf
@@ -202,9 +201,6 @@ class TaskHistory:
         """Returns the time of the first one."""
         self._first_space_error_at = min(self._first_space_error_at, now)
         return self._first_space_error_at
-
-    def record_recomputation(self, worker: str, duration_s: float) -> None:
-        self.recomputation_durations_s[worker] = duration_s
 
     def record_stall(self, reason: str) -> None:
         self.stall_count += 1

@@ -1,4 +1,4 @@
-"""Collects what the job's partitions know of the steps that have undecided tasks, and shares unreproducible steps.
+"""Collects what the job's partitions know of the steps that have undecided tasks.
 
 A *round* asks every partition, and ends with the last answer. An outdated answer can only make a task fail before it
 has used its retries. No answer makes a failure omissible.
@@ -7,14 +7,13 @@ has used its retries. No answer makes a failure omissible.
 import numpy as np
 
 from forerun.lineage.tasks import PRODUCED, RUNNING, SUPERSEDED, VERIFIED, WAITING
-from forerun.messages.peer import StepEvidence, StepMessage, StepQuery, StepReport, UnreproducibleSteps
+from forerun.messages.peer import StepEvidence, StepMessage, StepQuery, StepReport
 from forerun.partition.components import Components
 from forerun.partition.edges.imports import SubscriptionState
 from forerun.partition.interfaces import Instructions
 from forerun.sink.records import Ownership
 
 ROUND_INTERVAL_S = 0.25
-ANNOUNCEMENT_INTERVAL_S = 2.0
 
 
 class StepSurvey:
@@ -27,29 +26,11 @@ class StepSurvey:
         self._reports: dict[int, StepReport] = {}
         self._idle_task_counts: dict[int, int | None] = {}  # Of the previous round.
         self._next_round_at = 0.0
-        self._announced_step_count = 0
-        self._next_announcement_at = 0.0
 
     def set_owners(self, owners: list[Ownership]) -> None:
         self._owners = {index: owner for index, owner in enumerate(owners) if index != self._partition}
 
-    def announce_unreproducible_steps(self) -> None:
-        """Name them in the counters and to the other partitions. The message is repeated, because it may be lost."""
-        parts = self._parts
-        unreproducible, released_tasks = parts.steps.unreproducible_indices, parts.retention.released_exports
-        if not (unreproducible or released_tasks):
-            return
-        now = self._instructions.get_time()
-        if len(unreproducible) > self._announced_step_count or now >= self._next_announcement_at:
-            self._announced_step_count, self._next_announcement_at = len(unreproducible), now + ANNOUNCEMENT_INTERVAL_S
-            parts.statistics.set_unreproducible_steps([parts.steps.by_index[each].name for each in unreproducible])
-            for index, owner in self._owners.items():
-                self._instructions.send_to_partition(
-                    index, owner, UnreproducibleSteps(unreproducible.copy(), released_tasks.copy())
-                )
-
     def run_tick(self, now: float) -> None:
-        self.announce_unreproducible_steps()
         parts = self._parts
         if now < self._next_round_at or not (parts.attribution.undecided or parts.failures.held.errors):
             return
@@ -70,10 +51,6 @@ class StepSurvey:
             case StepReport() if message.round == self._query.round:
                 self._reports[sender] = message
                 self._end_complete_round()
-            case UnreproducibleSteps(indices, released_tasks):
-                self._parts.retention.add_released_imports(released_tasks)
-                for step in filter(None, map(self._parts.steps.by_index.get, indices)):
-                    self._parts.steps.mark_unreproducible(step)
 
     def _end_complete_round(self) -> None:
         if not self._query.steps or len(self._reports) < len(self._owners):
@@ -97,7 +74,7 @@ class StepSurvey:
     def _build_report(self, query: StepQuery) -> StepReport:
         parts, tasks = self._parts, self._parts.tasks
         states = np.frombuffer(tasks.states, np.uint8, tasks.task_count)
-        is_open = (states <= VERIFIED) | (states == SUPERSEDED)
+        is_open = (states < VERIFIED) | (states == SUPERSEDED)
         for failures in parts.attribution.undecided.values():
             is_open[np.fromiter(failures, np.intp)] = False
         open_counts = np.bincount(parts.steps.indices[is_open], minlength=max(query.steps) + 1)
@@ -108,14 +85,12 @@ class StepSurvey:
             for step in map(parts.steps.by_index.get, query.steps)
         ]
         blockers = np.frombuffer(tasks.missing_counts, np.int32) | np.frombuffer(tasks.unverified_counts, np.int32)
-        parts.deferrals.expedite_review()
         is_busy = (
-            np.isin(states, (RUNNING, PRODUCED, VERIFIED, SUPERSEDED)).any()
+            np.isin(states, (RUNNING, PRODUCED, SUPERSEDED)).any()
             or ((states == WAITING) & (blockers == 0)).any()
             or parts.attempts.auxiliary
-            or parts.deferrals.deferred
-            or parts.publisher.list_attempts()
-            or parts.retention.deferred
+            or parts.commits.uncommitted_count
+            or parts.planner.has_revocable_roots
             or parts.commits.has_unlogged_losses
             or any(each.state is not SubscriptionState.SYNCHRONIZED for each in parts.imports.subscriptions.values())
         )

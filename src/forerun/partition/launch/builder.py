@@ -108,9 +108,6 @@ class DispatchBuilder:
                 input_tasks = []
             levels = None if is_inline or self._levels is None else list(map(self._levels.item, input_vertices))
             entry = DispatchEntry(attempt.id, attempt.hubs, spec, inputs, remote_attempts, input_tasks, limit, levels)
-            if role == RECOMPUTE:
-                start_time, input_time = self._failures.select_times(vertex, worker)
-                entry = replace(entry, start_time=start_time, input_time=input_time)
             entries.append(entry)
             if role == PRIMARY and is_inline:
                 audit_entries[vertex] = entry

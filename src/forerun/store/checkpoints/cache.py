@@ -31,7 +31,7 @@ class CheckpointCache:
     def __init__(self, root: Path) -> None:
         self.size_bytes = 0  # The total of sizes.
         self.sizes: dict[bytes | Path, int] = {}  # The disk space of each blob, by digest, and of each manifest.
-        self.jobs: dict[int, dict[int, _Entry]] = {}  # By job key and task index, the oldest first.
+        self.jobs: dict[int, dict[int, _Entry]] = {}  # By job key and attempt id, the oldest first.
         self.directory: BlobDirectory | None = None  # Created on demand, so that a store starts on a full disk.
         self.unreadable_digests: set[bytes] = set()  # Their files stay, but a new copy replaces them.
         self._root = root
@@ -73,7 +73,9 @@ class CheckpointCache:
                 key: each for key, each in sources.items() if key not in self.sizes or key in self.unreadable_digests
             }
             missing = await fetch_blobs(fetched, directory)
-            complete = [Checkpoint(each.task, each.sizes, []) for each in checkpoints if missing.isdisjoint(each.sizes)]
+            complete = [
+                Checkpoint(each.attempt_id, each.sizes, []) for each in checkpoints if missing.isdisjoint(each.sizes)
+            ]
             await run_disk_io(manifest.write_bytes, MANIFEST_FORMAT.encode((job_key, complete)))
             await run_disk_io(sync_existing_paths, [manifest, directory.root, self._root, self._root.parent])
             self.unreadable_digests -= fetched.keys() - missing
@@ -81,15 +83,17 @@ class CheckpointCache:
         finally:
             await asyncio.shield(self._release_files(files))
 
-    def list_readable_tasks(self, job_key: int) -> Iterable[int]:
+    def list_readable_attempts(self, job_key: int) -> Iterable[int]:
         entries, unreadable = self.jobs.get(job_key, {}), self.unreadable_digests
         return (
-            [task for task, each in entries.items() if unreadable.isdisjoint(each.digests)] if unreadable else entries
+            [attempt_id for attempt_id, each in entries.items() if unreadable.isdisjoint(each.digests)]
+            if unreadable
+            else entries
         )
 
-    async def drop_checkpoints(self, job_key: int, tasks: Iterable[int]) -> None:
+    async def drop_checkpoints(self, job_key: int, attempt_ids: Iterable[int]) -> None:
         entries = self.jobs.get(job_key, {})
-        dropped = [entries.pop(task) for task in entries.keys() & tasks]
+        dropped = [entries.pop(attempt_id) for attempt_id in entries.keys() & attempt_ids]
         if not entries:
             self.jobs.pop(job_key, None)
         digests = [digest for entry in dropped for digest in entry.digests]
@@ -100,8 +104,8 @@ class CheckpointCache:
         for digest in digests:
             self.size_bytes -= self.sizes.pop(digest, 0)
         for job_key, entries in list(self.jobs.items()):
-            tasks = [task for task, entry in entries.items() if not digests.isdisjoint(entry.digests)]
-            await self.drop_checkpoints(job_key, tasks)
+            attempt_ids = [attempt_id for attempt_id, entry in entries.items() if not digests.isdisjoint(entry.digests)]
+            await self.drop_checkpoints(job_key, attempt_ids)
 
     def set_running_jobs(self, job_keys: set[int]) -> None:
         self._ended_keys = self.jobs.keys() - job_keys
@@ -137,14 +141,14 @@ class CheckpointCache:
         target_bytes = self.size_bytes - byte_count
         while self.jobs and (excess_bytes := self.size_bytes - target_bytes) > 0:
             job_key = min(self.jobs, key=lambda key: (key not in self._ended_keys, self._is_protected(key), key))
-            tasks = []
+            attempt_ids = []
             if keeps_only_copies and self._is_protected(job_key):
                 break
-            for task, entry in self.jobs[job_key].items():
-                tasks.append(task)
+            for attempt_id, entry in self.jobs[job_key].items():
+                attempt_ids.append(attempt_id)
                 if (excess_bytes := excess_bytes - sum(self.sizes.get(each, 0) for each in entry.digests)) <= 0:
                     break
-            await self.drop_checkpoints(job_key, tasks)
+            await self.drop_checkpoints(job_key, attempt_ids)
 
     def _read_files(self) -> tuple[BlobDirectory, dict[Path, tuple[int, list[Checkpoint]]], set[bytes], list[Path]]:
         directory, unread = self.directory or BlobDirectory(self._root / "blobs"), []
@@ -162,8 +166,8 @@ class CheckpointCache:
         self, job_key: int, checkpoints: list[Checkpoint], manifest: Path, sizes: dict[bytes | Path, int]
     ) -> None:
         for checkpoint in checkpoints:
-            if checkpoint.task not in (entries := self.jobs.setdefault(job_key, {})):
-                entries[checkpoint.task] = _Entry(tuple(checkpoint.sizes), manifest)
+            if checkpoint.attempt_id not in (entries := self.jobs.setdefault(job_key, {})):
+                entries[checkpoint.attempt_id] = _Entry(tuple(checkpoint.sizes), manifest)
                 files: list[bytes | Path] = [manifest, *checkpoint.sizes]
                 for file in files:
                     self._reference_counts[file] += 1

@@ -27,7 +27,7 @@ from forerun.store.disk.window import WriteWindow
 logger = logging.getLogger(__name__)
 
 COLLECTION_INTERVAL_S = 2.0
-MAX_JOB_CHECKPOINTS = 1 << 20  # On one store. Keeps a listing near 4 MiB, and with it the tasks that a request drops.
+MAX_JOB_CHECKPOINTS = 1 << 20  # On one store. Keeps a listing near 8 MiB, and with it the ids that a request drops.
 _BLOCK_BYTES = 4096  # For admission. The cache measures the files that have arrived.
 _FILES_PER_WRITE = 16  # Each takes a flush, for which other writers may wait.
 _CONCURRENT_PULLS = 8  # For each request. A publication has four times as many, and so most of the bandwidth.
@@ -88,9 +88,11 @@ class CheckpointService:
                 free_bytes = self._count_free_bytes(request.job_key)
         except (OSError, DiskFullError) as error:
             logger.warning("cannot write checkpoints: %s", error)
-        tasks = array("i", cache.list_readable_tasks(request.job_key)).tobytes()
+        attempt_ids = array("q", cache.list_readable_attempts(request.job_key)).tobytes()
         available_bytes = self._get_allowance() + cache.size_bytes
-        return HeldCheckpoints(tasks, max(free_bytes, 0), available_bytes, reserve_bytes=self._get_reserve_bytes())
+        return HeldCheckpoints(
+            attempt_ids, max(free_bytes, 0), available_bytes, reserve_bytes=self._get_reserve_bytes()
+        )
 
     async def collect_continuously(self, catalog: Catalog) -> NoReturn:
         """A failed or cancelled job keeps its checkpoints for `retry`, until their space is needed."""
