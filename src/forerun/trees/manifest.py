@@ -45,6 +45,11 @@ class Entry(Struct, array_like=True, frozen=True, gc=False):
         """Return whether it is a mounted file that is neither hashed with its tree nor copied."""
         return not self.digest and stat.S_ISREG(self.mode)
 
+    @property
+    def is_part_root(self) -> bool:
+        """Return whether it is only the mount point of another part."""
+        return stat.S_ISDIR(self.mode) and self.digest == PART_ROOT
+
     def encode_version(self) -> bytes:
         """Return what a version covers besides the path."""
         mode = self.mode & (0o170000 | stat.S_IXUSR * stat.S_ISREG(self.mode))

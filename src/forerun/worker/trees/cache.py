@@ -1,0 +1,301 @@
+"""The directory in which the workers of a host share scans, listings and the copies of parts. All methods block.
+
+Nothing in it is flushed. A small file has a checksum, and the copy of a part is valid only until the next boot.
+"""
+
+import errno
+import fcntl
+import logging
+import os
+import shutil
+import time
+import weakref
+import zlib
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from functools import cache, partial
+from hashlib import sha256
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+from forerun.errors import InvalidInputError
+from forerun.formats import StoredFormat
+from forerun.host_cache import LOCK_TIMEOUT_S, get_cache_root
+from forerun.sandbox.directory import remove_tree
+from forerun.trees.manifest import Entry, Manifest, Part, decode_entries, decode_manifest
+from forerun.worker.trees.calls import observe_progress, report_progress
+from forerun.worker.trees.filesystems import LOCAL_FILESYSTEMS, list_filesystems, read_filesystems
+
+T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
+
+# These bound what no worker uses. The least recently used goes first.
+MAX_UNUSED_COPY_BYTES = 16 << 30
+MAX_UNUSED_COPY_COUNT = 1000
+MAX_UNUSED_AGE_S = 14 * 86400
+MAX_SMALL_FILE_BYTES = 512 << 20
+
+_MIN_FREE_BYTES = 256 << 20  # Listings and /etc are needed even without copies.
+_LOCK_COUNT = 1024  # Of each kind. A collision only causes a wait.
+_LOCK_POLL_INTERVAL_S = 0.02
+_PARTIAL_PREFIX = "partial-"
+
+
+class PartCopy:
+    """The copy of one part. No worker deletes it while this object exists.
+
+    It is the second of three subdirectories in the order of their listing. The others are empty, so a recursive
+    deletion by another program removes one of them before any file.
+    """
+
+    def __init__(self, path: Path) -> None:
+        """Raises OSError if the copy is missing, damaged or about to be deleted."""
+        weakref.finalize(self, _release_directory, fd := os.open(path, os.O_RDONLY | os.O_DIRECTORY))
+        fcntl.flock(fd, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        if len(names := os.listdir(path)) != 3 or not os.path.samestat(os.fstat(fd), path.stat()):
+            raise FileNotFoundError(errno.ENOENT, "the copy is incomplete", str(path))
+        self.directory = next((path / name for name in names if os.listdir(path / name)), path / names[1])
+        self.root = bytes(self.directory / "root")
+        self._fd = fd
+        self._markers = [name for name in names if name != self.directory.name]
+
+    def is_intact(self) -> bool:
+        return all(os.access(name, os.F_OK, dir_fd=self._fd) for name in self._markers) and os.access(
+            self.root, os.F_OK
+        )
+
+    def read_entries(self) -> list[Entry]:
+        return decode_entries((self.directory / "listing").read_bytes())
+
+    def mark_damaged(self) -> None:
+        with suppress(OSError):
+            os.rmdir(self._markers[0], dir_fd=self._fd)
+
+
+class _UnusedCopy(NamedTuple):
+    used_at: float
+    byte_count: int
+    path: Path
+
+
+class TreeCache:
+    """It lies in the user's cache directory if commands can run from there, and otherwise in fallback_directory."""
+
+    def __init__(self, fallback_directory: Path) -> None:
+        self._root = Path(os.path.realpath(get_cache_root() / "trees"))
+        if not _is_suitable(self._root):
+            self._root = fallback_directory
+        self._copies = weakref.WeakValueDictionary[Path, PartCopy]()
+
+    def get_device(self) -> int:
+        return self._create_directory("parts").stat().st_dev
+
+    @contextmanager
+    def hold_lock(self, kind: str, key: bytes) -> Iterator[None]:
+        """The lock only saves duplicate work. Its holder may be stopped, so the wait ends unless that makes progress."""
+        with ExitStack() as stack:
+            with suppress(OSError):
+                path = self._create_directory("locks") / f"{kind}-{zlib.crc32(key) % _LOCK_COUNT}"
+                _wait_for_lock(fd := stack.enter_context(path.open("ab")).fileno())
+                stack.enter_context(observe_progress(partial(_touch_path, fd)))
+            yield
+
+    def load_value(self, name: str, stored_format: StoredFormat[T]) -> T | None:
+        with suppress(OSError, zlib.error, InvalidInputError):
+            return stored_format.decode(zlib.decompress(self._read_file(name)))
+        return None
+
+    def save_value(self, name: str, stored_format: StoredFormat[T], value: T) -> None:
+        with suppress(OSError):
+            self._write_file(name, zlib.compress(stored_format.encode(value), 0))  # For its checksum.
+
+    def load_object(self, digest: bytes) -> bytes | None:
+        """An *object* is an encoded listing or manifest."""
+        with suppress(OSError):
+            if sha256(data := self._read_file(digest.hex())).digest() == digest:
+                return data
+            (self._root / "files" / digest.hex()).unlink()
+        return None
+
+    def save_object(self, data: bytes) -> bytes:
+        """Return its digest. Raises OSError."""
+        if not self.has_object(digest := sha256(data).digest()):
+            self._write_file(digest.hex(), data)
+        return digest
+
+    def has_object(self, digest: bytes) -> bool:
+        return _touch_path(self._root / "files" / digest.hex())
+
+    def load_manifest(self, digest: bytes) -> Manifest | None:
+        """Return None unless all of its listings are present too."""
+        manifest = decode_manifest(data) if (data := self.load_object(digest)) else None
+        return manifest if manifest and all(self.has_object(part.listing) for part in manifest.parts) else None
+
+    def load_entries(self, part: Part) -> list[Entry]:
+        """Raises OSError."""
+        report_progress()
+        if (data := self.load_object(part.listing)) is None:
+            raise FileNotFoundError(errno.ENOENT, "a listing was deleted from the cache", str(self._root))
+        return decode_entries(data)
+
+    def find_copy(self, name: str, part: Part) -> PartCopy | None:
+        return self._open_copy(self._get_copy_path(name, part))
+
+    def list_related_copies(self, name: str, part: Part) -> Iterator[tuple[PartCopy, bool]]:
+        """Yield the copies of every version of the part, the likeliest source first, and whether each is valid."""
+        own_name = self._get_copy_path(name, part).name
+        paths = []
+        for path in (self._root / "parts").glob(own_name.partition("-")[0] + "-*"):
+            with suppress(OSError):
+                paths.append((part.listing.hex()[:32] in path.name, path.stat().st_mtime, path))
+        for _, _, path in sorted(paths, reverse=True):
+            if copy := self._open_copy(path):
+                yield copy, path.name.endswith(read_boot_id())
+
+    @contextmanager
+    def create_copy(self, name: str, part: Part) -> Iterator[bytes]:
+        """Yield the path at which to create the part's root. Afterwards find_copy finds it. Raises OSError."""
+        path, partial_path = self._get_copy_path(name, part), self._choose_partial_path()
+        partial_path.mkdir()
+        try:
+            for index in range(3):
+                (partial_path / str(index)).mkdir()
+            copy = PartCopy(partial_path)
+            (copy.directory / "listing").write_bytes(self.load_object(part.listing) or b"")
+            yield copy.root
+            if not copy.is_intact():
+                raise FileNotFoundError(errno.ENOENT, "the cache was deleted", str(self._root))
+            if not self.find_copy(name, part):  # Otherwise a worker has not waited for the lock.
+                with suppress(FileNotFoundError):
+                    path.rename(self._choose_partial_path())  # It is damaged, which its users notice.
+                partial_path.rename(path)
+        finally:
+            remove_tree(partial_path)
+
+    def make_space(self, byte_count: int) -> bool:
+        """Return whether byte_count is free, after deleting unused copies if that is enough."""
+        directory = self._create_directory("parts")
+        if (missing_bytes := byte_count - shutil.disk_usage(directory).free) > 0:
+            copies = self._list_unused_copies()
+            for copy in copies if sum(each.byte_count for each in copies) >= missing_bytes else ():
+                if shutil.disk_usage(directory).free < byte_count:
+                    self._remove_copy(copy.path)
+        return shutil.disk_usage(directory).free >= byte_count
+
+    def remove_unused(self) -> None:
+        copies, min_time = self._list_unused_copies(), time.time() - MAX_UNUSED_AGE_S
+        byte_count = 0
+        for index, copy in enumerate(reversed(copies)):
+            is_excess = (byte_count := byte_count + copy.byte_count) > MAX_UNUSED_COPY_BYTES
+            if is_excess or index >= MAX_UNUSED_COPY_COUNT or copy.used_at < min_time:
+                self._remove_copy(copy.path)
+        files = []
+        for path in (self._root / "files").glob("*"):
+            with suppress(OSError):
+                files.append(((status := path.stat()).st_mtime, status.st_size + 4096, path))
+        byte_count = 0
+        for used_at, size, path in sorted(files, reverse=True):
+            if (byte_count := byte_count + size) > MAX_SMALL_FILE_BYTES or used_at < min_time:
+                path.unlink(missing_ok=True)
+
+    def _list_unused_copies(self) -> list[_UnusedCopy]:
+        """Return the least recently used first. What a worker has left unfinished counts as never used."""
+        copies = []
+        for path in (self._root / "parts").glob("*"):
+            with suppress(OSError, ValueError, IndexError), _lock_directory(path):
+                used_at = path.stat().st_mtime
+                if not path.name.startswith(_PARTIAL_PREFIX):
+                    copies.append(_UnusedCopy(used_at, int(path.name.split("-")[2]), path))
+                elif used_at < time.time() - LOCK_TIMEOUT_S:  # Otherwise its creator may be about to lock it.
+                    copies.append(_UnusedCopy(0, 0, path))
+        return sorted(copies)
+
+    def _remove_copy(self, path: Path) -> None:
+        report_progress()
+        with suppress(OSError), _lock_directory(path):
+            remove_tree(path.rename(self._choose_partial_path()))
+
+    def _open_copy(self, path: Path) -> PartCopy | None:
+        with suppress(OSError):
+            if not ((copy := self._copies.get(path)) and copy.is_intact()):
+                copy = self._copies[path] = PartCopy(path)
+            return copy if copy.is_intact() else None
+        return None
+
+    def _get_copy_path(self, name: str, part: Part) -> Path:
+        prefix = zlib.crc32(b"%s\0%s" % (os.fsencode(name), part.path))
+        return self._root / "parts" / f"{prefix:08x}-{part.listing.hex()[:32]}-{part.copy_bytes}-{read_boot_id()}"
+
+    def _choose_partial_path(self) -> Path:
+        return self._create_directory("parts") / (_PARTIAL_PREFIX + os.urandom(8).hex())
+
+    def _create_directory(self, name: str) -> Path:
+        self._root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        (path := self._root / name).mkdir(exist_ok=True)
+        return path
+
+    def _read_file(self, name: str) -> bytes:
+        _touch_path(path := self._root / "files" / name)
+        return path.read_bytes()
+
+    def _write_file(self, name: str, data: bytes) -> None:
+        partial_path = self._create_directory("files") / (_PARTIAL_PREFIX + os.urandom(8).hex())
+        try:
+            partial_path.write_bytes(data)
+            partial_path.replace(partial_path.with_name(name))
+        finally:
+            partial_path.unlink(missing_ok=True)
+
+
+@cache
+def read_boot_id() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip().replace("-", "")[:16]
+
+
+def _is_suitable(directory: Path) -> bool:
+    """A home directory on a network filesystem is slow and small, and memory is too valuable."""
+    with suppress(OSError):
+        if list_filesystems(bytes(directory), read_filesystems())[0].type in LOCAL_FILESYSTEMS - {"tmpfs", "ramfs"}:
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            status = os.statvfs(directory)
+            has_space = status.f_bavail * status.f_frsize >= _MIN_FREE_BYTES
+            is_own = directory.stat().st_uid == os.geteuid()
+            return has_space and is_own and not status.f_flag & (os.ST_NOEXEC | os.ST_RDONLY)
+    return False
+
+
+def _wait_for_lock(fd: int) -> None:
+    mtime_ns, deadline = None, 0.0
+    while True:
+        with suppress(BlockingIOError):
+            return fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if mtime_ns != (mtime_ns := os.fstat(fd).st_mtime_ns):
+            deadline = time.monotonic() + LOCK_TIMEOUT_S
+        elif time.monotonic() > deadline:
+            return None
+        report_progress()
+        time.sleep(_LOCK_POLL_INTERVAL_S)
+
+
+@contextmanager
+def _lock_directory(path: Path) -> Iterator[None]:
+    """Raises OSError if a worker uses it."""
+    fd = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        yield
+    finally:
+        os.close(fd)
+
+
+def _release_directory(fd: int) -> None:
+    _touch_path(fd)
+    os.close(fd)
+
+
+def _touch_path(path: Path | int) -> bool:
+    with suppress(OSError):
+        os.utime(path)
+        return True
+    return False

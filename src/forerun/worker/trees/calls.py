@@ -1,0 +1,106 @@
+"""Runs calls that may never return, such as reads of a network filesystem."""
+
+import asyncio
+import threading
+import time
+from collections.abc import Callable, Hashable, Iterator
+from concurrent.futures import CancelledError
+from contextlib import contextmanager
+from functools import partial
+from typing import Any, TypeVar, cast
+
+from forerun.blocking import ThreadPool
+
+T = TypeVar("T")
+
+STALL_TIMEOUT_S = 30.0
+
+_OBSERVER_INTERVAL_S = 0.5
+_CLOSE_TIMEOUT_S = 2.0
+_THREAD_POOL = ThreadPool("tree-reader")
+_thread_state = threading.local()
+
+
+def report_progress() -> None:
+    """Restart the timeout of the call that this thread runs. Raises CancelledError once its BlockingCalls is closed."""
+    if call := getattr(_thread_state, "call", None):
+        call.record_progress()
+
+
+@contextmanager
+def observe_progress(observer: Callable[[], None]) -> Iterator[None]:
+    """Call observer about once in each _OBSERVER_INTERVAL_S in which this thread's call reports progress."""
+    observers = call.observers if (call := getattr(_thread_state, "call", None)) else []
+    observers.append(observer)
+    try:
+        yield
+    finally:
+        observers.remove(observer)
+
+
+def create_thread_initializer() -> Callable[[], None]:
+    """Return a function after which another thread's progress counts for the call that this thread runs."""
+    return partial(setattr, _thread_state, "call", getattr(_thread_state, "call", None))
+
+
+class _Call:
+    def __init__(self, function: Callable[..., Any], *arguments: Hashable) -> None:
+        def run_function() -> Any:
+            _thread_state.call = self
+            return function(*arguments)
+
+        self.progress_at = self._observed_at = time.monotonic()
+        self.observers: list[Callable[[], None]] = []
+        self._is_cancelled = False
+        self.future = _THREAD_POOL.start_call(run_function)
+
+    def cancel(self) -> None:
+        self._is_cancelled = True
+
+    def record_progress(self) -> None:
+        if self._is_cancelled:
+            raise CancelledError
+        self.progress_at = time.monotonic()
+        if self.progress_at > self._observed_at + _OBSERVER_INTERVAL_S:
+            self._observed_at = self.progress_at
+            for observer in list(self.observers):
+                observer()
+
+    async def wait_until_done(self) -> None:
+        while not self.future.done():
+            if (timeout_s := self.progress_at + STALL_TIMEOUT_S - time.monotonic()) <= 0:
+                raise TimeoutError(f"no response for {STALL_TIMEOUT_S:g} s")
+            await asyncio.wait([self.future], timeout=timeout_s)
+
+
+class BlockingCalls:
+    """Equal calls run one at a time and share results, so one that hangs blocks a single daemon thread."""
+
+    def __init__(self) -> None:
+        self._calls: dict[Hashable, _Call] = {}  # By function and arguments. A call stays until its callbacks run.
+
+    async def run_call(self, function: Callable[..., T], *arguments: Hashable) -> T:
+        """Return the result of a call that starts from now on. Raises TimeoutError while one reports no progress."""
+        if earlier_call := self._calls.get(key := (function, *arguments)):
+            await earlier_call.wait_until_done()
+            await asyncio.sleep(0)
+        if (call := self._calls.get(key)) is None:
+            call = self._calls[key] = _Call(function, *arguments)
+            call.future.add_done_callback(lambda _: self._calls.pop(key).future.exception())
+        await call.wait_until_done()
+        return cast(T, call.future.result())
+
+    async def run_own_call(self, function: Callable[[], T]) -> T:
+        """Like run_call, for a function that no other caller has. It ends once nobody waits for it."""
+        try:
+            return await self.run_call(function)
+        finally:
+            if call := self._calls.get((function,)):
+                call.cancel()
+
+    async def close(self) -> None:
+        """End each call at its next report of progress. One that hangs is left behind."""
+        for call in self._calls.values():
+            call.cancel()
+        if futures := [call.future for call in self._calls.values()]:
+            await asyncio.wait(futures, timeout=_CLOSE_TIMEOUT_S)

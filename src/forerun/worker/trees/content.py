@@ -1,0 +1,110 @@
+"""Hashes the files of a tree. Which of them are large depends only on their names, sizes and modes. All block."""
+
+import errno
+import os
+import re
+import stat
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from hashlib import sha256
+from io import FileIO
+
+from forerun.blocking import CHUNK_BYTES
+from forerun.formats import StoredFormat
+from forerun.host_cache import LOCK_TIMEOUT_S, update_cached_value
+from forerun.tools.names import ABSENT, VERSION_BYTES
+from forerun.worker.command.files import drop_cached_pages, get_version, is_recently_changed
+from forerun.worker.trees.calls import report_progress
+from forerun.worker.trees.keys import has_private_key
+from forerun.worker.trees.walk import FileStatus, read_status
+
+# A mount's version covers the content of its smallest files up to these totals. The others are called large.
+PROGRAM_BUDGET_BYTES = 8 << 30
+DATA_BUDGET_BYTES = 2 << 30
+CACHE_BUDGET_BYTES = 2 << 30
+
+_PROGRAM_NAME_PATTERN = re.compile(rb"\.(so[.0-9]*|jar|class|py|pl|pm|R|rdb|rb|sh|awk|js|jl|lua|sif)\Z")
+_DIGEST_BLOCK_BYTES = 1 << 20  # Part of the definition of the digests that the sink has pinned.
+_CACHED_DIGEST_COUNT = 16_384  # Each holds one digest. A collision only causes another hash.
+_MIN_READ_BYTES_PER_S = 50 << 20
+_DIGEST_FORMAT = StoredFormat("file-digest", 3, tuple[str, bytes])  # The version, and its digest.
+
+
+def select_large_files(files: Iterable[tuple[bytes, FileStatus]]) -> set[bytes]:
+    """files has each regular file of a mount, with its path. Return the paths of the large ones."""
+    paths, byte_counts = defaultdict[tuple[str, int], list[bytes]](list), Counter[tuple[str, int]]()
+    for path, file in files:
+        is_program = file.mode & stat.S_IXUSR or _PROGRAM_NAME_PATTERN.search(path)
+        key = "cache" if file.is_cache else "program" if is_program else "data", file.size.bit_length()
+        paths[key].append(path)
+        byte_counts[key] += file.size
+    remaining_bytes = {"program": PROGRAM_BUDGET_BYTES, "data": DATA_BUDGET_BYTES, "cache": CACHE_BUDGET_BYTES}
+    large_paths = set[bytes]()
+    for key, byte_count in sorted(byte_counts.items()):
+        remaining_bytes[key[0]] -= byte_count
+        if remaining_bytes[key[0]] < 0:
+            large_paths.update(paths[key])
+    return large_paths
+
+
+def hash_file(path: bytes) -> tuple[bytes, bool]:
+    """Return the SHA-256 of a regular file, and whether it may hold a private key. Raises OSError."""
+    hasher, has_key = sha256(), False
+    for index, chunk in enumerate(read_file(path)):
+        hasher.update(chunk)
+        has_key = has_key or (index == 0 and has_private_key(chunk))
+    return hasher.digest(), has_key
+
+
+def read_file(path: bytes, offset: int = 0) -> Iterator[bytes]:
+    """Yield the content of a regular file, up to the size that it has when it is opened. Raises OSError."""
+    report_progress()
+    with _open_file(path) as file:
+        size = os.fstat(file.fileno()).st_size
+        while offset < size and (chunk := os.pread(file.fileno(), min(CHUNK_BYTES, size - offset), offset)):
+            offset += len(chunk)
+            yield chunk
+            report_progress()
+
+
+def hash_large_file(path: bytes, image_id: bytes, is_rehash: bool) -> bytes:
+    """Each version is read once per host. With is_rehash, no cache is trusted. Raises OSError."""
+
+    def update_entry(entry: tuple[str, bytes] | None) -> tuple[str, bytes]:
+        version = ascii((status.st_dev, get_version(status), image_id))
+        if is_rehash:
+            drop_cached_pages(path)
+        elif entry and entry[0] == version:
+            return entry
+        is_cacheable, digest = not is_recently_changed(status.st_ctime_ns), _hash_blocks(path)
+        return version if is_cacheable and get_version(os.lstat(path)) == get_version(status) else "", digest
+
+    with suppress(FileNotFoundError, PermissionError):
+        status = read_status(path)
+        name = f"digest-{hash((status.st_dev, status.st_ino)) % _CACHED_DIGEST_COUNT}"
+        lock_timeout_s = LOCK_TIMEOUT_S + status.st_blocks * 512 / _MIN_READ_BYTES_PER_S
+        return update_cached_value(name, _DIGEST_FORMAT, update_entry, lock_timeout_s, report_progress)[1]
+    return ABSENT
+
+
+def _hash_blocks(path: bytes) -> bytes:
+    """Blocks of zeros are left out, so that holes need no reading and a copy without them has the same digest."""
+    hasher, zeros, offset = sha256(), bytes(_DIGEST_BLOCK_BYTES), 0
+    try:
+        with _open_file(path) as file:
+            while True:
+                offset = file.seek(offset, os.SEEK_DATA) // _DIGEST_BLOCK_BYTES * _DIGEST_BLOCK_BYTES
+                if not zeros.startswith(block := os.pread(file.fileno(), _DIGEST_BLOCK_BYTES, offset)):
+                    hasher.update(b"%d\0" % offset)
+                    hasher.update(block)
+                offset += _DIGEST_BLOCK_BYTES
+                report_progress()
+    except OSError as error:
+        if error.errno != errno.ENXIO:  # No data follows offset.
+            raise
+    return hasher.digest()[:VERSION_BYTES]
+
+
+def _open_file(path: bytes) -> FileIO:
+    return FileIO(os.open(path, os.O_RDONLY | os.O_NONBLOCK | os.O_NOFOLLOW))

@@ -1,0 +1,124 @@
+"""The trees of one execution: its root before it starts, and afterwards the proof that none of them has changed."""
+
+import time
+from collections.abc import Sequence
+from functools import partial
+from itertools import takewhile
+
+from forerun.messages.worker import ErrorKind
+from forerun.tools.names import name_large_file
+from forerun.tools.sets import Program
+from forerun.worker.command.files import get_version
+from forerun.worker.request import ExecutionError
+from forerun.worker.trees.cache import TreeCache
+from forerun.worker.trees.calls import BlockingCalls
+from forerun.worker.trees.content import hash_large_file
+from forerun.worker.trees.held import HeldTree
+from forerun.worker.trees.layout import build_view
+from forerun.worker.trees.live import LiveState, describe_tree
+from forerun.worker.trees.plans import TreePlan, format_path
+from forerun.worker.trees.programs import describe_program, name_programs
+from forerun.worker.trees.scanner import Scan
+from forerun.worker.trees.walk import read_status
+
+MAX_OPENED_FILE_COUNT = 100_000  # Of the large files of one mount, in one execution.
+_MAX_CLOCK_SKEW_S = 60.0  # Between the submitting client and a mount's filesystem.
+
+
+class SharedRoot:
+    """What the executions with equal plans and images share. Creating it blocks."""
+
+    def __init__(self, plans: Sequence[TreePlan], image_root: str | None, cache: TreeCache) -> None:
+        self._view = build_view(plans, image_root, cache)
+        self.root = self._view.build_root()
+        self._image_root = image_root
+        self._programs: dict[str, Program | None] = {}  # By path in the sandbox.
+
+    async def describe_programs(self, paths: Sequence[str], calls: BlockingCalls) -> dict[str, Program]:
+        """Return ToolSet.programs. An image's digest stands for its programs. Raises TimeoutError."""
+        if self._image_root:
+            return {}
+        if new_paths := frozenset(paths).difference(self._programs):
+            self._programs |= await calls.run_call(self._describe_paths, new_paths)
+        return name_programs([program for path in paths if (program := self._programs[path])])
+
+    def _describe_paths(self, paths: frozenset[str]) -> dict[str, Program | None]:
+        return {path: describe_program(path, self._view) for path in paths}
+
+
+class BoundTree:
+    """One tree from the start of an execution on. state is that for which plan was made or confirmed."""
+
+    def __init__(self, tree: HeldTree, plan: TreePlan, state: LiveState, calls: BlockingCalls) -> None:
+        self.tree = tree
+        self.plan = plan
+        self._state = state
+        self._calls = calls
+        self._positions = tree.live.get_positions() if plan.uses_live_tree else (0, 0)
+
+    async def check_tree(self, submitted_at: float) -> dict[str, bytes]:
+        """Return the versions of the large files that were opened. Raises ExecutionError after any change."""
+        try:
+            return await self._check_tree(submitted_at)
+        except OSError as error:
+            raise self._build_error(f"is unreadable on this worker: {error}") from error
+
+    async def _check_tree(self, submitted_at: float) -> dict[str, bytes]:
+        versions = {}
+        if self.plan.uses_live_tree:
+            paths = self._list_opened_large_files(submitted_at - _MAX_CLOCK_SKEW_S)
+            if paths:  # Do not hash them in vain.
+                await self._check_live_tree()
+            for path in paths:
+                versions[name_large_file(self.plan.name, path)] = await self._hash_large_file(path)
+            await self._check_live_tree()
+            await self._check_large_files([*paths, *self.plan.large_files])
+        if not self.plan.is_intact():
+            raise self._build_error("was deleted from this worker's cache while the task ran")
+        return {tool: version for tool, version in versions.items() if version}
+
+    async def _check_live_tree(self) -> None:
+        if self.plan.generation is None:
+            return
+        state = await self.tree.live.check_tree(self._positions[0])
+        if state.generation == self.plan.generation:
+            return
+        if not (state.scan and self._state.scan and state.scan.id.version == self._state.scan.id.version):
+            raise self._build_error("changed while the task ran")
+        # Without space for a copy nothing would end the repetitions, so this kind has a limit.
+        reason = "was written to while the task ran; mount only what stays unchanged during the job"
+        raise self._build_error(reason, ErrorKind.TERMINATED)
+
+    def _list_opened_large_files(self, min_ctime: float) -> list[bytes]:
+        """Those changed since min_ctime are added to any others, or else an update of two files could be pinned for
+        one of them after the job has finished with the other.
+        """
+        if not (scan := self._state.scan) or not scan.large_files:
+            return []
+        if (sources := self.tree.live.list_opened_large_files(self._positions[1])) is None:
+            paths = set(scan.large_files)
+        elif paths := {source.removeprefix(scan.get_source(b"")) for source in sources} & scan.large_files.keys():
+            paths.update(takewhile(lambda path: scan.large_files[path][-1] >= min_ctime * 1e9, scan.large_files))
+        if len(paths) > MAX_OPENED_FILE_COUNT:
+            reason = f"{len(paths):,} large files were opened; the limit is {MAX_OPENED_FILE_COUNT:,}"
+            raise ExecutionError(ErrorKind.TASK_FAILED, f"{describe_tree(self.plan.name)}: {reason}")
+        return sorted(paths)
+
+    async def _hash_large_file(self, path: bytes) -> bytes:
+        assert self._state.scan and self._state.location
+        salt = self.tree.live.get_salt(self._state.location)
+        return await self._calls.run_call(hash_large_file, self._state.scan.get_source(path), salt, False)
+
+    async def _check_large_files(self, paths: list[bytes]) -> None:
+        def list_changed_paths(scan: Scan) -> list[bytes]:
+            return [path for path in paths if get_version(read_status(scan.get_source(path))) != scan.large_files[path]]
+
+        scan = self._state.scan
+        if scan and paths and (changed_paths := await self._calls.run_own_call(partial(list_changed_paths, scan))):
+            await self.tree.live.scan_tree(time.monotonic())
+            path = format_path(self.plan.name, changed_paths[0])
+            raise self._build_error(f"was written to while the task ran, at {path!r}", ErrorKind.TERMINATED)
+
+    def _build_error(self, reason: str, kind: ErrorKind = ErrorKind.MOUNT_CHANGED) -> ExecutionError:
+        self.tree.discard_plan(self.plan)
+        return ExecutionError(kind, f"{describe_tree(self.plan.name)} {reason}")

@@ -1,0 +1,133 @@
+"""Keeps one pinned tree usable on this worker, whatever happens to the host's own directories."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import closing
+from functools import partial
+from typing import TypeVar
+
+from forerun.concurrency import BackgroundTasks
+from forerun.net.tls import Credentials
+from forerun.trees.versions import SYSTEM, TreeId
+from forerun.worker.trees.cache import PartCopy
+from forerun.worker.trees.live import Host, LiveState, LiveTree, describe_tree
+from forerun.worker.trees.peers import Peers
+from forerun.worker.trees.plans import TreePlan, TreePlanner, UnavailableTreeError
+
+T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
+
+
+class HeldTree:
+    """The system tree is bound from its copy if the host has one, because that needs no watches. A mount is bound live
+    if it is equal, which keeps the owners and the order of a shared filesystem, until it has disturbed an execution.
+
+    on_change is called when plan, is_copied or error may have changed.
+    """
+
+    def __init__(
+        self, live: LiveTree, tree_id: TreeId, host: Host, credentials: Credentials, on_change: Callable[[], None]
+    ) -> None:
+        self.live = live
+        self.id = tree_id
+        self.sources: tuple[str, ...] = ()
+        self.plan: TreePlan | None = None
+        self.is_copied = False  # The copy has ended, even if for lack of space.
+        self.error = ""
+        self._host = host
+        self._credentials = credentials
+        self._on_change = on_change
+        self._avoids_live = False
+        self._copies: list[PartCopy] = []
+        self._tasks = BackgroundTasks()
+        self._planning: asyncio.Task[TreePlan] | None = None
+        self._copying: asyncio.Task[None] | None = None
+
+    def start_preparation(self, needs_copy: bool) -> None:
+        if not all(copy.is_intact() for copy in self._copies):
+            self.is_copied, self._copies = False, []
+        if not self.plan:
+            self._start_planning()
+        if needs_copy and not self.is_copied and (not self._copying or self._copying.done()):
+            self._copying = self._tasks.start_task(self._copy_tree())
+
+    async def get_plan(self) -> tuple[TreePlan, LiveState]:
+        """Return a plan for an execution that starts now, with the host's state. Raises UnavailableTreeError."""
+        if (plan := self.plan) and plan.is_intact():
+            state = await self.live.watch_tree() if plan.uses_live_tree else LiveState()
+            if plan.matches_state(state) and not self._has_new_copies(plan):
+                return plan, state
+        if self.plan is plan:
+            self.plan = None
+        plan = self.plan or await asyncio.shield(self._start_planning())
+        return plan, plan.state
+
+    def discard_plan(self, plan: TreePlan) -> None:
+        """An execution with plan has overlapped a change."""
+        self._avoids_live = True
+        if self.plan is plan:
+            self.plan = None
+            self._start_planning()
+            self._on_change()
+
+    def close(self) -> None:
+        self._tasks.close()
+
+    def _has_new_copies(self, plan: TreePlan) -> bool:
+        """Return whether a worker of this host has finished copying the system tree."""
+        if self.live.name != SYSTEM or not plan.uncopied_parts:
+            return False
+        while plan.uncopied_parts and self._host.cache.find_copy(SYSTEM, plan.uncopied_parts[-1]):
+            plan.uncopied_parts.pop()
+        return not plan.uncopied_parts
+
+    def _start_planning(self) -> asyncio.Task[TreePlan]:
+        if not self._planning or self._planning.done():
+            self._planning = self._tasks.start_task(self._update_plan())
+        return self._planning
+
+    async def _update_plan(self) -> TreePlan:
+        is_system = self.live.name == SYSTEM
+        try:
+            plan = None
+            if is_system or self._avoids_live:
+                plan = await self._run_planner(LiveState(), TreePlanner.plan_existing_copies)
+            if not plan:
+                state = await self.live.watch_tree()
+                avoids_live = self._avoids_live or (is_system and not self.live.is_watched)
+                plan = await self._run_planner(state, partial(TreePlanner.plan_tree, avoids_live=avoids_live))
+            self.plan, self.error = plan, ""
+            return plan
+        except UnavailableTreeError as error:
+            self._record_error(error)
+            raise
+        finally:
+            self._on_change()
+
+    async def _copy_tree(self) -> None:
+        plan = self.plan or await asyncio.shield(self._start_planning())
+        try:
+            copy_tree = partial(TreePlanner.copy_tree, manifest=plan.manifest)
+            self._copies = await self._run_planner(self.live.state, copy_tree)
+            self.is_copied = True
+            if plan.manifest.parts and not self._copies:
+                logger.warning("there is no space for a copy of %s", describe_tree(self.live.name))
+        except UnavailableTreeError as error:
+            self._record_error(error)
+        self._on_change()
+
+    async def _run_planner(self, state: LiveState, function: Callable[[TreePlanner], T]) -> T:
+        name = self.live.name
+        with closing(Peers(name, lambda: self.sources, self._credentials)) as peers:
+            planner = TreePlanner(name, self.id, state, self._host.cache, peers, self.live.suspect_file)
+            try:
+                return await self._host.calls.run_own_call(partial(function, planner))
+            except OSError as error:
+                raise UnavailableTreeError(f"cannot copy {describe_tree(name)} on this worker: {error}") from error
+
+    def _record_error(self, error: UnavailableTreeError) -> None:
+        if str(error) != self.error:
+            logger.warning("%s", error)
+        self.error = str(error)

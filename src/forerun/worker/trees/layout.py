@@ -1,0 +1,100 @@
+"""Decides where each tree lies in a sandbox, so that its path and its links lead to the same files as on the host."""
+
+import os
+from collections.abc import Iterable, Sequence
+
+from forerun.images.paths import MAX_LINK_COUNT, read_link, resolve_links
+from forerun.job.format.paths import is_reserved_mount, normalize_mount
+from forerun.messages.worker import ErrorKind
+from forerun.sandbox.root import TOPOLOGY_DIRECTORY, Root, is_inside
+from forerun.trees.manifest import is_outer_link
+from forerun.trees.versions import SYSTEM
+from forerun.worker.request import ExecutionError
+from forerun.worker.trees.cache import TreeCache
+from forerun.worker.trees.calls import report_progress
+from forerun.worker.trees.plans import TreePlan, format_path
+
+
+class RootView:
+    """The files of a sandbox. placements has each tree with its destination. All methods block."""
+
+    def __init__(self, placements: Iterable[tuple[TreePlan, str]], image_root: str | None) -> None:
+        self._image_root = image_root
+        self._links: dict[str, str] = {}
+        self._sources: dict[str, str] = {}  # By destination, outer ones first.
+        for plan, destination in sorted(placements, key=lambda placement: placement[1]):
+            self._links.update(plan.manifest.links)
+            self._sources = {path: each for path, each in self._sources.items() if not is_inside(path, destination)}
+            self._sources.update((destination + os.fsdecode(path), os.fsdecode(source)) for source, path in plan.binds)
+
+    def build_root(self) -> Root:
+        return Root(tuple((source, path) for path, source in self._sources.items()), tuple(self._links.items()))
+
+    def find_host_path(self, path: str) -> str | None:
+        """Return the host's path of what the sandbox has at path, whose parent is resolved."""
+        destination = path
+        while destination and destination not in self._sources:
+            destination = destination.rpartition("/")[0]
+        if destination:
+            return self._sources[destination] + path.removeprefix(destination)
+        return path if is_inside(path, TOPOLOGY_DIRECTORY) else self._image_root and self._image_root + path
+
+    def resolve_path(self, path: str) -> str:
+        """Raises ValueError if its links form a loop."""
+        return resolve_links(path, self._read_link)
+
+    def check_link(self, mount: str, path: str) -> None:
+        """Raise ExecutionError if the link at path leads to a file on the host, but not in the sandbox."""
+        subject = f"its symbolic link {path!r} leads to"
+        if not os.path.exists(path):
+            return
+        if is_inside(target := os.path.realpath(path), "/dev/shm"):
+            raise _build_error(mount, f"{subject} {target!r}, which cannot be mounted")
+        destination = self.resolve_path(path)
+        if not (is_reserved_mount(target) or self._has_content(destination)):
+            needed_path = destination if os.path.realpath(destination) == target else path
+            raise _build_error(
+                mount,
+                f"{subject} {target!r}, which is not in the sandbox; add {needed_path!r}, or the directory of its "
+                "installation, to `mounts`",
+            )
+
+    def _has_content(self, path: str) -> bool:
+        """An image's empty directory, such as /mnt, does not stand for the host's."""
+        if not (host_path := self.find_host_path(path)):
+            return False
+        is_in_image = self._image_root and is_inside(host_path, self._image_root)
+        return bool(os.listdir(host_path)) if is_in_image and os.path.isdir(host_path) else os.path.exists(host_path)
+
+    def _read_link(self, path: str) -> str | None:
+        report_progress()
+        host_path = self.find_host_path(path)
+        return read_link(host_path) if host_path else self._links.get(path)
+
+
+def build_view(plans: Sequence[TreePlan], image_root: str | None, cache: TreeCache) -> RootView:
+    """Place the trees, and check the links that leave the mounts. Blocks. Raises OSError or ExecutionError."""
+    placements = {plan: "" for plan in plans if plan.name == SYSTEM}
+    mounts = [plan for plan in plans if plan.name != SYSTEM]
+    try:
+        for _ in range(min(len(mounts), MAX_LINK_COUNT)):  # A path may lead through the links of any other mount.
+            previous_placements = placements.copy()
+            for plan in mounts:
+                placements.pop(plan, None)
+                placements[plan] = RootView(placements.items(), image_root).resolve_path(normalize_mount(plan.name))
+                if is_reserved_mount(placements[plan]):
+                    raise _build_error(plan.name, f"in the sandbox, it leads to {placements[plan]!r}")
+            if placements == previous_placements:
+                break
+        view = RootView(placements.items(), image_root)
+        for plan in mounts:
+            for part in filter(lambda part: part.has_outer_links, plan.manifest.parts):
+                for entry in filter(is_outer_link, cache.load_entries(part)):
+                    view.check_link(plan.name, format_path(plan.name, entry.path))
+    except ValueError as error:
+        raise _build_error(plan.name, str(error)) from error
+    return view
+
+
+def _build_error(mount: str, reason: str) -> ExecutionError:
+    return ExecutionError(ErrorKind.PERMANENT, f"cannot mount {normalize_mount(mount)!r}: {reason}")

@@ -1,0 +1,292 @@
+"""Reports this host's trees, holds those of its jobs, and gives each execution its root."""
+
+import asyncio
+import logging
+import os
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import ExitStack, asynccontextmanager, closing
+from functools import cache
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from forerun.config import ClusterConfig
+from forerun.host_cache import get_cache_root
+from forerun.job.format.spec import JobSettings
+from forerun.lru import LruCache
+from forerun.messages.trees import HeldTrees, HoldTrees
+from forerun.messages.worker import ErrorKind
+from forerun.net.rpc import RpcServer
+from forerun.sink.records import CommandRecord
+from forerun.tools.names import ABSENT, split_large_file
+from forerun.tools.sets import ToolSet, encode_tool_set
+from forerun.trees.versions import SYSTEM, TreeId, TreeReport
+from forerun.worker.request import ExecutionError, ExecutionRequest
+from forerun.worker.trees.cache import TreeCache
+from forerun.worker.trees.calls import BlockingCalls
+from forerun.worker.trees.content import hash_large_file
+from forerun.worker.trees.execution import BoundTree, SharedRoot
+from forerun.worker.trees.filesystems import MountTable
+from forerun.worker.trees.held import HeldTree
+from forerun.worker.trees.live import Host, LiveState, LiveTree, describe_tree
+from forerun.worker.trees.peers import TreeServer
+from forerun.worker.trees.plans import UnavailableTreeError, format_path
+from forerun.worker.trees.scanner import Scan
+from forerun.worker.trees.watcher import Watcher
+
+logger = logging.getLogger(__name__)
+
+IDLE_TIMEOUT_S = 600.0  # For the watches of a tree that no job binds.
+
+_SCAN_DELAY_S = 0.02  # The workers of a host get a query within about this time, and can then share one scan.
+_MAX_SNAPSHOT_ROUND_COUNT = 3
+_MAX_ROOT_COUNT = 256
+_REHASH_REPEAT_COUNTS = frozenset(2 * 8**power for power in range(8))  # A lasting difference may be a misread, or real.
+
+# Raises ExecutionError unless a command, which has ended, saw only the pinned trees. Adds those to its record.
+CheckTrees = Callable[[CommandRecord | None], Awaitable[CommandRecord | None]]
+_TreeKey = tuple[str, TreeId]
+
+
+class TreeProvider:
+    """No tree has private_paths. The cache lies in fallback_directory if the user's is unsuitable."""
+
+    def __init__(self, config: ClusterConfig, private_paths: list[Path], fallback_directory: Path) -> None:
+        self.on_change: Callable[[HeldTrees], None] = lambda _: None
+        self._credentials = config.credentials
+        self._resources = ExitStack()
+        self._calls = BlockingCalls()
+        self._cache = TreeCache(fallback_directory)
+        mount_table = self._resources.enter_context(closing(MountTable()))
+        get_watchers = [cache(lambda: self._resources.enter_context(closing(Watcher(mount_table)))) for _ in range(2)]
+        private_paths = [*private_paths, get_cache_root()]
+        self._host = Host(config.cluster_id, private_paths, self._cache, self._calls, mount_table, *get_watchers)
+        self._live_trees: dict[str, LiveTree] = {}
+        self._held_trees: dict[_TreeKey, HeldTree] = {}
+        self._job_trees: dict[int, set[_TreeKey]] = {}  # By job key.
+        self._reports: dict[int, HeldTrees] = {}  # By job key, the last for each job that has had a HoldTrees.
+        self._execution_counts = Counter[_TreeKey]()
+        self._roots = LruCache[tuple[object, ...], SharedRoot](_MAX_ROOT_COUNT)
+
+    def register_handlers(self, server: RpcServer) -> None:
+        TreeServer(self._cache, self._calls, self._get_scan, self._find_manifest).register_handlers(server)
+
+    async def report_trees(self, names: Iterable[str]) -> dict[str, TreeReport]:
+        """Answer GetTrees. The other trees are scanned before and after the last one, so all existed at one time."""
+        trees = [self._get_live_tree(name) for name in sorted(set(names), key=SYSTEM.__eq__)]
+        earliest_start = time.monotonic()
+        await asyncio.sleep(_SCAN_DELAY_S)
+        states = await asyncio.gather(*(tree.scan_tree(earliest_start) for tree in trees[:-1]))
+        for _ in range(_MAX_SNAPSHOT_ROUND_COUNT if trees else 0):
+            previous = list(map(_get_version, states[: len(trees) - 1]))
+            last_state = await trees[-1].scan_tree(time.monotonic() if previous else earliest_start)
+            states = [*await asyncio.gather(*(tree.scan_tree(time.monotonic()) for tree in trees[:-1])), last_state]
+            if list(map(_get_version, states[:-1])) == previous:
+                break
+        else:
+            for index, tree in enumerate(trees[:-1]):
+                if _get_version(states[index]) != previous[index]:
+                    states[index] = LiveState(error=f"{describe_tree(tree.name)} keeps changing on this worker")
+        return {tree.name: _build_report(state) for tree, state in zip(trees, states, strict=True)}
+
+    async def read_listing(self, name: str, tree_id: TreeId) -> bytes:
+        """Answer GetTreeListing."""
+        try:
+            return await self._calls.run_call(self._encode_listing, name, tree_id)
+        except OSError:
+            return b""
+
+    async def read_file_versions(self, tools: list[str], repeat_count: int) -> dict[str, bytes]:
+        """Answer GetToolVersions. A large file that is missing, unreadable or hanging is ABSENT."""
+        versions, states, earliest_start = dict.fromkeys(tools, ABSENT), dict[str, LiveState](), time.monotonic()
+        for tool in tools:
+            name, path = split_large_file(tool)
+            if not name.startswith("/"):  # A result of an earlier release has named it.
+                continue
+            tree = self._get_live_tree(name)
+            state = states[name] = states.get(name) or await tree.scan_tree(earliest_start)
+            if state.scan and state.location and path in state.scan.large_files:
+                arguments = state.scan.get_source(path), tree.get_salt(state.location)
+                try:
+                    is_rehash = repeat_count in _REHASH_REPEAT_COUNTS
+                    versions[tool] = await self._calls.run_call(hash_large_file, *arguments, is_rehash)
+                except OSError as error:
+                    logger.warning("cannot read %s: %s", format_path(name, path), error)
+        return versions
+
+    def hold_trees(self, message: HoldTrees) -> HeldTrees:
+        self._job_trees[message.job_key] = {(name, pinned.id) for name, pinned in message.trees}
+        for name, pinned in message.trees:
+            tree = self._get_held_tree(name, pinned.id)
+            tree.sources = pinned.sources or tree.sources
+            tree.start_preparation(name in message.copied_names)
+        self._release_unused_trees()
+        self._reports[message.job_key] = self._build_held_trees(message.job_key)
+        return self._reports[message.job_key]
+
+    def list_job_keys(self) -> list[int]:
+        return list(self._job_trees)
+
+    def release_job(self, job_key: int) -> None:
+        self._reports.pop(job_key, None)
+        if self._job_trees.pop(job_key, None) is not None:
+            self._release_unused_trees()
+
+    @asynccontextmanager
+    async def bind_trees(self, request: ExecutionRequest, image_root: str | None) -> AsyncIterator[CheckTrees]:
+        """Set request.root. The caller awaits the check before it accepts a result. A change replaces any error too.
+
+        A tree that request.trees lacks is this host's own.
+        """
+        tree_ids = await self._choose_trees(request)
+        self._job_trees.setdefault(request.job_key, set()).update(keys := tree_ids.items())
+        self._execution_counts.update(keys)
+        is_checked = False
+
+        async def check_trees(record: CommandRecord | None) -> CommandRecord | None:
+            nonlocal is_checked
+            is_checked, versions = True, dict[str, bytes]()
+            programs = await shared_root.describe_programs(request.programs, self._calls) if record else {}
+            for tree in trees:
+                versions |= await tree.check_tree(request.submitted_at)
+            return record and replace(record, tool_set=encode_tool_set(ToolSet(versions, programs, tree_ids)))
+
+        try:
+            trees = [await self._bind_tree(*key) for key in keys]
+            try:
+                shared_root = await self._get_root(request.job_key, trees, image_root)
+                request.set_root(shared_root.root)
+                yield check_trees
+            except (ExecutionError, OSError) as error:
+                if not is_checked and isinstance(error, ExecutionError):
+                    error.set_report(str(error), await check_trees(error.command))
+                elif not is_checked:
+                    await check_trees(None)
+                raise
+        finally:
+            self._execution_counts -= Counter(keys)
+
+    async def release_idle_trees(self) -> None:
+        """Runs until cancelled."""
+        while True:
+            await asyncio.sleep(IDLE_TIMEOUT_S / 10)
+            self._release_unused_trees()
+
+    async def close(self) -> None:
+        self._job_trees.clear()
+        self._reports.clear()
+        self._release_unused_trees()
+        await self._calls.close()
+        self._resources.close()
+
+    async def _choose_trees(self, request: ExecutionRequest) -> dict[str, TreeId]:
+        names = _list_tree_names(request.settings)
+        tree_ids = {name: request.trees[name] for name in names if name in request.trees}
+        if own_names := [name for name in names if name not in tree_ids]:
+            for name, report in (await self.report_trees(own_names)).items():
+                if report.id is None:
+                    raise ExecutionError(
+                        ErrorKind.PERMANENT if report.is_refused else ErrorKind.MOUNT_CHANGED, report.error
+                    )
+                tree_ids[name] = report.id
+        return tree_ids
+
+    async def _bind_tree(self, name: str, tree_id: TreeId) -> BoundTree:
+        tree = self._get_held_tree(name, tree_id)
+        try:
+            return BoundTree(tree, *await tree.get_plan(), self._calls)
+        except UnavailableTreeError as error:
+            raise ExecutionError(ErrorKind.MOUNT_CHANGED, str(error)) from error
+
+    async def _get_root(self, job_key: int, trees: list[BoundTree], image_root: str | None) -> SharedRoot:
+        plans = [tree.plan for tree in trees]
+        if not (root := self._roots.get(key := (job_key, image_root, *(plan.serial_number for plan in plans)))):
+            root = self._roots[key] = await self._calls.run_call(SharedRoot, tuple(plans), image_root, self._cache)
+        return root
+
+    def _get_live_tree(self, name: str) -> LiveTree:
+        if name not in self._live_trees:
+            self._live_trees[name] = LiveTree(name, self._host)
+        return self._live_trees[name]
+
+    def _get_held_tree(self, name: str, tree_id: TreeId) -> HeldTree:
+        if (key := (name, tree_id)) not in self._held_trees:
+            live = self._get_live_tree(name)
+            self._held_trees[key] = HeldTree(live, tree_id, self._host, self._credentials, self._report_changes)
+        return self._held_trees[key]
+
+    def _get_scan(self, name: str) -> Scan | None:
+        return tree.state.scan if (tree := self._live_trees.get(name)) else None
+
+    def _find_manifest(self, name: str, version: bytes) -> bytes | None:
+        trees = (tree for key, tree in self._held_trees.items() if key[0] == name and tree.id.version == version)
+        scan = self._get_scan(name)
+        own_digest = scan.id.manifest if scan and scan.id.version == version else None
+        return next((tree.plan.manifest_digest for tree in trees if tree.plan), own_digest)
+
+    def _release_unused_trees(self) -> None:
+        for key in self._held_trees.keys() - set(self._execution_counts).union(*self._job_trees.values()):
+            self._held_trees.pop(key).close()
+        held_names = {name for name, _ in self._held_trees}
+        live_names = {key[0] for key, tree in self._held_trees.items() if not tree.plan or tree.plan.uses_live_tree}
+        for name, tree in list(self._live_trees.items()):
+            if name in held_names and name not in live_names:
+                tree.stop_watching()
+            elif name not in held_names and time.monotonic() > tree.used_at + IDLE_TIMEOUT_S and not tree.is_scanning:
+                self._live_trees.pop(name).stop_watching()
+
+    def _report_changes(self) -> None:
+        for job_key, previous in self._reports.items():
+            if (report := self._build_held_trees(job_key)) != previous:
+                self._reports[job_key] = report
+                self.on_change(report)
+
+    def _build_held_trees(self, job_key: int) -> HeldTrees:
+        keys = sorted(self._job_trees[job_key], key=lambda key: (key[0], key[1].manifest))
+        trees = [(name, self._get_held_tree(name, tree_id)) for name, tree_id in keys]
+        unusable = {(name, tree.id.version) for name, tree in trees if not tree.plan}
+        uncopied = unusable | {(name, tree.id.version) for name, tree in trees if not tree.is_copied}
+        versions = {(name, tree.id.version) for name, tree in trees}
+        errors = {name: _make_printable(tree.error) for name, tree in trees if tree.error}
+        return HeldTrees(job_key, sorted(versions - unusable), sorted(versions - uncopied), errors)
+
+    def _encode_listing(self, name: str, tree_id: TreeId) -> bytes:
+        from forerun.tools.listings import encode_listing  # It imports NumPy, which most workers never need.
+
+        if not (manifest := self._cache.load_manifest(tree_id.manifest)):
+            return b""
+        prefix = os.fsencode(format_path(name, b""))
+        entries = (entry for part in manifest.parts for entry in self._cache.load_entries(part))
+        versions = [
+            (prefix + entry.path, entry.encode_version())
+            for entry in entries
+            if not entry.is_cache and not entry.is_part_root
+        ]
+        return encode_listing([*versions, *((os.fsencode(path), os.fsencode(link)) for path, link in manifest.links)])
+
+
+def _list_tree_names(settings: JobSettings) -> list[str]:
+    return [SYSTEM] * (not settings.image) + sorted(settings.mounts)
+
+
+def _get_version(state: LiveState) -> bytes | None:
+    return state.scan.id.version if state.scan else None
+
+
+def _build_report(state: LiveState) -> TreeReport:
+    if not (state.scan and state.location):
+        return TreeReport(error=_make_printable(state.error), is_refused=state.is_refused)
+    locations = [root.source for root in state.location.roots]
+    locations += [b"%s:%s" % (each.device, each.source) for each in state.location.filesystems]
+    return TreeReport(
+        state.scan.id,
+        is_empty=state.scan.is_empty,
+        locations=tuple(each.decode(errors="backslashreplace") for each in locations),
+        architecture=state.scan.manifest.architecture,
+    )
+
+
+def _make_printable(text: str) -> str:
+    return text.encode(errors="backslashreplace").decode()
