@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import AsyncIterator, Sequence
-from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, suppress
 from itertools import chain
 from pathlib import Path
 
@@ -39,6 +39,7 @@ from forerun.worker.synthetic.small import SmallTaskRunner
 from forerun.worker.tools import ToolObserver
 from forerun.worker.transfer.inputs import InputFetcher, InputPlan, list_output_files, plan_inputs
 from forerun.worker.transfer.manifests import ManifestCache
+from forerun.worker.trees.provider import CheckTrees, TreeProvider
 
 MAX_RESUMABLE_DISK_USAGE = 0.6  # Below the usage at which schedulers stop dispatching to a worker.
 
@@ -70,16 +71,19 @@ class Executor:
         register_blob_handlers(self._server, blobs, (Role.WORKER, Role.STORE), blobs.read_cached_entries)
         piece_server = PieceServer(self._cache.directory)
         piece_server.register_handlers(self._server)
+        private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
+        self.trees = TreeProvider(self._config, private_paths, self._root / "trees")
+        self.trees.register_handlers(self._server)
         self._listener = Listener(self._node.listen_address, self._config.credentials, self._server.get_acceptors())
         self._address = self._node.get_advertised_address(self._listener.port)
         self._manifests = ManifestCache(self._cache)
-        private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address, private_paths)
         self.small_tasks = SmallTaskRunner(self._cache, self.holds, self._fetcher, self._address)
         self._tools = ToolObserver(private_paths, lambda: asyncio.sleep(0, True))
         self._command_runner = CommandRunner(self._cache, scratch_root)
         self._synthetic_runner = SyntheticTaskRunner(self._cache)
         self._background_tasks.start_task(self.holds.maintain_log())
+        self._background_tasks.start_task(self.trees.release_idle_trees())
         self._background_tasks.start_task(self._cache.scrub_blobs())
         self._background_tasks.start_task(self._cache.follow_free_space())
         self._background_tasks.start_task(self._cache.packs.maintain_packs())
@@ -132,13 +136,23 @@ class Executor:
         async with (
             self._convert_errors(),
             self._fetcher.hold_inputs(plan, request.slot) as copies,
-            self._tools.guard_tools(request) as check_tools,
+            self._bind_trees(request) as check_tools,
             task as produced,
         ):
             record = await check_tools(produced.command)
             await self._fetcher.check_inputs(plan, copies)
             output = await self._hold_output(request, produced)
         return ExecutionResult(output, combine_input_digests(plan.output_digests), record)
+
+    @asynccontextmanager
+    async def _bind_trees(self, request: ExecutionRequest) -> AsyncIterator[CheckTrees]:
+        if not (request.trees and isinstance(request.spec, CommandSpec)):
+            async with self._tools.guard_tools(request) as check_tools:
+                yield check_tools
+            return
+        async with AsyncExitStack() as holds:
+            image = (archive := request.settings.image) and await self._command_runner.hold_image(archive, holds)
+            yield await holds.enter_async_context(self.trees.bind_trees(request, image.root if image else None))
 
     @asynccontextmanager
     async def redact_errors(self, request: ExecutionRequest) -> AsyncIterator[None]:
@@ -203,6 +217,7 @@ class Executor:
     def release_job(self, job_key: int) -> None:
         """Release every output and external file of the job."""
         self.holds.release_job(job_key)
+        self.trees.release_job(job_key)
         self._manifests.clear()
         self._fetcher.forget_job(job_key)
 
@@ -233,6 +248,7 @@ class Executor:
         await self._fetcher.close()
         self._tools.close()
         await self._background_tasks.cancel_tasks()
+        await self.trees.close()
         await self._cache.packs.close()
         await asyncio.gather(self.holds.flush_outputs(), self._cache.wait_for_deletions(), self._command_runner.close())
 

@@ -1,6 +1,6 @@
 """The contract between a worker's slots and the executor of tasks that read or write files."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -12,6 +12,7 @@ from forerun.messages.worker import ErrorKind, PartitionKey
 from forerun.outputs import MAX_INLINE_BYTES, Output
 from forerun.sandbox.root import Root
 from forerun.sink.records import CommandRecord
+from forerun.trees.versions import TreeId
 
 
 class ExecutionError(Exception):
@@ -104,6 +105,8 @@ class ExecutionRequest(Struct):
     submitted_at: float = 0  # JobRecord.input_time; 0 for an early execution.
     start_time: float = 0  # This and the next are as in DispatchEntry.
     input_time: float = 0
+    trees: dict[str, TreeId] = {}  # By name. For one that is missing, a command sees this host's own.
+    programs: Sequence[str] = ()  # As in ProcessResult, once the command has ended.
     root: Root | None = None  # What a command sees of the host, beside its image. None means the live directories.
     trace: tuple[Any, ...] | None = None  # As in ProcessResult. None unless the script has run to its end.
 
@@ -113,6 +116,12 @@ class ExecutionRequest(Struct):
 
     def list_unlisted_directories(self) -> list[str]:
         return [path for links in self.mount_links.values() for path in links.unlisted_directories]
+
+    def set_root(self, root: Root) -> None:
+        self.root = root
+
+    def set_programs(self, programs: Sequence[str]) -> None:
+        self.programs = programs
 
     def set_trace(self, trace: tuple[Any, ...]) -> None:
         self.trace = trace

@@ -88,6 +88,7 @@ class WorkerServer:
             Hello(node.name, node.host, node.slots, node.memory_mb, blob_address, node.kernel_id)
         ]
         self._file_requests = FileRequests(executor, self._send_reply)
+        executor.trees.set_listener(self._send_to_all)
         self._handover = Handover()
         self._slots = WorkerSlots(self, Random(), node.slots, node.memory_mb, node.corrupt_rate, node.slowdown)
         self._loop = asyncio.get_running_loop()
@@ -196,6 +197,10 @@ class WorkerServer:
         self._slots.send_message(scheduler, message)
         self._run_step()
 
+    def _send_to_all(self, message: FromWorker) -> None:
+        for scheduler in list(self._connections):
+            self._send_reply(scheduler, message)
+
     def add_connection(self, scheduler: str, connection: Connection) -> None:
         self._connections[scheduler] = connection
         self._slots.add_scheduler(scheduler)
@@ -222,7 +227,7 @@ class WorkerServer:
             job_keys = list(self._slots.list_job_keys().union(self._executor.holds.list_job_keys()))
             self._handover.record_jobs(job_keys, time.monotonic())
             self._handover.record_ended_jobs(set(job_keys) - self._slots.list_job_keys(), time.monotonic())
-            if job_keys and self._connections:
+            if (job_keys := list({*job_keys, *self._executor.trees.list_job_keys()})) and self._connections:
                 list(self._connections.values())[index % len(self._connections)].send([RetainedJobs(job_keys)])
 
     async def report_confinement(self, is_known: asyncio.Event) -> None:

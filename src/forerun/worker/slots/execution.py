@@ -123,6 +123,9 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             inline_bytes=self.entry.inline_bytes,
             input_levels=self.entry.input_levels or [],
             submitted_at=self.partition.definition.submitted_at,
+            trees={
+                name: pair[self.dispatch.role == AUDIT].id for name, pair in self.partition.definition.trees.items()
+            },
             start_time=self.entry.start_time,
             input_time=self.entry.input_time,
         )

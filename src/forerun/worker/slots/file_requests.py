@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable
 
 from forerun.concurrency import TaskSet
+from forerun.messages.trees import GetTreeListing, GetTrees, HoldTrees, ToWorkerTrees, TreeListing, Trees
 from forerun.messages.worker import (
     EndedJobs,
     FromWorker,
@@ -28,7 +29,7 @@ class FileRequests:
         self._tasks = TaskSet()
 
     def handle_message(
-        self, scheduler: str, message: Release | Replicate | Recheck | GetToolVersions | EndedJobs
+        self, scheduler: str, message: Release | Replicate | Recheck | GetToolVersions | EndedJobs | ToWorkerTrees
     ) -> None:
         match message:
             case Release(key, replicas):
@@ -39,7 +40,15 @@ class FileRequests:
                 self._tasks.start_task(self._replicate_outputs(scheduler, message))
             case GetToolVersions():
                 self._tasks.start_task(self._report_versions(scheduler, message))
+            case GetTrees():
+                self._tasks.start_task(self._report_trees(scheduler, message))
+            case GetTreeListing():
+                self._tasks.start_task(self._report_listing(scheduler, message))
+            case HoldTrees():
+                self._tasks.start_task(self._hold_trees(scheduler, message))
             case EndedJobs(job_keys, resumable_keys):
+                for job_key in resumable_keys:
+                    self._executor.trees.release_job(job_key)
                 for job_key in job_keys:
                     self._executor.release_job(job_key)
                 self._executor.release_job_for_space(resumable_keys)
@@ -57,6 +66,16 @@ class FileRequests:
             present = set(self._executor.holds.list_replicas(*key))
             replicas = [(task, digest, (task, digest, True) in present) for task, digest, _ in replicas]
         self._send_reply(scheduler, Replicated(key, replicas))
+
+    async def _report_trees(self, scheduler: str, message: GetTrees) -> None:
+        self._send_reply(scheduler, Trees(message.job_key, await self._executor.trees.report_trees(message.names)))
+
+    async def _report_listing(self, scheduler: str, message: GetTreeListing) -> None:
+        data = await self._executor.trees.read_listing(message.name, message.id)
+        self._send_reply(scheduler, TreeListing(message.name, message.id, data))
+
+    async def _hold_trees(self, scheduler: str, message: HoldTrees) -> None:
+        self._send_reply(scheduler, self._executor.trees.hold_trees(message))
 
     async def _report_versions(self, scheduler: str, message: GetToolVersions) -> None:
         versions = await self._executor.read_tool_versions(message.tools, message.repeat_count, message.job_key)

@@ -93,7 +93,7 @@ class TreeCache:
 
     @contextmanager
     def hold_lock(self, kind: str, key: bytes) -> Iterator[None]:
-        """The lock only saves duplicate work. Its holder may be stopped, so the wait ends unless that makes progress."""
+        """The lock only saves work. Its holder may be stopped, so the wait ends if it makes no progress."""
         with ExitStack() as stack:
             with suppress(OSError):
                 path = self._create_directory("locks") / f"{kind}-{zlib.crc32(key) % _LOCK_COUNT}"

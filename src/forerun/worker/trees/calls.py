@@ -28,7 +28,7 @@ def report_progress() -> None:
 
 
 @contextmanager
-def observe_progress(observer: Callable[[], None]) -> Iterator[None]:
+def observe_progress(observer: Callable[[], object]) -> Iterator[None]:
     """Call observer about once in each _OBSERVER_INTERVAL_S in which this thread's call reports progress."""
     observers = call.observers if (call := getattr(_thread_state, "call", None)) else []
     observers.append(observer)
@@ -50,7 +50,7 @@ class _Call:
             return function(*arguments)
 
         self.progress_at = self._observed_at = time.monotonic()
-        self.observers: list[Callable[[], None]] = []
+        self.observers: list[Callable[[], object]] = []
         self._is_cancelled = False
         self.future = _THREAD_POOL.start_call(run_function)
 

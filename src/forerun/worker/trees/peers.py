@@ -157,7 +157,8 @@ class Peers:
     def _fetch_object(self, address: str, digest: bytes) -> bytes | None:
         data = b""
         while chunk := self._call_peer(address, ReadObject(digest, len(data)), bytes | None):
-            if sha256(data := data + chunk).digest() == digest:
+            data += chunk
+            if sha256(data).digest() == digest:
                 return data
         return None
 

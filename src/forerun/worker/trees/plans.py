@@ -26,7 +26,7 @@ class UnavailableTreeError(Exception):
 
 @dataclass(eq=False)
 class TreePlan:
-    """How this worker shows one tree. It is valid while its copies are intact, and the live tree keeps its generation."""
+    """How this worker shows one tree, for as long as is_intact and matches_state hold."""
 
     name: str
     manifest_digest: bytes  # That of the pinned tree, or of an equal one.
@@ -168,7 +168,7 @@ class TreePlanner:
                 version = scan and scan.large_files.get(entry.path)
                 if not (scan and version and version[1] == entry.size):
                     raise UnavailableTreeError(
-                        f"{self._format_path(entry.path)!r} is too large to be copied, and this worker does not have it "
+                        f"{self._format_path(entry.path)!r} is too large to be copied, and this worker lacks it "
                         f"with the pinned size of {entry.size:,} bytes"
                     )
                 plan.large_files[entry.path] = version
@@ -205,7 +205,7 @@ class TreePlanner:
     def _build_bind_error(self) -> UnavailableTreeError:
         return UnavailableTreeError(
             f"{describe_tree(self._name)} differs from the job's pinned version or contains the cluster's keys or data, "
-            f"and has over {MAX_BIND_COUNT:,} large files or directories to bind separately; mount its subdirectories"
+            f"and has over {MAX_BIND_COUNT:,} large files or directories to bind singly; mount its subdirectories"
         )
 
     def _format_path(self, path: bytes) -> str:

@@ -54,7 +54,7 @@ class TreeProvider:
     """No tree has private_paths. The cache lies in fallback_directory if the user's is unsuitable."""
 
     def __init__(self, config: ClusterConfig, private_paths: list[Path], fallback_directory: Path) -> None:
-        self.on_change: Callable[[HeldTrees], None] = lambda _: None
+        self._on_change: Callable[[HeldTrees], None] = lambda _: None
         self._credentials = config.credentials
         self._resources = ExitStack()
         self._calls = BlockingCalls()
@@ -69,6 +69,10 @@ class TreeProvider:
         self._reports: dict[int, HeldTrees] = {}  # By job key, the last for each job that has had a HoldTrees.
         self._execution_counts = Counter[_TreeKey]()
         self._roots = LruCache[tuple[object, ...], SharedRoot](_MAX_ROOT_COUNT)
+
+    def set_listener(self, on_change: Callable[[HeldTrees], None]) -> None:
+        """on_change gets each answer to a job's last HoldTrees that differs from the one before."""
+        self._on_change = on_change
 
     def register_handlers(self, server: RpcServer) -> None:
         TreeServer(self._cache, self._calls, self._get_scan, self._find_manifest).register_handlers(server)
@@ -241,7 +245,7 @@ class TreeProvider:
         for job_key, previous in self._reports.items():
             if (report := self._build_held_trees(job_key)) != previous:
                 self._reports[job_key] = report
-                self.on_change(report)
+                self._on_change(report)
 
     def _build_held_trees(self, job_key: int) -> HeldTrees:
         keys = sorted(self._job_trees[job_key], key=lambda key: (key[0], key[1].manifest))

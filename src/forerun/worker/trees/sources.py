@@ -1,4 +1,4 @@
-"""Finds the files of a part on this host: in the copies of its other versions, or in the live tree. Everything blocks."""
+"""Finds the files of a part on this host: in copies of its versions, or in the live tree. Everything blocks."""
 
 from collections.abc import Iterator
 from contextlib import suppress
