@@ -32,7 +32,7 @@ class HeldTree:
     ) -> None:
         self.live = live
         self.id = tree_id
-        self.sources: tuple[str, ...] = ()
+        self._sources: tuple[str, ...] = ()
         self.plan: TreePlan | None = None
         self.is_copied = False  # The copy has ended, even if for lack of space.
         self.error = ""
@@ -45,7 +45,8 @@ class HeldTree:
         self._planning: asyncio.Task[TreePlan] | None = None
         self._copying: asyncio.Task[None] | None = None
 
-    def start_preparation(self, needs_copy: bool) -> None:
+    def start_preparation(self, sources: tuple[str, ...], needs_copy: bool) -> None:
+        self._sources = sources or self._sources
         if not all(copy.is_intact() for copy in self._copies):
             self.is_copied, self._copies = False, []
         if not self.plan:
@@ -57,7 +58,7 @@ class HeldTree:
         """Return a plan for an execution that starts now, with the host's state. Raises UnavailableTreeError."""
         if (plan := self.plan) and plan.is_intact():
             state = await self.live.watch_tree() if plan.uses_live_tree else LiveState()
-            if plan.matches_state(state) and not self._has_new_copies(plan):
+            if plan.matches_state(state) and not plan.take_copied_parts(self._host.cache):
                 return plan, state
         if self.plan is plan:
             self.plan = None
@@ -74,14 +75,6 @@ class HeldTree:
 
     def close(self) -> None:
         self._tasks.close()
-
-    def _has_new_copies(self, plan: TreePlan) -> bool:
-        """Return whether a worker of this host has finished copying the system tree."""
-        if self.live.name != SYSTEM or not plan.uncopied_parts:
-            return False
-        while plan.uncopied_parts and self._host.cache.find_copy(SYSTEM, plan.uncopied_parts[-1]):
-            plan.uncopied_parts.pop()
-        return not plan.uncopied_parts
 
     def _start_planning(self) -> asyncio.Task[TreePlan]:
         if not self._planning or self._planning.done():
@@ -120,7 +113,7 @@ class HeldTree:
 
     async def _run_planner(self, state: LiveState, function: Callable[[TreePlanner], T]) -> T:
         name = self.live.name
-        with closing(Peers(name, lambda: self.sources, self._credentials)) as peers:
+        with closing(Peers(name, lambda: self._sources, self._credentials)) as peers:
             planner = TreePlanner(name, self.id, state, self._host.cache, peers, self.live.suspect_file)
             try:
                 return await self._host.calls.run_own_call(partial(function, planner))

@@ -36,7 +36,7 @@ class TreePlan:
     copies: list[PartCopy] = field(default_factory=list)
     generation: int | None = None  # Set if it binds a live directory.
     large_files: dict[bytes, tuple[int, ...]] = field(default_factory=dict)  # Scan.large_files of those bound singly.
-    uncopied_parts: list[Part] = field(default_factory=list)  # Those that are live, and have no copy yet.
+    uncopied_parts: list[Part] = field(default_factory=list)  # The live parts of SYSTEM that have no copy yet.
     serial_number: int = field(default_factory=itertools.count().__next__)
 
     @property
@@ -45,6 +45,13 @@ class TreePlan:
 
     def is_intact(self) -> bool:
         return all(copy.is_intact() for copy in self.copies)
+
+    def take_copied_parts(self, cache: TreeCache) -> bool:
+        """Return whether the last of uncopied_parts has got a copy since the previous call."""
+        had_parts = bool(self.uncopied_parts)
+        while self.uncopied_parts and cache.find_copy(self.name, self.uncopied_parts[-1]):
+            self.uncopied_parts.pop()
+        return had_parts and not self.uncopied_parts
 
     def matches_state(self, state: LiveState) -> bool:
         large_files = state.scan.large_files if state.scan else {}
@@ -140,7 +147,7 @@ class TreePlanner:
             if is_live := part.path in live_paths and (is_in_live or not copy):
                 assert self._state.scan
                 plan.generation = self._state.generation
-                plan.uncopied_parts += [] if copy else [part]
+                plan.uncopied_parts += [part] if self._name == SYSTEM and not copy else []
                 plan.binds += [] if is_in_live else [(self._state.scan.get_source(part.path), part.path)]
             else:
                 large_binds = self._bind_large_files(plan, part)
@@ -204,7 +211,7 @@ class TreePlanner:
 
     def _build_bind_error(self) -> UnavailableTreeError:
         return UnavailableTreeError(
-            f"{describe_tree(self._name)} differs from the job's pinned version or contains the cluster's keys or data, "
+            f"{describe_tree(self._name)} differs from the job's pinned version or has the cluster's keys or data, "
             f"and has over {MAX_BIND_COUNT:,} large files or directories to bind singly; mount its subdirectories"
         )
 

@@ -123,9 +123,7 @@ class TreeProvider:
     def hold_trees(self, message: HoldTrees) -> HeldTrees:
         self._job_trees[message.job_key] = {(name, pinned.id) for name, pinned in message.trees}
         for name, pinned in message.trees:
-            tree = self._get_held_tree(name, pinned.id)
-            tree.sources = pinned.sources or tree.sources
-            tree.start_preparation(name in message.copied_names)
+            self._get_held_tree(name, pinned.id).start_preparation(pinned.sources, name in message.copied_names)
         self._release_unused_trees()
         self._reports[message.job_key] = self._build_held_trees(message.job_key)
         return self._reports[message.job_key]
