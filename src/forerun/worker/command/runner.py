@@ -170,6 +170,7 @@ class CommandRunner:
                 with self.startup_window.track_command():
                     started_at = time.time()
                     result = await supervisor.run_command()
+                request.set_programs(result.programs)
                 if result.outcome == "shared-write":
                     policy.record_writes(result.written_paths)
                     raise _SharedWriteError
