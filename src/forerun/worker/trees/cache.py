@@ -25,6 +25,7 @@ from forerun.sandbox.directory import remove_tree
 from forerun.trees.manifest import Entry, Manifest, Part, decode_entries, decode_manifest
 from forerun.worker.trees.calls import observe_progress, report_progress
 from forerun.worker.trees.filesystems import LOCAL_FILESYSTEMS, list_filesystems, read_filesystems
+from forerun.worker.trees.walk import CACHE_MARKER
 
 T = TypeVar("T")
 
@@ -34,8 +35,10 @@ logger = logging.getLogger(__name__)
 MAX_UNUSED_COPY_BYTES = 16 << 30
 MAX_UNUSED_COPY_COUNT = 1000
 MAX_UNUSED_AGE_S = 14 * 86400
-MAX_SMALL_FILE_BYTES = 512 << 20
+MAX_SMALL_FILE_BYTES = 256 << 20
+MIN_SMALL_FILE_AGE_S = 900.0  # A worker uses the listings of the trees that it holds more often.
 
+_CLEANUP_INTERVAL_S = 60.0
 _MIN_FREE_BYTES = 256 << 20  # Listings and /etc are needed even without copies.
 _LOCK_COUNT = 1024  # Of each kind. A collision only causes a wait.
 _LOCK_POLL_INTERVAL_S = 0.02
@@ -184,6 +187,12 @@ class TreeCache:
         return shutil.disk_usage(directory).free >= byte_count
 
     def remove_unused(self) -> None:
+        """One worker of the host does this at most once in each _CLEANUP_INTERVAL_S."""
+        with suppress(OSError):
+            marker = self._root / CACHE_MARKER
+            if marker.exists() and abs(time.time() - marker.stat().st_mtime) < _CLEANUP_INTERVAL_S:
+                return
+            marker.touch()
         copies, min_time = self._list_unused_copies(), time.time() - MAX_UNUSED_AGE_S
         byte_count = 0
         for index, copy in enumerate(reversed(copies)):
@@ -193,10 +202,11 @@ class TreeCache:
         files = []
         for path in (self._root / "files").glob("*"):
             with suppress(OSError):
-                files.append(((status := path.stat()).st_mtime, status.st_size + 4096, path))
+                files.append(((status := path.stat()).st_mtime, max(status.st_size, 32 << 10), path))
         byte_count = 0
         for used_at, size, path in sorted(files, reverse=True):
-            if (byte_count := byte_count + size) > MAX_SMALL_FILE_BYTES or used_at < min_time:
+            is_excess = (byte_count := byte_count + size) > MAX_SMALL_FILE_BYTES
+            if (is_excess and used_at < time.time() - MIN_SMALL_FILE_AGE_S) or used_at < min_time:
                 path.unlink(missing_ok=True)
 
     def _list_unused_copies(self) -> list[_UnusedCopy]:

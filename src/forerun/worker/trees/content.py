@@ -5,8 +5,9 @@ import os
 import re
 import stat
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
 from contextlib import suppress
+from functools import lru_cache
 from hashlib import sha256
 from io import FileIO
 
@@ -55,6 +56,12 @@ def hash_file(path: bytes) -> tuple[bytes, bool]:
         hasher.update(chunk)
         has_key = has_key or (index == 0 and has_private_key(chunk))
     return hasher.digest(), has_key
+
+
+@lru_cache(_CACHED_DIGEST_COUNT)
+def hash_version(path: bytes, _version: Hashable) -> bytes:
+    """Return the SHA-256 of a regular file, which is read once for each _version."""
+    return hash_file(path)[0]
 
 
 def read_file(path: bytes, offset: int = 0) -> Iterator[bytes]:

@@ -1,18 +1,19 @@
 """The trees of one execution: its root before it starts, and afterwards the proof that none of them has changed."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from itertools import takewhile
 
 from forerun.messages.worker import ErrorKind
-from forerun.tools.names import name_large_file
+from forerun.tools.names import name_large_file, name_proxy
 from forerun.tools.sets import Program
+from forerun.trees.manifest import Entry
 from forerun.worker.command.files import get_version
 from forerun.worker.request import ExecutionError
 from forerun.worker.trees.cache import TreeCache
 from forerun.worker.trees.calls import BlockingCalls
-from forerun.worker.trees.content import hash_large_file
+from forerun.worker.trees.content import hash_large_file, hash_version
 from forerun.worker.trees.held import HeldTree
 from forerun.worker.trees.layout import build_view
 from forerun.worker.trees.live import LiveState, describe_tree
@@ -23,6 +24,9 @@ from forerun.worker.trees.walk import read_status
 
 MAX_OPENED_FILE_COUNT = 100_000  # Of the large files of one mount, in one execution.
 _MAX_CLOCK_SKEW_S = 60.0  # Between the submitting client and a mount's filesystem.
+
+# Returns the entries of the job's other trees for the file at a path of the tree with a name, with their trees' names.
+FindCopies = Callable[[str, bytes], Awaitable[list[tuple[str, Entry]]]]
 
 
 class SharedRoot:
@@ -56,21 +60,21 @@ class BoundTree:
         self._calls = calls
         self._positions = tree.live.get_positions() if plan.uses_live_tree else (0, 0)
 
-    async def check_tree(self, submitted_at: float) -> dict[str, bytes]:
+    async def check_tree(self, submitted_at: float, find_copies: FindCopies) -> dict[str, bytes]:
         """Return the versions of the large files that were opened. Raises ExecutionError after any change."""
         try:
-            return await self._check_tree(submitted_at)
+            return await self._check_tree(submitted_at, find_copies)
         except OSError as error:
             raise self._build_error(f"is unreadable on this worker: {error}") from error
 
-    async def _check_tree(self, submitted_at: float) -> dict[str, bytes]:
+    async def _check_tree(self, submitted_at: float, find_copies: FindCopies) -> dict[str, bytes]:
         versions = {}
         if self.plan.uses_live_tree:
             paths = self._list_opened_large_files(submitted_at - _MAX_CLOCK_SKEW_S)
             if paths:  # Do not hash them in vain.
                 await self._check_live_tree()
             for path in paths:
-                versions[name_large_file(self.plan.name, path)] = await self._hash_large_file(path)
+                versions |= await self._read_large_file(path, await find_copies(self.plan.name, path))
             await self._check_live_tree()
             await self._check_large_files([*paths, *self.plan.large_files])
         if not self.plan.is_intact():
@@ -104,10 +108,19 @@ class BoundTree:
             raise ExecutionError(ErrorKind.TASK_FAILED, f"{describe_tree(self.plan.name)}: {reason}")
         return sorted(paths)
 
-    async def _hash_large_file(self, path: bytes) -> bytes:
-        assert self._state.scan and self._state.location
-        salt = self.tree.live.get_salt(self._state.location)
-        return await self._calls.run_call(hash_large_file, self._state.scan.get_source(path), salt, False)
+    async def _read_large_file(self, path: bytes, copies: list[tuple[str, Entry]]) -> dict[str, bytes]:
+        """Return its version under each of its names. Where it is not large, it must have the pinned digest."""
+        scan, location, name = self._state.scan, self._state.location, self.plan.name
+        assert scan and location
+        source, salt = scan.get_source(path), self.tree.live.get_salt(location)
+        tools = [name_large_file(name, path)]
+        for other_name, entry in copies:
+            if entry.is_large:
+                tools.append(name_proxy(name, path, name_large_file(other_name, entry.path)))
+            elif entry.digest != await self._calls.run_call(hash_version, source, (scan.large_files[path], salt)):
+                reason = f"differs from the job's pinned version of {describe_tree(other_name)}"
+                raise ExecutionError(ErrorKind.TERMINATED, f"{format_path(name, path)!r} {reason}")
+        return dict.fromkeys(tools, await self._calls.run_call(hash_large_file, source, salt, False))
 
     async def _check_large_files(self, paths: list[bytes]) -> None:
         def list_changed_paths(scan: Scan) -> list[bytes]:

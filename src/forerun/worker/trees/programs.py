@@ -6,9 +6,7 @@ import re
 import shutil
 import subprocess
 import zlib
-from collections.abc import Hashable
 from contextlib import suppress
-from functools import lru_cache
 from pathlib import Path
 
 from forerun.formats import StoredFormat
@@ -16,7 +14,7 @@ from forerun.host_cache import update_cached_value
 from forerun.tools.sets import Program
 from forerun.worker.command.files import get_version
 from forerun.worker.trees.calls import STALL_TIMEOUT_S, report_progress
-from forerun.worker.trees.content import hash_file
+from forerun.worker.trees.content import hash_version
 from forerun.worker.trees.layout import RootView
 
 _DPKG_DIRECTORY, _RPM_DIRECTORY = "/var/lib/dpkg", "/var/lib/rpm"
@@ -29,7 +27,7 @@ def describe_program(path: str, view: RootView) -> Program | None:
     """Return None unless a tree has a file at path, which is one of the sandbox."""
     with suppress(OSError, ValueError):
         if host_path := view.find_host_path(real_path := view.resolve_path(path)):
-            digest = _hash_program(host_path, _read_identity(host_path))
+            digest = hash_version(os.fsencode(host_path), _read_identity(host_path))
             path = os.path.normpath(path) if view.resolve_path(os.path.normpath(path)) == real_path else real_path
             package = _get_package(real_path, digest, view)
             return Program(os.fsencode(path).decode(errors="replace"), digest.hex(), *package)
@@ -50,11 +48,6 @@ def _read_identity(path: str | None) -> tuple[int, ...]:
     with suppress(OSError):
         return get_version(os.stat(path or ""))
     return ()
-
-
-@lru_cache(_CACHE_FILE_COUNT)
-def _hash_program(path: str, _identity: Hashable) -> bytes:
-    return hash_file(os.fsencode(path))[0]
 
 
 def _get_package(real_path: str, digest: bytes, view: RootView) -> list[str]:

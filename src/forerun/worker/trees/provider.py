@@ -6,8 +6,8 @@ import os
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
-from contextlib import ExitStack, asynccontextmanager, closing
-from functools import cache
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
+from functools import cache, partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -22,15 +22,17 @@ from forerun.net.rpc import RpcServer
 from forerun.sink.records import CommandRecord
 from forerun.tools.names import ABSENT, split_large_file
 from forerun.tools.sets import ToolSet, encode_tool_set
+from forerun.trees.manifest import Entry
 from forerun.trees.versions import SYSTEM, TreeId, TreeReport
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.trees.cache import TreeCache
 from forerun.worker.trees.calls import BlockingCalls
 from forerun.worker.trees.content import hash_large_file
-from forerun.worker.trees.execution import BoundTree, SharedRoot
+from forerun.worker.trees.execution import MAX_OPENED_FILE_COUNT, BoundTree, SharedRoot
 from forerun.worker.trees.filesystems import MountTable
 from forerun.worker.trees.held import HeldTree
 from forerun.worker.trees.live import Host, LiveState, LiveTree, describe_tree
+from forerun.worker.trees.overlaps import find_entry, list_other_names
 from forerun.worker.trees.peers import TreeServer
 from forerun.worker.trees.plans import UnavailableTreeError, format_path
 from forerun.worker.trees.scanner import Scan
@@ -69,6 +71,7 @@ class TreeProvider:
         self._reports: dict[int, HeldTrees] = {}  # By job key, the last for each job that has had a HoldTrees.
         self._execution_counts = Counter[_TreeKey]()
         self._roots = LruCache[tuple[object, ...], SharedRoot](_MAX_ROOT_COUNT)
+        self._entries = LruCache[tuple[bytes, bytes], Entry](MAX_OPENED_FILE_COUNT)  # By version and path.
 
     def set_listener(self, on_change: Callable[[HeldTrees], None]) -> None:
         """on_change gets each answer to a job's last HoldTrees that differs from the one before."""
@@ -106,7 +109,7 @@ class TreeProvider:
         """Answer GetToolVersions. A large file that is missing, unreadable or hanging is ABSENT."""
         versions, states, earliest_start = dict.fromkeys(tools, ABSENT), dict[str, LiveState](), time.monotonic()
         for tool in tools:
-            name, path = split_large_file(tool)
+            name, path = split_large_file("\0".join(tool.split("\0")[:2]))  # A proxy stands for its own file.
             if not name.startswith("/"):  # A result of an earlier release has named it.
                 continue
             tree = self._get_live_tree(name)
@@ -152,7 +155,7 @@ class TreeProvider:
             is_checked, versions = True, dict[str, bytes]()
             programs = await shared_root.describe_programs(request.programs, self._calls) if record else {}
             for tree in trees:
-                versions |= await tree.check_tree(request.submitted_at)
+                versions |= await tree.check_tree(request.submitted_at, partial(self._find_copies, request, tree_ids))
             return record and replace(record, tool_set=encode_tool_set(ToolSet(versions, programs, tree_ids)))
 
         try:
@@ -175,6 +178,9 @@ class TreeProvider:
         while True:
             await asyncio.sleep(IDLE_TIMEOUT_S / 10)
             self._release_unused_trees()
+            for digest in {tree.plan.manifest_digest for tree in self._held_trees.values() if tree.plan}:
+                with suppress(TimeoutError):
+                    await self._calls.run_call(self._cache.load_manifest, digest)  # It then counts as used.
 
     async def close(self) -> None:
         self._job_trees.clear()
@@ -201,6 +207,21 @@ class TreeProvider:
             return BoundTree(tree, *await tree.get_plan(), self._calls)
         except UnavailableTreeError as error:
             raise ExecutionError(ErrorKind.MOUNT_CHANGED, str(error)) from error
+
+    async def _find_copies(
+        self, request: ExecutionRequest, tree_ids: dict[str, TreeId], name: str, path: bytes
+    ) -> list[tuple[str, Entry]]:
+        """Implements FindCopies."""
+        copies, tree_ids = [], request.trees | tree_ids
+        for other_name, other_path in list_other_names(name, path, tree_ids):
+            if (entry := self._entries.get(key := (tree_ids[other_name].version, other_path))) is None:
+                self._job_trees.setdefault(request.job_key, set()).add((other_name, tree_ids[other_name]))
+                manifest = (await self._bind_tree(other_name, tree_ids[other_name])).plan.manifest
+                entry = await self._calls.run_call(find_entry, manifest, other_path, self._cache)
+            if entry:
+                self._entries[key] = entry
+                copies.append((other_name, entry))
+        return copies
 
     async def _get_root(self, job_key: int, trees: list[BoundTree], image_root: str | None) -> SharedRoot:
         plans = [tree.plan for tree in trees]
@@ -278,10 +299,9 @@ def _get_version(state: LiveState) -> bytes | None:
 
 
 def _build_report(state: LiveState) -> TreeReport:
-    if not (state.scan and state.location):
+    if not state.scan:
         return TreeReport(error=_make_printable(state.error), is_refused=state.is_refused)
-    locations = [root.source for root in state.location.roots]
-    locations += [b"%s:%s" % (each.device, each.source) for each in state.location.filesystems]
+    locations = [*(source for _, source in state.scan.roots), *(each for _, each in state.scan.id.locations)]
     return TreeReport(
         state.scan.id,
         is_empty=state.scan.is_empty,

@@ -59,6 +59,15 @@ class TreeLocation(NamedTuple):
     def has_image(self) -> bool:
         return any(each.type in IMAGE_FILESYSTEMS for each in self.filesystems)
 
+    def list_locations(self) -> tuple[tuple[bytes, bytes], ...]:
+        """Return TreeId.locations."""
+        return tuple(
+            (root.path + each.point.removeprefix(root.source), b"%s:%s" % (each.device, each.source))
+            for root in self.roots
+            for each in self.filesystems
+            if is_below(each.point, root.source)
+        )
+
 
 def is_device_mount(name: str) -> bool:
     """Return whether the mount shows the host's hardware. Its tree is empty, and each worker binds its own."""

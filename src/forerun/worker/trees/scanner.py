@@ -75,7 +75,7 @@ class Scan(Struct, frozen=True):
         return next(source + path.removeprefix(root) for root, source in self.roots if is_below(path, root))
 
 
-_SCAN_FORMAT = StoredFormat("tree-scan", 1, Scan)
+_SCAN_FORMAT = StoredFormat("tree-scan", 2, Scan)
 
 
 class Scanner:
@@ -148,6 +148,7 @@ class Scanner:
         reuse_digest = (
             compute_system_reuse_digest(entries, manifest) if is_system else compute_mount_reuse_digest(entries)
         )
+        manifest_digest = self._cache.save_object(encode_manifest(manifest))
         hidden_sources = [
             *self._location.excluded_paths,
             *(each.source for each in directories if each.has_omissions),
@@ -160,7 +161,7 @@ class Scanner:
         watched_paths = {files[path][0] for path in guarded if path in listed}
         mount_points = {each.point for each in self._location.filesystems}  # No directory gets a mounted file's events.
         return Scan(
-            id=TreeId(compute_version(manifest), self._cache.save_object(encode_manifest(manifest)), reuse_digest),
+            id=TreeId(compute_version(manifest), manifest_digest, reuse_digest, self._location.list_locations()),
             manifest=manifest,
             roots=roots,
             bindable_paths=bindable_paths,
