@@ -68,7 +68,7 @@ class BoundTree:
             raise self._build_error(f"is unreadable on this worker: {error}") from error
 
     async def _check_tree(self, submitted_at: float, find_copies: FindCopies) -> dict[str, bytes]:
-        versions = {}
+        versions = dict[str, bytes]()
         if self.plan.uses_live_tree:
             paths = self._list_opened_large_files(submitted_at - _MAX_CLOCK_SKEW_S)
             if paths:  # Do not hash them in vain.

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from forerun.images.paths import MAX_LINK_COUNT, read_link, resolve_links
 from forerun.job.format.paths import is_reserved_mount, normalize_mount
 from forerun.messages.worker import ErrorKind
-from forerun.sandbox.root import TOPOLOGY_DIRECTORY, Root, is_inside
+from forerun.sandbox.root import Root, is_inside
 from forerun.trees.manifest import is_outer_link
 from forerun.trees.versions import SYSTEM
 from forerun.worker.request import ExecutionError
@@ -37,7 +37,7 @@ class RootView:
             destination = destination.rpartition("/")[0]
         if destination:
             return self._sources[destination] + path.removeprefix(destination)
-        return path if is_inside(path, TOPOLOGY_DIRECTORY) else self._image_root and self._image_root + path
+        return self._image_root and self._image_root + path
 
     def resolve_path(self, path: str) -> str:
         """Raises ValueError if its links form a loop."""
@@ -51,7 +51,9 @@ class RootView:
         if is_inside(target := os.path.realpath(path), "/dev/shm"):
             raise _build_error(mount, f"{subject} {target!r}, which cannot be mounted")
         destination = self.resolve_path(path)
-        if not (is_reserved_mount(target) or self._has_content(destination)):
+        if not (
+            is_reserved_mount(target) or is_inside(target, "/sys/devices/system") or self._has_content(destination)
+        ):
             needed_path = destination if os.path.realpath(destination) == target else path
             raise _build_error(
                 mount,

@@ -157,7 +157,7 @@ class Peers:
     def _fetch_object(self, address: str, digest: bytes) -> bytes | None:
         data = b""
         while chunk := self._call_peer(address, ReadObject(digest, len(data)), bytes | None):
-            data += chunk
+            data = b"".join((data, chunk))
             if sha256(data).digest() == digest:
                 return data
         return None
