@@ -15,8 +15,10 @@ Rejected on paper: withholding them also if some items are known, because one fa
 If a scatter continues some groups, and its strings have an origin that the items of those groups lack, the groups of every scatter over strings are now withheld. A filter that only repeats the
 tumors' names still spares the normals. The test is `test_unknown_string_withholds_each_group_that_it_could_name`.
 
-**Open: no known string names a group.** Nothing is then withheld. Such a scatter cannot be told from one over the read groups or lanes that each sample prints, where the only safe rule
-would let one failed sample withhold all others. It was rejected on paper for that reason. The case `known_string_names_no_sample` is the expected failure.
+**No known string names a group.** At first nothing was then withheld, because such a scatter cannot be told from one over the read groups that each sample prints, and one failed sample would withhold all others.
+That inference released a sample early, so it is deleted: a scatter with a missing item withholds the groups that it could name, whatever its known items are. The only exception needs no guess. If the known items do not
+have distinct names, no further item can make them distinct, so the iterations are numbered and join no group. The feared cost is real for distinct printed strings, and lasts until a repetition succeeds;
+no other test of the package depended on the inference. The case `known_string_names_no_sample` was the expected failure.
 
 **An edited name counted as a repetition.** A model-run check derived a patient's name with `sub(sample, "_relapse$", "")`. `Bob_relapse` failed, and `Bob` was released without its report. An origin now records
 each expression that does more than select text, so such names withhold every group that they could name. The cost is that a failure then withholds unrelated groups of strings. Two more cases of the same test show it.

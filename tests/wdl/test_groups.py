@@ -656,7 +656,6 @@ def test_export_names_no_filtered_sample_with_an_equal_id_segment(run_source, cl
             "names",
             {"pool"},
             id="known_string_names_no_sample",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the strings could be read groups"),
         ),
     ],
 )

@@ -342,3 +342,27 @@ def test_name_in_an_output_section_does_not_permit_the_clients_file(client, tmp_
 
     with pytest.raises(ForerunError, match="neither among the workflow's inputs"):
         run_wdl(path, {}, tmp_path / "runs", client=client)
+
+
+@pytest.mark.parametrize(
+    "outputs",
+    [
+        'String started = read_string("date")',
+        'Array[String] lines = read_lines(stdout())  Int time = read_int("date")  Float s = read_float(stderr())',
+        'File log = "date"  String started = read_string(log)  Float bytes = size(log)',
+        'Array[File] logs = glob("d*")  Pair[Int, File] pair = (1, "date")',
+    ],
+)
+def test_unused_output_of_any_type_is_not_audited(run_source, outputs):
+    result = run_source(f"""workflow w {{ call t  output {{ Int n = t.n }} }}
+      task t {{ command <<< date +%s%N | tee date /dev/stderr; echo 4 > n >>>
+        output {{ Int n = read_int("n")  {outputs} }} }}""")
+
+    assert result.outputs == {"w.n": 4}
+
+
+@pytest.mark.parametrize("output", ['Int i = read_int("text")', 'String s = read_string("absent")'])
+def test_unused_output_without_a_value_fails_its_call(run_source, output):
+    with pytest.raises(ForerunError, match=r"cannot parse|was not created"):
+        run_source(f"""workflow w {{ call t  output {{}} }}
+          task t {{ command <<< echo x > text >>> output {{ {output} }} }}""")

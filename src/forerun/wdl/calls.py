@@ -2,7 +2,8 @@
 
 import json
 import math
-from collections.abc import Callable, Iterable, Mapping, Set
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Set
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain
 from pathlib import Path
@@ -15,7 +16,7 @@ from forerun.job.format.schema import validate_mounts_and_environment
 from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.kept_files import find_named_outputs, list_inspected_arguments, list_own_outputs
 from forerun.wdl.manifests import iterate_referenced_outputs
-from forerun.wdl.paths import SANDBOX_LINK, STATUS_PATH, CallOutput, get_staged_path, list_ancestors, parse_output_path
+from forerun.wdl.paths import STATUS_PATH, CallOutput, get_staged_path, list_ancestors, parse_output_path
 from forerun.wdl.preconditions import (
     Precondition,
     UncheckableError,
@@ -221,45 +222,61 @@ class TaskCall:
             self._scope.set_task_value(Unknown())
         return [output]
 
-    def _find_discarded_outputs(self, unused_names: Set[str]) -> dict[str, CallOutput | None]:
-        """Return the unused outputs that are one file of a known name, such as a log: the file if it has to exist."""
-        discarded: dict[str, CallOutput | None] = {}
-        optional = {each.name: each.expr for each in self._task.outputs if str(each.type) == "File?"}
-        for name in sorted(unused_names - _list_output_operands(self._task)):
-            if expression := optional.get(name):
-                if not isinstance(self._evaluator.evaluate(expression, self._scope), Unknown):
-                    discarded[name] = None
-                continue
-            value = self._scope.get_value(name)
-            if type(value) is not Value.File:
-                continue
-            if self._scope.is_input_path(value.value):
-                discarded[name] = None
-            elif (output := self._scope.find_own_output(value.value)) and not output.path.startswith(SANDBOX_LINK):
-                discarded[name] = output
+    def _find_discarded_outputs(self, unused_names: Set[str]) -> dict[str, list[Precondition]]:
+        """Return the outputs that nothing uses, such as a log or a date, with the checks that replace their values."""
+        discarded = {}
+        for declaration in (each for each in self._task.outputs if each.name in unused_names):
+            with suppress(UncheckableError), self._evaluator.files.discard_reads():
+                discarded[declaration.name] = self._list_unused_preconditions(declaration)
+        while used_names := discarded.keys() & _list_operands(self._iterate_outputs(discarded)):
+            discarded = {name: each for name, each in discarded.items() if name not in used_names}
         return discarded
 
+    def _iterate_outputs(self, excluded_names: Container[str]) -> Iterator[Tree.Decl]:
+        return (each for each in self._task.outputs if each.name not in excluded_names)
+
+    def _list_unused_preconditions(self, declaration: Tree.Decl) -> list[Precondition]:
+        """A File only has to exist, and a File? not even that. Raises UncheckableError."""
+        assert declaration.expr
+        scope = self._scope
+        if str(declaration.type) == "File?" and not isinstance(
+            self._evaluator.evaluate(declaration.expr, scope), Unknown
+        ):
+            return []
+        if type(value := scope.get_value(declaration.name)) is Value.File:
+            output = None if scope.is_input_path(value.value) else scope.find_own_output(value.value)
+            return [Precondition(output, is_directory=None)] if output else []
+        preconditions, is_complete = self._list_output_preconditions(declaration)
+        if not is_complete:
+            raise UncheckableError
+        return preconditions
+
     def _find_preconditions(self) -> list[Precondition]:
-        evaluator, scope = self._evaluator, self._scope
-        preconditions = [Precondition(output, is_directory=None) for output in self._discarded.values() if output]
-        for declaration in (each for each in self._task.outputs if each.name not in self._discarded):
-            assert declaration.expr
-            if not isinstance(value := scope.get_value(declaration.name), Unknown):
-                preconditions += list_path_preconditions(evaluator, scope, value, declaration.type)
-                if can_fail(evaluator, scope, declaration.expr, value, declaration.type):
-                    self._unchecked_names.add(declaration.name)
-                continue
-            try:
-                preconditions += list_preconditions(evaluator, scope, declaration.expr, declaration.type)
-            except UncheckableError:
+        preconditions = list(chain.from_iterable(self._discarded.values()))
+        for declaration in self._iterate_outputs(self._discarded):
+            added, is_complete = self._list_output_preconditions(declaration)
+            preconditions += added
+            if not is_complete:
                 self._unchecked_names.add(declaration.name)
         return preconditions
+
+    def _list_output_preconditions(self, declaration: Tree.Decl) -> tuple[list[Precondition], bool]:
+        """Also return whether the output has a value whenever they hold."""
+        evaluator, scope = self._evaluator, self._scope
+        assert declaration.expr
+        if not isinstance(value := scope.get_value(declaration.name), Unknown):
+            preconditions = list_path_preconditions(evaluator, scope, value, declaration.type)
+            return preconditions, not can_fail(evaluator, scope, declaration.expr, value, declaration.type)
+        try:
+            return list_preconditions(evaluator, scope, declaration.expr, declaration.type), True
+        except UncheckableError:
+            return [], False
 
     def _find_kept_outputs(self) -> dict[CallOutput, bool]:
         """Return whether each is required."""
         evaluator, scope = self._evaluator, self._scope
         kept = dict.fromkeys(self._set_exit_status(), True)
-        for declaration in (each for each in self._task.outputs if each.name not in self._discarded):
+        for declaration in self._iterate_outputs(self._discarded):
             assert declaration.expr
             named: dict[CallOutput, bool] = {}
             if isinstance(value := scope.get_value(declaration.name), Unknown) or has_optional_paths(declaration.type):
@@ -322,7 +339,11 @@ def format_outputs(kept: Mapping[CallOutput, bool]) -> list[Any]:
 
 @cache_by_identity
 def _list_output_operands(task: Tree.Task) -> set[str]:
-    return {node.name for each in task.outputs for node in iterate_nodes(each) if isinstance(node, Expr.Ident)}
+    return _list_operands(task.outputs)
+
+
+def _list_operands(declarations: Iterable[Tree.Decl]) -> set[str]:
+    return {node.name for each in declarations for node in iterate_nodes(each) if isinstance(node, Expr.Ident)}
 
 
 def _can_have_image(evaluator: Evaluator, task: Tree.Task, task_id: str, inputs: Mapping[str, PartialValue]) -> bool:

@@ -5,7 +5,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Set
 from itertools import product
-from shlex import quote
+from shlex import join
 
 # More directories than this with one prefix are the shards of a scatter, not a file and its indexes.
 MAX_COMPANION_DIRECTORIES = 8
@@ -13,6 +13,12 @@ MAX_COMPANION_DIRECTORIES = 8
 _COMPRESSION_SUFFIX = re.compile(r"\.(b?gz|bz2|xz|zst)$")
 # Every tool names its indexes differently, so any other file may be one.
 _is_data_file = re.compile(rf"\.([vb]cf|[sb]am|cram|f(ast)?[aq]|bed|txt|[ct]sv)$|{_COMPRESSION_SUFFIX.pattern}").search
+# Links the other arguments into the directory $1, unless it has their names. A batch of 500 fits on a command line.
+_LINK_FUNCTION = (
+    '_link_into() { local _path _index _paths=(); for _path in "${@:2}"; do '
+    '[[ -e $1/${_path##*/} ]] || _paths+=("$_path"); done; '
+    'for ((_index = 0; _index < ${#_paths[@]}; _index += 500)); do ln -s "${_paths[@]:_index:500}" "$1/"; done; }'
+)
 
 
 class _DataFiles:
@@ -49,10 +55,21 @@ def _get_stem(name: str) -> str:
     return posixpath.splitext(name.removesuffix(".gz"))[0]
 
 
-def link_companions(
+def link_companions(inputs: list[tuple[str, str]], given_directories: Set[str]) -> Iterator[str]:
+    """Yield lines that link a.bam and an a.bam.bai from another directory beside each other, as miniwdl has them."""
+    targets: defaultdict[str, dict[str, str]] = defaultdict(dict)  # By the link's directory and name.
+    for directory, name, other in _iterate_links(inputs, given_directories):
+        targets[other].setdefault(name, f"{directory}/{name}")
+    if targets:
+        yield _LINK_FUNCTION
+    for directory, paths in targets.items():
+        yield f"_link_into {join([directory, *paths.values()])}"
+
+
+def _iterate_links(
     inputs: list[tuple[str, str]], given_directories: Set[str], prefix_length: int = 1
-) -> Iterator[str]:
-    """Link a.bam and an a.bam.bai from another directory beside each other, where miniwdl also puts them.
+) -> Iterator[tuple[str, str, str]]:
+    """Yield the directory and the name of a file, and another directory in which it belongs.
 
     inputs are directories and names. Companions share the first prefix_length dot-separated parts of their names.
     A repeated name is not linked and gets no link that could be its index, which may be another sample's.
@@ -67,7 +84,7 @@ def link_companions(
         for directory, name in (each for each in files if counts[each[1]] > 1):
             ambiguous_stems[directory].add(f"{_get_stem(name)}.")
         if len(prefix) == prefix_length and (ambiguous_stems or _has_many_directories(files)):
-            yield from link_companions(files, given_directories, prefix_length + 1)
+            yield from _iterate_links(files, given_directories, prefix_length + 1)
         companions = [each for each in files if counts[each[1]] == 1]
         if _has_many_directories(companions):
             companions = [each for each in companions if _get_stem(each[1]) == ".".join(prefix)]
@@ -78,8 +95,7 @@ def link_companions(
             if other == directory or other in given_directories or name.startswith((*ambiguous_stems[other],)):
                 continue
             if data_files.allows_link(directory, name, other):
-                link = quote(f"{other}/{name}")
-                yield f"[ -e {link} ] || ln -s {quote(f'{directory}/{name}')} {link}"
+                yield directory, name, other
 
 
 def _has_many_directories(files: list[tuple[str, str]]) -> bool:

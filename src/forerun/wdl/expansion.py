@@ -649,8 +649,8 @@ class _WorkflowScope(Scope):
             raise PendingError
         table.origins[step, scatter.workflow_node_id] = origins = find_item_origins(scatter)
         labels = table.get_labels(step, scatter.workflow_node_id, scatter.variable, items, are_final=awaits_names)
-        may_share_groups = not (known_items and expansion.named_groups.isdisjoint(table.include_equal_groups(labels)))
         named_labels = set(filter(table.is_shareable, labels))
+        may_share_groups = named_labels or not known_items  # Otherwise no missing item could make the names distinct.
         has_strings = any(type(item) is Value.String for item in known_items)
         text_origins = origins if has_strings else frozenset()
         groups = ScatterGroups(self._position.calls, scatter.workflow_node_id, named_labels, text_origins)

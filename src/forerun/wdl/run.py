@@ -17,6 +17,7 @@ from forerun.client.status.report import Report
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.state import STATE_FILE_NAME, read_state
 from forerun.errors import ForerunError, InvalidInputError
+from forerun.paths import parse_local_path
 from forerun.wdl.calls import CallOptions
 from forerun.wdl.document import Invocation, describe_error
 from forerun.wdl.expansion import Expansion
@@ -65,9 +66,10 @@ def run_wdl(
     Without client, it starts a local cluster. Raises InvalidInputError if nothing was run, and ForerunError if a call
     or an expression failed. Repeating a failed or interrupted call continues its run.
     """
-    invocation = Invocation(Path(path), inputs or {}, task)
+    invocation = Invocation(parse_local_path("path", path), inputs or {}, task)
+    directory = parse_local_path("directory", directory)
     for allowed_path in allowed_paths:
-        invocation.host_paths.allow_path(os.path.abspath(allowed_path))
+        invocation.host_paths.allow_path(os.path.abspath(parse_local_path("allowed_paths", allowed_path)))
     reuse = [reuse] if isinstance(reuse, str) else reuse
     if reuse and not client:
         raise InvalidInputError(f"reuse={list(reuse)} needs the cluster that holds those jobs")
@@ -78,7 +80,7 @@ def run_wdl(
     local_size = ClusterOptions(workers=LOCAL_WORKER_COUNT).resolve_defaults()
     input_paths = [each.value for value in invocation.inputs.values() for each in iterate_paths(value)]
     is_local = client is None
-    with open_run_directory(Path(directory).resolve(), name, key, input_paths) as run, ExitStack() as stack:
+    with open_run_directory(directory.resolve(), name, key, input_paths) as run, ExitStack() as stack:
         if (run.cluster_path / STATE_FILE_NAME).exists():  # An existing cluster keeps its size.
             local_size = read_state(run.cluster_path).size
         image_table = ImageTable(run.path / "images.json", keeps_pins=bool(run.interrupted_job_ids))

@@ -41,7 +41,7 @@ def render_script(
     command: str,
     input_lines: Iterable[str],
     kept: Mapping[CallOutput, bool],
-    preconditions: Iterable[Precondition],
+    preconditions: Collection[Precondition],
     verified_paths: Collection[str],
     return_codes: list[int] | None,
     postprocess: str | None,
@@ -57,7 +57,8 @@ def render_script(
         final_lines.append(VERIFY_INPUTS)
     final_lines += iterate_check_lines(preconditions)
     final_lines += [*_iterate_safe_glob_filters(kept), *_iterate_link_filters(kept)]
-    streams = [path for path in (STDOUT_PATH, STDERR_PATH, STATUS_PATH) if path in kept_paths]
+    read_paths = kept_paths | {each.output.path for each in preconditions if each.function_name}
+    streams = [path for path in (STDOUT_PATH, STDERR_PATH, STATUS_PATH) if path in read_paths]
     redirections = f" >>../{STDOUT_PATH}" * (STDOUT_PATH in streams) + f" 2>>../{STDERR_PATH}" * (
         STDERR_PATH in streams
     )

@@ -14,6 +14,7 @@ from forerun.job.format.schema import LineError, quote_value
 from forerun.job.samples.resemblance import describe_shape, is_missing_value, is_single_word
 from forerun.job.samples.rows import Row, is_formula_error, normalize_column, remove_comment_marker
 from forerun.job.samples.table import read_table
+from forerun.paths import parse_local_path
 
 MAX_SHEET_LENGTH = 256 << 20
 DEFAULT_LANE_COLUMN = "lane"
@@ -110,7 +111,7 @@ def read_sample_sheet(
     Rows may differ in varying_columns, by default the reads, and if a lane, flowcell or library distinguishes them,
     in the columns that describe their sequencing.
     """
-    path = Path(path).absolute()
+    path = parse_local_path("path", path).absolute()
     required_columns = [sample_column, *filter(None, (lane_column, flowcell_column)), *required_columns]
     known_columns = [*map(normalize_column, required_columns), DEFAULT_LANE_COLUMN]
     sample_column = _get_cell_name(sample_column)
