@@ -13,6 +13,7 @@ from WDL import Error
 
 from forerun import ForerunError
 from forerun.cluster.ports import is_port_free, reserve_ports
+from forerun.host_cache import get_cache_root
 from forerun.programs import find_program
 from forerun.wdl import run_wdl
 from forerun.wdl.document import Invocation
@@ -39,7 +40,10 @@ def push_image(tmp_path, monkeypatch):
     """A function that pushes an image with the given /release to a private registry, and returns its reference."""
     crane = find_program("crane", "crane")
     monkeypatch.setenv("PATH", str(crane.parent), prepend=":")
+    (host_cache := get_cache_root()).mkdir(parents=True, exist_ok=True)
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    get_cache_root().parent.mkdir(parents=True)
+    get_cache_root().symlink_to(host_cache)  # Only the images need an empty cache.
     (port,) = reserve_ports(tmp_path, 1)
 
     def push(release, has_bash=True, programs=()):

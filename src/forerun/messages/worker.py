@@ -50,8 +50,6 @@ class DispatchEntry(Struct, array_like=True, gc=False):
     input_tasks: list[int] | None = None  # Set if an input is a FileSet. Empty if a command omits all its inputs.
     inline_bytes: int = MAX_INLINE_BYTES  # At most this much of the output travels in the Result.
     input_levels: list[int] | None = None  # For a command with inputs, whose files are dated by them.
-    start_time: float = 0  # If set, the clock of a recomputed command runs from this Unix time on.
-    input_time: float = 0  # If set, a recomputed command's inputs are dated from it, not from the job's submission.
 
 
 class DefinePartition(Message):

@@ -103,8 +103,6 @@ class ExecutionRequest(Struct):
     input_levels: list[int] = []  # As in DispatchEntry. A missing one is 0.
     shell_fds: list[int] = []  # If set, a shell with these fds 0 to 2 replaces the script. It outputs its exit status.
     submitted_at: float = 0  # JobRecord.input_time; 0 for an early execution.
-    start_time: float = 0  # This and the next are as in DispatchEntry.
-    input_time: float = 0
     trees: dict[str, TreeId] = {}  # By name. For one that is missing, a command sees this host's own.
     programs: Sequence[str] = ()  # As in ProcessResult, once the command has ended.
     root: Root | None = None  # What a command sees of the host, beside its image. None means the live directories.

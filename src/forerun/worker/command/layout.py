@@ -89,7 +89,7 @@ def add_input_files(
 
     If they do not fit in between, every time is as if the newest external files had been saved that much earlier.
     """
-    submission_ns = round((request.input_time or request.submitted_at) * _NS_PER_S)
+    submission_ns = round(request.submitted_at * _NS_PER_S)
     max_ns = submission_ns + _MAX_LEAD_S * _NS_PER_S
     latest_ns = max([*(each.mtime_ns for each in files), *(each.latest_mtime_ns for each in layouts), 0])
     input_files = _list_input_files(inputs, request, submission_ns, latest_ns if latest_ns <= max_ns else 0)

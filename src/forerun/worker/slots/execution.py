@@ -126,8 +126,6 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             trees={
                 name: pair[self.dispatch.role == AUDIT].id for name, pair in self.partition.definition.trees.items()
             },
-            start_time=self.entry.start_time,
-            input_time=self.entry.input_time,
         )
         return self.request
 
