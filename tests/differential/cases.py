@@ -8,8 +8,8 @@ from typing import Literal
 
 import msgspec
 
-# Each is one job. "confined" has the defaults, and the last three name a staging method.
-MODES = ("confined", "unconfined", "overlay", "reflink", "copy")
+# Each is one job. "overlay" shares every file, on workers without root. It and "copy" name a staging method.
+MODES = ("default", "overlay", "copy")
 
 # A case is skipped if a word of its scripts is one of these and is not installed.
 OPTIONAL_PROGRAMS = {

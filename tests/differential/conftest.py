@@ -62,16 +62,16 @@ def run_jobs(directory):
     for mode in MODES:
         (directory / mode).mkdir()
         tasks = {task["id"]: task for case in cases if mode in case.modes for task in case.tasks}
-        lines = [{"job": {"confined": mode != "unconfined"}}, *tasks.values()]
+        lines = tasks.values()
         (directory / f"{mode}.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in lines))
     with ThreadPoolExecutor(get_core_count()) as executor:
         list(executor.map(partial(run_job, directory), MODES))
 
 
 def run_job(directory, mode):
-    # Under root, two of the clusters run without capabilities, so that both kinds of worker are tested.
+    # Under root, one of the clusters runs without capabilities, so that both kinds of worker are tested.
     arguments = [
-        *(WITHOUT_CAPABILITIES if mode in ("unconfined", "overlay") else []),
+        *(WITHOUT_CAPABILITIES if mode == "overlay" else []),
         *BASH,
         "-c",
         WORKER_PROLOGUE,

@@ -12,7 +12,8 @@ from forerun.sandbox.protocol import Entry
 
 # A smaller file is always copied. That costs less than an overlay's layer, or than the flush that a reflink needs.
 MIN_LAYER_BYTES = 4 << 20
-MAX_COPY_FRACTION = 1 / 2  # Of the free space. Copies of large files leave as much again for outputs.
+MAX_COPY_FRACTION = 1 / 2  # Of the free space. Optional copies leave as much again for outputs.
+OPAQUE_DIRECTORY = b"opaque"  # As the content of an Entry: the overlay ignores this directory in its lower layers.
 
 _COPY_CHUNK_BYTES = 64 << 20
 _HASH_CHUNK_BYTES = 64 << 10  # A larger buffer would cost each supervisor more page faults.
@@ -31,6 +32,8 @@ def create_tree(root: str, entries: list[Entry], check_cancellation: Callable[[]
             continue
         if stat.S_ISDIR(mode):
             os.mkdir(path)
+            if content == OPAQUE_DIRECTORY:
+                os.setxattr(path, "user.overlay.opaque", b"y")
         else:
             write_file(path, content, check_cancellation)
         os.chmod(path, stat.S_IMODE(mode))

@@ -1,4 +1,7 @@
-"""On a worker's PYTHONPATH, this makes every nonempty file a lower layer, as only large ones otherwise are."""
+"""On a worker's PYTHONPATH, this makes every nonempty file a lower layer, as only large ones otherwise are.
+
+Only the files that a script has itself changed are copied.
+"""
 
 from forerun.sandbox import trees
 

@@ -21,9 +21,9 @@ from tests.unit.executor.harness import create_command, create_inline_input, cre
 CORRUPTION = bytes(range(1, 17))
 
 
-def test_directory_output_lists_its_files_in_path_order(worker, confined):
+def test_directory_output_lists_its_files_in_path_order(worker):
     command = "mkdir -p d/sub d/empty; seq 5000 > d/sub/large; echo 1 > d/z; echo 2 > a; chmod +x a; touch ignored"
-    output = worker.run_command(command, outputs=["d", "a"], confined=confined)
+    output = worker.run_command(command, outputs=["d", "a"])
     assert [(file.path, file.executable, file.data) for file in output.files] == [
         ("a", True, b"2\n"),
         ("d/empty/", False, b""),
@@ -74,7 +74,7 @@ def test_link_into_a_mount_is_refused(worker, tmp_path):
 
 
 @pytest.mark.parametrize("line_count", [3, 50_000])
-def test_link_to_a_file_of_the_task_or_to_an_input_yields_its_content(harness, worker, confined, line_count):
+def test_link_to_a_file_of_the_task_or_to_an_input_yields_its_content(harness, worker, line_count):
     source = worker.run_command(f"seq {line_count} > out", task_id="source")
     content = worker.read_file(source.files[0])
     files = [harness.store_file("stored", content), harness.share_file("shared", content)]
@@ -85,7 +85,7 @@ def test_link_to_a_file_of_the_task_or_to_an_input_yields_its_content(harness, w
     """
     names = ["absolute", "chain", "input/out", "plain", "relative", "shared", "sibling", "stored", "temporary"]
     for _ in range(2):
-        contents = worker.read_outputs(command, inputs=[source], files=files, confined=confined)
+        contents = worker.read_outputs(command, inputs=[source], files=files)
         assert contents == {f"out/{name}": content for name in names}
 
 
@@ -107,9 +107,9 @@ def test_patterns_match_as_in_bash_but_never_a_staged_file(harness, worker, outp
     assert list(worker.read_outputs(command, outputs=outputs, files=files, inputs=inputs)) == expected.split()
 
 
-def test_pattern_matches_an_external_file_that_the_command_replaced(harness, worker, confined):
+def test_pattern_matches_an_external_file_that_the_command_replaced(harness, worker):
     files = [harness.store_file("a.bed", b"chr1"), harness.store_file("b.bed", b"chr2"), ExternalFile("d/", b"", 0)]
-    options = {"outputs": [OutputRule("**/*.bed", True)], "files": files, "confined": confined}
+    options = {"outputs": [OutputRule("**/*.bed", True)], "files": files}
     assert worker.read_outputs("sed -i s/chr// a.bed; cp b.bed d", **options) == {"a.bed": b"1", "d/b.bed": b"chr2"}
 
 
@@ -166,14 +166,6 @@ def test_files_without_permissions_are_collected_and_deleted(harness, worker):
     command = "mkdir out other; echo 1 | tee out/file > other/file; chmod 0 out/file out other ."
     assert worker.run_command(command).files[0].data == b"1\n"
     harness.wait_until(lambda: worker.list_files() == [])
-
-
-def test_hard_linked_output_is_independent_of_its_source(worker, tmp_path):
-    source = tmp_path / "source"
-    source.write_bytes(b"a" * 5000)
-    (file,) = worker.run_command(f"ln {quote(str(source))} out", confined=False).files
-    source.write_bytes(b"changed")
-    assert worker.read_file(file) == b"a" * 5000
 
 
 @pytest.mark.parametrize("command", ["touch out", "echo 1 > out", "seq 5000 > out", "mkdir out"])

@@ -1,4 +1,4 @@
-"""On a disk without space for copies, large inputs are lower layers that executions share."""
+"""Large inputs are lower layers that executions share, until a command changes one."""
 
 import os
 import shutil
@@ -10,15 +10,16 @@ from forerun.job.format.spec import ExternalDirectory, OutputRule
 from forerun.messages.worker import ErrorKind
 from forerun.sandbox.trees import MIN_LAYER_BYTES
 from forerun.worker.command import shared_trees, staging
-from forerun.worker.command.trial import METHOD_VARIABLE
+from tests.harness.programs import require_programs
 from tests.unit.executor.harness import JOB_KEY, create_command, create_inline_input
+from tests.unit.executor.start_counter import count_starts
+from tests.unit.executor.test_full_disk import mount_disk, use_small_disk
 
 LARGE_DATA = bytes(MIN_LAYER_BYTES)
 
 
 @pytest.fixture
-def worker(harness, monkeypatch, share_large_files):
-    monkeypatch.setenv(METHOD_VARIABLE, "overlay")
+def worker(harness):
     return harness.start_worker(disk_mb=None)
 
 
@@ -75,7 +76,7 @@ def test_files_beyond_the_layer_limit_are_not_copied(harness, worker, monkeypatc
 
 
 @pytest.mark.parametrize("is_in_place", [False, True])
-def test_large_directory_is_built_once_and_never_changed(harness, worker, is_in_place):
+def test_large_directory_is_built_once_and_never_changed(harness, worker, share_large_files, is_in_place):
     add_file = harness.share_file if is_in_place else harness.store_file
     entries = [
         add_file("a", b"a"),
@@ -111,3 +112,56 @@ def test_join_of_40000_inputs_reads_the_input_list_in_order(worker):
     inputs = [create_inline_input(f"sample-{index}", "n", b"%d\n" % index) for index in range(40_000)]
     command = """sed 's|$|/n|' "$FORERUN_INPUT_LIST" | xargs -d '\\n' cat"""
     assert worker.read_stdout(command, inputs=inputs).split() == [str(index) for index in range(40_000)]
+
+
+@pytest.mark.parametrize(
+    "command", ["cat d/a", "rm d/a", "rm -r d", "sed -i 1d d/a", "gzip d/a", "mkdir d/e; mv d/e e"]
+)
+def test_script_that_reads_or_deletes_a_shared_file_starts_once(harness, worker, command):
+    assert count_starts(worker, command, files=[harness.store_file("d/a", LARGE_DATA)]) == 1
+
+
+@pytest.mark.parametrize(
+    "change", ["echo >> $F", "echo >> $F; rm $F", ": <> $F", "touch $F", "chmod +x $F", "ln $F b", "mv $F b", "mv d e"]
+)
+def test_step_remembers_a_change_and_still_shares_its_other_files(harness, worker, change):
+    reference = harness.store_file("ref.fa", LARGE_DATA + b"reference")
+    for sample, step, expected_count in ("s1", 1, 2), ("s2", 1, 1), ("s3", 2, 2):
+        files = [reference, harness.store_file(path := f"d/{sample}.bam", LARGE_DATA + sample.encode())]
+        command = f"F={path}; {change}"
+        if sample == "s2":
+            command += f"; [[ $(stat -c %i ref.fa) == {worker.get_blob_path(reference.digest).stat().st_ino} ]]"
+        assert count_starts(worker, command, step=step, files=files) == expected_count
+
+
+@pytest.mark.parametrize("change", ["echo >> d/a", "touch d/a", "ln d/a b", "mv d/a b", "mv d e"])
+def test_script_is_repeated_before_it_goes_on_after_a_change(harness, worker, change):
+    read_outputs(worker, directory := store_directory(harness, [harness.store_file("a", LARGE_DATA)]), "true")
+    inode = next(worker.data_dir.glob("executor/executions/tree-*/forerun/work/d/a")).stat().st_ino
+    command = f"inode=$(stat -c %i d/a); {change}; [[ $inode != {inode} ]] || sleep 600"
+    assert read_outputs(worker, directory, command, timeout_s=30) == {"out": b""}
+
+
+def test_script_that_changes_each_file_in_turn_starts_three_times(harness, worker):
+    files = [harness.store_file(f"x.{suffix}", LARGE_DATA + suffix.encode()) for suffix in "abcde"]
+    assert count_starts(worker, "for file in x.*; do echo >> $file; sleep 0.3; done", files=files) <= 3
+
+
+def test_subdirectory_is_renamed_while_its_sibling_stays_shared(harness, worker):
+    require_programs("perl")
+    entries = [harness.store_file(name, LARGE_DATA + name.encode()) for name in ("a/b/x.db", "ref.fa")]
+    command = """perl -e 'rename "d/a", "moved" or die $!'; find moved d -type f; stat -c %i d/ref.fa"""
+    lines = read_outputs(worker, store_directory(harness, entries), command)["out"].decode().split()
+    assert lines == ["moved/b/x.db", "d/ref.fa", str(worker.get_blob_path(entries[1].digest).stat().st_ino)]
+
+
+def test_file_with_another_name_is_not_copied_once_its_earlier_tree_is_unused(harness, worker):
+    for name in "ab":
+        inode = worker.read_stdout(f"stat -c %i {name}", files=[file := harness.store_file(name, LARGE_DATA)])
+        assert int(inode) == worker.get_blob_path(file.digest).stat().st_ino
+
+
+@use_small_disk
+def test_tar_removes_a_shared_file_on_a_filesystem_whose_directories_grow_with_each_entry(harness):
+    worker, files = harness.start_worker(mount_disk(harness)), [harness.store_file("d/a", LARGE_DATA)]
+    assert worker.read_stdout("tar -c --remove-files d | tar -t", files=files).split() == ["d/", "d/a"]

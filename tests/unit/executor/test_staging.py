@@ -19,6 +19,7 @@ from forerun.worker.request import ExecutionError
 from tests.harness.programs import require_programs
 from tests.images import create_base_layer, create_image
 from tests.unit.executor.harness import SUBMITTED_AT, create_command, create_inline_input
+from tests.unit.executor.start_counter import count_starts
 from tests.unit.executor.test_processes import list_launcher_processes
 
 LARGE_DATA = b"ACGT\n" * 900_000  # Above MIN_LAYER_BYTES.
@@ -26,16 +27,16 @@ LARGE_DATA = b"ACGT\n" * 900_000  # Above MIN_LAYER_BYTES.
 pytestmark = pytest.mark.usefixtures("method")
 
 
-def test_names_with_metacharacters_are_staged_literally(harness, worker, peer, confined):
+def test_names_with_metacharacters_are_staged_literally(harness, worker, peer):
     name = "a b;$(c) 'd\" *\n-é"
-    options = {"environment": {"NAME": name}, "confined": confined}
+    options = {"environment": {"NAME": name}}
     output = peer.run_command('seq 50000 > "$NAME"', outputs=[name], task_id=f"s/{name}", **options)
     files = [harness.store_file(f"data/{name}", b"external\n")]
     command = 'tail -qn 1 "inputs/s/$NAME/$NAME" "data/$NAME"'
     assert worker.read_stdout(command, inputs=[output], files=files, **options) == "50000\nexternal\n"
 
 
-def test_metadata_does_not_depend_on_the_worker_or_on_equal_content(worker, peer, confined):
+def test_metadata_does_not_depend_on_the_worker_or_on_equal_content(worker, peer):
     producer = "mkdir -p out/empty; cd out; seq 50000 | tee a b > c; chmod 700 a; touch d; seq 5000 > e"
     output = peer.run_command(producer)
     command = "stat -c '%a %Y' inputs inputs/task/out/*; find inputs -type f -links 1 -printf '%i\\n' | sort -u | wc -l"
@@ -43,12 +44,12 @@ def test_metadata_does_not_depend_on_the_worker_or_on_equal_content(worker, peer
     previous_umask = os.umask(0o077)
     try:
         for consumer in (worker, peer):
-            assert consumer.read_stdout(command, inputs=[output], confined=confined).splitlines() == expected
+            assert consumer.read_stdout(command, inputs=[output]).splitlines() == expected
     finally:
         os.umask(previous_umask)
 
 
-def test_external_files_are_regular_files(harness, worker, confined):
+def test_external_files_are_regular_files(harness, worker):
     files = [
         harness.store_file("run/a.fq", b"a\n"),
         harness.share_file("run/b.fq", b"b\n"),
@@ -56,28 +57,28 @@ def test_external_files_are_regular_files(harness, worker, confined):
         ExternalFile("run/empty/", b"", 0),
     ]
     command = "find run -type f | sort | xargs -r cat; tar -c --sort=name run/* | tar -tv | cut -c 1"
-    assert worker.read_stdout(command, files=files, confined=confined).split() == [*"aba", *"---d"]
+    assert worker.read_stdout(command, files=files).split() == [*"aba", *"---d"]
 
 
-def test_external_file_can_be_renamed_replaced_and_deleted(harness, worker, confined):
+def test_external_file_can_be_renamed_replaced_and_deleted(harness, worker):
     files = [harness.store_file(name, LARGE_DATA) for name in ("a", "d/b")] + [harness.share_file("c", b"x\n")]
     command = "mkdir out; mv a out/a; sed -i s/x/y/ c; mv c out; echo index > d/b.fai; rm -r d; touch out/{1..20}"
     for _ in range(2):
-        contents = worker.read_outputs(command, files=files, confined=confined)
+        contents = worker.read_outputs(command, files=files)
         assert contents == {"out/a": LARGE_DATA, "out/c": b"y\n"} | {f"out/{index}": b"" for index in range(1, 21)}
 
 
-def test_link_to_a_sibling_directory_does_not_duplicate_files(harness, worker, confined):
+def test_link_to_a_sibling_directory_does_not_duplicate_files(harness, worker):
     files = [harness.store_file("run/batch/a.fq", b"a\n"), ExternalFile("run/latest/", b"batch", 0)]
-    stdout = worker.read_stdout("find run -name '*.fq'; cat run/latest/a.fq", files=files, confined=confined)
+    stdout = worker.read_stdout("find run -name '*.fq'; cat run/latest/a.fq", files=files)
     assert stdout == "run/batch/a.fq\na\n"
 
 
-def test_hard_link_to_a_staged_file_works_and_never_reaches_the_original(harness, worker, confined):
+def test_hard_link_to_a_staged_file_works_and_never_reaches_the_original(harness, worker):
     files = [harness.store_file("run/a", LARGE_DATA), harness.share_file("run/b", b"b")]
     command = "mkdir out; find run -type f -exec ln {} out ';'; printf x | tee -a out/a out/b"
     for _ in range(2):
-        contents = worker.read_outputs(command, files=files, confined=confined)
+        contents = worker.read_outputs(command, files=files)
         assert contents == {"out/a": LARGE_DATA + b"x", "out/b": b"bx"}
 
 
@@ -95,12 +96,17 @@ def test_hard_link_to_a_staged_file_works_and_never_reaches_the_original(harness
         "test -w d/f && echo writable",
     ],
 )
-def test_hidden_change_to_a_large_file_has_the_effect_that_it_has_on_a_copy(harness, worker, change):
+def test_hidden_change_to_a_large_file_has_the_effect_that_it_has_on_a_copy(harness, worker, tmp_path, change):
     command = f"({change}) 2> /dev/null || true; stat -c '%a %h %s' d/f; cksum d/f"
+    (path := tmp_path / "plain/d/f").parent.mkdir(parents=True)
+    path.write_bytes(LARGE_DATA)
+    path.chmod(0o644)
+    environment = os.environ | {"TMPDIR": str(tmp_path)}
+    expected = subprocess.check_output(["bash", "-c", command], cwd=tmp_path / "plain", env=environment, text=True)
     for file in (harness.store_file("d/f", LARGE_DATA), harness.share_file("d/f", LARGE_DATA)):
         original = worker.read_stdout("stat -c '%a %h %s' d/f; cksum d/f", files=[file])
         changed = worker.read_stdout(command, files=[file])
-        assert original != changed == worker.read_stdout(command, files=[file], confined=False)
+        assert original != changed == expected
         assert worker.read_stdout("stat -c '%a %h %s' d/f; cksum d/f", files=[file]) == original
 
 
@@ -133,17 +139,17 @@ def test_input_truncated_during_the_execution_is_a_worker_fault(harness, worker,
 
 
 @pytest.mark.parametrize("line_count", [10, 800_000])
-def test_input_can_be_indexed_replaced_and_moved(worker, confined, line_count):
+def test_input_can_be_indexed_replaced_and_moved(worker, line_count):
     source = worker.run_command(f"seq {line_count} | tee b | gzip -1 > a.gz", outputs=["a.gz", "b"], task_id="up")
     content = worker.read_file(source.files[1])
     command = "gunzip inputs/up/a.gz; echo 1 > inputs/up/a.fai; mv inputs out"
     for _ in range(2):
-        contents = worker.read_outputs(command, inputs=[source], confined=confined)
+        contents = worker.read_outputs(command, inputs=[source])
         assert contents == {"out/up/a": content, "out/up/a.fai": b"1\n", "out/up/b": content}
 
 
 @pytest.mark.parametrize("size", [2, 100_000])
-def test_different_files_of_one_size_are_dated_apart_and_no_index_is_older(worker, confined, size):
+def test_different_files_of_one_size_are_dated_apart_and_no_index_is_older(worker, size):
     inputs = [
         worker.run_command(
             f"printf %{size}s {name} > x.bam; printf %{size + 1}s | tee x.bai > x.bam.bai",
@@ -156,7 +162,7 @@ def test_different_files_of_one_size_are_dated_apart_and_no_index_is_older(worke
         for d in inputs/*; do [[ ! $d/x.bai -ot $d/x.bam && ! $d/x.bam.bai -ot $d/x.bam ]]; done
         stat -c %Y inputs/*/x.bam | sort -u | wc -l
     """
-    assert worker.read_stdout(command, inputs=inputs, confined=confined) == "3\n"
+    assert worker.read_stdout(command, inputs=inputs) == "3\n"
 
 
 def test_concurrent_tasks_each_see_their_submitted_order_of_stored_files(harness):
@@ -196,20 +202,12 @@ def test_scratch_purge_by_access_time_finds_nothing_of_a_running_command(harness
         assert min(path.lstat().st_atime for path in paths) > time.time() - 3600
 
 
-def test_script_starts_once_whatever_it_does_to_its_files(harness, worker, tmp_path):
-    (tmp_path / "mount").mkdir()
-    os.mkfifo(fifo := tmp_path / "mount" / "starts")  # A FIFO stays writable in a read-only mount.
-    files = [
-        harness.store_file("a", LARGE_DATA),
-        *(harness.share_file(name, LARGE_DATA + name.encode()) for name in "bc"),
-    ]
-    command = """echo start > "$FIFO"
-        python3 -c 'import mmap; view = mmap.mmap(0, 0, prot=1); open("c", "r+b", 0).write(b"x")' < c
-        touch a b c; chmod +x a; ln b link; echo >> c; mv a out; echo end > "$FIFO"
+def test_script_starts_once_whatever_it_does_to_its_small_files(harness, worker):
+    files = [harness.store_file("a", b"a"), *(harness.share_file(name, name.encode()) for name in "bc")]
+    command = """python3 -c 'import mmap; view = mmap.mmap(0, 0, prot=1); open("c", "r+b", 0).write(b"x")' < c
+        touch a b c; chmod +x a; ln b link; echo >> c; mv a out
     """
-    with open(fifo, "r+b", buffering=0) as starts:
-        worker.run_command(command, files=files, mounts=[str(fifo.parent)], environment={"FIFO": str(fifo)})
-        assert starts.read(4096) == b"start\nend\n"
+    assert count_starts(worker, command, files=files) == 1
 
 
 def test_file_that_is_opened_for_writing_but_unchanged_matches_no_pattern(harness, worker):
@@ -262,7 +260,6 @@ def test_failure_through_a_difference_of_the_sandbox_is_inconclusive(worker, com
     assert worker.get_error(f"{command} || exit 65").is_inconclusive
 
 
-@pytest.mark.usefixtures("share_large_files")
 @pytest.mark.parametrize("has_image", [False, True])
 def test_directory_with_large_files_can_be_renamed(harness, method, has_image):
     require_programs("perl")
@@ -297,11 +294,8 @@ for name in 'abc': view = mmap.mmap(os.open(name, 0), 0, prot=1); write(name); o
     assert worker.read_stdout("head -qc 1 a b c", files=files) == "abc"
 
 
-@pytest.mark.parametrize("is_shared", [False, True])
-def test_earlier_mapping_of_a_large_input_shows_a_write(harness, worker, request, is_shared):
+def test_earlier_mapping_of_a_large_input_shows_a_write(harness, worker, share_large_files):
     require_programs("python3")
-    if is_shared:
-        request.getfixturevalue("share_large_files")
     map_file, write_file = "m = mmap.mmap(0, 0, prot=1)", "open('{}', 'r+b', 0).write(b'x')".format
     files = [harness.store_file("a", bytes(5_000_000))]
     for code in (
@@ -323,7 +317,7 @@ import ctypes, os
 for fd in [os.open(f"/proc/{pid}/ns/{{name}}", os.O_RDONLY) for name in ("user", "mnt")]:
     linux.enter_namespace(fd)
 fd = ctypes.CDLL(None).syscall(433, -100, b"/", 0)  # fspick.
-linux.call_kernel(431, fd, 7, 0, 0, 0)  # fsconfig with FSCONFIG_CMD_RECONFIGURE."""
+assert ctypes.CDLL(None).syscall(431, fd, 7, None, None, 0) == 0  # fsconfig with FSCONFIG_CMD_RECONFIGURE."""
     subprocess.run([sys.executable, "-c", code], check=True)
 
 
@@ -357,17 +351,6 @@ open("b", "r+b", 0).write(b"x"); os.system("{after}"); print(view[:1])"""
 
     harness.wait_until(resume_execution)
     assert task.result().output.files[0].data == b"b'x'\n"
-
-
-@pytest.mark.parametrize("change", ["rm a", "mv a b", "chmod +x a; rm a", "sed -i 1d a"])
-@pytest.mark.parametrize("method", ["overlay"], indirect=True)
-def test_script_that_moves_or_deletes_a_shared_file_starts_once(harness, worker, share_large_files, tmp_path, change):
-    (tmp_path / "mount").mkdir()
-    os.mkfifo(fifo := tmp_path / "mount" / "starts")
-    options = {"files": [harness.store_file("a", LARGE_DATA)], "mounts": [str(fifo.parent)]}
-    with open(fifo, "r+b", buffering=0) as starts:
-        worker.run_command(f'echo start > "$FIFO"; {change}; touch out', environment={"FIFO": str(fifo)}, **options)
-        assert starts.read(4096) == b"start\n"
 
 
 def test_many_inputs_of_one_size_are_not_dated_in_the_future(harness, worker):

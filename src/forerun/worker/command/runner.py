@@ -24,10 +24,11 @@ from forerun.sandbox.directory import measure_tree, remove_tree
 from forerun.sandbox.launcher import Launcher, SupervisorConnection
 from forerun.sandbox.protocol import SHELL, Entry, Launch, ProcessResult
 from forerun.sandbox.root import list_root_entries
-from forerun.sandbox.trees import MAX_COPY_FRACTION, create_tree
+from forerun.sandbox.trees import create_tree
 from forerun.sink.records import CommandRecord
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
+from forerun.worker.command.copy_policy import CopyPolicy
 from forerun.worker.command.corruption import corrupt_files
 from forerun.worker.command.disk_shares import DiskClaim, DiskShares
 from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_success, list_entrypoint_arguments
@@ -39,7 +40,7 @@ from forerun.worker.command.redirected_log import append_redirected_log
 from forerun.worker.command.sandbox import build_live_root
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
 from forerun.worker.command.shell import replace_script
-from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, CopyPolicy, Stager, Staging, StagingMethod
+from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, Stager, Staging, StagingMethod
 from forerun.worker.command.startup import StartupWindow
 from forerun.worker.command.trial import (
     TRIAL_ENTRIES,
@@ -55,12 +56,13 @@ logger = logging.getLogger(__name__)
 IDLE_TIMEOUT_S = 10.0  # For the processes that outlive a script.
 
 _MAX_SHARING_JOB_COUNT = 1000
+_MAX_STEP_COUNT = 10_000
 _SCRIPT_NAME = f"{TASK_DIRECTORY}/command.sh"
 _INPUT_LIST_NAME = f"{TASK_DIRECTORY}/inputs.txt"
 
 
 class _SharedWriteError(Exception):
-    """The command wrote to a shared file, which an earlier descriptor or mapping of it may have missed."""
+    """The command may have noticed that a file was shared."""
 
 
 class _CopyRefusedError(Exception):
@@ -78,6 +80,7 @@ class CommandRunner:
         self._stager = Stager(cache, self._trees)
         self._disk_shares = DiskShares(cache)
         self._sharing_jobs = LruCache[int, bool](_MAX_SHARING_JOB_COUNT)  # Those that had a _CopyRefusedError.
+        self._changed_suffixes = LruCache[tuple[int, int], set[str]](_MAX_STEP_COUNT)  # By job and step.
         self._launchers = {has_network: Launcher(has_network) for has_network in (False, True)}
         self._method: StagingMethod | None = None
         self._method_lock = asyncio.Lock()
@@ -98,7 +101,9 @@ class CommandRunner:
         self, request: ExecutionRequest, layouts: list[DirectoryLayout], method: StagingMethod
     ) -> AsyncIterator[ProducedOutput]:
         """The caller holds what Stager.stage_files needs. After a success, leaving the context does not suspend."""
-        policy = CopyPolicy(MAX_COPY_FRACTION)
+        if (suffixes := self._changed_suffixes.get(step_key := (request.job_key, request.step))) is None:
+            suffixes = self._changed_suffixes[step_key] = set()
+        policy = CopyPolicy(suffixes, expects_every_change=bool(request.shell_fds))  # A shell is never repeated.
         while True:
             if self._disk_shares.is_blamed(claim := DiskClaim(request.job_key, request.spec.id)):
                 policy.disable_optional_copies()  # A task that has filled the disk may fit without copies.
@@ -172,7 +177,10 @@ class CommandRunner:
                     result = await supervisor.run_command()
                 request.set_programs(result.programs)
                 if result.outcome == "shared-write":
-                    policy.record_writes(result.written_paths)
+                    policy.record_changes(result.written_paths)
+                    raise _SharedWriteError
+                # A deleted shared file enlarges its directory, which `tar --remove-files` takes for a change.
+                if result.outcome == "exited" and result.exit_status and policy.record_deletions(result.deleted_paths):
                     raise _SharedWriteError
                 if not (result.outcome == "disk-full" and policy.has_optional_copies):  # Otherwise it may be repeated.
                     request.slot.release()

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import math
 import time
-from collections.abc import Awaitable, Callable, Hashable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Hashable, Iterable
 from contextlib import AsyncExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -32,6 +32,9 @@ class SharedTree:
     is_built: bool = False
     user_count: int = 0
     expires_at: float = 0.0
+
+    def expire(self) -> None:
+        self.expires_at = 0.0
 
     def remove_user(self) -> None:
         self.user_count -= 1
@@ -83,6 +86,16 @@ class SharedTrees:
         else:
             tree.copied_digests.add(digest)
         return is_lent
+
+    async def reclaim_files(self, digests: Collection[bytes]) -> set[bytes]:
+        """Delete the unused trees that have borrowed one of digests. Returns those that stay lent."""
+        if not (lent_digests := self._blobs.select_lent(digests)):
+            return lent_digests
+        for tree in self._trees.values():
+            if not tree.user_count and not lent_digests.isdisjoint(tree.lent_paths):
+                tree.expire()
+        await self.remove_unused_trees()
+        return self._blobs.select_lent(digests)
 
     def retire_trees(self) -> None:
         """Have every tree built again before its next use."""

@@ -1,4 +1,4 @@
-"""Decides how the files of an execution get from the cache into its directory. See journal/real-directory.md.
+"""Decides how the files of an execution get from the cache into its directory. See journal/shared-inputs.md.
 
 Whatever the method, the command sees private regular files with one link each, on one writable mount.
 """
@@ -8,7 +8,6 @@ import os
 import stat
 from collections.abc import Hashable, Iterable
 from contextlib import AsyncExitStack, ExitStack
-from dataclasses import dataclass, field
 from enum import StrEnum
 from itertools import chain
 from typing import NamedTuple
@@ -17,14 +16,22 @@ from msgspec.structs import replace
 
 from forerun.blocking import raise_if_cancelled, run_blocking
 from forerun.job.format.directories import resolve_mtimes
-from forerun.job.format.paths import INPUTS_DIRECTORY
+from forerun.job.format.paths import INPUTS_DIRECTORY, iterate_ancestors
 from forerun.job.format.spec import CommandSpec
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet
 from forerun.sandbox.protocol import Entry
-from forerun.sandbox.trees import MIN_LAYER_BYTES, create_tree, date_entries, write_file
+from forerun.sandbox.trees import (
+    MAX_COPY_FRACTION,
+    MIN_LAYER_BYTES,
+    OPAQUE_DIRECTORY,
+    create_tree,
+    date_entries,
+    write_file,
+)
 from forerun.worker.cache.blobs import MAX_FILES_ON_LOOP, BlobCache
 from forerun.worker.cache.disk import MOUNT_REMEDY
+from forerun.worker.command.copy_policy import CopyPolicy
 from forerun.worker.command.layout import (
     DIRECTORY_MODE,
     DirectoryLayout,
@@ -48,8 +55,8 @@ _SPACE_POLL_INTERVAL_S = 0.1
 class StagingMethod(StrEnum):
     """In order of preference."""
 
-    REFLINK = "reflink"  # The root is an overlay of the image. Large files are reflinks.
-    OVERLAY = "overlay"  # Likewise, but large files are copies, or layers if the disk has no space for copies.
+    REFLINK = "reflink"  # The root is an overlay, whose layers share large files. A copy of one is a reflink.
+    OVERLAY = "overlay"  # Likewise, but copies take space.
     COPY = "copy"  # The root is a plain directory, with a copy or a reflink of each file.
 
     @property
@@ -74,27 +81,6 @@ class Staging(NamedTuple):
     shared_paths: tuple[str, ...] = ()
 
 
-@dataclass
-class CopyPolicy:
-    """Which large files an execution copies under OVERLAY. It lasts over the repetitions of its script."""
-
-    fraction: float  # Of the free space. Beyond it, the largest files are shared.
-    written_paths: set[str] = field(default_factory=set)  # In the sandbox. These are always copied.
-    has_optional_copies: bool = False  # Whether the last staging would have copied less with fraction=0.
-    disk_share: float = 0  # As in DiskClaim. Copies leave this part of the disk free, or wait for those of others.
-
-    def set_disk_share(self, disk_share: float) -> None:
-        self.disk_share = disk_share
-
-    def disable_optional_copies(self) -> None:
-        self.fraction = 0
-
-    def record_writes(self, paths: Iterable[str]) -> None:
-        if self.written_paths and self.fraction:  # The script may write each input in turn.
-            self.fraction = 1
-        self.written_paths.update(paths)
-
-
 class Stager:
     """Turns the files of one worker's executions into the entries and layers of their Launch."""
 
@@ -102,7 +88,7 @@ class Stager:
         self._cache = cache
         self._trees = trees
         self._blob_prefix = f"{cache.directory.root}/"
-        self._copied_bytes = 0  # Of the large files of present executions, which may not be written yet.
+        self._copied_bytes = 0  # Of the optional copies of present executions, which may not be written yet.
         self._admitted_bytes = 0  # Of all copies of present executions.
         self._unwritten_bytes = 0  # The part of _admitted_bytes that the free space may not reflect yet.
 
@@ -133,21 +119,20 @@ class Stager:
             )
             if request.omits_all_inputs:
                 files.append(StagedFile(INPUTS_DIRECTORY, DIRECTORY_MODE, round(request.submitted_at * 1e9)))
-            layers = _list_layers(files, dated_layouts) if method is StagingMethod.OVERLAY else []
+            layers = _list_layers(files, dated_layouts) if method.has_overlay else []
             return add_parents(chain(files, *(each.files for each in dated_layouts))), layers, latest_input_ns
 
         file_count = len(spec.files) + sum(len(each.files) + 1 for each in inputs)
         is_small = file_count + sum(len(each.files) for each in layouts) <= MAX_FILES_ON_LOOP
         files, layers, latest_input_ns = list_files() if is_small else await run_blocking(list_files)
         await wait_until_past(latest_input_ns)
-        written_names = {path.removeprefix(f"/{WORKING_DIRECTORY}/") for path in policy.written_paths}
-        sharable_names = {file.name for layer in layers for file in layer.files} - written_names
-        layers = [layer for layer in layers if any(file.name in sharable_names for file in layer.files)]
-        layers = self._select_shared_layers(layers, policy.fraction, holds)
-        shared_names = {file.name for layer in layers for file in layer.files} - written_names
-        policy.has_optional_copies = shared_names != sharable_names
-        if shared_names:
-            files = [file for file in files if file.name not in shared_names]
+        shared_files = {file for layer in layers for file in layer.files if _get_path(file) not in policy.changed_paths}
+        optional_copies = self._select_optional_copies(shared_files, method, policy, holds)
+        policy.set_optional_copies(bool(optional_copies))
+        shared_files -= optional_copies
+        layers = [layer for layer in layers if not shared_files.isdisjoint(layer.files)]
+        if shared_files:
+            files = _exclude_shared_files(files, shared_files, layers)
         if is_small and not any(file.digest in self._cache.packs for file in files):
             entries = self._list_entries(files)
         else:
@@ -155,17 +140,23 @@ class Stager:
         size = sum(file.size for file in files if method is not StagingMethod.REFLINK or not file.is_large)
         if size >= MIN_LAYER_BYTES:
             await self._make_room(size, policy.disk_share, request.slot, holds, preparation)
-        shared_paths = tuple(f"/{WORKING_DIRECTORY}/{name}" for name in shared_names)
-        return Staging(entries, [await self._hold_layer(layer, holds) for layer in layers], shared_paths)
+        layer_names = [await self._hold_layer(layer, method, holds) for layer in layers]
+        return Staging(entries, layer_names, tuple(map(_get_path, shared_files)))
 
-    def _select_shared_layers(self, layers: list[_Layer], copy_fraction: float, holds: AsyncExitStack) -> list[_Layer]:
-        """Return the layers whose copies do not fit. The others count in _copied_bytes until holds closes."""
-        layers = sorted(layers, key=lambda layer: -layer.size)
-        free_bytes = max(self._cache.disk.get_free_bytes(), 1) if layers else 0
-        while layers and self._copied_bytes + layers[-1].size <= copy_fraction * free_bytes:
-            self._add_copied_bytes(size := layers.pop().size)
-            holds.callback(self._add_copied_bytes, -size)
-        return layers
+    def _select_optional_copies(
+        self, files: set[StagedFile], method: StagingMethod, policy: CopyPolicy, holds: AsyncExitStack
+    ) -> set[StagedFile]:
+        """Return the smallest of files that may change and fit. They count in _copied_bytes until holds closes."""
+        candidates = {file for file in files if policy.expects_change(_get_path(file))}
+        if not candidates or method is StagingMethod.REFLINK:
+            return candidates
+        copies, max_bytes = set(), MAX_COPY_FRACTION * self._cache.disk.get_free_bytes()
+        for file in sorted(candidates, key=lambda file: (file.size, file.name)):
+            if self._copied_bytes + file.size <= max_bytes:
+                self._add_copied_bytes(file.size)
+                holds.callback(self._add_copied_bytes, -file.size)
+                copies.add(file)
+        return copies
 
     def _add_copied_bytes(self, byte_count: int) -> None:
         self._copied_bytes += byte_count
@@ -186,8 +177,7 @@ class Stager:
                         self._add_admitted_bytes(size, size)
                         holds.callback(self._add_admitted_bytes, -size, 0)
                         preparation.callback(self._add_admitted_bytes, 0, -size)
-                        await self._cache.disk.wait_for_space(size)
-                        return self._cache.disk.check_space(f"copies of the task's files ({MOUNT_REMEDY})", size)
+                        return await self._wait_for_space(size)
                 blocked.close()
                 blocked.enter_context(slot.report_blocked())
                 await asyncio.sleep(_SPACE_POLL_INTERVAL_S)
@@ -203,11 +193,21 @@ class Stager:
         self._admitted_bytes += byte_count
         self._unwritten_bytes += unwritten_byte_count
 
-    async def _hold_layer(self, layer: _Layer, holds: AsyncExitStack) -> str:
+    async def _hold_layer(self, layer: _Layer, method: StagingMethod, holds: AsyncExitStack) -> str:
         async def build_tree(tree: SharedTree) -> None:
+            sizes = {file.digest: file.size for file in layer.files}
+            lent_digests = await self._trees.reclaim_files(sizes.keys())
+            size = layer.size - sum(size for digest, size in sizes.items() if digest not in lent_digests)
+            if size and method is StagingMethod.OVERLAY:
+                async with self._cache.reserve_space(size):
+                    await self._wait_for_space(size)
             await run_blocking(self._create_layer, tree, layer.files)
 
         return (await self._trees.hold_tree(layer.key, [file.digest for file in layer.files], build_tree, holds)).name
+
+    async def _wait_for_space(self, size: int) -> None:
+        await self._cache.disk.wait_for_space(size)
+        self._cache.disk.check_space(f"copies of the task's files ({MOUNT_REMEDY})", size)
 
     def _create_layer(self, tree: SharedTree, files: list[StagedFile]) -> None:
         """A large blob's own file moves into the first tree that needs it. Other trees get copies."""
@@ -240,8 +240,26 @@ class Stager:
         return data
 
 
+def _get_path(file: StagedFile) -> str:
+    return f"/{WORKING_DIRECTORY}/{file.name}"
+
+
+def _exclude_shared_files(
+    files: list[StagedFile], shared_files: set[StagedFile], layers: list[_Layer]
+) -> list[StagedFile]:
+    """A directory whose files in layers are all copied hides those. It can then be renamed."""
+    copied_files = (file for layer in layers for file in layer.files if file not in shared_files)
+    opaque_names = {name for file in copied_files for name in iterate_ancestors(file.name)}
+    opaque_names.difference_update(name for file in shared_files for name in iterate_ancestors(file.name))
+    return [
+        file._replace(data=OPAQUE_DIRECTORY) if file.name in opaque_names else file
+        for file in files
+        if not (file.is_large and file in shared_files)
+    ]
+
+
 def _list_layers(files: list[StagedFile], layouts: list[DirectoryLayout]) -> list[_Layer]:
-    """Group the large files. The groups do not depend on the free space, because only one tree can borrow a blob."""
+    """Group the large files. The groups do not depend on the policy, because only one tree can borrow a blob."""
     layers = [_Layer(each.key, each.large_files) for each in layouts if each.large_files]
     for file in sorted({file for file in files if file.is_large}, key=lambda file: (-file.size, file.name)):
         layers.append(_Layer(file, [file]))
