@@ -49,6 +49,7 @@ class DispatchEntry(Struct, array_like=True, gc=False):
     remote_attempts: list[int] | None = None  # The attempt number of each input from another partition.
     input_tasks: list[int] | None = None  # Set if an input is a FileSet. Empty if a command omits all its inputs.
     inline_bytes: int = MAX_INLINE_BYTES  # At most this much of the output travels in the Result.
+    step: int = 0  # An index of JobManifest.step_names. Set only in a partition with commands.
     input_levels: list[int] | None = None  # For a command with inputs, whose files are dated by them.
 
 

@@ -138,14 +138,12 @@ def may_have_quota(fd: int) -> bool:
     return False
 
 
-def watch_files(paths: tuple[str, ...], event_mask: int) -> tuple[int, dict[int, str]]:
-    """Return a nonblocking inotify descriptor, and the paths by watch descriptor."""
-    fd = _call_libc("inotify_init1", os.O_NONBLOCK | os.O_CLOEXEC)
-    try:
-        return fd, {_call_libc("inotify_add_watch", fd, path, event_mask): path for path in paths}
-    except OSError:
-        os.close(fd)
-        raise
+def create_inotify_instance() -> int:
+    return _call_libc("inotify_init1", os.O_NONBLOCK | os.O_CLOEXEC)
+
+
+def add_watch(inotify_fd: int, path: str, event_mask: int) -> int:
+    return _call_libc("inotify_add_watch", inotify_fd, path, event_mask)
 
 
 def enable_loopback() -> None:

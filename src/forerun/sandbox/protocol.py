@@ -52,7 +52,7 @@ Outcome = Literal[
     "memory",
     "disk-full",  # The disk was full or nearly so while the command ran, whatever its exit status.
     "directory-full",  # Likewise for the filesystem of the directory in detail, such as /dev/shm.
-    "shared-write",  # The command wrote to one of its shared_paths, whatever its exit status.
+    "shared-write",  # The command changed one of its shared_paths, whatever its exit status.
     "signalled",  # A process got the signal whose number is in detail from outside, whatever the exit status.
     "idle",  # The script succeeded, but left processes that made no progress.
     "invalid-outputs",
@@ -71,7 +71,7 @@ class Launch(NamedTuple):
     cpus: int
     memory_mb: int  # 0 means no limit.
     idle_timeout_s: float  # For the processes that outlive the script.
-    mounts: list[Mount]  # In order. Empty for an unconfined command.
+    mounts: list[Mount]  # In order.
     directory: str  # The execution's, on the host. The supervisor creates it.
     entries: list[Entry]  # Below ROOT_NAME, parents first.
     layers: list[str]  # Of an overlay, from the top, relative to the parent of directory. If empty, there is none.
@@ -96,6 +96,7 @@ class ProcessResult(NamedTuple):
     refused_bytes: int = 0  # After "disk-full": the length of a failed fallocate.
     is_over_quota: bool = False  # After "disk-full": a write failed although the disk reported free space.
     written_paths: tuple[str, ...] = ()  # For "shared-write", a subset of Launch.shared_paths.
+    deleted_paths: tuple[str, ...] = ()  # Those of Launch.shared_paths that the command has deleted or replaced.
 
     @property
     def stdout_text(self) -> str:

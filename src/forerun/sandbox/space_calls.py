@@ -49,12 +49,12 @@ def start_space_call(pid: int, call: Call, disk: DiskMonitor) -> Callable[[int],
 def _start_call(pid: int, call: Call, disk: DiskMonitor) -> Callable[[int], None] | None:
     number, arguments = call.number, call.arguments
     if number in _DELETING_CALLS:
-        disk.hold_file(_read_path(pid, call, *_DELETING_CALLS[number]), follows_link=False)
+        disk.hold_file(read_path_argument(pid, call, *_DELETING_CALLS[number]), follows_link=False)
     elif number in _TRUNCATING_CALLS:
         if (flags := _read_open_flags(pid, call)) & seccomp.TMPFILE_FLAG:
             return lambda fd: disk.hold_file(_get_fd_path(pid, fd), follows_link=True) if fd >= 0 else None
         if flags & os.O_TRUNC:
-            disk.check_truncation(_read_path(pid, call, *_TRUNCATING_CALLS[number]))
+            disk.check_truncation(read_path_argument(pid, call, *_TRUNCATING_CALLS[number]))
     elif number == seccomp.FTRUNCATE:
         disk.check_truncation(_get_fd_path(pid, arguments[0]))
     elif number == seccomp.FALLOCATE:
@@ -80,7 +80,7 @@ def _read_open_flags(pid: int, call: Call) -> int:
     return os.O_TRUNC
 
 
-def _read_path(pid: int, call: Call, fd_index: int | None, path_index: int) -> str:
+def read_path_argument(pid: int, call: Call, fd_index: int | None, path_index: int) -> str:
     """Return a path by which the supervisor reaches the file that the call names."""
     path = linux.read_path(pid, call.arguments[path_index])
     for prefix, name in _PROCESS_LINKS.items():

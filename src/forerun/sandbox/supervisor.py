@@ -53,7 +53,7 @@ class Supervisor:
         self._is_shell = bool(shell_fds)
         self._shared_writes = SharedWriteDetector(launch.shared_paths)
         self._tree = ProcessTree()
-        self._tracer = Tracer(launch, None if self._is_shell else disk)
+        self._tracer = Tracer(launch, None if self._is_shell else disk, self._shared_writes)
         self._signals = self._tracer.external_signals
         self._script_pid = 0
         self._exit_status: int | None = None
@@ -115,6 +115,7 @@ class Supervisor:
             refused_bytes=self._disk.refused_bytes,
             is_over_quota=self._disk.is_over_quota,
             written_paths=tuple(self._shared_writes.written_paths),
+            deleted_paths=tuple(self._shared_writes.deleted_paths),
         )
 
     def end_if_stalled(self, is_cancelled: bool) -> ProcessResult | None:

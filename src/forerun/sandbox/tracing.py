@@ -23,7 +23,7 @@ from forerun.sandbox.interruptions import (
 from forerun.sandbox.linux import ORIG_RAX, RAX
 from forerun.sandbox.programs import record_program
 from forerun.sandbox.protocol import Launch
-from forerun.sandbox.renames import DirectoryRenames
+from forerun.sandbox.shared_writes import SharedWriteDetector
 from forerun.sandbox.signal_recipients import SIGNAL_INDICES, read_sent_signal
 from forerun.sandbox.space_calls import SPACE_CALLS, start_space_call
 from forerun.sandbox.transfers import Call
@@ -43,14 +43,14 @@ class CannotSuperviseError(OSError):
 class Tracer:
     """One thread must make all calls, and pass each stop and exit of its tracees on."""
 
-    def __init__(self, launch: Launch, disk: DiskMonitor | None) -> None:
+    def __init__(self, launch: Launch, disk: DiskMonitor | None, shared_writes: SharedWriteDetector) -> None:
         """disk is checked before each call that may free space. If it is full, the thread stays stopped."""
         self.external_signals = ExternalSignals()
         self.programs: set[str] = set()
         self._launch = launch
         self._disk = disk
         self._stops_closing = disk is not None and not disk.deleted_files.is_supported
-        self._renames = DirectoryRenames(launch.working_directory, disk.check_space if disk else bool)
+        self._shared_writes = shared_writes
         self._interrupted_calls = InterruptedCalls()
         self._ignored_timers = IgnoredTimers()
         self._result_handlers: dict[int, Callable[[int], None]] = {}  # By thread, for the exit of its present call.
@@ -152,12 +152,8 @@ class Tracer:
                 handler = start_space_call(pid, call, self._disk)
                 if self._disk.is_full:
                     return False
-            if (
-                self._launch.shared_paths
-                and linux.is_native_call(registers)
-                and self._renames.start_call(pid, registers)
-            ):
-                handler = lambda _: self._renames.finish_call(pid)  # noqa: E731
+            if self._launch.shared_paths and call.number in seccomp.RENAMING_CALLS:
+                self._shared_writes.record_rename(pid, call)
         elif call.number in SIGNAL_INDICES:
             if 0 < (sent := read_sent_signal(pid, call)).signal_number <= signal.SIGRTMAX:
                 trap_recipients(sent)
@@ -222,7 +218,6 @@ class Tracer:
 
     def _forget_calls(self, pid: int) -> None:
         self._interrupted_calls.forget_thread(pid)
-        self._renames.forget_thread(pid)
         self._result_handlers.pop(pid, None)
         self._deferred_stops.pop(pid, None)
         self._finish_sending(pid)

@@ -100,6 +100,7 @@ class ExecutionRequest(Struct):
     slot: Slot = Slot()
     inline_bytes: int = MAX_INLINE_BYTES  # As in DispatchEntry.
     omits_all_inputs: bool = False
+    step: int = 0  # As in DispatchEntry.
     input_levels: list[int] = []  # As in DispatchEntry. A missing one is 0.
     shell_fds: list[int] = []  # If set, a shell with these fds 0 to 2 replaces the script. It outputs its exit status.
     submitted_at: float = 0  # JobRecord.input_time; 0 for an early execution.

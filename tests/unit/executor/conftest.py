@@ -5,7 +5,7 @@ import pytest
 import uvloop
 
 from forerun.sandbox import launcher as process
-from forerun.worker.command import runner, sandbox
+from forerun.worker.command import runner, sandbox, staging
 from forerun.worker.command.staging import StagingMethod
 from forerun.worker.command.trial import METHOD_VARIABLE
 from forerun.worker.mounts import layout
@@ -56,8 +56,8 @@ def method(request, monkeypatch):
 
 @pytest.fixture
 def share_large_files(monkeypatch):
-    """Under the method `overlay`, stage files as if the disk had no space for copies."""
-    monkeypatch.setattr(runner, "MAX_COPY_FRACTION", 0, raising=False)
+    """Under the method `overlay`, stage files as if the disk had no space for optional copies."""
+    monkeypatch.setattr(staging, "MAX_COPY_FRACTION", 0)
 
 
 @pytest.fixture

@@ -51,6 +51,7 @@ class DispatchBuilder:
         has_commands = bool((graph.flags & COMMAND_FLAG).any())
         self.needs_confinement = has_commands and decode_settings(definition.settings).confined
         self._levels = np.append(graph.levels, graph.remote_levels) if has_commands else None
+        self._step_indices = graph.step_indices
         self._omission_limits = graph.max_failed_inputs
         self._audit_entries: dict[int, DispatchEntry] = {}  # By vertex: a primary's entry, until its audit is sent.
         self._inline_bytes_by_flags = [
@@ -106,8 +107,11 @@ class DispatchBuilder:
                     input_tasks = list(map(tasks.get_task, input_vertices))
             if not inputs and vertex in self._omission_limits and flags[vertex] & COMMAND_FLAG:
                 input_tasks = []
+            step = 0 if self._levels is None else self._step_indices.item(vertex)
             levels = None if is_inline or self._levels is None else list(map(self._levels.item, input_vertices))
-            entry = DispatchEntry(attempt.id, attempt.hubs, spec, inputs, remote_attempts, input_tasks, limit, levels)
+            entry = DispatchEntry(
+                attempt.id, attempt.hubs, spec, inputs, remote_attempts, input_tasks, limit, step, levels
+            )
             entries.append(entry)
             if role == PRIMARY and is_inline:
                 audit_entries[vertex] = entry

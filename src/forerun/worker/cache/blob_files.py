@@ -132,6 +132,9 @@ class BlobFiles(BlobDirectory):
             copy.mtime_ns = os.stat(path).st_mtime_ns
             return True
 
+    def select_lent(self, digests: Iterable[bytes]) -> set[bytes]:
+        return {digest for digest in digests if digest in self._lent_paths}
+
     def reclaim_file(self, digest: bytes, path: str) -> None:
         """Undo lend_file. The caller then deletes path."""
         with self._lending_lock, suppress(OSError), PartialFile(self.temporary_directory) as link:
