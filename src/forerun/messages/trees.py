@@ -57,7 +57,7 @@ class HeldTrees(TreeMessage):
     job_key: int
     usable: list[tuple[str, bytes]]  # The worker can run commands on these now, and serves them to its peers.
     copied: list[tuple[str, bytes]] = []  # Those of usable whose copy has ended, even if for lack of space.
-    errors: dict[str, str] = {}  # By name: why the last try to provide a tree has failed. It names the file.
+    errors: dict[str, str] = {}  # By name: why its last try to provide a tree has failed, until one succeeds.
 
 
 class GetDonors(Struct, tag=True):
@@ -77,12 +77,6 @@ class CompareTrees(Struct, tag=True):
     name: str
     first: TreeId
     second: TreeId
-
-
-class GetFileVersions(Struct, tag=True):
-    """A client's request to a scheduler. Answered by each worker's ToolVersions.versions, by its name."""
-
-    tools: list[str]  # Large mounted files.
 
 
 ToWorkerTrees = GetTrees | GetTreeListing | HoldTrees

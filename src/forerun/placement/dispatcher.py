@@ -154,11 +154,7 @@ class Dispatcher:
     def _launch_subqueue(self, subqueue: Subqueue, ready_count: int, now: float) -> int:
         """Launch ready tasks while a grant admits them. Returns how many remain."""
         cpus, memory_mb = subqueue.demand.cpus, subqueue.demand.memory_mb
-        while ready_count and not (
-            self._waiting.get_subqueue(subqueue.key)
-            or self._has_restricted_backlog(subqueue.key)
-            or has_recomputation_backlog(subqueue)
-        ):
+        while ready_count and not (self._waiting.get_subqueue(subqueue.key) or has_recomputation_backlog(subqueue)):
             request = Request(cpus, memory_mb, 0.0, max_delay_s=inf, needs_grant=self._batcher.needs_grant(subqueue))
             load = self._selector.choose_worker(subqueue.demand, self._exclude_congested(subqueue), request)
             if not load:
@@ -172,17 +168,6 @@ class Dispatcher:
     def _get_unfit_limit(self) -> int:
         """A backoff ends by itself. It may be due to a full disk, from which no launched task's input is evicted."""
         return 1 if any(worker.fault for worker in self._tables.registry.workers.values()) else MAX_UNFIT_COUNT
-
-    def _has_restricted_backlog(self, key: SubqueueKey) -> bool:
-        """A task's programs are known only at its launch, so a worker that differs in them could launch every task."""
-        table = self._tables.registry.tools.get_table(key.partition_key.job_key)
-        if not (table and table.disputed_tools):
-            return False
-        keys = [each for each, subqueue in self._subqueues.items() if subqueue and each._replace(size=key.size) == key]
-        return (
-            sum(len(self._waiting.get_subqueue(each)) for each in keys if each.size[:2] == key.size[:2])
-            >= MAX_UNFIT_COUNT
-        )
 
     def _launch_attempts(self, key: SubqueueKey, count: int, now: float) -> dict[SubqueueKey, None]:
         attempts = self._partitions[key.partition_key].reactor.launch_attempts(count, now, key)

@@ -18,6 +18,8 @@ from forerun.placement.domains import assign_domains
 from forerun.placement.health import WorkerHealth
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.tools import ToolRegistry
+from forerun.placement.tree_holders import Peer
+from forerun.sink.protocol import PinTools
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +61,7 @@ class Worker:
         self.is_responsive = False  # Implies is_connected.
         self.is_draining = False
         self.drained_at = -inf  # When it last disconnected in a drain.
-        self.confinement_error = ""  # Why it cannot run confined commands.
+        self.confinement_error = ""  # Why it cannot run commands.
         self.absent_since = inf
         self.returned_at = -inf  # When its latest absence ended.
         self.absence_s = 0.0  # How long that was known to last.
@@ -84,7 +86,6 @@ class WorkerRegistry:
         self.created_at = get_time()
         self.outage_ended_at = -inf  # When the first worker connected, or returned after all had been absent.
         self.last_error_domains: set[str] = set()  # Their latest outcome was an error.
-        self.confined_job_keys: set[int] = set()  # The jobs that have confined commands.
         self._outbox = outbox
         self._get_time = get_time
         self._get_wall_time = get_wall_time
@@ -108,10 +109,13 @@ class WorkerRegistry:
         return (
             worker.is_responsive
             and not (worker.is_draining or worker.fault)
-            and not (worker.confinement_error and job_key in self.confined_job_keys)
             and (size is None or worker.size.can_fit(size.slots, size.memory_mb))
-            and self.tools.is_usable(worker.name, job_key, size.mounts if size else ())
+            and self._has_tools(worker, job_key, size.mounts if size else ())
         )
+
+    def _has_tools(self, worker: Worker, job_key: int | None, task_mounts: tuple[str, ...]) -> bool:
+        tools = self.tools.jobs.get(job_key)
+        return not tools or (not worker.confinement_error and tools.is_usable(worker.name, task_mounts))
 
     def list_eligible(self, job_key: int | None = None, size: Size | None = None) -> list[Worker]:
         return [worker for worker in self.workers.values() if self.is_eligible(worker, job_key, size)]
@@ -122,7 +126,7 @@ class WorkerRegistry:
 
     def list_capable(self, job_key: int, size: Size) -> list[CapableWorker]:
         """Like list_eligible, but with the workers that are absent, draining or in a backoff."""
-        now = self._get_time()
+        now, tools = self._get_time(), self.tools.jobs.get(job_key)
         return [
             CapableWorker(
                 worker.site,
@@ -131,8 +135,7 @@ class WorkerRegistry:
             )
             for worker in self.workers.values()
             if worker.size.can_fit(size.slots, size.memory_mb)
-            if not worker.is_connected or self.tools.is_usable(worker.name, job_key, size.mounts)
-            if not (worker.confinement_error and job_key in self.confined_job_keys)
+            if not (tools and (worker.confinement_error or tools.is_unable(worker.name, size.mounts)))
         ]
 
     def list_connected(self) -> list[Worker]:
@@ -141,11 +144,21 @@ class WorkerRegistry:
     def map_responsive_domains(self) -> dict[str, str]:
         return {name: worker.site.domain for name, worker in self.workers.items() if worker.is_responsive}
 
-    def can_fit(self, job_key: int, name: str, cpus: int, memory_mb: int) -> bool:
-        """Like is_eligible, but regardless of the worker's tools and of a backoff."""
-        worker = self.workers[name]
-        lacks_sandbox = worker.confinement_error and job_key in self.confined_job_keys
-        return not (worker.is_draining or lacks_sandbox) and worker.size.can_fit(cpus, memory_mb)
+    def map_command_workers(self) -> dict[str, Peer]:
+        return {
+            name: Peer(worker.site.domain, worker.hello.blob_address, worker.is_draining)
+            for name, worker in self.workers.items()
+            if worker.is_responsive and not worker.confinement_error
+        }
+
+    def exchange_tool_messages(self) -> list[PinTools]:
+        """Query the workers about every job's trees, and return the requests for the sink."""
+        arguments = self.map_command_workers, self.is_reconnecting, self._get_time()
+        return list(filter(None, [tools.exchange_messages(*arguments) for tools in self.tools.jobs.values()]))
+
+    def has_last_tree_copy(self, name: str) -> bool:
+        peers = self.map_command_workers()
+        return any(tools.holders.is_needed(name, tools.pins.trees, peers) for tools in self.tools.jobs.values())
 
     def is_reconnecting(self) -> bool:
         """Return whether no worker responds, or the first one has only just returned."""
@@ -184,7 +197,6 @@ class WorkerRegistry:
                 self._domains[worker.hello.kernel_id] = self._domains[worker.hello.host] = domain
             if domain != worker.site.domain:
                 worker.site = replace(worker.site, domain=domain)
-                self.tools.forget_worker(name)  # Its vote names its domain.
                 self._version += 1
 
     def disconnect_worker(self, worker: Worker) -> None:
@@ -201,12 +213,8 @@ class WorkerRegistry:
 
     def record_confinement(self, worker: Worker, error: str) -> None:
         worker.confinement_error = error
+        self.tools.forget_worker(worker.name)
         self._version += 1
-
-    def set_job_confinement(self, job_key: int, is_required: bool) -> None:
-        if is_required != (job_key in self.confined_job_keys):
-            self.confined_job_keys ^= {job_key}
-            self._version += 1
 
     def _mark_present(self, worker: Worker) -> None:
         now = self._get_time()

@@ -1,117 +1,194 @@
-"""The ToolTable of each job of one scheduler, and their exchanges with the workers and the sink."""
+"""Pins the trees of each job with commands, and knows which workers may run them."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
-from functools import partial
+from collections.abc import Callable, Collection, Iterator, Mapping
 from math import inf
 
+from forerun.job.format.schema import UNCONFINED_REMEDY
+from forerun.messages.trees import FromWorkerTrees, HeldTrees, TreeListing, Trees
 from forerun.messages.worker import GetToolVersions, ToolVersions
 from forerun.partition.failures.retries import Site
-from forerun.partition.tools.table import ToolTable
+from forerun.partition.tools.checks import ToolChecks
+from forerun.partition.tools.pins import JobPins
+from forerun.placement.donors import Domains, Election
 from forerun.placement.outbox import WorkerOutbox
-from forerun.sink.protocol import PinTools
-from forerun.sink.records import Assignment, JobRecord
+from forerun.placement.tree_holders import Peer, TreeHolders
+from forerun.sink.protocol import Pins, PinTools
+from forerun.sink.records import Assignment, JobRecord, TreePin
+from forerun.trees.versions import SYSTEM
 
-QUERY_INTERVAL_S = 2.0  # For the tools in which a worker differs, and for those of open ballots.
-COUNT_INTERVAL_S = 0.1  # Between the counts of votes while answers are outstanding.
+QUERY_INTERVAL_S = 2.0  # For whatever a worker lacks, or has in another version.
+MIN_INTERVAL_PER_WORKER_S = 0.0001  # Each exchange visits every worker, so it handles many answers at once.
+
+Peers = Mapping[str, Peer]
 
 
-@dataclass
-class _JobTools:
-    job: JobRecord
-    table: ToolTable
-    request: PinTools | None = None  # In flight.
-    awaited_workers: set[str] = field(default_factory=set)
-    repeat_counts: dict[str, int] = field(default_factory=dict)  # By worker: the queries in a row that asked again.
-    queried_tool_count: int = 0
-    has_news: bool = True  # Workers or answers have arrived since the last exchange.
-    counted_at: float = -inf
-    next_query_at: float = -inf
+class JobTools:
+    def __init__(self, job: JobRecord, checks: ToolChecks, outbox: WorkerOutbox) -> None:
+        self.job = job
+        self.pins = JobPins()
+        self.holders = TreeHolders(job.key, outbox.queue_message)
+        self.has_news = True  # Workers, answers or pins have arrived since the last exchange.
+        self.refusal = "" if checks.settings.confined else f"The job was submitted unconfined. {UNCONFINED_REMEDY}."
+        self._common_names = list(checks.settings.mounts)  # The trees of all commands.
+        self._task_mounts = checks.settings.task_mounts
+        self._outbox = outbox
+        self._election = Election(job.key, outbox.queue_message)
+        self._request: PinTools | None = None  # In flight.
+        self._asked_files: dict[str, set[str]] = {}  # By worker, since the last interval began.
+        self._awaited_workers: set[str] = set()  # They have yet to answer a GetToolVersions.
+        self._repeat_counts: dict[str, int] = {}
+        self._dispute_count = 0
+        self._next_query_at = self._next_exchange_at = -inf
+
+    @property
+    def version(self) -> int:
+        return self.pins.eligibility_version + self.holders.version + len(self._common_names)
+
+    def require_system(self) -> None:
+        if SYSTEM not in self._common_names:
+            self._common_names.insert(0, SYSTEM)
+            self.has_news = True
+
+    def list_names(self, task_mounts: Collection[str] | None = None) -> list[str]:
+        """Return the trees of a command with task_mounts, or else those of the whole job."""
+        return [*self._common_names, *(self._task_mounts if task_mounts is None else task_mounts)]
+
+    # Workers
+
+    def is_usable(self, worker: str, task_mounts: Collection[str]) -> bool:
+        pins, differing_files = self.pins.trees, self.pins.differing_files.get(worker, ())
+        return not self.refusal and all(
+            name in pins and name not in differing_files and self.holders.has_tree(worker, name, pins[name])
+            for name in self.list_names(task_mounts)
+        )
+
+    def is_unable(self, worker: str, task_mounts: Collection[str]) -> bool:
+        """Return whether worker is known to lack a pinned tree, rather than still obtaining it."""
+        pins, differing_files = self.pins.trees, self.pins.differing_files.get(worker, ())
+        names = pins.keys() & self.list_names(task_mounts)
+        return any(name in differing_files or self.holders.get_error(worker, name, pins[name]) for name in names)
+
+    def record_answer(self, site: Site, answer: FromWorkerTrees | ToolVersions) -> None:
+        self.has_news = True
+        match answer:
+            case Trees():
+                self._election.record_reports(site.worker, answer.reports)
+            case TreeListing():
+                self._election.record_listing(site.worker, answer)
+            case HeldTrees():
+                self.holders.record_holdings(site.worker, answer)
+            case ToolVersions():
+                self._awaited_workers.discard(site.worker)
+                self.pins.record_versions(site, answer.versions)
+
+    def forget_worker(self, worker: str) -> None:
+        self._election.forget_worker(worker)
+        self.holders.forget_worker(worker)
+        self._awaited_workers.discard(worker)
+        self.has_news = True
+
+    # Exchanges
+
+    def record_pins(self, request: PinTools, pins: Pins) -> None:
+        if request is self._request:
+            self._request, self.has_news = None, self.has_news or bool(request.trees)
+            self.pins.add_pins(pins.trees, pins.files)
+
+    def exchange_messages(
+        self, get_peers: Callable[[], Peers], expects_workers: Callable[[], bool], now: float
+    ) -> PinTools | None:
+        """Query the workers, and return a request for the sink."""
+        pins, is_due = self.pins, now >= self._next_query_at
+        trees: dict[str, TreePin] | None = None
+        has_news = self.has_news or len(pins.disputes) > self._dispute_count
+        if not self.refusal and (is_due or (has_news and now >= self._next_exchange_at)):
+            peers = get_peers()
+            self.has_news, self._next_exchange_at = False, now + len(peers) * MIN_INTERVAL_PER_WORKER_S
+            self._next_query_at = now + QUERY_INTERVAL_S if is_due else self._next_query_at
+            self.holders.send_requests(pins.trees, peers, is_due)
+            self._query_files(peers, is_due)
+            if self._request is None and (names := [name for name in self.list_names() if name not in pins.trees]):
+                domains = _map_voters(peers)
+                trees = self._election.choose_pins(names, pins.trees, domains, expects_workers(), now)
+                if not trees:
+                    self._election.request_reports(names, domains, is_due and trees is not None)
+        if self._request is None and ((proposals := pins.take_proposals()) or trees):
+            self._request = PinTools(self.job, trees or {}, proposals)
+            return self._request
+        return None
+
+    def _query_files(self, peers: Peers, asks_again: bool) -> None:
+        pins, self._dispute_count = self.pins, len(self.pins.disputes)
+        if asks_again:
+            self._asked_files = {}
+        for worker in peers.keys() - self._awaited_workers if pins.disputes or pins.differing_files else ():
+            files = {*pins.disputes, *pins.differing_files.get(worker, {}).values()}
+            if files - self._asked_files.get(worker, set()):
+                self._asked_files[worker] = files
+                self._awaited_workers.add(worker)
+                self._repeat_counts[worker] = repeat_count = self._repeat_counts.get(worker, -1) + 1
+                self._outbox.queue_message(worker, GetToolVersions(self.job.key, sorted(files), repeat_count))
+
+    # Descriptions
+
+    def find_refusal(self, task_mounts: Collection[str], peers: Peers) -> str:
+        """Return why a command with task_mounts cannot run on any worker, if no wait can change that."""
+        names = [name for name in self.list_names(task_mounts) if name not in self.pins.trees]
+        refusals = (self._election.find_refusal(name, _map_voters(peers)) for name in names)
+        return self.refusal or next(filter(None, refusals), "")
+
+    def describe_obstacles(self, task_mounts: Collection[str] | None, peers: Peers) -> Iterator[str]:
+        """Say why workers cannot run a command with task_mounts, or else some command."""
+        for name in (names := self.list_names(task_mounts)):
+            if pin := self.pins.trees.get(name):
+                yield from self.holders.describe_errors(name, pin, peers)
+            elif peers and not self.refusal:
+                yield from self._election.describe_wait(name, _map_voters(peers))
+        yield from self.pins.describe_differing_files(names)
+        yield from map(self.pins.describe_dispute, self.pins.disputes if task_mounts is None else ())
 
 
 class ToolRegistry:
     def __init__(self, outbox: WorkerOutbox) -> None:
+        self.jobs: dict[int | None, JobTools] = {}  # By key. Only those with commands in this scheduler's partitions.
         self._outbox = outbox
-        self._jobs: dict[int, _JobTools] = {}
         self._removed_version = 0
 
     @property
     def version(self) -> int:
-        """Grows whenever a result of is_usable may have changed."""
-        return self._removed_version + sum([each.table.eligibility_version + 1 for each in self._jobs.values()])
+        """Grows whenever a job, or a result of its is_usable, may have changed."""
+        return self._removed_version + sum([each.version + 1 for each in self.jobs.values()])
 
-    def get_table(self, job_key: int | None) -> ToolTable | None:
-        return self._jobs[job_key].table if job_key in self._jobs else None
-
-    def is_usable(self, worker: str, job_key: int | None, requirements: tuple[str, ...]) -> bool:
-        table = self.get_table(job_key)
-        return table is None or not (requirements or table.settings.mounts) or table.is_usable(worker, requirements)
-
-    def track_job(self, assignment: Assignment, new_table: ToolTable) -> ToolTable:
-        """Return the table of the job's current run, which is new_table if it has none yet."""
+    def track_partition(self, assignment: Assignment, checks: ToolChecks) -> None:
         job = assignment.job
-        if job.key not in self._jobs or self._jobs[job.key].job.run != job.run:
+        if job.key not in self.jobs or self.jobs[job.key].job.run != job.run:
             self.forget_job(job.key)
-            self._jobs[job.key] = _JobTools(job, new_table)
-        self._jobs[job.key].table.add_pins(assignment.mount_fingerprints)
-        return self._jobs[job.key].table
+            self.jobs[job.key] = JobTools(job, checks, self._outbox)
+        tools = self.jobs[job.key]
+        if checks.needs_system:
+            tools.require_system()
+        tools.has_news |= assignment.trees.keys() != tools.pins.trees.keys()
+        tools.pins.add_pins(assignment.trees, {})
+        checks.attach_pins(tools.pins)
 
     def forget_job(self, job_key: int) -> None:
-        if entry := self._jobs.pop(job_key, None):
-            self._removed_version += entry.table.eligibility_version + 2
+        if tools := self.jobs.pop(job_key, None):
+            self._removed_version += tools.version + 2
 
-    def forget_worker(self, worker: str, job_keys: Iterable[int] | None = None) -> None:
-        """Have worker asked again, for those jobs or for all."""
-        for entry in filter(None, map(self._jobs.get, self._jobs if job_keys is None else job_keys)):
-            entry.table.forget_worker(worker)
-            entry.awaited_workers.discard(worker)
-            entry.has_news = True
+    def forget_worker(self, worker: str, job_key: int | None = None) -> None:
+        """Have worker asked again, for that job or for all."""
+        for tools in filter(None, self.jobs.values() if job_key is None else [self.jobs.get(job_key)]):
+            tools.forget_worker(worker)
 
-    def record_versions(self, site: Site, answer: ToolVersions) -> None:
-        if entry := self._jobs.get(answer.job_key):
-            entry.table.record_versions(site.worker, site.domain, answer.versions)
-            entry.awaited_workers.discard(site.worker)
-            entry.has_news = True
+    def record_pins(self, request: PinTools, pins: Pins) -> None:
+        if tools := self.jobs.get(request.job.key):
+            tools.record_pins(request, pins)
 
-    def record_pins(self, request: PinTools, pins: dict[str, bytes]) -> None:
-        if (entry := self._jobs.get(request.job.key)) and entry.request is request:
-            entry.request, entry.has_news = None, entry.has_news or entry.table.has_ballots
-            entry.table.add_pins(pins)
+    def record_answer(self, site: Site, answer: FromWorkerTrees | ToolVersions) -> None:
+        jobs = self.jobs.values() if isinstance(answer, TreeListing) else [self.jobs.get(answer.job_key)]
+        for tools in filter(None, jobs):
+            tools.record_answer(site, answer)
 
-    def exchange_messages(
-        self, map_domains: Callable[[], Mapping[str, str]], can_fit: Callable[[int, str, int, int], bool], now: float
-    ) -> Iterator[PinTools]:
-        """Query workers, and yield the requests for the sink. map_domains returns those of the responsive workers."""
-        for entry in self._jobs.values():
-            table, is_due = entry.table, now >= entry.next_query_at
-            has_news = entry.has_news and (not entry.awaited_workers or now >= entry.counted_at + COUNT_INTERVAL_S)
-            if table.queried_tools and (is_due or has_news or len(table.queried_tools) > entry.queried_tool_count):
-                self._query_workers(entry, domains := map_domains(), is_due and entry.queried_tool_count > 0)
-                if entry.request is None:
-                    table.count_votes(domains, partial(can_fit, entry.job.key), now)
-                entry.queried_tool_count, entry.has_news, entry.counted_at = len(table.queried_tools), False, now
-                entry.next_query_at = now + QUERY_INTERVAL_S if is_due else entry.next_query_at
-            if entry.request is None and (proposals := table.take_proposals()):
-                entry.request = PinTools(entry.job, proposals)
-                yield entry.request
 
-    def _query_workers(self, entry: _JobTools, workers: Iterable[str], asks_again: bool) -> None:
-        table = entry.table
-        open_tools, joint_tools = table.list_open_tools(), table.list_joint_tools()
-        open_tools += [*table.list_nested_mounts(open_tools), *table.list_inner_paths(open_tools)]
-        for name in workers:
-            if name in entry.awaited_workers:
-                continue
-            worker, repeat_count = table.workers.get(name), 0
-            tools = sorted(table.queried_tools.keys() - (worker.versions if worker else ()))
-            if worker and asks_again:
-                repeat_count = entry.repeat_counts.pop(name, 0)
-                if doubted_tools := [*worker.differing_tools.values(), *open_tools]:
-                    repeat_count = entry.repeat_counts[name] = repeat_count + 1
-                    tools = sorted({*tools, *doubted_tools})
-            if not joint_tools.issubset(worker.joint_tools if worker else ()):
-                tools = sorted(joint_tools.union(tools))
-            if tools:
-                tools += table.nesting.list_alias_tools(tools)
-                entry.awaited_workers.add(name)
-                self._outbox.queue_message(name, GetToolVersions(entry.job.key, tools, repeat_count))
+def _map_voters(peers: Peers) -> Domains:
+    return {worker: peer.domain for worker, peer in peers.items() if not peer.is_draining}

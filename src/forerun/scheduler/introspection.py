@@ -26,7 +26,6 @@ from forerun.placement.tables import Partition, PlacementTables
 from forerun.scheduler.core import Scheduler
 from forerun.scheduler.forecasts import iterate_long_running
 from forerun.text import MAX_NAME_COUNT
-from forerun.tools.names import describe_tool
 
 MAX_EXPLAINED_ATTEMPTS = 100_000  # Per request, so that an explanation cannot stall scheduling.
 MAX_INSPECTED_OUTPUTS = 1000  # Likewise, per partition, for the names of the awaited workers.
@@ -94,10 +93,8 @@ def _build_worker_status(tables: PlacementTables, worker: Worker) -> WorkerStatu
 def _list_wait_reasons(tables: PlacementTables, partition: Partition) -> Iterator[str]:
     key = partition.reactor.key
     registry, selector, waiting = tables.registry, tables.selector, tables.executions.waiting
-    if tools := registry.tools.get_table(key.job_key):
-        yield from islice(tools.describe_unpinned_mounts(), MAX_NAME_COUNT)
-        yield from islice(tools.describe_differences(), MAX_NAME_COUNT)
-    if key.job_key in registry.confined_job_keys:
+    if tools := registry.tools.jobs.get(key.job_key):
+        yield from islice(tools.describe_obstacles(None, registry.map_command_workers()), MAX_NAME_COUNT)
         yield from describe_confinement_errors(
             {each.name: each.confinement_error for each in registry.list_connected()}
         )
@@ -111,7 +108,7 @@ def _list_wait_reasons(tables: PlacementTables, partition: Partition) -> Iterato
             domain_count = selector.count_domains(key, subqueue_key.size)
             if domain_count < (2 if subqueue_key.role <= AUDIT else 1):
                 requirements = attempt.requirements
-                mounted = "".join(f" and the {describe_tool(tool)}" for tool in requirements.mounts)
+                mounted = "".join(f" and the mount {path}" for path in requirements.mounts)
                 task_id = partition.reactor.parts.specs.read_task_id(attempt.vertex)
                 yield (
                     f"Task {task_id!r} with cpus={requirements.cpus} and memory_mb={requirements.memory_mb}{mounted} "

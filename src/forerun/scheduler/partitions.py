@@ -135,9 +135,9 @@ class OwnedPartitions:
             self.active[claim.key] = partition
         else:
             self.takeovers[claim.key] = Takeover(partition, self._tables.registry)
-            for worker in self._tables.registry.list_connected():
-                self._tables.outbox.define_partition(worker.name, partition.reactor.get_definition())
         self._update_reactor(partition.reactor)
+        for worker in self._tables.registry.list_connected() if claim.key in self.takeovers else ():
+            self._tables.outbox.define_partition(worker.name, partition.reactor.get_definition())
 
     def request_inventories(self, worker: str) -> None:
         for reactor in self._list_reactors():
@@ -164,10 +164,8 @@ class OwnedPartitions:
     def _update_reactor(self, reactor: PartitionReactor) -> None:
         assignment, tools = self._by_job[reactor.key.job_key], reactor.parts.tools
         reactor.apply_assignment(assignment, self._peers.reachable if self.mark_changed(reactor.key) else ())
-        tools.attach_table(self._tables.registry.tools.track_job(assignment, tools.table))
-        tools.add_mount_sizes(reactor.parts.queue.buckets.example_vertices)
-        if reactor.parts.builder.needs_confinement:
-            self._tables.registry.set_job_confinement(reactor.key.job_key, True)
+        if tools.has_commands:
+            self._tables.registry.tools.track_partition(assignment, tools)
 
     def _drop_partition(self, claim: Claim) -> None:
         """Workers keep the executions of a run that continues, and the committed outputs of one that can be retried."""
@@ -189,4 +187,3 @@ class OwnedPartitions:
         tables.outbox.forget_partition(key, has_ended=assignment is None or assignment.job.run != claim.job.run)
         if all(reactor.key.job_key != key.job_key for reactor in self._list_reactors()):
             tables.registry.tools.forget_job(key.job_key)
-            tables.registry.set_job_confinement(key.job_key, False)

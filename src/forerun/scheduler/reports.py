@@ -91,7 +91,7 @@ def _record_worker_fault(tables: PlacementTables, worker: Worker, attempt: Attem
     if failure.kind in ATTEMPT_LIMITS:
         tables.registry.record_outcome(worker, is_error=True)
     elif failure.kind is ErrorKind.MOUNT_CHANGED:
-        tables.registry.tools.forget_worker(worker.name, [attempt.partition_key.job_key])
+        tables.registry.tools.forget_worker(worker.name, attempt.partition_key.job_key)
     elif any(site.domain != worker.site.domain for site in attempt.requirements.avoided):
         return  # The task has failed elsewhere too, and must not take one worker after another out of use.
     elif failure.kind is ErrorKind.WORKER_FAULT:

@@ -1,15 +1,20 @@
 """A *listing* is the form of a tree that a scheduler can compare with others without decoding each entry."""
 
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from hashlib import blake2b
+from heapq import nsmallest
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import msgpack
 from numpy.typing import NDArray
 
+from forerun.text import MAX_NAME_COUNT, escape_text
+from forerun.trees.versions import TreeDifference
+
 _KEY_TYPE = np.dtype("<u8")
+_TOLERANCE = 1e-5  # For the rounding of sums of weights.
 
 
 class Listing(NamedTuple):
@@ -17,9 +22,15 @@ class Listing(NamedTuple):
     entry_keys: NDArray[np.uint64]  # For each of them, a hash of the path and its version.
     compressed_paths: bytes
 
-    def list_paths(self, indices: NDArray[np.intp]) -> list[bytes]:
-        paths = zlib.decompress(self.compressed_paths).split(b"\0")
-        return [paths[index] for index in indices.tolist()]
+    def find_entries(self, path_keys: NDArray[np.uint64]) -> NDArray[np.uint64]:
+        """Return the entry key of each path, or 0 if the tree lacks it."""
+        indices = np.searchsorted(self.path_keys, path_keys)
+        is_present = np.append(self.path_keys, np.uint64(0))[indices] == path_keys
+        return np.where(is_present, np.append(self.entry_keys, np.uint64(0))[indices], np.uint64(0))
+
+    def find_differing_indices(self, other: "Listing") -> NDArray[np.intp]:
+        """Return the indices of the entries that other lacks or has in another version."""
+        return np.flatnonzero(other.find_entries(self.path_keys) != self.entry_keys)
 
 
 def encode_listing(entries: Iterable[tuple[bytes, bytes]]) -> bytes:
@@ -32,6 +43,29 @@ def encode_listing(entries: Iterable[tuple[bytes, bytes]]) -> bytes:
 def decode_listing(data: bytes) -> Listing:
     path_keys, entry_keys, paths = msgpack.decode(data, type=tuple[bytes, bytes, bytes])
     return Listing(np.frombuffer(path_keys, _KEY_TYPE), np.frombuffer(entry_keys, _KEY_TYPE), paths)
+
+
+def compare_versions(listings: Sequence[Listing]) -> NDArray[np.uint64]:
+    """Return a row of entry keys for each of listings, with a column for each path in which any two differ."""
+    pairs = [pair for each in listings[1:] for pair in ((listings[0], each), (each, listings[0]))]
+    keys = [first.path_keys[first.find_differing_indices(second)] for first, second in pairs]
+    path_keys = np.unique(np.concatenate([np.zeros(0, np.uint64), *keys]))
+    return np.stack([each.find_entries(path_keys) for each in listings])
+
+
+def count_outvoted_files(rows: NDArray[np.uint64], weights: Sequence[float]) -> list[int]:
+    """Count the paths for which another version outweighs that of each of rows, which are from compare_versions."""
+    votes = np.stack([np.array(weights, np.float32) @ (rows == row) for row in rows])
+    return list(map(int, np.count_nonzero(votes < votes.max(axis=0) * (1 - _TOLERANCE), axis=1)))
+
+
+def describe_difference(first: Listing, second: Listing) -> TreeDifference:
+    paths = set[bytes]()
+    for listing, other in (first, second), (second, first):
+        if indices := listing.find_differing_indices(other).tolist():
+            paths.update(map(zlib.decompress(listing.compressed_paths).split(b"\0").__getitem__, indices))
+    named = nsmallest(MAX_NAME_COUNT, paths, lambda path: (b"bin/" not in path, path.startswith(b"/var/"), path))
+    return TreeDifference([escape_text(path.decode(errors="backslashreplace")) for path in named], len(paths))
 
 
 def _hash_bytes(data: bytes) -> int:

@@ -4,11 +4,12 @@ A mount's name is its path, and its version is its fingerprint. The other names 
 """
 
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from hashlib import sha256
 from urllib.parse import quote, unquote, unquote_to_bytes
 
 from forerun.tools.generated import is_generated_path
+from forerun.trees.versions import SYSTEM
 
 ABSENT = b""  # The version of a tool that is missing or unreadable.
 VERSION_BYTES = 8  # Except for mounts.
@@ -113,7 +114,11 @@ def describe_tool(tool: str) -> str:
     return f"mount {tool}" if is_mount(tool) else name + unquote(suffix.partition("\0")[0])
 
 
-def compute_pin_key(tool: str, mount_fingerprints: dict[str, bytes]) -> bytes:
+def describe_tree(name: str) -> str:
+    return "the system's files" if name == SYSTEM else f"the mount {name}"
+
+
+def compute_pin_key(tool: str, mount_fingerprints: Mapping[str, bytes] = {}) -> bytes:
     """Return the key under which the sink holds the pin of tool, which is no mount."""
     if not (tool := resolve_proxy(tool)).startswith(LARGE_FILE):
         return sha256(tool.encode()).digest()[:PIN_KEY_BYTES]

@@ -30,6 +30,7 @@ class ToolSet(Struct, array_like=True, frozen=True):
     versions: dict[str, bytes] = {}  # Of the large mounted files that were opened. An earlier release has more tools.
     programs: dict[str, Program] = {}  # Those that were executed, by name.
     trees: dict[str, TreeId] = {}  # By name: the pinned trees that the execution saw. Empty in an earlier release.
+    audit_trees: dict[str, TreeId] = {}  # Only in a reused result: those of its audit, in the job that executed it.
 
 
 def encode_tool_set(tool_set: ToolSet) -> bytes:

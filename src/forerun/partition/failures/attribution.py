@@ -6,6 +6,7 @@ task of its step is verified or none can run. That bounds the cost of a typo. So
 verified inputs, unless it is one of the first two of its step. That bounds the cost of a timestamp.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -14,16 +15,21 @@ from msgspec.structs import astuple, replace
 from forerun.costs.estimates import CostEstimates
 from forerun.lineage.tasks import FAILED, TaskTable
 from forerun.partition.commit.pipeline import CommitPipeline
-from forerun.partition.failures.retries import MAX_COMMAND_MISMATCHES, CapableWorker, TaskHistory
+from forerun.partition.failures.retries import MAX_COMMAND_MISMATCHES, CapableWorker, Site, TaskHistory
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions
-from forerun.partition.state.attempts import AttemptTable
+from forerun.partition.state.attempts import Attempt, AttemptTable
 from forerun.partition.state.specs import SpecTable
 from forerun.partition.state.steps import Step, StepTable
 from forerun.partition.tools.checks import ToolChecks
+from forerun.partition.tools.pins import RETRY_REMEDY
 from forerun.sink.records import TaskFailure
+from forerun.tools.names import describe_tree
+from forerun.trees.versions import SYSTEM
 
 MAX_REASON_LENGTH = 300
+_EXIT_STATUS = re.compile(r"^exit status: (\d+)", re.MULTILINE)
+_NOT_FOUND_STATUS = "127"  # Of bash and of the dynamic loader.
 
 
 class FailureAttribution:
@@ -55,7 +61,7 @@ class FailureAttribution:
         self._first_failed_vertices: dict[Step, int] = {}
         self._last_failed_vertices: dict[Step, int] = {}
         self._early_vertices: set[int] = set()  # Undecided since before the first verified task of their step.
-        self._unpinned_vertices: set[int] = set()  # Omissible once the tools of their errors are pinned.
+        self._unpinned_vertices: set[int] = set()  # Omissible once the large files of their errors are pinned.
         self._capable_workers: dict[tuple[object, ...], list[CapableWorker]] = {}  # By requirements, within one call.
         self._disagreeing_vertices: defaultdict[Step, set[int]] = defaultdict(set)  # Undecided after a failed audit.
         self._probe_vertices: defaultdict[Step, set[int]] = defaultdict(set)  # The two that are retried at once.
@@ -70,6 +76,21 @@ class FailureAttribution:
             self._disagreeing_vertices[step].add(vertex)
             self.undecided[step][vertex] = failure
             self._tasks.suspend_task(vertex)
+
+    def swap_trees(self, attempt: Attempt, role: int, site: Site, failure: TaskFailure) -> bool:
+        """Take a repeated error that no third domain can confirm. Return whether that has ended its attempt.
+
+        If the other role has succeeded on another tree, the cause may be the tree or the host, so they change places.
+        """
+        vertex, partner = attempt.vertex, attempt.worker or attempt.auditor
+        if not (partner and any(pin.has_two_versions for pin in self._tools.get_task_pins(vertex).values())):
+            return False
+        history = self._attempts.histories[vertex]
+        if not (domain_count := history.add_repeated_error(role, site)):
+            return False
+        history.swap_roles(attempt.worker or site)
+        self._rollbacks.supersede_attempt(attempt)
+        return domain_count < 2 or self._fail_disputed_task(vertex, failure, history)
 
     def list_disagreeing_steps(self) -> list[str]:
         return [step.name for step, vertices in self._disagreeing_vertices.items() if vertices]
@@ -122,6 +143,7 @@ class FailureAttribution:
         if self._tasks.states[vertex] == FAILED:
             if history.mismatch_count >= MAX_COMMAND_MISMATCHES:
                 self._never_agreed_ids[step].append(self._specs.read_task_id(vertex))
+                failure = self._add_tree_difference(vertex, failure) if history.depends_on_role else failure
             return self._fail_task(vertex, failure)
         if step.has_verified_task and history.has_extra_attempts and vertex in self._early_vertices:
             self._early_vertices.remove(vertex)
@@ -132,7 +154,12 @@ class FailureAttribution:
             if vertex in (self._first_failed_vertices.setdefault(step, vertex), self._last_failed_vertices.get(step)):
                 return True
         elif history.has_succeeded or self._rollbacks.has_success(vertex):
-            return self._fail_task(vertex, _add_hint(failure, history, "it succeeded elsewhere"))
+            return self._fail_disputed_task(vertex, failure, history)
+        elif history.has_only_data_errors and not self._tools.have_errors_on_both_trees(
+            vertex, history.data_error_sites
+        ):
+            reason = "only one of the job's two versions of its tools has exited with status 65"
+            return self._fail_task(vertex, self._add_tree_difference(vertex, _add_hint(failure, history, reason)))
         elif history.has_only_data_errors or step.job_task_count == 1 or step.has_verified_task:
             if self._may_omit_inputs or (step.has_verified_task and not history.has_only_data_errors):
                 workers = self._list_untried_workers(vertex) if history.has_extra_attempts else []
@@ -156,14 +183,14 @@ class FailureAttribution:
 
     def _omit_task(self, vertex: int, failure: TaskFailure, history: TaskHistory) -> bool:
         """Like _decide_task. An omission enters a result, so it rests on the job's pinned tools as a result does."""
-        match self._tools.pin_errors(vertex, history.data_error_sites):
+        match self._tools.pin_errors(history.data_error_sites):
             case "pinned":
                 return self._fail_task(vertex, replace(failure, is_omissible=True))
             case "pending":
                 self._unpinned_vertices.add(vertex)
                 return False
-            case "deadlocked":
-                reason = "no two failure domains have the same version of its tools"
+            case "disputed":
+                reason = "no two failure domains have the same version of a large mounted file"
                 return history.has_extra_attempts or self._fail_task(vertex, _add_hint(failure, history, reason))
             case "void":
                 history.discard_data_errors()
@@ -180,13 +207,43 @@ class FailureAttribution:
     def _estimate_attempt_s(self, vertex: int) -> float:
         return (self._costs.estimate_duration_s(vertex) or 0) + (self._costs.estimate_verdict_latency_s(vertex) or 0)
 
+    def _fail_disputed_task(self, vertex: int, failure: TaskFailure, history: TaskHistory) -> bool:
+        failure = _add_hint(failure, history, "it succeeded elsewhere")
+        return self._fail_task(
+            vertex, self._add_tree_difference(vertex, failure) if history.depends_on_role else failure
+        )
+
+    def _add_tree_difference(self, vertex: int, failure: TaskFailure) -> TaskFailure:
+        for name, pin in self._tools.get_task_pins(vertex).items():
+            if pin.has_two_versions:
+                paths, other_count = pin.difference.paths, pin.difference.count - len(pin.difference.paths)
+                hint = (
+                    f"primaries see {describe_tree(name)} of {pin.donors[0]} and audits of {pin.donors[1]}. They "
+                    f"differ in {', '.join(paths)}{f' and {other_count:,} more' if other_count else ''}. Make the "
+                    f"hosts agree, and {RETRY_REMEDY}"
+                )
+                failure = _insert_hint(failure, hint)
+        return failure
+
     def _fail_task(self, vertex: int, failure: TaskFailure) -> bool:
+        status = None if failure.is_omissible else _EXIT_STATUS.search(failure.message)
+        pin = self._tools.get_task_pins(vertex).get(SYSTEM)
+        if status and pin and (status[1] == _NOT_FOUND_STATUS or pin.has_outvoted_hosts):
+            failure = _insert_hint(
+                failure,
+                f"every worker shows commands the system's files of {' and '.join(pin.donors)}. A program or library "
+                "that only a minority of hosts has needs a mount or an image",
+            )
         self._tasks.mark_failed([vertex])
         self._commits.add_failure(failure)
         return True
 
 
 def _add_hint(failure: TaskFailure, history: TaskHistory, reason: str) -> TaskFailure:
+    domains = ", ".join(sorted({site.domain for site in history.error_sites}))
+    return _insert_hint(failure, f"it failed on {domains}, and {reason}")
+
+
+def _insert_hint(failure: TaskFailure, hint: str) -> TaskFailure:
     first_line, newline, details = failure.message.partition("\n")
-    hint = f"hint: it failed on {', '.join(sorted({site.domain for site in history.error_sites}))}, and {reason}"
-    return replace(failure, message=f"{first_line}\n{hint}{newline}{details}")
+    return replace(failure, message=f"{first_line}\nhint: {hint}{newline}{details}")

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from forerun.lineage.tags import TASK_BITS
-from forerun.messages.worker import ErrorKind, Failure
+from forerun.messages.worker import AUDIT, PRIMARY, ErrorKind, Failure
 
 # The failed attempts on verified inputs that fail a task. The other kinds are never the task's fault.
 ATTEMPT_LIMITS = {
@@ -118,6 +118,7 @@ class TaskHistory:
         self._first_space_error_at = inf
         self.restart_count = 0  # Of executions that seemed to hang.
         self.slow_attempt_ids: set[int] = set()  # The attempts with an execution that was duplicated as slow.
+        self._repeated_errors: set[tuple[int, str]] = set()  # The role and domain of each.
         self._is_judged = False
         self._failed_sites: dict[Site, None] = {}  # Ordered set, the latest last.
         self._failed_attempt_counts: Counter[ErrorKind] = Counter()
@@ -240,7 +241,7 @@ class TaskHistory:
                     self.data_error_sites[failure.command.tool_set] = site
 
     def discard_data_errors(self) -> None:
-        """Return the retries that data errors have used, because the job has pinned other tools than some saw."""
+        """Return the retries that data errors have used, because the job has pinned other large files than some saw."""
         self._data_error_attempt_count = self._failed_attempt_counts[ErrorKind.TASK_FAILED] = 0
         self.data_error_sites, self.error_sites = {}, set()
 
@@ -291,6 +292,29 @@ class TaskHistory:
         self.mismatch_count += inputs_verified
         self.observations += observations
         del self.observations[:-MAX_HISTORY_LENGTH]
+        self.swap_roles(observations[0].site)
+
+    def swap_roles(self, primary_site: Site) -> None:
+        """Have the next primary avoid primary_site most, so that even two domains each run both roles."""
+        self._failed_sites[primary_site] = self._failed_sites.pop(primary_site, None)
+
+    def add_repeated_error(self, role: int, site: Site) -> int:
+        """Return the number of domains that have repeated an error in role, or 0 if that of site had before."""
+        if (role, site.domain) in self._repeated_errors:
+            return 0
+        self._repeated_errors.add((role, site.domain))
+        return sum(each == role for each, _ in self._repeated_errors)
+
+    @property
+    def depends_on_role(self) -> bool:
+        """Whether errors or outputs differ between primaries and audits, rather than between domains or by chance."""
+        if self.mismatch_count < MAX_COMMAND_MISMATCHES:
+            return len(set(self.blamable_sites.values())) == 1 or bool(self._repeated_errors)
+        latest = [each for each in self.observations if each.input_digest == self.observations[-1].input_digest]
+        primaries, audits = (Counter(each.signature for each in latest[role::2]) for role in (PRIMARY, AUDIT))
+        return primaries.keys().isdisjoint(audits) and all(
+            2 * max(each.values()) > each.total() for each in (primaries, audits)
+        )
 
     def is_explained_by_one_domain(self, *trusted: Observation) -> bool:
         """Return whether the outputs for the latest inputs agree, with each other and trusted, without some domain."""

@@ -7,7 +7,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG, PartitionGraph
-from forerun.job.format.spec import decode_settings
 from forerun.lineage.tasks import TaskTable
 from forerun.messages.worker import AUDIT, COMPARE, PRIMARY, RECOMPUTE, DefinePartition, DispatchEntry
 from forerun.outputs import MAX_INLINE_BYTES, compute_output_digest
@@ -17,6 +16,7 @@ from forerun.partition.interfaces import Replicas
 from forerun.partition.state.attempts import Attempt
 from forerun.partition.state.outputs import BlobOutput, OutputTable
 from forerun.partition.state.specs import SpecTable
+from forerun.partition.tools.checks import ToolChecks
 
 # An inline output stays in the scheduler's memory, and goes into the log, while a consumer needs it.
 JOB_INLINE_BYTES = 128 << 20
@@ -39,6 +39,7 @@ class DispatchBuilder:
         outputs: OutputTable,
         recovery: Recovery,
         failures: FailureHandler,
+        tools: ToolChecks,
         replicas: Replicas,
     ) -> None:
         self._definition = definition
@@ -48,10 +49,15 @@ class DispatchBuilder:
         self._failures = failures
         self._replicas = replicas
         self._specs = specs
+<<<<<<< Updated upstream
         has_commands = bool((graph.flags & COMMAND_FLAG).any())
         self.needs_confinement = has_commands and decode_settings(definition.settings).confined
         self._levels = np.append(graph.levels, graph.remote_levels) if has_commands else None
         self._step_indices = graph.step_indices
+=======
+        self._tools = tools
+        self._levels = np.append(graph.levels, graph.remote_levels) if tools.has_commands else None
+>>>>>>> Stashed changes
         self._omission_limits = graph.max_failed_inputs
         self._audit_entries: dict[int, DispatchEntry] = {}  # By vertex: a primary's entry, until its audit is sent.
         self._inline_bytes_by_flags = [
@@ -63,8 +69,9 @@ class DispatchBuilder:
 
     def get_definition(self) -> DefinePartition:
         """Return what the entries refer to. It is the same object until its content changes."""
-        if self._definition.shared_inputs is not self._outputs.shared:
-            self._definition = replace(self._definition, shared_inputs=self._outputs.shared)
+        shared, trees = self._outputs.shared, self._tools.pins.defined_trees
+        if self._definition.shared_inputs is not shared or self._definition.trees is not trees:
+            self._definition = replace(self._definition, shared_inputs=shared, trees=trees)
         return self._definition
 
     def build_entries(self, attempts: list[Attempt], role: int, worker: str) -> list[DispatchEntry | None]:

@@ -7,7 +7,7 @@ from math import inf
 import numpy as np
 
 from forerun.costs.estimates import CostEstimates
-from forerun.job.format.graph import PartitionGraph
+from forerun.job.format.graph import NETWORK_FLAG, PartitionGraph
 from forerun.lineage.tasks import COMMITTED, VERIFIED, WAITING, TaskTable, copy_to_array
 from forerun.partition.launch.buckets import RankedBuckets
 from forerun.partition.launch.level_window import LevelWindow, measure_ancestry_widths
@@ -42,6 +42,8 @@ class ReadyQueue:
         self._estimator = estimator
         self._suspect_inputs: dict[int, list[int]] = {}  # The attempt numbers of the inputs on which a task failed.
         self._throttled: dict[int, None] = {}  # Ordered set, least recently checked first.
+        self._has_network_tasks = bool((graph.flags & NETWORK_FLAG).any())
+        self._uncommitted_inputs: dict[int, int] = {}  # By task with `network`: an input that it waits for.
         self._next_recheck_at = 0.0
         self._window: LevelWindow | None = None
         self._window_levels = array("i")  # By vertex, with a wide join beyond every window. Empty without a window.
@@ -106,6 +108,12 @@ class ReadyQueue:
         """Queue the throttled tasks whose exposure has fallen. Distant audits lower it without any offer."""
         if self._window:
             self._move_window(self._window)
+        if awaited := self._uncommitted_inputs:
+            states = self._tasks.states
+            vertices = [vertex for vertex, each in awaited.items() if states[each] == COMMITTED]
+            for vertex in vertices:
+                del awaited[vertex]
+            self.buckets.add_tasks(vertices)
         if not self._throttled or now < self._next_recheck_at:
             return
         throttled, limit = self._throttled, self.estimates.exposure_limit
@@ -156,6 +164,8 @@ class ReadyQueue:
         for vertex in dequeued:
             if missing_counts[vertex] or states[vertex] != WAITING:
                 continue
+            if self._has_network_tasks and tasks.flags[vertex] & NETWORK_FLAG and self._await_commits(vertex):
+                continue
             if vertex in suspect_inputs:
                 if tasks.unverified_counts[vertex] and suspect_inputs[vertex] == self._list_input_attempts(vertex):
                     continue
@@ -165,6 +175,14 @@ class ReadyQueue:
             else:
                 launchable.append(vertex)
         return launchable
+
+    def _await_commits(self, vertex: int) -> bool:
+        """A command with a network can send its inputs anywhere. Return whether one of them has yet to commit."""
+        for input_vertex in reversed(self._tasks.get_inputs(vertex)):
+            if self._tasks.states[input_vertex] != COMMITTED:
+                self._uncommitted_inputs[vertex] = input_vertex
+                return True
+        return False
 
     def launch_source(self, vertex: int) -> None:
         """Open an attempt for a WAITING task without inputs, whatever its rank."""

@@ -1,92 +1,66 @@
 """Compares what a partition's executions saw with the job's pins.
 
-An execution that saw another version is *void*: it is repeated elsewhere, and counts neither for nor against its task
-and its worker. An attempt gets its verdict only once the tools that both executions saw are pinned.
+An execution that saw another version is *void*: it is repeated, and counts neither for nor against its task and its
+worker. An attempt gets its verdict only once the large mounted files that both executions opened are pinned.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
-from functools import reduce
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
-from forerun.job.format.spec import JobSettings
-from forerun.lru import LruCache
-from forerun.messages.worker import Failure, Result
+from forerun.job.format.graph import COMMAND_FLAG, PartitionGraph
+from forerun.job.format.spec import CommandSpec, JobSettings, decode_spec, get_task_settings
+from forerun.messages.worker import AUDIT, Failure, Result
 from forerun.partition.failures.retries import MAX_HISTORY_LENGTH, Site, format_note
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions
 from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable, EndedExecution
-from forerun.partition.state.steps import StepTable
-from forerun.partition.tools.table import ToolTable
-from forerun.tools.modules import add_claims, is_claim, list_references, merge_references
-from forerun.tools.names import (
-    ABSENT,
-    FILE,
-    INSTALLATION,
-    LARGE_FILE,
-    TRACING,
-    describe_tool,
-    get_requirement,
-    is_generated,
-    is_mount,
-)
+from forerun.partition.state.specs import SpecTable
+from forerun.partition.tools.pins import JobPins
+from forerun.sink.records import CommitBatch, TreePin
+from forerun.tools.names import describe_tool
 from forerun.tools.sets import decode_tool_set
-
-_PINNED_SET_CACHE_BYTES = 1 << 20
+from forerun.trees.versions import SYSTEM
 
 
 class ToolChecks:
     def __init__(
         self,
         settings: JobSettings,
-        has_commands: bool,
-        steps: StepTable,
+        graph: PartitionGraph,
+        specs: SpecTable,
         attempts: AttemptTable,
         rollbacks: Rollbacks,
         instructions: Instructions,
     ) -> None:
-        self.table = ToolTable(settings)
-        self.held_attempts: dict[Attempt, list[str]] = {}  # With the tools whose pins their verdicts await.
+        self.pins = JobPins()
+        self.settings = settings
+        self.held_attempts: dict[Attempt, list[str]] = {}  # With the large files whose pins their verdicts await.
         self.void_notes: dict[int, list[str]] = {}  # By vertex. A TaskHistory would count against the worker.
-        self._has_commands = has_commands
-        self._steps = steps
+        self._specs = specs
         self._attempts = attempts
         self._rollbacks = rollbacks
         self._instructions = instructions
-        # By step and tool set, if all of its versions are pins.
-        self._pinned_sets = LruCache[tuple[str, bytes], bytes](_PINNED_SET_CACHE_BYTES, len)
-        self._void_tools: dict[int, set[str]] = {}  # By vertex: those in which one of its executions differed.
-        self._step_tools: dict[str, set[str]] = {}  # The same by step.
-        self._table_versions = 0, 0
+        self._pin_version = 0
+        commands = (graph.flags & COMMAND_FLAG).nonzero()[0]
+        self.has_commands = bool(len(commands))
+        self.needs_system = not settings.image and any(SYSTEM in self._list_tree_names(int(each)) for each in commands)
 
-    def attach_table(self, table: ToolTable) -> None:
-        """Share table with the job's other partitions."""
-        self.table = table
+    def attach_pins(self, pins: JobPins) -> None:
+        """Share pins with the job's other partitions."""
+        self.pins = pins
 
-    def add_mount_sizes(self, example_vertices: Iterable[int]) -> None:
-        """Tell the ballots on mounts, which precede every execution, the sizes of their tasks."""
-        for each in map(self._attempts.build_requirements, example_vertices if self.table.has_ballots else ()):
-            for mounts in (self.table.settings.mounts, *([path] for path in each.mounts)):
-                self.table.add_task_size(mounts, each.cpus, each.memory_mb)
+    def get_task_pins(self, vertex: int) -> dict[str, TreePin]:
+        return {name: self.pins.trees[name] for name in self._list_tree_names(vertex) if name in self.pins.trees}
 
-    def list_required_programs(self, vertex: int) -> list[str]:
-        """Return the task's tools in which some worker differs. At first, those of its step stand for them."""
-        tools = self._void_tools.get(vertex)
-        if tools is None and vertex not in self._attempts.histories:
-            tools = self._step_tools.get(self._steps.get_step(vertex).name)
-        return sorted(tool for tool in self.table.disputed_tools.intersection(tools or ()) if not is_mount(tool))
-
-    def drop_step_tools(self, attempt: Attempt) -> bool:
-        """Return whether attempt has required tools only because of its step, and now no longer does."""
-        if is_assumed := attempt.vertex not in self._void_tools and not all(map(is_mount, attempt.requirements.mounts)):
-            self._void_tools[attempt.vertex] = set()
-            self._attempts.update_requirements(attempt)
-        return is_assumed
+    def has_present_pins(self, batch: CommitBatch) -> bool:
+        pins = self.pins.trees
+        return all(name in pins and pins[name].versions == each.versions for name, each in batch.trees.items())
 
     def remove_void_executions(
         self, site: Site, executions: Sequence[EndedExecution | None], outcomes: Sequence[Result | Failure]
     ) -> Sequence[EndedExecution | None]:
         """Return executions with None for each that is void, and request those again."""
-        if not self._has_commands:
+        if not self.has_commands:
             return executions
         return [
             None if execution is None or self._repeat_if_void(site, execution, outcome) else execution
@@ -95,127 +69,87 @@ class ToolChecks:
 
     def select_decidable(self, attempts: list[Attempt]) -> list[Attempt]:
         """Return those of attempts, each with both results, that may get a verdict. The others are held or redone."""
-        if not self._has_commands:
+        if not self.has_commands:
             return attempts
         return [attempt for attempt in attempts if attempt.command is None or self._check_attempt(attempt)]
 
     def take_released(self) -> list[Attempt]:
         """Like select_decidable, for the held attempts. Call this after every batch of events."""
-        self._require_programs()
-        if self._table_versions == (table_versions := (self.table.pin_version, self.table.eligibility_version)):
+        if self._pin_version == self.pins.pin_version:
             return []
-        self._table_versions, pins = table_versions, self.table.pins.keys()
-        attempts = [
-            attempt
-            for attempt, tools in self.held_attempts.items()
-            if not pins.isdisjoint(tools) or INSTALLATION in tools  # It may have unseen conflicts now.
-        ]
+        self._pin_version, pinned = self.pins.pin_version, self.pins.files.keys()
+        attempts = [attempt for attempt, files in self.held_attempts.items() if not pinned.isdisjoint(files)]
         for attempt in attempts:
             del self.held_attempts[attempt]
         return self.select_decidable([attempt for attempt in attempts if attempt.phase != CLOSED])
 
-    def pin_errors(
-        self, vertex: int, sites: Mapping[bytes, Site]
-    ) -> Literal["pinned", "pending", "deadlocked", "void"]:
-        """Have the tools of a task's errors pinned, like those of a result. sites are by tool set."""
-        observed = [decode_tool_set(each).versions for each in sites]
-        step = self._steps.get_step(vertex).name
-        for site, versions in zip(sites.values(), observed, strict=True):
-            if self._find_conflicts(site, add_claims(versions, step, self.table.pins.get)[0]):
-                return "void"
-        if not observed or not (unpinned := self._request_pins(vertex, sites.values(), observed)):
+    def have_errors_on_both_trees(self, vertex: int, sites: Mapping[bytes, Site]) -> bool:
+        """sites has a worker for each tool set with which the task has failed."""
+        seen = {(name, each.version) for data in sites for name, each in decode_tool_set(data).trees.items()}
+        pins = self.get_task_pins(vertex).items()
+        return all((name, each.version) in seen for name, pin in pins if pin.has_two_versions for each in pin.ids)
+
+    def pin_errors(self, sites: Mapping[bytes, Site]) -> Literal["pinned", "pending", "disputed", "void"]:
+        """Have the large files of a task's errors pinned, like those of a result. sites is by tool set."""
+        observed = [(site, decode_tool_set(data).versions) for data, site in sites.items()]
+        if any(self.pins.list_conflicts(versions) for _, versions in observed):
+            return "void"
+        if not observed or not (unpinned := self._request_pins(observed)):
             return "pinned"
-        return "pending" if self.table.list_deadlocked_tools().isdisjoint(unpinned) else "deadlocked"
+        return "pending" if self.pins.disputes.keys().isdisjoint(unpinned) else "disputed"
+
+    def _list_tree_names(self, vertex: int) -> list[str]:
+        if not isinstance(spec := decode_spec(self._specs.read_spec(vertex)), CommandSpec):
+            return []
+        settings = get_task_settings(self.settings, spec)
+        return settings.mounts if settings.image else [SYSTEM, *settings.mounts]
 
     def _repeat_if_void(self, site: Site, execution: EndedExecution, outcome: Result | Failure) -> bool:
         if outcome.command is None:
             return False
-        attempt, tool_set = execution.attempt, outcome.command.tool_set
-        self.table.set_outcome(site.worker, site.domain, is_error := isinstance(outcome, Failure))
-        step = self._steps.get_step(attempt.vertex).name
-        if self._pinned_sets.get((step, tool_set)) is not None and not self.table.disputed_tools:
+        attempt, tool_set, pins = execution.attempt, decode_tool_set(outcome.command.tool_set), self.pins.trees
+        # After `recover`, the stores may have lost the pin on which an adopted execution ran.
+        has_pinned_trees = all(
+            name in pins and pins[name].versions[execution.role == AUDIT] == each.version
+            for name, each in tool_set.trees.items()
+        )
+        if has_pinned_trees and not self._report_conflicts(site, attempt, tool_set.versions):
             return False
-        observed = decode_tool_set(tool_set).versions
-        if self._report_conflicts(site, attempt, versions := add_claims(observed, step, self.table.pins.get)[0]):
-            self._attempts.update_requirements(attempt)
-            self._instructions.request_executions([attempt], execution.role)
-            return True
-        if not self.table.list_unpinned(versions | list_references(observed, step)):
-            self._pinned_sets[step, tool_set] = tool_set
-        elif not is_error:  # Unless it is omissible, an error pins nothing, so that `retry` accepts a repair.
-            self._open_ballot(attempt.vertex, versions, [tool for tool, version in versions.items() if version])
-        return False
+        self._instructions.request_executions([attempt], execution.role)
+        return True
 
     def _check_attempt(self, attempt: Attempt) -> bool:
         assert attempt.command and attempt.worker and attempt.auditor
-        table, tool_set, step = self.table, attempt.command.tool_set, self._steps.get_step(attempt.vertex).name
-        is_pinned = tool_set == attempt.audit_tool_set and self._pinned_sets.get((step, tool_set)) is not None
-        if is_pinned and not table.disputed_tools:
-            return True
-        observed = [decode_tool_set(each).versions for each in (tool_set, attempt.audit_tool_set)]
-        claimed = [add_claims(each, step, table.pins.get)[0] for each in observed]
-        executions = zip((attempt.worker, attempt.auditor), claimed, strict=True)
-        if sum(self._report_conflicts(site, attempt, versions) for site, versions in executions):
+        observed = [
+            (attempt.worker, decode_tool_set(attempt.command.tool_set).versions),
+            (attempt.auditor, decode_tool_set(attempt.audit_tool_set).versions),
+        ]
+        if sum(self._report_conflicts(site, attempt, versions) for site, versions in observed):
             if attempt.phase != CLOSED:
                 self._rollbacks.supersede_attempt(attempt)
             return False
-        if unpinned := self._request_pins(attempt.vertex, (attempt.worker, attempt.auditor), observed):
+        if unpinned := self._request_pins(observed):
             self.held_attempts[attempt] = unpinned
         return not unpinned
 
-    def _request_pins(self, vertex: int, sites: Iterable[Site], observed: list[dict[str, bytes]]) -> list[str]:
-        """Return the next tools whose pins are awaited, given the versions of executions that had equal outcomes."""
-        table, step = self.table, self._steps.get_step(vertex).name
-        claims = [add_claims(each, step, table.pins.get) for each in observed]
-        claimed, new_modules = [each for each, _ in claims], [tool for _, each in claims for tool in each]
-        # What only some executions saw has had no effect if the outcomes are equal.
-        tools = [tool for tool in claimed[0] if all(tool in each for each in claimed) and not is_generated(tool)]
-        references = reduce(merge_references, (list_references(each, step) for each in observed))
-        if unpinned := table.list_unpinned(filter(_needs_ballot, tools)):
-            self._open_ballot(vertex, tools, [tool for tool in tools if all(each[tool] for each in claimed)])
-        elif unpinned := table.list_unpinned([*references, *new_modules]):
-            for tool in unpinned:
-                table.propose_pins({tool: references.get(tool, ABSENT)})
-        elif unpinned := table.list_unpinned(tools):
-            # Other workers are asked for a large file or a claim only if the executions disagree in it.
-            if disputed_tools := [tool for tool in unpinned if len({each[tool] for each in claimed}) > 1][:1]:
-                table.open_ballot(disputed_tools, [tool for tool in disputed_tools if not is_claim(tool)])
-            else:
-                table.propose_pins({tool: claimed[0][tool] for tool in tools if not _needs_ballot(tool)})
-        else:
-            for site, versions in zip(sites, observed, strict=True):
-                unpinned += table.pin_generated_tools(site.worker, versions)
+    def _request_pins(self, observed: list[tuple[Site, dict[str, bytes]]]) -> list[str]:
+        """Return the files whose pins are awaited. One that only some executions opened has had no effect."""
+        pins, first = self.pins, observed[0][1]
+        common = [file for file in first if all(file in versions for _, versions in observed)]
+        unpinned = [file for file in common if file not in pins.files]
+        for file in unpinned:
+            if any(versions[file] != first[file] for _, versions in observed):
+                pins.open_dispute(file)
+                return [file]
+        if unpinned:
+            pins.propose_files({file: first[file] for file in common})
         return unpinned
 
-    def _open_ballot(self, vertex: int, tools: Iterable[str], present_tools: list[str]) -> None:
-        files = [
-            tool for tool in filter(_needs_ballot, present_tools) if tool.startswith((FILE, TRACING, INSTALLATION))
-        ]
-        requirements, tools = self._attempts.build_requirements(vertex), list(filter(_needs_ballot, tools))
-        self.table.open_ballot(tools, files)
-        self.table.add_task_size(tools, requirements.cpus, requirements.memory_mb)
-
-    def _find_conflicts(self, site: Site, versions: dict[str, bytes]) -> dict[str, bytes]:
-        return self.table.find_conflicts(site.worker, versions) | self.table.find_unseen_conflicts(
-            site.worker, versions
-        )
-
     def _report_conflicts(self, site: Site, attempt: Attempt, versions: dict[str, bytes]) -> bool:
-        """Return whether an execution that saw versions is void."""
-        if conflicts := self._find_conflicts(site, versions):
-            notes = self.void_notes.setdefault(vertex := attempt.vertex, [])
+        """Return whether an execution that saw those versions of large files is void."""
+        if conflicts := self.pins.list_conflicts(versions):
+            notes = self.void_notes.setdefault(attempt.vertex, [])
             notes.append(format_note(attempt.id, [site], f"saw another version of the {describe_tool(min(conflicts))}"))
             del notes[:-MAX_HISTORY_LENGTH]
-            self.table.record_versions(site.worker, site.domain, conflicts)
-            requirements = set(map(get_requirement, conflicts))
-            self._void_tools.setdefault(vertex, set()).update(requirements)
-            self._step_tools.setdefault(self._steps.get_step(vertex).name, set()).update(requirements)
-            self._require_programs()
+            self.pins.record_versions(site, {file: versions[file] for file in conflicts})
         return bool(conflicts)
-
-    def _require_programs(self) -> None:
-        self._attempts.require_programs(self.list_required_programs if self.table.disputed_tools else None)
-
-
-def _needs_ballot(tool: str) -> bool:
-    return not (tool.startswith(LARGE_FILE) or is_claim(tool) or is_generated(tool))
