@@ -136,6 +136,6 @@ def describe_confinement_errors(errors: dict[str, str]) -> list[str]:
     for name in filter(errors.get, errors):
         names_by_error.setdefault(errors[name], []).append(name)
     return [
-        f"No confined command runs on {names[0]}{f' and {len(names) - 1:,} more' if names[1:] else ''}: {error}"
+        f"No command runs on {names[0]}{f' and {len(names) - 1:,} more' if names[1:] else ''}: {error}"
         for error, names in list(names_by_error.items())[:_MAX_DESCRIBED_ERROR_COUNT]
     ]

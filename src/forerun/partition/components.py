@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from forerun.costs.estimates import CostEstimates
-from forerun.job.format.graph import COMMAND_FLAG, PartitionGraph
+from forerun.job.format.graph import PartitionGraph
 from forerun.job.format.manifest import JobManifest
 from forerun.job.format.reuse import ReusePlan
 from forerun.job.format.spec import decode_settings
@@ -92,8 +92,7 @@ class Components:
         self.rollbacks = rollbacks = Rollbacks(
             batches, tasks, attempts, outputs, exports, commits, statistics, instructions
         )
-        settings, has_commands = decode_settings(manifest.settings), bool((graph.flags & COMMAND_FLAG).any())
-        self.tools = ToolChecks(settings, has_commands, steps, attempts, rollbacks, instructions)
+        self.tools = ToolChecks(decode_settings(manifest.settings), graph, specs, attempts, rollbacks, instructions)
         self.adoption = Adoption(claim.job.run, batches, tasks, attempts, outputs, rollbacks, instructions)
         absent = AbsentOutputs(
             claim.job.partition_count, tasks, outputs, queue, table, redo_costs, replicas, instructions
@@ -148,7 +147,16 @@ class Components:
             claim.generation,
         )
         self.builder = DispatchBuilder(
-            graph, claim.job.task_count, definition, specs, tasks, outputs, self.recovery, failures, replicas
+            graph,
+            claim.job.task_count,
+            definition,
+            specs,
+            tasks,
+            outputs,
+            self.recovery,
+            failures,
+            self.tools,
+            replicas,
         )
 
     def take_runnable(self) -> list[int]:

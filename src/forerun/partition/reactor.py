@@ -292,7 +292,7 @@ class PartitionReactor:
     def adopt_attempts(self, inventories: list[Inventory], now: float) -> None:
         """Open the attempts of earlier epochs that can continue. The caller then applies their executions."""
         parts = self.parts
-        parts.restoration.release_rows(parts.commits.has_present_pins)
+        parts.restoration.release_rows(parts.tools.has_present_pins)
         verified_count = parts.commits.committed_count + parts.commits.count_verified() + parts.tasks.live_count
         adopted = parts.adoption.adopt_attempts(inventories, parts.levels.tolist(), now)
         parts.commits.add_adopted([attempt.id for attempt in adopted])
@@ -361,11 +361,11 @@ class PartitionReactor:
         self.parts.imports.send_subscriptions(reachable_schedulers)
 
     def apply_pins(self, now: float) -> None:
-        """Catch up with the job's ToolTable."""
+        """Catch up with the job's pins."""
         tools = self.parts.tools
-        self.parts.commits.set_mount_fingerprints(tools.table.mount_pins)
+        self.parts.commits.set_trees(tools.pins.trees)
         if self._reuse:
-            self._reuse.set_mount_fingerprints(tools.table.mount_pins)
+            self._reuse.set_trees(tools.pins.trees)
         if attempts := tools.take_released():
             self._apply_verdicts(attempts, now)
 

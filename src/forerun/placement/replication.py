@@ -74,7 +74,7 @@ class Replicator:
         for worker in departing:
             name, is_incomplete = worker.name, self._send_requests(worker, targets_by_job, now)
             if worker.is_responsive and self._partitions:
-                is_incomplete |= self._tables.executions.is_busy(name)
+                is_incomplete |= self._tables.executions.is_busy(name) or self._registry.has_last_tree_copy(name)
                 # One more check lets the other owners see what the last commits here have verified.
                 keys = list(self._partitions) if name in self._finished and not is_incomplete else []
                 self._tables.outbox.queue_message(name, DrainProgress(keys))

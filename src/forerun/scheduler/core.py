@@ -26,6 +26,7 @@ from forerun.messages.peer import (
     Subscribe,
     Superseded,
 )
+from forerun.messages.trees import HeldTrees, TreeListing, Trees
 from forerun.messages.worker import (
     Cancel,
     Confinement,
@@ -68,7 +69,7 @@ from forerun.scheduler.partitions import OwnedPartitions
 from forerun.scheduler.reports import apply_inventory, apply_report
 from forerun.scheduler.routing import PeerOutbox
 from forerun.scheduler.tool_shortages import ToolShortages
-from forerun.sink.protocol import PinTools
+from forerun.sink.protocol import Pins, PinTools
 from forerun.sink.records import Assignments, Heartbeat
 
 TICK_INTERVAL_S = 0.02
@@ -163,8 +164,8 @@ class Scheduler:
                     self._active[message.partition_key].reactor.record_containment(message, now)
                 case Replicated():
                     self._replicator.end_request(name, message)
-                case ToolVersions():
-                    registry.tools.record_versions(worker.site, message)
+                case Trees() | TreeListing() | HeldTrees() | ToolVersions():
+                    registry.tools.record_answer(worker.site, message)
                 case RetainedJobs(job_keys) if self.reaches_stores:
                     self.tables.outbox.queue_message(name, _find_ended_jobs(self.partitions.assignments, job_keys))
                 case EarlyOffers(offers):
@@ -401,16 +402,15 @@ class Scheduler:
             if len(self.partitions.takeovers) < takeover_count:
                 self._update_shares()
 
-    def confirm_pins(self, request: PinTools, pins: dict[str, bytes]) -> None:
+    def confirm_pins(self, request: PinTools, pins: Pins) -> None:
         self.tables.registry.tools.record_pins(request, pins)
         reactors = [reactor for reactor, _ in self.partitions.mark_job_changed(request.job.key)]
         self._update_tools(reactors, self.effects.get_time())
 
     def _update_tools(self, changed: list[PartitionReactor], now: float) -> None:
-        registry = self.tables.registry
         for reactor in changed:
             reactor.apply_pins(now)
-        for request in registry.tools.exchange_messages(registry.map_responsive_domains, registry.can_fit, now):
+        for request in self.tables.registry.exchange_tool_messages():
             self.effects.pin_tools(request)
 
     def _write_to_sink(self, changed: list[PartitionReactor], now: float) -> None:

@@ -106,9 +106,6 @@ class PartitionRouter:
         self._tables.registry.record_mismatch(worker, auditor, step)
 
     def record_blame(self, blamed: Site, partner: Site, step: StepVerdicts | None) -> None:
-        tools = self._tables.registry.tools.get_table(self._key.job_key)
-        if step is None and tools and tools.has_differences(blamed.worker):
-            return  # The error preceded the pin, and would be void now.
         self._tables.registry.health.record_blame(blamed.worker, partner.worker, step)
 
     def list_capable_workers(self, requirements: Requirements) -> list[CapableWorker]:

@@ -19,10 +19,10 @@ from forerun.machine import fix_mmap_threshold
 from forerun.messages.certificates import GetCertificateExpiries
 from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.early_start import StartSources
-from forerun.messages.fingerprints import GetFingerprints
 from forerun.messages.peer import PeerHello, PeerMessage, split_frames
 from forerun.messages.status import ExplainTasks, GetCommittedTasks, GetStatus
 from forerun.messages.stored_outputs import StoreOutputs
+from forerun.messages.trees import CompareTrees, GetDonors
 from forerun.messages.worker import FromWorker, Hello, PartitionKey, ToWorker
 from forerun.metrics import Sample, build_expiry_sample, serve_metrics
 from forerun.net.connection import Connection
@@ -38,7 +38,6 @@ from forerun.placement.tables import Partition
 from forerun.scheduler.connections import NamedConnections
 from forerun.scheduler.core import TICK_INTERVAL_S, Scheduler
 from forerun.scheduler.ended_jobs import EndedJobHandover
-from forerun.scheduler.fingerprints import FingerprintQueries
 from forerun.scheduler.generations import GenerationConflicts
 from forerun.scheduler.introspection import build_status, encode_committed_tasks, explain_tasks
 from forerun.scheduler.loading import read_partition
@@ -46,6 +45,7 @@ from forerun.scheduler.metrics import collect_samples
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
 from forerun.scheduler.preloading import Preloader
 from forerun.scheduler.stored_outputs import store_outputs
+from forerun.scheduler.tree_queries import TreeQueries
 from forerun.sink.blob_protocol import OversizedBlobError
 from forerun.sink.client import SinkClient
 from forerun.sink.protocol import STATUS_INTERVAL_S, PinTools
@@ -93,7 +93,7 @@ class SchedulerServer:
             on_close=lambda name: self._deliver_event(core.remove_peer, name),
             allowed_names={each.name for each in config.schedulers} - {node.name},
         )
-        self._fingerprints = FingerprintQueries(core.tables.registry, self.send_to_worker)
+        self._tree_queries = TreeQueries(core.tables.registry, self.send_to_worker)
         store_names = [each.name for each in config.stores]
         self._ended_jobs = EndedJobHandover(sink, store_names, core, self.send_to_worker, tasks)
         self._generations = GenerationConflicts(
@@ -113,7 +113,8 @@ class SchedulerServer:
         rpc.register(GetCertificateExpiries, lambda _: self._get_expiry_times(), [Role.CLIENT])
         rpc.register(ExplainTasks, lambda request: explain_tasks(core, request), [Role.CLIENT])
         rpc.register(GetCommittedTasks, partial(encode_committed_tasks, core), [Role.CLIENT])
-        rpc.register(GetFingerprints, self._fingerprints.query_workers, [Role.CLIENT])
+        rpc.register(GetDonors, self._tree_queries.choose_donors, [Role.CLIENT])
+        rpc.register(CompareTrees, self._tree_queries.compare_trees, [Role.CLIENT])
         rpc.register(StoreOutputs, partial(store_outputs, self._sink, core.tables.registry), [Role.CLIENT])
         rpc.register(StartSources, lambda request: self._deliver_event(core.start_sources, request), [Role.CLIENT])
         acceptors = {
@@ -154,7 +155,7 @@ class SchedulerServer:
             self._core.tables.outbox.prepend_message(hello.name, greeting)
 
     def _receive_from_worker(self, name: str, messages: Sequence[FromWorker]) -> None:
-        self._fingerprints.record_answers(name, messages)
+        self._tree_queries.record_answers(name, messages)
         self._generations.record_conflicts(name, messages)
         self._ended_jobs.record_requests(name, messages)
         self._deliver_event(self._core.receive_from_worker, name, messages)

@@ -240,9 +240,9 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             jobs += page.jobs
         return replace(first, jobs=[each for each in jobs if each.job.key <= first.revision])
 
-    async def pin_tools(self, request: protocol.PinTools) -> dict[str, bytes]:
+    async def pin_tools(self, request: protocol.PinTools) -> protocol.Pins:
         """Outlasts outages."""
-        pins: dict[str, bytes] = await retry_write(math.inf, lambda: self._pool.call_any(request, dict[str, bytes]))
+        pins: protocol.Pins = await retry_write(math.inf, lambda: self._pool.call_any(request, protocol.Pins))
         return pins
 
     async def put_worker_record(self, name: str, value: bytes | None) -> None:

@@ -7,7 +7,16 @@ from msgspec import Meta, Struct
 from forerun.blobs.protocol import Digest
 from forerun.messages.status import SchedulerStatus
 from forerun.sink.blob_protocol import BlobSet
-from forerun.sink.records import Assignment, Assignments, Heartbeat, JobRecord, Ownership, PartitionSummary, PinSet
+from forerun.sink.records import (
+    Assignment,
+    Assignments,
+    Heartbeat,
+    JobRecord,
+    Ownership,
+    PartitionSummary,
+    PinSet,
+    TreePin,
+)
 
 Index = Annotated[int, Meta(ge=0)]
 JobProgress = tuple[JobRecord, list[PartitionSummary]]
@@ -164,14 +173,19 @@ class FindPreviousJob(Struct, tag=True):
 
 
 class PinTools(Struct, tag=True):
-    """Answered by the pins that the tools in proposals have afterwards, or by none if job.run has ended.
+    """Answered by Pins, which is empty if job.run has ended. The first proposal for a tree wins.
 
-    Each proposal pins all of its unpinned tools, or none if one of its versions differs from a pin. None only asks.
-    One that lacks a required INSTALLATION (tools/installation.py) pins nothing either, and the answer has that pin too.
+    Each of file_proposals pins all of its unpinned large files, or none if one differs from a pin. None only asks.
     """
 
     job: JobRecord
-    proposals: list[dict[str, bytes | None]]
+    trees: dict[str, TreePin]
+    file_proposals: list[dict[str, bytes | None]]
+
+
+class Pins(Struct):
+    trees: dict[str, TreePin] = {}  # Those of the request.
+    files: dict[str, bytes] = {}
 
 
 class PutWorkerRecord(Struct, tag=True):

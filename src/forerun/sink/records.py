@@ -99,8 +99,12 @@ class TreePin(Struct, array_like=True, frozen=True):
     has_outvoted_hosts: bool = False  # Some worker had a third version.
 
     @property
+    def versions(self) -> tuple[bytes, bytes]:
+        return self.ids[0].version, self.ids[1].version
+
+    @property
     def has_two_versions(self) -> bool:
-        return self.ids[0].version != self.ids[1].version
+        return len(set(self.versions)) > 1
 
 
 class PinSet(Struct, frozen=True):

@@ -12,33 +12,15 @@ from msgspec import Struct, ValidationError, msgpack
 from msgspec.structs import replace
 
 from forerun.errors import FencedError, InvalidInputError
-from forerun.sink.protocol import MAX_WORKER_RECORD_BYTES, SEGMENT_LENGTH, JobImage, JobVersion, LogEntry, Segment
-from forerun.sink.records import Assignment, JobRecord, JobState, Ownership, PartitionSummary
+from forerun.sink.protocol import MAX_WORKER_RECORD_BYTES, SEGMENT_LENGTH, JobImage, JobVersion, LogEntry, Pins, Segment
+from forerun.sink.records import Assignment, JobRecord, JobState, Ownership, PartitionSummary, TreePin
 from forerun.store import tables
 from forerun.store.ordering.table import RecordReader, Transaction
 from forerun.store.tables import LogState, format_entry_key, format_job_key, format_log_key
-from forerun.store.tool_pins import (
-    JobPins,
-    delete_pin_sets,
-    delete_staged_pins,
-    import_pin_sets,
-    read_staged_pins,
-    stage_part,
-)
+from forerun.store.tool_pins import FilePins, delete_pin_sets, import_pin_sets
 
 MAX_WORKER_RECORDS = 4096
 _MIN_FINAL_SEGMENT_LENGTH = 4  # Fewer entries take about as much space as the record of their segment.
-
-
-class StagePins(Struct, tag=True):
-    """Stores a part of split_worker_pins for a CreateJob, until a job with job_id is created or deleted."""
-
-    job_id: str
-    index: int
-    part: bytes
-
-    def execute(self, transaction: Transaction) -> None:
-        stage_part(transaction, self.job_id, self.index, self.part)
 
 
 class CreateJob(Struct, tag=True):
@@ -49,22 +31,17 @@ class CreateJob(Struct, tag=True):
     deletion_revision: int
     acknowledgements: dict[str, int]
     replaced: JobVersion | None = None  # An earlier state of the restored job.
-    staged_digests: list[bytes] = []  # Of each StagePins.part.
 
     def execute(self, transaction: Transaction) -> JobRecord | None:
-        """Return the job that has the id, or None if deletion_revision, an acknowledgement or a part is outdated."""
+        """Return the job that has the id, or None if deletion_revision or an acknowledgement is outdated."""
         assignment = self.image.assignment
         if existing := tables.find_assignment(transaction, assignment.job.id):
             log_lengths = [log.length for log in tables.list_log_states(transaction, existing.job)]
             if (existing.job, log_lengths) != self.replaced:
-                delete_staged_pins(transaction, assignment.job.id)
                 return existing.job
         is_current = self.deletion_revision == tables.get_counter(transaction, tables.JOB_DELETION_REVISION)
         if not (is_current and _are_incarnations_current(transaction, self.acknowledgements)):
             return None
-        if (staged_pin_sets := read_staged_pins(transaction, assignment.job.id, self.staged_digests)) is None:
-            return None
-        delete_staged_pins(transaction, assignment.job.id)
         if existing:
             DeleteJob(CancelJob(existing.job).execute(transaction) or existing.job).execute(transaction)
         job = replace(assignment.job, key=transaction.revision)
@@ -78,7 +55,7 @@ class CreateJob(Struct, tag=True):
             )
             put_log_state(transaction, job, partition, LogState(length, length, summary))
         transaction.put_record(tables.HISTORIES, format_job_key(job.key), self.image.history or None)
-        import_pin_sets(transaction, job.key, self.image.pin_sets | staged_pin_sets)
+        import_pin_sets(transaction, job.key, self.image.pin_sets)
         put_assignment(transaction, replace(assignment, job=job, owners=_release_partitions(assignment.owners)))
         return job
 
@@ -108,8 +85,8 @@ class RetryJob(Struct, tag=True):
             put_log_state(transaction, job, partition, replace(log, summary=summary))
         if self.accept_changed_mounts:
             delete_pin_sets(transaction, job.key)
-        fingerprints = {} if self.accept_changed_mounts else current.mount_fingerprints
-        put_assignment(transaction, Assignment(job, _release_partitions(current.owners), fingerprints))
+            current = Assignment(job, current.owners)
+        put_assignment(transaction, replace(current, job=job, owners=_release_partitions(current.owners)))
         return job
 
 
@@ -127,7 +104,6 @@ class DeleteJob(Struct, tag=True):
             _delete_entries(transaction, log_key, log.sealed_length, log.length)
             transaction.delete_records(log_key, tables.LOG_STATES, tables.SEGMENTS, tables.SEALABLE_LOGS)
         delete_pin_sets(transaction, job.key)
-        delete_staged_pins(transaction, job.id)
         transaction.delete_records(job.id, tables.JOB_KEYS)
         transaction.delete_records(format_job_key(job.key), tables.JOBS, tables.RESUMABLE_JOBS, tables.HISTORIES)
         transaction.put_record(tables.TOMBSTONES, format_job_key(job.key), job)
@@ -153,15 +129,16 @@ class ClaimPartition(Struct, tag=True):
 
 class PinTools(Struct, tag=True):
     job: JobRecord
-    proposals: list[dict[str, bytes | None]]
+    trees: dict[str, TreePin]
+    file_proposals: list[dict[str, bytes | None]]
 
-    def execute(self, transaction: Transaction) -> dict[str, bytes]:
+    def execute(self, transaction: Transaction) -> Pins:
         if (current := _get_same_run(transaction, self.job)) is None or current.job.state != "running":
-            return {}
-        pins = (table := JobPins(transaction, current)).pin_versions(self.proposals)
-        if table.assignment is not current:
-            put_assignment(transaction, table.assignment)
-        return pins
+            return Pins()
+        trees = {name: current.trees.get(name, pin) for name, pin in self.trees.items()}
+        if trees.keys() - current.trees.keys():
+            put_assignment(transaction, replace(current, trees=current.trees | trees))
+        return Pins(trees, FilePins(transaction, current).pin_versions(self.file_proposals))
 
 
 class PutHistory(Struct, tag=True):
@@ -297,7 +274,7 @@ class PutWorkerRecord(Struct, tag=True):
         return None
 
 
-_JobCommand = StagePins | CreateJob | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
+_JobCommand = CreateJob | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
 Command = _JobCommand | ClaimPartition | AppendEntry | SealEntries | RegisterIncarnation | PutWorkerRecord
 _COMMAND_DECODER: "msgpack.Decoder[Command]" = msgpack.Decoder(Command)
 

@@ -3,7 +3,6 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping
-from hashlib import sha256
 from typing import TypeVar
 
 from msgspec import msgpack
@@ -21,7 +20,7 @@ from forerun.store.etcd.client import MAX_VALUE_BYTES
 from forerun.store.job_follower import JobFollower
 from forerun.store.ordering.replication import ReplicatedRecords
 from forerun.store.ordering.table import RecordReader
-from forerun.store.tool_pins import export_pin_sets, split_worker_pins
+from forerun.store.tool_pins import export_pin_sets, select_pin_sets
 
 T = TypeVar("T")
 
@@ -153,13 +152,10 @@ class Metadata(JobReader):
 
     async def restore_job(self, request: RestoreJob, acknowledgements: Acknowledgements) -> JobRecord | None:
         """Like create_job, for a job that has logs."""
-        check_job_id(job_id := request.image.assignment.job.id)
-        pin_sets, parts = split_worker_pins(request.image.pin_sets)
-        for index, part in enumerate(parts):
-            await self._records.run_command(commands.StagePins(job_id, index, part))
-        image, digests = replace(request.image, pin_sets=pin_sets), [sha256(part).digest() for part in parts]
+        check_job_id(request.image.assignment.job.id)
+        image = replace(request.image, pin_sets=select_pin_sets(request.image.pin_sets))
         command = commands.CreateJob(
-            image, request.segments, request.deletion_revision, dict(acknowledgements), request.replaced, digests
+            image, request.segments, request.deletion_revision, dict(acknowledgements), request.replaced
         )
         if len(msgpack.encode(command)) > MAX_VALUE_BYTES:
             command = replace(command, image=_remove_status_data(image))

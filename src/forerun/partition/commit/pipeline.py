@@ -32,7 +32,7 @@ from forerun.partition.takeover.launches import UnloggedLaunches
 from forerun.partition.takeover.replay import ReplayedLog
 from forerun.sink.command_logs import has_inline_logs, split_logs
 from forerun.sink.log_index import LogIndexer
-from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure
+from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure, TreePin
 
 MAX_BITMAP_BYTES = 16_384  # Of PartitionSummary.committed_tasks.
 MAX_REUSABLE_VALUE_BYTES = 128 << 20  # Per job: inline values that are logged only so that a later job can reuse them.
@@ -84,7 +84,7 @@ class CommitPipeline:
         self._omitting_entries = log.omitting_entries
         self._min_attempt_number = log.min_attempt_number
         self._committed_at = log.committed_at
-        self._mount_fingerprints: dict[str, bytes] = {}
+        self._trees: dict[str, TreePin] = {}
         self._create_attempts: Callable[[list[int]], list[Attempt]] | None = None
         # What the next entry holds.
         self._committing: list[Attempt | int] = []  # An int is the vertex of a reused result that has no attempt yet.
@@ -112,11 +112,8 @@ class CommitPipeline:
         unlogged_count = self.uncommitted_count - self._vertex_count + len(self._unlogged)
         return self._is_adoption_logged and unlogged_count < MAX_UNLOGGED_TASKS
 
-    def set_mount_fingerprints(self, fingerprints: dict[str, bytes]) -> None:
-        self._mount_fingerprints = fingerprints
-
-    def has_present_pins(self, batch: CommitBatch) -> bool:
-        return batch.mount_fingerprints.items() <= self._mount_fingerprints.items()
+    def set_trees(self, trees: dict[str, TreePin]) -> None:
+        self._trees = trees
 
     @property
     def has_losses(self) -> bool:
@@ -284,7 +281,7 @@ class CommitPipeline:
 
     def _encode_rows(self, attempts: list[Attempt]) -> CommitBatch:
         batch = encode_rows(self._claim.job.run, attempts, self._outputs, self._omissions)
-        return replace(batch, mount_fingerprints=self._mount_fingerprints)
+        return replace(batch, trees=self._trees) if batch.commands else batch
 
     def _build_batch(
         self, attempts: list[Attempt], vertices: NDArray[np.int32], revocable: list[Attempt]

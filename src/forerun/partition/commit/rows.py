@@ -55,7 +55,7 @@ def count_fitting_rows(attempts: list[Any], continued: Container[Attempt]) -> in
 
 
 def encode_rows(run: int, attempts: list[Any], outputs: OutputTable, omissions: Omissions) -> CommitBatch:
-    """Return a batch with every field that describes rows, apart from outputs and mount_fingerprints."""
+    """Return a batch with every field that describes rows, apart from outputs and trees."""
     tasks, numbers, workers, auditors = [], [], [], []
     digests, input_digests, commands, reused, domains = [], [], {}, [], {}
     previous_worker = previous_auditor = None

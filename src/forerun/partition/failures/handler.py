@@ -236,6 +236,10 @@ class FailureHandler:
         history.add_note(attempt.id, [site], "ran out of memory" if kind is ErrorKind.OUT_OF_MEMORY else "failed")
         if confirmed_kind is not None:
             return self._end_failed_attempt(attempt, role, site, confirmed_kind, failure)
+        if is_repeated and kind is ErrorKind.TASK_FAILED and not is_speculative:
+            task_failure = _build_failure(attempt, site.worker, failure.message, failure.command)
+            if self._attribution.swap_trees(attempt, role, site, task_failure):
+                return
         if is_repeated:
             # The message of an error on unverified inputs may quote unverified bytes.
             is_quotable = not is_speculative or kind is ErrorKind.INPUT_UNAVAILABLE

@@ -19,6 +19,7 @@ from forerun.partition.components import Components
 from forerun.partition.interfaces import Claim
 from forerun.partition.reuse.candidates import CandidateTable, Match, Result
 from forerun.partition.state.attempts import CLOSED, REPORTED, Attempt
+from forerun.sink.records import TreePin
 
 MAX_MATCHES_PER_TICK = 12_288  # Bounds the time for which the scheduler answers nothing else.
 BACKGROUND_SHARE = 1 / 16
@@ -40,16 +41,18 @@ class ResultReuse:
         # On irrevocable inputs, these need no live attempt: they need no copy, and no other partition reads them.
         self._is_simple = (candidates.row_counts == 1) & ~is_exported & (candidates.has_short_output | ~may_be_needed)
         self._is_undecoded = bytearray(len(parts.outputs.values))  # Verified in bulk, and without a value so far.
-        self._are_mounts_pinned = not plan.mount_fingerprints
+        self._are_trees_pinned = False
         self._unmatched: list[int] = []  # Entries are validated when they are taken.
         self._is_offered = bytearray(parts.tasks.task_count)  # See offer_earlier_copies.
         parts.recovery.set_reuse_hooks(self)
         parts.commits.set_attempt_factory(self._create_verified_attempts)
 
-    def set_mount_fingerprints(self, pinned: dict[str, bytes]) -> None:
-        expected = self._plan.mount_fingerprints
-        self._are_mounts_pinned = expected.keys() <= pinned.keys()
-        if self._are_mounts_pinned and not expected.items() <= pinned.items():
+    def set_trees(self, pins: dict[str, TreePin]) -> None:
+        """Drop the plan if the job has pinned other trees than it expects. An earlier release's cannot be compared."""
+        expected = self._plan.reuse_digests
+        self._are_trees_pinned = expected.keys() <= pins.keys()
+        ids = ((name, each) for name in expected.keys() & pins.keys() for each in pins[name].ids)
+        if self._plan.mount_fingerprints or any(each.reuse_digest not in expected[name] for name, each in ids):
             self._has_candidates = bytearray(len(self._has_candidates))
 
     def offer_tasks(self, runnable: list[int]) -> None:
@@ -85,7 +88,7 @@ class ResultReuse:
     def run_tick(self, now: float) -> None:
         parts, budget = self._parts, ceil(MAX_MATCHES_PER_TICK * (1 if self._plan.is_urgent else BACKGROUND_SHARE))
         self.offer_tasks(parts.take_runnable())
-        while self._unmatched and budget > 0 and self._are_mounts_pinned and parts.commits.allows_launches:
+        while self._unmatched and budget > 0 and self._are_trees_pinned and parts.commits.allows_launches:
             vertices = self._unmatched[: budget * BULK_SPEEDUP]
             others = self._verify_in_bulk(vertices) if len(vertices) >= MIN_BULK_COUNT else vertices
             self._unmatched[: len(vertices)] = others[budget:]

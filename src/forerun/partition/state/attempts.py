@@ -11,7 +11,7 @@
 | CLOSED, if revocable | REPORTED       | add_reported                 |
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -43,7 +43,7 @@ class Requirements(Struct, frozen=True, eq=False, gc=False):
     preferred_memory_mb: int = 0  # Granted as far as two failure domains have it.
     urgent: bool = False
     avoided: tuple[Site, ...] = ()  # Where the task failed, the latest last.
-    mounts: tuple[str, ...] = ()  # Besides the job's. Also those of the task's programs in which workers differ.
+    mounts: tuple[str, ...] = ()  # Besides the job's.
     is_wide: bool = False  # Its inline inputs alone can make a large frame.
     needs_untried_worker: bool = False  # It waits for a worker outside avoided, even in an avoided domain.
 
@@ -133,22 +133,17 @@ class AttemptTable:
         has_requirements[vertices] = True
         has_requirements |= np.diff(graph.input_offsets) >= WIDE_INPUT_COUNT
         self._has_requirements = has_requirements.tobytes()
-        self._list_programs: Callable[[int], list[str]] | None = None
-
-    def require_programs(self, list_programs: Callable[[int], list[str]] | None) -> None:
-        """From now on, add list_programs(vertex) to the requirements."""
-        self._list_programs = list_programs
 
     def open_attempts(self, vertices: Iterable[int], now: float) -> list[Attempt]:
         """Create the attempts that the TaskTable has just opened or adopted."""
         tasks, key, live = self._tasks, self._key, self.live
         first_task, numbers, hubs = tasks.first_task, tasks.attempt_numbers, tasks.hubs
-        has_requirements, histories, list_programs = self._has_requirements, self.histories, self._list_programs
+        has_requirements, histories = self._has_requirements, self.histories
         opened = []
         for vertex in vertices:
             attempt_id = numbers[vertex] << TASK_BITS | first_task + vertex
             attempt = live[vertex] = Attempt(vertex, attempt_id, key, hubs.get(vertex, b""), now)
-            if has_requirements[vertex] or vertex in histories or (list_programs and list_programs(vertex)):
+            if has_requirements[vertex] or vertex in histories:
                 self.update_requirements(attempt)
             opened.append(attempt)
         return opened
@@ -175,15 +170,12 @@ class AttemptTable:
 
     def update_requirements(self, attempt: Attempt) -> None:
         """Apply the task's history to the attempt's later executions."""
-        programs = self._list_programs(attempt.vertex) if self._list_programs else ()
-        attempt.requirements = self.build_requirements(attempt.vertex, self.histories.get(attempt.vertex), programs)
+        attempt.requirements = self.build_requirements(attempt.vertex, self.histories.get(attempt.vertex))
 
     def get_memory_sizes(self) -> NDArray[Any]:
         return np.asarray(self._memory_mb)
 
-    def build_requirements(
-        self, vertex: int, history: TaskHistory | None = None, programs: Iterable[str] = ()
-    ) -> Requirements:
+    def build_requirements(self, vertex: int, history: TaskHistory | None = None) -> Requirements:
         memory_mb = self._memory_mb[vertex]
         return Requirements(
             cpus=self._cpus[vertex],
@@ -191,7 +183,7 @@ class AttemptTable:
             preferred_memory_mb=memory_mb << history.memory_doubling_count if history else 0,
             urgent=bool(history or self._tasks.flags[vertex] & HUB_FLAG),
             avoided=history.list_avoided() if history else (),
-            mounts=(*self._mounts.get(vertex, ()), *programs),
+            mounts=self._mounts.get(vertex, ()),
             is_wide=len(self._tasks.get_inputs(vertex)) >= WIDE_INPUT_COUNT,
             needs_untried_worker=bool(history and history.needs_untried_worker),
         )
