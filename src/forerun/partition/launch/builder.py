@@ -49,15 +49,10 @@ class DispatchBuilder:
         self._failures = failures
         self._replicas = replicas
         self._specs = specs
-<<<<<<< Updated upstream
-        has_commands = bool((graph.flags & COMMAND_FLAG).any())
-        self.needs_confinement = has_commands and decode_settings(definition.settings).confined
-        self._levels = np.append(graph.levels, graph.remote_levels) if has_commands else None
+        self._levels = np.append(graph.levels, graph.remote_levels) if tools.has_commands else None
         self._step_indices = graph.step_indices
-=======
         self._tools = tools
         self._levels = np.append(graph.levels, graph.remote_levels) if tools.has_commands else None
->>>>>>> Stashed changes
         self._omission_limits = graph.max_failed_inputs
         self._audit_entries: dict[int, DispatchEntry] = {}  # By vertex: a primary's entry, until its audit is sent.
         self._inline_bytes_by_flags = [
