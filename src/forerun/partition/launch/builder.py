@@ -49,7 +49,6 @@ class DispatchBuilder:
         self._failures = failures
         self._replicas = replicas
         self._specs = specs
-        self._levels = np.append(graph.levels, graph.remote_levels) if tools.has_commands else None
         self._step_indices = graph.step_indices
         self._tools = tools
         self._levels = np.append(graph.levels, graph.remote_levels) if tools.has_commands else None
