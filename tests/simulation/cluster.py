@@ -10,11 +10,13 @@ from tests.simulation.events import EventLoop
 from tests.simulation.jobs import Job
 from tests.simulation.network import Network
 from tests.simulation.scheduler import SchedulerProcess
-from tests.simulation.sink import SINK_NAME, Sink
+from tests.simulation.sink import Sink
+from tests.simulation.storage import SINK_NAME
 from tests.simulation.violations import ViolationError, require
 from tests.simulation.worker import WorkerOptions, WorkerProcess
 
-COMPLETION_TIMEOUT_S = 120.0  # Without a commit or a failure that uses one of a bounded number of retries.
+COMPLETION_TIMEOUT_S = 120.0  # Without a logged row or a failure that uses one of a bounded number of retries.
+PROGRESS_COUNTS = "commits", "revocable rows", "used retries"
 LEAK_TIMEOUT_S = 30.0
 POLL_INTERVAL_S = 0.25
 
@@ -37,7 +39,7 @@ class Cluster:
         self.options = options
         self.loop = EventLoop(Random(seed), is_tracing)
         self.network = Network(self.loop, options.network_delay_s)
-        self.sink = Sink(self.loop, options.sink_delay_s, self.can_fetch_blob)
+        self.sink = Sink(self.loop, options.sink_delay_s, self._can_stores_fetch_blob)
         self.counts = self.sink.counts
         self.checkpoint_stores = [CheckpointStore(self, size) for size in options.checkpoint_capacities]
         self.nodes = self.network.processes
@@ -48,16 +50,8 @@ class Cluster:
         self.early_jobs = {}  # By job id: those whose sources were started early, submitted or not.
         self.workers_with_lost_blobs = set()
         self.workers_with_full_disks = set()
-        self.drained_workers = set()
-        self.workers_without_space = set()  # Those that have reported a full disk or a refused allocation.
-        self.written_blobs = set()  # (worker name, digest) of each blob that a worker has ever held.
+        self.allows_lost_commits = False  # Set if a scenario damages the stores beyond the fault model.
         self.cached_blobs = set()  # (worker name, digest) of the blobs that ended jobs have left.
-        self.command_clock_offset_s = 1_500_000_000  # The Unix time that commands see when the simulation starts.
-        self.dated_task_ids = set()  # Each writes the day at its end. A recomputation on another day differs.
-        self.stamp_period_s, self.zone_offset_s = 86_400, 0  # Of the date that those tasks write.
-        self.stamp_progress = 1  # The fraction of its duration after which a dated command reads the clock.
-        self.can_shift_clock = True  # Otherwise commands run as if they were unconfined or untraced.
-        self.written_days = {}  # By task id.
         self._blob_servers = {}  # The latest worker at each blob address.
         for name in *self.scheduler_names, *self.worker_options:
             self.start_node(name)
@@ -79,6 +73,9 @@ class Cluster:
 
     def can_fetch_checkpoint(self, digest):
         return any(store.is_available and digest in store.keys_by_digest for store in self.checkpoint_stores)
+
+    def _can_stores_fetch_blob(self, digest, sources):
+        return self.can_fetch_blob(SINK_NAME, digest, sources) or self.can_fetch_checkpoint(digest)
 
     def submit_job(self, lines, **options):
         job = Job(lines, **options)
@@ -159,7 +156,7 @@ class Cluster:
         """Run until every job has ended."""
         progress, deadline = None, 0
         while running := [job for job in self.sink.jobs.values() if job.is_running]:
-            if progress != (current := (self.counts["commits"], self.counts["used retries"])):
+            if progress != (current := [self.counts[name] for name in PROGRESS_COUNTS]):
                 progress, deadline = current, self.loop.now + COMPLETION_TIMEOUT_S + self.longest_execution_s
             if self.loop.now > deadline:
                 raise ViolationError("P5", self._describe_stall(running))
@@ -199,7 +196,7 @@ class Cluster:
             yield f"holds of {worker.name}", [hold for hold in worker.executor.holds if not self._awaits_retry(hold)]
 
     def _awaits_retry(self, hold):
-        """A failed job's outputs stay for its retry. Those of its uncommitted tasks go unless a fault intervenes."""
+        """A failed job's outputs stay for its retry. Those that no row has go unless a fault intervenes."""
         if (job := self.sink.jobs.get(hold[0])) is None:
             return False
-        return job.record.state != "succeeded" and (job.tasks[hold[2]].committed_attempt or self.counts["faults"])
+        return job.record.state != "succeeded" and (job.tasks[hold[2]].logged_attempt or self.counts["faults"])

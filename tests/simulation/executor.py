@@ -13,13 +13,14 @@ from forerun.tools.names import ABSENT, FILE, is_mount
 from forerun.tools.sets import ToolSet, encode_tool_set
 from forerun.worker.cache.packs import WRITE_DELAY_S
 from forerun.worker.request import ExecutionError
-from tests.simulation.jobs import Behavior, list_blobs
+from tests.simulation.jobs import Behavior, list_blobs, make_stamp
 
 HANG_DURATION_S = 1e9
 PROGRAM_TOOL = f"{FILE}/usr/bin/tool"
 REFERENCE_VERSION = b"v1"  # The checker takes the outputs of any other version for wrong ones.
 BROKEN_VERSION = b"broken"
 COLLECTION_DURATION_S = 0.0005
+WALL_CLOCK_OFFSET_S = 1_500_000_000
 WRITEBACK_DELAY_S = 60.0  # After this long, the kernel has written a blob that nothing flushed.
 
 
@@ -86,7 +87,7 @@ class Executor:
             self.hold_output(*request.partition_key, task, output)
         yield 2 * self._cluster.network.draw_delay()
         try:
-            self._fetch_inputs(request.partition_key.job_key, request.outputs)
+            self._fetch_inputs(request.outputs)
         except ExecutionError:
             return []
         self._schedule_flush([digest for output in request.outputs for digest in list_blobs(output)])
@@ -100,13 +101,13 @@ class Executor:
         self._held_inputs.append(input_blobs := list_input_blobs(request))
         if not self.blobs.issuperset(input_blobs):
             yield 2 * self._cluster.network.draw_delay()
-            self._fetch_inputs(request.job_key, request.inputs)
+            self._fetch_inputs(request.inputs)
 
     def release_inputs(self, request):
         self._held_inputs.remove(list_input_blobs(request))
         self.release_holds([])
 
-    def run_request(self, request, role, slowdown):
+    def run_request(self, request, role, attempt_id, slowdown):
         """A routine that returns (output, input digest, CommandRecord or None) or raises ExecutionError."""
         is_command = isinstance(request.spec, CommandSpec)
         tools = [*request.settings.mounts, *[PROGRAM_TOOL] * (self.program_version is not None)] * is_command
@@ -115,22 +116,23 @@ class Executor:
             tool_set = encode_tool_set(ToolSet(self.get_tool_versions(tools))) if tools else b""
             record = CommandRecord(0, 0, 0, b"", b"", b"", 0, tool_set=tool_set, started_at=self._get_wall_time())
         try:
-            result = yield from self._compute_output(request, role, slowdown, is_command and self.program_version)
+            result = yield from self._compute_output(
+                request, role, attempt_id, slowdown, is_command and self.program_version
+            )
         except ExecutionError as error:
             error.command = record
             raise
         if record:
-            duration_s, is_unreplayable = self._get_wall_time() - record.started_at, not self._cluster.can_shift_clock
-            record = replace(record, duration_s=duration_s, is_unreplayable=is_unreplayable)
+            record = replace(record, duration_s=self._get_wall_time() - record.started_at)
         return *result, record
 
     def _get_wall_time(self):
-        return self._cluster.command_clock_offset_s + self._cluster.loop.now
+        return WALL_CLOCK_OFFSET_S + self._cluster.loop.now
 
     def get_tool_versions(self, tools):
         return {tool: self.mount_fingerprint if is_mount(tool) else self.program_version or ABSENT for tool in tools}
 
-    def _compute_output(self, request, role, slowdown, program_version):
+    def _compute_output(self, request, role, attempt_id, slowdown, program_version):
         job = self._cluster.sink.jobs.get(request.job_key) or self._cluster.find_early_job(self._worker_name, request)
         task = job[request.spec.id]
         input_digests = list(map(compute_output_digest, request.inputs))
@@ -145,21 +147,14 @@ class Executor:
             task.space_error_count += 1
             raise ExecutionError(ErrorKind.OUT_OF_SPACE, "No space left on device")
         hangs = has_corrupt_input and task.program.behavior is Behavior.HANGS_ON_CORRUPT_INPUT
-        task.is_unreplayable = task.program.is_command and not self._cluster.can_shift_clock
-        is_shifted = request.start_time and self._cluster.can_shift_clock
-        clock_offset_s = request.start_time - self._get_wall_time() if is_shifted else 0
-        clock_offset_s -= (1 - self._cluster.stamp_progress) * task.program.duration_s * slowdown
         yield HANG_DURATION_S if hangs else task.program.duration_s * slowdown
         request.slot.release()
         yield COLLECTION_DURATION_S
         corruption = self._apply_behavior(job, task, request, role, has_corrupt_input) or request.corruption
-        if task.id in self._cluster.dated_task_ids:
-            day = (self._get_wall_time() + clock_offset_s + self._cluster.zone_offset_s) // self._cluster.stamp_period_s
-            if day != self._cluster.written_days.setdefault(task.id, day) and role == RECOMPUTE:
-                corruption = b"another day"
         if program_version not in (None, False, REFERENCE_VERSION):
             corruption = corruption or program_version
-        output = task.program.compute_output(task.id, request.inputs, corruption)
+        stamp = str(self._cluster.loop.now) if role == RECOMPUTE else make_stamp(job, attempt_id)
+        output = replace(task.program, stamp=stamp).compute_output(task.id, request.inputs, corruption)
         if digests := list_blobs(output):
             self._write_blobs(digests)
             self._schedule_flush(digests)
@@ -176,13 +171,13 @@ class Executor:
             output, files=[replace(file, size=file.size ^ self._rng.getrandbits(30)) for file in output.files]
         )
 
-    def _fetch_inputs(self, job_key, inputs):
+    def _fetch_inputs(self, inputs):
         unavailable = {}
         for index, value in enumerate(inputs):
             for digest in list_blobs(value):
                 if digest in self.blobs:
                     continue
-                if (job_key, digest) in self._cluster.sink.blobs or self._cluster.can_fetch_blob(
+                if self._cluster.sink.storage.has_blob(digest) or self._cluster.can_fetch_blob(
                     self._worker_name, digest, value.sources
                 ):
                     self._write_blobs([digest])
@@ -207,12 +202,10 @@ class Executor:
             raise ExecutionError(ErrorKind.WORKER_FAULT, "the disk is full")
         self._durable_times |= dict.fromkeys(set(digests) - self.blobs, self._cluster.loop.now + WRITEBACK_DELAY_S)
         self.blobs.update(digests)
-        self._cluster.written_blobs.update((self._worker_name, digest) for digest in digests)
 
     def _record_shortage(self):
         self.shortage_at = self._cluster.loop.now
         self.first_shortage_at = min(self.first_shortage_at, self.shortage_at)
-        self._cluster.workers_without_space.add(self._worker_name)
 
     def _apply_behavior(self, job, task, request, role, has_corrupt_input):
         """Raise the task's error, or return bytes that make its output differ, or return None."""
@@ -234,8 +227,6 @@ class Executor:
             case Behavior.ALWAYS_FAILS:
                 raise _build_exit_error(task.program.exit_status)
             case Behavior.NEVER_AGREES:
-                return self._rng.randbytes(16)
-            case Behavior.DIFFERS_WHEN_RECOMPUTED if role == RECOMPUTE and job.record.run == 1:
                 return self._rng.randbytes(16)
         return None
 

@@ -5,7 +5,8 @@ from math import inf
 
 from forerun.messages.peer import Offer
 from forerun.messages.worker import ErrorKind
-from tests.simulation.sink import SINK_NAME
+from tests.simulation.jobs import BLOB_BYTES
+from tests.simulation.storage import SINK_NAME
 from tests.simulation.turnover import TURNOVER_MODES, Turnover
 
 OWNER_ISOLATION_S = 4.0
@@ -45,6 +46,7 @@ class RandomFaults:
             self._slow_network,
             self._stop_sink,
             self._degrade_sink,
+            self._fill_stores,
             self._lose_blobs,
             self._lose_blobs_repeatedly,
             self._fill_disk,
@@ -69,6 +71,20 @@ class RandomFaults:
             self._loop.call_later(rng.uniform(0, interval_s), self._disturb_store, store, rng.uniform(0, period_s))
         self.ends_at = max(self.ends_at, self._loop.now + interval_s + period_s)
         self._cluster.counts["faults"] += 1
+
+    def schedule_disk_losses(self, rng, interval_s):
+        """At a few moments, any set of workers restarts with empty disks. The stores may lose all checkpoints too."""
+        for _ in range(rng.choice([1, 1, 3])):
+            self._loop.call_later(rng.uniform(0, interval_s), self._replace_disks, rng)
+        self.ends_at = max(self.ends_at, self._loop.now + interval_s)
+        self._cluster.counts["faults"] += 1
+
+    def _replace_disks(self, rng):
+        workers = self._cluster.list_workers()
+        for worker in rng.sample(workers, rng.choice([len(workers), rng.randint(0, len(workers))])):
+            self._cluster.restart_node(worker.name)
+        for store in self._cluster.checkpoint_stores if rng.random() < 0.5 else ():
+            store.drop_entries(list(store.entries))
 
     def _disturb_store(self, store, duration_s):
         store.drop_entries(list(store.entries)[: self._rng.choice([0, 1, None])])
@@ -136,6 +152,14 @@ class RandomFaults:
 
     def _degrade_sink(self, duration_s):
         self._set_temporarily(self._cluster.sink, "fault_rate", self._rng.uniform(0.1, 0.5), 0, duration_s)
+
+    def _fill_stores(self, duration_s):
+        """Another program takes nearly all their free space, and they delete what no log lists."""
+        storage = self._cluster.sink.storage
+        storage.delete_unlisted_blobs()
+        byte_count = max(storage.available_bytes - self._rng.choice([0, 1, 2, 4]) * BLOB_BYTES, 0)
+        storage.foreign_bytes += byte_count
+        self._loop.call_later(duration_s, lambda: setattr(storage, "foreign_bytes", storage.foreign_bytes - byte_count))
 
     def _lose_blobs(self, _duration_s):
         """Blobs rot or vanish. The two are the same to a reader, because every read checks the digest."""

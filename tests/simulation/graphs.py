@@ -102,7 +102,18 @@ def draw_job(rng, feature_rng, max_cpus, is_slow):
     mix = TaskMix(rng, max_cpus, is_slow)
     lines = [mix.draw_task(f"t{index}", [f"t{each}" for each in inputs]) for index, inputs in enumerate(shape)]
     draw_features(feature_rng, lines)
+    _draw_groups(feature_rng, lines)
     return draw_layout(rng, lines)
+
+
+def _draw_groups(rng, lines):
+    """Most tasks join the group of an input, so segments have several members and groups read each other."""
+    grouped_rate, groups = rng.choice([0, 0, 0.7, 1]), {}
+    for line in lines:
+        inherited = [groups[each] for each in line["inputs"] if each in groups]
+        if rng.random() < grouped_rate:
+            is_inherited = inherited and rng.random() < 0.8
+            line["group"] = groups[line["id"]] = rng.choice(inherited) if is_inherited else f"g{rng.randrange(4)}"
 
 
 def draw_layout(rng, lines, **options):

@@ -33,7 +33,7 @@ SMALL_LIMITS = {
     "MAX_BATCH_TASKS": 2,
     "MAX_HUBS": 2,
     "MAX_REVOKED_ALIASES": 1,
-    "MAX_UNCOMMITTED_TASKS": 4,
+    "MAX_UNLOGGED_TASKS": 4,
     "MIN_SHARED_BYTES": 16,
     "MIN_SHARED_CONSUMERS": 2,
     "MAX_LISTED_SOURCES": 1,
@@ -107,6 +107,9 @@ class PartitionProbe:
         vertex = self._table.get_vertex(attempt_id & TASK_MASK)
         return self._table.states[vertex] == tasks.VERIFIED and self._table.get_attempt_id(vertex) == attempt_id
 
+    def is_committed(self, task_index):
+        return self._table.states[self._table.get_vertex(task_index)] == tasks.COMMITTED
+
     @property
     def log_length(self):
         """The entries that the owner has read or had confirmed. A replaced owner may have read later ones."""
@@ -133,12 +136,14 @@ class PartitionProbe:
         return self._parts.imports.subscriptions[partition].owner.epoch
 
     def find_origin(self, attempt_id):
-        """Return the id of the job from which a live or uncommitted attempt is reused, or an empty string."""
-        parts = self._parts
-        if (vertex := self._table.get_vertex(attempt_id & TASK_MASK)) in parts.commits._verified:
-            return self._candidates.get_origin(self._candidates.list_first_matches([vertex])[0][1])
-        attempts = *parts.attempts.live.values(), *(each for each in parts.commits._verified if type(each) is not int)
-        return next((each.reused_from for each in attempts if each.id == attempt_id), "")
+        """Return the id of the job from which an uncommitted attempt is reused, or "", and its number in that job."""
+        parts, candidates = self._parts, self._candidates
+        if (vertex := self._table.get_vertex(attempt_id & TASK_MASK)) in parts.commits._committing:
+            ((_, row, _),) = candidates.list_first_matches([vertex])
+            return candidates.get_origin(row), candidates.attempt_numbers[row]
+        queued = (each for each in parts.commits._committing if type(each) is not int)
+        attempts = *parts.attempts.live.values(), *parts.attempts.verified.values(), *queued
+        return next(((each.reused_from, each.original_number) for each in attempts if each.id == attempt_id), ("", 0))
 
     def _get_attempt_id(self, vertex):
         return self._table.get_attempt_id(vertex) if tasks.RUNNING <= self._states[vertex] <= tasks.VERIFIED else 0
@@ -187,20 +192,17 @@ def find_partition_leaks(partition):
     """Return what a partition still holds, which must be nothing once its whole job is committed."""
     parts = partition.reactor.parts
     outputs = parts.outputs
-    # A partition that has seen no departure and no loss does not retire its remote inputs.
-    kept = {each for each in parts.checkpoints.table.store_numbers.nonzero()[0] if parts.exports.is_exported[each]}
-    kept.update(filter(outputs.is_published, range(len(outputs.values))))
     return _select_nonempty(
         reference_counts=outputs.reference_counts.nonzero()[0].tolist(),
-        values=[vertex for vertex, value in enumerate(outputs.values) if value and vertex not in kept],
+        values=[vertex for vertex, value in enumerate(outputs.values) if value and not outputs.is_durable(vertex)],
         replicas=partition.replicas.list_tasks(),
-        attempts=parts.attempts.live | parts.attempts.auxiliary,
+        attempts=parts.attempts.live | parts.attempts.verified | parts.attempts.auxiliary,
         live_count=parts.tasks.live_count,
         running_count=parts.tasks.running_count,
         uncommitted_count=parts.commits.uncommitted_count,
-        publishing=parts.publisher.list_attempts(),
+        publishing=parts.publisher.requested,
         missing=parts.recovery.missing,
-        deferred=parts.deferrals.deferred,
+        cuts=list(parts.cuts.blobs),
         histories=parts.attempts.histories,
     )
 
@@ -237,7 +239,3 @@ def find_worker_leaks(slots, hello):
 
 def _select_nonempty(**values):
     return {name: value for name, value in values.items() if value}
-
-
-def list_released_imports(partition):
-    return partition.reactor.parts.retention._released_imports

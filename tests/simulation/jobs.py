@@ -1,7 +1,7 @@
 """Jobs as the simulator sees them: stand-ins for commands, and what the checks have observed of each task."""
 
 from bisect import bisect_right
-from collections import Counter, defaultdict
+from collections import defaultdict
 from enum import StrEnum, auto
 from hashlib import sha256
 
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from forerun.job.compile.compiler import compile_tasks
 from forerun.job.format.codec import decode_graph, decode_names
 from forerun.job.format.graph import HUB_FLAG
+from forerun.lineage.tags import TASK_BITS
 from forerun.outputs import MAX_INLINE_BYTES, SYNTHETIC_FILE_NAME, FileSet, OutputFile
 from forerun.worker.synthetic.outputs import compute_output, corrupt_output
 
@@ -28,7 +29,6 @@ class Behavior(StrEnum):
     FAILS_UNTIL_RETRY = auto()
     ALWAYS_FAILS = auto()
     NEVER_AGREES = auto()
-    DIFFERS_WHEN_RECOMPUTED = auto()  # Until the job is retried.
 
 
 class Program(Struct, frozen=True):
@@ -43,6 +43,8 @@ class Program(Struct, frozen=True):
     is_dated: bool = False  # Its output depends on the day of the job.
     context: str = ""  # Everything else that the command sees.
     day: int = 0
+    is_stamped: bool = False  # Both executions of an attempt agree. Every other execution gives new bytes.
+    stamp: str = ""  # Set for each execution.
     differing_attempt_count: int = 0  # Every execution of this many attempts has another output.
     exit_status: int = 1  # Of ALWAYS_FAILS and FAILS_UNTIL_RETRY.
 
@@ -54,6 +56,7 @@ class Program(Struct, frozen=True):
         ]
         is_inline = self.output_bytes <= MAX_INLINE_BYTES
         salt = f"{self.version} {self.context} {self.day * self.is_dated}" if self.is_command else ""
+        salt += self.stamp * self.is_stamped
         data = compute_output(
             task_id + salt + str(self.output_bytes) * (not is_inline), contents, self.output_bytes if is_inline else 32
         )
@@ -65,6 +68,11 @@ class Program(Struct, frozen=True):
             SYNTHETIC_FILE_NAME, sha256(data).digest(), self.output_bytes, data=data if is_inline else None
         )
         return FileSet([file, SHARED_FILE] if self.has_shared_file else [file], task_id, not self.is_command)
+
+
+def make_stamp(job, attempt_id):
+    """An execution that starts before its job's submission has the number of a first attempt, and no task index."""
+    return f"{job.day} {attempt_id >> TASK_BITS}"
 
 
 def list_blobs(output):
@@ -98,20 +106,22 @@ class Task:
         else:
             self.program = Program(output_bytes=line["synthetic"]["output_bytes"], is_command=False)
         self.ancestors = {each.index for each in inputs}.union(*(each.ancestors for each in inputs))
-        self.has_published_blobs = is_published and bool(list_blobs(self.program.compute_output(self.id, [])))
         # What the checks have observed.
         self.failing_hosts = set()  # Those that reported an error or a wrong output.
         self.data_error_hosts = set()  # Those that reported exit status 65.
         self.omissions = defaultdict(dict)  # Run -> input's index -> the log index of its omission.
         self.is_omitted_by_commit = False
-        self.committed_epoch = None
         self.termination_count = 0
         self.space_error_count = 0
-        self.is_unreplayable = False  # Of its latest execution.
         self.command_error_count = 0
         self.attempts = []
+        self.logged_attempt = None  # Of its revocable or committed row.
         self.committed_attempt = None
-        self.recomputation_counts = Counter()  # By outcome: "dispatched" or "failed".
+        self.committed_output = None  # As the log has it.
+        self.recomputation_count = 0
+
+    def has_row(self, attempt_id):
+        return self.logged_attempt is not None and self.logged_attempt.id == attempt_id
 
     def list_present_inputs(self, run, log_length):
         return [each for each in self.inputs if self.omissions[run].get(each.index, log_length) >= log_length]
@@ -189,13 +199,10 @@ class Job:
             or (
                 batch.adoption_epoch > attempt.epoch
                 and attempt.id not in batch.adopted
-                and not self._is_committed_before(attempt, batch)
+                and batch.adoption_epoch <= attempt.logged_epoch
             )
             for batch in self.logs[attempt.task.partition]
         )
-
-    def _is_committed_before(self, attempt, batch):
-        return attempt.task.committed_attempt is attempt and attempt.task.committed_epoch < batch.adoption_epoch
 
     def list_step_tasks(self, task):
         steps = [index for graph in self.graphs for index in graph.step_indices.tolist()]

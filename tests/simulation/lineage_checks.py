@@ -2,7 +2,6 @@
 
 from collections import Counter, defaultdict
 from math import inf
-from statistics import median_low
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -15,8 +14,7 @@ from forerun.scheduler.introspection import explain_tasks
 from forerun.tools.sets import decode_tool_set
 from tests.simulation import internals
 from tests.simulation.internals import PartitionProbe
-from tests.simulation.jobs import list_blobs
-from tests.simulation.omission_checks import has_two_wrong_results
+from tests.simulation.jobs import BLOB_BYTES, list_blobs, make_stamp
 from tests.simulation.violations import require
 
 MAX_TAG_BYTES = 64
@@ -79,14 +77,19 @@ class Progress:
 class ObservedAttempt:
     """An attempt with its full ancestry. Collections of attempts are dicts by attempt id."""
 
-    def __init__(self, task, attempt_id, epoch, parents, launched_at, origin):
+    def __init__(self, job, task, attempt_id, epoch, parents, launched_at, original):
+        self.job = job
         self.task = task
-        self.origin = origin  # The job from which it is reused, if any.
-        program = replace(task.program, day=origin.day) if origin else task.program
+        self.original = original  # If it is reused: the attempt that was executed, and its job.
+        self.origin = original and original.job
+        executed_job, executed_id = (self.origin, original.id) if original else (job, attempt_id)
+        program = replace(task.program, day=executed_job.day, stamp=make_stamp(executed_job, executed_id))
         self.expected_output = program.compute_output(task.id, [parent.expected_output for parent in parents])
         self.expected_digest = compute_output_digest(self.expected_output)
         self.is_irrecoverable = False  # It is reused and committed, and the sink lacks its bytes.
-        self.holders = set()  # If it is reused: the workers that have confirmed a hold.
+        self.was_durable = False
+        self.logged_epoch = inf  # Of its first row.
+        self.has_failed_recomputation = False
         self.id = attempt_id
         self.number = attempt_id >> TASK_BITS
         self.epoch = epoch
@@ -127,6 +130,14 @@ class ObservedAttempt:
     @property
     def latest_progress(self):
         return self.progress[max(self.progress)]
+
+    @property
+    def logged_progress(self):
+        return self.progress[self.logged_epoch]
+
+    def list_omitted_tasks(self):
+        present = {parent.task for parent in self.parents}
+        return [each for each in self.task.inputs if each not in present]
 
     @property
     def primary_digests(self):
@@ -170,8 +181,6 @@ class LineageChecker:
         self._hubs_verified_at_launch = {}  # By attempt id: what list_newly_verified_hubs returned at its launch.
         self._live = {}
         self._released = {}
-        self._left_by_drain = set()
-        self._unreproducible_steps = set()  # The names of those whose evidence has been checked.
         self._audited = {}  # A subset of _live.
         self._reported = []  # Attempts with a result or an error since the last check.
         self._held_attempts = []  # Those with both results whose verdicts await pins.
@@ -208,11 +217,17 @@ class LineageChecker:
     def is_live(self, attempt):
         return self._live.get(attempt.task.index) is attempt
 
+    def knows_commit(self, attempt):
+        is_replaced_owner = self.job.owners[self._claim.partition].epoch > self.epoch
+        return not is_replaced_owner and self._probe.is_committed(attempt.task.index)
+
     def has_released_inputs(self, attempt):
         return all(self._released.get(parent.task.index) is parent for parent in attempt.parents)
 
     def _has_current_inputs(self, attempt):
-        return all(self._find_current(parent.task) is parent for parent in attempt.parents)
+        """The remote inputs of a logged row are committed, even if a new owner has not heard of them."""
+        parents = [each for each in attempt.parents if self._is_own(each.task) or attempt.logged_epoch >= self.epoch]
+        return all(self._find_current(parent.task) is parent for parent in parents)
 
     def _find_current(self, task):
         return self._live.get(task.index) or self._released.get(task.index)
@@ -228,14 +243,17 @@ class LineageChecker:
         self.job.hub_aliases |= self._probe.hub_aliases
         if self.job.reuse_plans:
             self._observe_reused(changes)
-        removed, launched, produced, verified, failed, adopted = [], [], [], [], [], []
+        removed, launched, produced, verified, failed, adopted, revoked = [], [], [], [], [], [], []
         for index, state, attempt_id in changes:
             task, previous = self.job.tasks[index], self._live.pop(index, None)
             attempt = self.job.attempts.get(attempt_id)
             if state == "committed":
                 attempt = task.committed_attempt
                 require(attempt, "P4", "{} counts as committed, but the sink does not hold it", task)
-            require(self._released.get(index, attempt) is attempt, "P1", "the release of {} is retracted", task)
+            if self._released.get(index, attempt) is not attempt:
+                revoked.append(self._released.pop(index))
+            if is_takeover and attempt and attempt.logged_epoch < self.epoch:
+                attempt.progress[self.epoch] = attempt.logged_progress
             if attempt and self._is_own(task) and state != "committed" and attempt is not previous:
                 require(is_takeover, "attempt number", "{} is reused", attempt)
                 adopted.append(attempt)
@@ -252,14 +270,15 @@ class LineageChecker:
             if previous is not None and previous is not attempt:
                 removed.append(previous)
                 failed += [previous] * (state == "failed")
-            elif state == "failed" and self._has_run_on_released_inputs(task):
+            elif state == "failed" and not self._exceeds_stores(task) and self._has_run_on_released_inputs(task):
                 # A failure that a takeover replays from the log was checked in the epoch that decided it.
                 is_replayed = is_takeover and any(each.task == index for each in self.job.list_failures())
                 if not is_replayed:
                     self._check_failure(task)
         self._check_adoptions(adopted)
         self._check_reported()
-        if removed:
+        self._check_revocations(revoked)
+        if removed or revoked:
             self._check_rollback(removed, failed)
         self._check_releases(verified)
         self._check_tags([self._check_launch(*each) for each in launched] + self._check_outputs(produced))
@@ -268,8 +287,13 @@ class LineageChecker:
         """A reused attempt can be verified within the event that opens it."""
         opened = [(self.job.tasks[index], id) for index, _, id in changes if id and id not in self.job.attempts]
         for task, attempt_id in sorted(opened, key=lambda each: len(each[0].ancestors)):
-            if origin := self._probe.find_origin(attempt_id):
-                attempt = self._check_launch(task, attempt_id, self._scheduler.find_job(origin))
+            job_id, number = self._probe.find_origin(attempt_id)
+            if job_id:
+                original = next(
+                    each for each in self._scheduler.find_job(job_id)[task.id].attempts if each.number == number
+                )
+                require(original.logged_epoch < inf, "P1", "{} reuses {}, which no log has", task, original)
+                attempt = self._check_launch(task, attempt_id, original)
                 self.get_progress(attempt).accept_reused(attempt.expected_digest)
 
     def _check_adoptions(self, adopted):
@@ -329,6 +353,26 @@ class LineageChecker:
             self._counts["used retries"] += 1
             require(counts[attempt.task.index] <= MAX_RETRY_COUNT, "P5", "{} is retried without end", attempt.task)
 
+    def _check_revocations(self, revoked):
+        """A verified attempt is revoked only with an input, or if its output is lost and is not reproduced."""
+        for attempt in revoked:
+            is_replaced_owner = self.job.owners[self._claim.partition].epoch > self.epoch
+            is_revocable = is_replaced_owner or attempt.task.committed_attempt is not attempt
+            require(is_revocable and self._is_own(attempt.task), "P1", "the commit of {} is retracted", attempt)
+            is_root = attempt.has_failed_recomputation
+            has_cause = is_root or not self._has_current_inputs(attempt) or self._exceeds_stores(attempt.task)
+            require(has_cause, "needless rollback", "{} is revoked without a cause", attempt)
+            attempt.is_superseded = True
+            attempt.current_epochs.remove(self.epoch)
+            self._counts["revoked attempts"] += 1
+        revoked_ids = {attempt.id for attempt in revoked}
+        for attempt in self._released.values() if revoked else ():
+            is_intact = revoked_ids.isdisjoint(attempt.local_ancestors) or not self._is_own(attempt.task)
+            require(is_intact, "rollback missed", "{} survives the revocation of an ancestor", attempt)
+
+    def _exceeds_stores(self, task):
+        return task.program.output_bytes > self._scheduler.cluster.sink.storage.max_blob_bytes
+
     def _check_rollback(self, removed, failed):
         for attempt in removed:
             if self._is_own(attempt.task) and attempt.has_error and not self.get_progress(attempt).has_mismatch:
@@ -357,10 +401,9 @@ class LineageChecker:
 
     def _list_executions(self, attempt):
         """Return the executions whose results were accepted, in the earlier job if the attempt is reused."""
-        if not attempt.origin:
-            return self.get_progress(attempt).executions.values()
-        original = attempt.origin[attempt.task.id]
-        return original.committed_attempt.progress[original.committed_epoch].executions.values()
+        return (
+            attempt.original.logged_progress if attempt.original else self.get_progress(attempt)
+        ).executions.values()
 
     def _is_lost(self, attempt):
         """Return whether a fetch of the attempt's output has failed, or all of its reporters have been absent."""
@@ -368,9 +411,7 @@ class LineageChecker:
             self._counts["reused results that were gone"] += self._has_current_inputs(attempt)
             if not list_blobs(attempt.expected_output):
                 return not attempt.task.program.is_command
-            if self._exceeds_retention_space(attempt):
-                return True
-            workers = attempt.holders or [execution.worker.name for execution in self._list_executions(attempt)]
+            workers = [execution.worker.name for execution in self._list_executions(attempt)]
             return attempt.is_unavailable or all(map(self._scheduler.may_have_lost_blobs, workers))
         progress = self.get_progress(attempt)
         workers = [execution.worker.name for execution in progress.executions.values()]
@@ -380,40 +421,14 @@ class LineageChecker:
         is_audit_blocked = PRIMARY in progress.digests and list_blobs(attempt.expected_output) and has_blob_inputs
         return is_lost and (progress.is_audited or is_audit_blocked)
 
-    def _exceeds_retention_space(self, attempt):
-        """Return whether the attempt's output and the partition's other held ones exceed its share of half a store."""
-        reused = [each for each in self.job.attempts.values() if each.origin and self._is_own(each.task)]
-        held = [each for each in reused if each is attempt or (each.holders and not each.is_superseded)]
-        outputs = [each.expected_output for each in held if list_blobs(each.expected_output)]
-        available_bytes = min(store.available_bytes for store in self._scheduler._cluster.checkpoint_stores)
-        return 2 * len(self.job.logs) * sum(file.size for each in outputs for file in each.files) > available_bytes
-
     def _is_blocked_by_outputs(self, task, worker):
         """Return whether worker has lacked space for MIN_SHORTAGE_S beside outputs that the stores cannot take."""
-        cluster, executor = self._scheduler._cluster, worker.executor
+        cluster, executor = self._scheduler.cluster, worker.executor
         if executor.shortage_at - executor.first_shortage_at < MIN_SHORTAGE_S:
             return False
-        stored = {digest for _, digest in cluster.sink.blobs}
-        held = set().union(*(each.executor.blobs for each in cluster.list_workers()))
-        checkpointed = set().union(*(store.keys_by_digest for store in cluster.checkpoint_stores))
-        tasks = (each for job in cluster.sink.jobs.values() for each in job.tasks if not each.is_published)
-        outputs = [each.committed_attempt.expected_output for each in tasks if each.committed_attempt]
-        sizes = {file.digest: file.size for each in outputs if list_blobs(each) for file in each.files}
-        blocking = (executor.blobs & sizes.keys()) - stored
-        if len(executor.blobs) >= worker.options.disk_blob_count:
-            blocking -= checkpointed
-        elif task.space_error_count < MIN_ERROR_COUNT:
+        if len(executor.blobs) < worker.options.disk_blob_count and task.space_error_count < MIN_ERROR_COUNT:
             return False
-        present_bytes = sum(sizes.get(digest, 0) for digest in stored | held | checkpointed)
-        available_bytes = median_low(store.available_bytes for store in cluster.checkpoint_stores)
-        return bool(blocking) and 2 * len(self.job.logs) * present_bytes > available_bytes
-
-    def _is_left_by_drain(self, attempt):
-        """Such an attempt is not released until its output is back."""
-        has_drained = any(self._scheduler.has_drained(each.worker.name) for each in self._list_executions(attempt))
-        if list_blobs(attempt.expected_output) and has_drained and self._is_lost(attempt):
-            self._left_by_drain.add(attempt)
-        return attempt in self._left_by_drain
+        return bool(executor.blobs) and not any(store.free_bytes >= BLOB_BYTES for store in cluster.checkpoint_stores)
 
     def _is_preempted(self, attempt):
         self._counts["preemptions"] += 1
@@ -429,12 +444,11 @@ class LineageChecker:
             require(is_obsolete, "needless rollback", "partition {} drops the live {}", self._claim.partition, attempt)
 
     def _check_failure(self, task):
-        """A task fails only through its own errors or mismatches on verified inputs, or those of a recomputation."""
+        """A task fails only through its own errors or mismatches on verified inputs."""
         if task.program.is_command and self._probe.has_tool_differences and self._scheduler.lacks_tools(self.job):
             return
-        if any(self._is_blocked_by_outputs(task, worker) for worker in self._scheduler._cluster.list_workers()):
+        if any(self._is_blocked_by_outputs(task, worker) for worker in self._scheduler.cluster.list_workers()):
             return
-        ancestors = [self.job.tasks[index] for index in task.ancestors]
         min_mismatch_count = MIN_COMMAND_MISMATCH_COUNT if task.program.is_command else MIN_SYNTHETIC_MISMATCH_COUNT
         is_justified = (
             self._error_counts[task.index] >= MIN_ERROR_COUNT
@@ -443,10 +457,9 @@ class LineageChecker:
             or task.termination_count >= MIN_TERMINATION_COUNT
             or self._mismatch_counts[task.index] >= min_mismatch_count
             or (self._mismatch_counts[task.index] and self._has_step_never_agreed(task))
-            or any(each.recomputation_counts["failed"] >= MIN_ERROR_COUNT for each in ancestors)
         )
         require(is_justified, "needless failure", "{} fails before its retries are exhausted", task)
-        hosts = set().union(*(each.failing_hosts for each in (task, *ancestors)))
+        hosts = task.failing_hosts
         require(len(hosts) > 1, "needless failure", "{} fails on the reports of {} alone", task, hosts)
         self._counts["failed tasks"] += 1
 
@@ -476,60 +489,31 @@ class LineageChecker:
             require(self.get_progress(attempt).is_audited, "P1", "{} is released without a passed audit", attempt)
             is_pinned = self.job.pins.items() >= set(self.get_progress(attempt).tool_versions)
             require(is_pinned, "P1", "{} is released with a tool that the sink has not pinned", attempt)
+            require(self.has_released_inputs(attempt), "P1", "{} is released before its inputs", attempt)
             for each in attempt.ancestors.values():
                 require(each.is_verified, "P1", "{} is released, but {} is not verified", attempt, each)
         for index, attempt in list(self._audited.items()):
             if not self.is_live(attempt):
                 del self._audited[index]
-            elif not (attempt.task.has_published_blobs or self.is_retained(attempt) or self._awaits_pins(attempt)):
-                require(
-                    not self.has_released_inputs(attempt) or self._is_left_by_drain(attempt),
-                    "release missed",
-                    "{} has an empty tag",
-                    attempt,
-                )
+            elif not self._awaits_pins(attempt):
+                require(not self.has_released_inputs(attempt), "release missed", "{} has an empty tag", attempt)
 
-    def is_retained(self, attempt):
-        """Return whether the attempt has blobs, and is unreplayable or of a step that this owner has marked."""
-        return self.is_irreplaceable(attempt) and bool(list_blobs(attempt.expected_output))
-
-    def is_irreplaceable(self, attempt):
-        return attempt.task.is_unreplayable or self.is_unreproducible(attempt)
-
-    def is_unreproducible(self, attempt):
-        parts, task = self.partition.reactor.parts, attempt.task
-        if not self._is_own(task):
-            return task.index in internals.list_released_imports(self.partition)
-        if (step := parts.steps.get_step(parts.tasks.get_vertex(task.index))).is_reproducible:
-            return False
-        if step.name not in self._unreproducible_steps:
-            is_inherited = any(
-                step.name in summary.counters.unreproducible_steps
-                for job in self.job.reused_jobs
-                for summary in job.summaries
-            )
-            attempts = (each for member in self.job.list_step_tasks(task) for each in member.attempts)
-            has_evidence = is_inherited or any(map(has_two_wrong_results, attempts))
-            require(has_evidence, "needless retention", "step {} counts as unreproducible without a cause", step.name)
-            self._unreproducible_steps.add(step.name)
-        return True
-
-    def _check_launch(self, task, attempt_id, origin=None):
+    def _check_launch(self, task, attempt_id, original=None):
         epoch = self.epoch
         parents = list(map(self._find_current, task.list_present_inputs(self._claim.job.run, self._probe.log_length)))
         has_inputs = all(parent and parent.primary_digests for parent in parents)
         require(has_inputs, "launch", "{} launches before its inputs exist", task)
-        attempt = ObservedAttempt(task, attempt_id, epoch, parents, self._scheduler.loop.now, origin)
+        attempt = ObservedAttempt(self.job, task, attempt_id, epoch, parents, self._scheduler.loop.now, original)
         attempt.required_hubs -= self._hubs_verified_at_launch.pop(attempt_id, set())
         is_replaced_owner = self.job.owners[task.partition].epoch > epoch
-        can_run = origin or is_replaced_owner or not any(parent.is_irrecoverable for parent in parents)
+        can_run = original or is_replaced_owner or not any(parent.is_irrecoverable for parent in parents)
         require(can_run, "dead end", "{} needs a reused result that committed without its bytes", attempt)
         self.job.correct_digests.add(attempt.expected_digest)
         is_fresh = attempt_id not in self.job.attempts and attempt.number // ATTEMPTS_PER_EPOCH == epoch - 1
         require(is_fresh, "attempt number", "{} is reused or outside the range of epoch {}", attempt, epoch)
         unlogged = [each for each in task.attempts if each.id < attempt_id and not self.job.is_logged_superseded(each)]
         require(not unlogged, "P3", "{} is launched before the supersession of {} is logged", attempt, unlogged)
-        is_allowed = origin or self.job.speculation or self.has_released_inputs(attempt)
+        is_allowed = original or self.job.speculation or self.has_released_inputs(attempt)
         require(is_allowed, "launch", "{} speculates although speculation is off", attempt)
         self.job.attempts[attempt_id] = self._live[task.index] = attempt
         task.attempts.append(attempt)

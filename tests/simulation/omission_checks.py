@@ -24,19 +24,6 @@ def lacks_evidence_to_omit(job, failure):
     return not failure.attempt and not all(_declares_data_error(job.tasks[index]) for index in causes)
 
 
-def has_two_wrong_results(attempt):
-    """Return whether a command has failed its audit on correct inputs, and neither of its outputs was correct."""
-    has_correct_inputs = all(parent.expected_digest in parent.primary_digests for parent in attempt.parents)
-    return (
-        attempt.task.program.is_command
-        and has_correct_inputs
-        and any(
-            each.has_mismatch and attempt.expected_digest not in each.digests.values()
-            for each in attempt.progress.values()
-        )
-    )
-
-
 def check_omissions(job, batch, log_index):
     """Check the failures and omissions of the entry that was just appended, and record the omissions."""
     for failure in batch.failures:

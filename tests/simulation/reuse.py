@@ -1,5 +1,8 @@
 """Submits jobs that reuse the results of earlier ones, and draws random changes for them."""
 
+from random import Random
+
+from forerun.sink.verified_rows import collect_verified_rows
 from msgspec import json
 from msgspec.structs import replace
 
@@ -31,7 +34,7 @@ def submit_with_reuse(cluster, job, sources, cached_fraction=1.0, mount_fingerpr
     succeeded_keys = {source.record.key for source in sources if source.record.state == "succeeded"}
     for store in cluster.checkpoint_stores:  # As CheckpointService.collect_continuously has done by now.
         store.drop_entries([key for key in store.entries if key[0] in succeeded_keys])
-    for batch in (batch for source in sources for log in source.logs for batch in log):
+    for batch in (batch for source in sources for batch in _list_rows(source)):
         for output, *workers in zip(batch.outputs, batch.workers, batch.auditors, strict=True):
             if cluster.loop.rng.random() < cached_fraction:
                 cluster.cached_blobs.update((name, digest) for name in workers for digest in list_blobs(output))
@@ -39,11 +42,15 @@ def submit_with_reuse(cluster, job, sources, cached_fraction=1.0, mount_fingerpr
     return selection.preview
 
 
+def _list_rows(job):
+    return [batch for log in job.logs for batch in [*log, *collect_verified_rows(log)]]
+
+
 def _load_source(job):
     """The simulated workers send no CommandRecord, so each command gets one with the tools of its job."""
     record = CommandRecord(0, 0, 0, b"", b"", job.tools, SANDBOX_VERSION, (MOUNT_STAMP,) * len(job.mount_fingerprints))
     columns = LogColumns(job.record.id)
-    for batch in (batch for log in job.logs for batch in log):
+    for batch in _list_rows(job):
         columns.add_batch(
             replace(
                 batch,
@@ -93,6 +100,15 @@ def draw_features(rng, lines):
             line["command"] = _edit_program(line, behavior=behavior, exit_status=65)
         if "command" in line and rng.random() < dated_rate:
             line["command"] = _edit_program(line, is_dated=True)
+    _draw_stamps(Random(str(lines)), lines)
+
+
+def _draw_stamps(rng, lines):
+    """Make some commands give new bytes in every attempt and recomputation."""
+    stamped_rate = rng.choice([0, 0.3, 1])
+    for line in lines:
+        if "command" in line and rng.random() < stamped_rate:
+            line["command"] = _edit_program(line, is_stamped=True)
 
 
 def _edit_program(line, **changes):

@@ -1,6 +1,7 @@
 """The simulated counterpart of forerun.scheduler.server."""
 
 from copy import deepcopy
+from itertools import filterfalse
 
 from msgspec import msgpack
 
@@ -9,6 +10,7 @@ from forerun.messages.peer import PeerHello, PeerMessage, Preempt, split_frames
 from forerun.messages.status import GetStatus
 from forerun.messages.worker import FromWorker
 from forerun.partition.components import StoredPartition
+from forerun.partition.failures.sink_checks import CHECK_BATCH_ID
 from forerun.partition.interfaces import Append
 from forerun.partition.takeover.replay import collect_omitted_tasks
 from forerun.scheduler.core import Scheduler
@@ -19,8 +21,8 @@ from tests.simulation.checkpoints import check_checkpoints
 from tests.simulation.events import Process
 from tests.simulation.jobs import list_blobs
 from tests.simulation.scheduler_checks import SchedulerChecker
-from tests.simulation.sink import SINK_NAME
 from tests.simulation.sink_checks import check_sent_batch
+from tests.simulation.storage import SINK_NAME
 from tests.simulation.violations import require
 
 IDLE_INTERVAL_S = 2.0
@@ -203,17 +205,20 @@ class SchedulerProcess(Process):
         self.loop.trace_event(self.name, "learns the outcome of an append to", claim.key, is_committed)
         self._deliver_event(self.core.confirm_commit if is_committed else self.core.abandon_partition, claim)
 
-    def _start_publication(self, claim, batch_id, blobs):
-        self._start_operation(
-            claim, self._publish_blobs(claim, batch_id, blobs, self.checker.check_publication(claim, blobs))
-        )
+    def _start_publication(self, claim, batch_id, blobs, *options):
+        attempts = self.checker.check_publication(claim, blobs)
+        self._start_operation(claim, self._publish_blobs(claim, batch_id, attempts, blobs, *options))
 
-    def _publish_blobs(self, claim, batch_id, blobs, attempts):
-        unavailable = yield from self._repeat_request(self._sink.publish_blobs, claim.job.key, blobs)
-        self.loop.trace_event(self.name, "learns that a publication lacks", unavailable)
+    def _publish_blobs(self, claim, batch_id, attempts, *request):
+        while not (outcome := (yield from self._repeat_request(self._sink.publish_blobs, claim.job.key, *request))):
+            yield RETRY_INTERVAL_S
+        unavailable, refused, errors = outcome
+        if batch_id == CHECK_BATCH_ID:
+            refused = frozenset(filterfalse(self._sink.storage.has_blob, refused))
+        self.loop.trace_event(self.name, "learns that a publication of", claim.key, "has the outcome", outcome)
         for attempt in attempts:
             attempt.is_unavailable |= not set(unavailable).isdisjoint(list_blobs(attempt.expected_output))
-        self._deliver_event(self.core.end_publication, claim, batch_id, unavailable)
+        self._deliver_event(self.core.end_publication, claim, batch_id, unavailable, refused, errors)
 
     def _sync_checkpoints(self, claim, store_index, request):
         store = self._cluster.checkpoint_stores[store_index]
@@ -257,25 +262,12 @@ class SchedulerProcess(Process):
         self.checker.defer_check(check_sent_batch, self._sink.jobs[claim.job.key], append.batch)
         self._start_operation(claim, self._append_batch(claim, append))
 
-    def publish_blobs(self, claim, batch_id, blobs, _retained_digests):
-        self.checker.defer_check(self._start_publication, claim, batch_id, blobs)
+    def publish_blobs(self, claim, batch_id, blobs, retained_digests, is_required):
+        self.checker.defer_check(self._start_publication, claim, batch_id, blobs, retained_digests, is_required)
 
     def sync_checkpoints(self, claim, store_index, request):
         check_checkpoints(self._sink.jobs[claim.job.key], request)
         self._start_operation(claim, self._sync_checkpoints(claim, store_index, request))
-
-    def read_logged_outputs(self, claim, tasks_by_entry):
-        def read_outputs():
-            job, outputs = self._sink.jobs.get(claim.job.key), {}
-            for log_index, batch in enumerate(job.logs[claim.partition] if job else ()):
-                rows = zip(batch.tasks, batch.outputs, strict=True)
-                outputs |= {task: output for task, output in rows if task in tasks_by_entry.get(log_index, ())}
-            return outputs
-
-        def send_request():
-            self.core.end_log_read(claim, (yield from self._repeat_request(read_outputs)))
-
-        self._start_operation(claim, send_request())
 
     def count_stores(self):
         return len(self._cluster.checkpoint_stores)

@@ -13,7 +13,6 @@ from forerun.messages.worker import (
     Failure,
     Hello,
     Inventory,
-    Replicated,
     Report,
 )
 from forerun.outputs import FileSet, compute_output_digest
@@ -41,7 +40,7 @@ class SchedulerChecker:
         self.core = core
         self._jobs = cluster.sink.jobs
         self.counts = cluster.counts
-        self._cluster = cluster
+        self.cluster = cluster
         self.may_preempt = False  # The present event is a tick or has a Preempt message.
         self._executions = cluster.executions
         self._deferred_checks = []
@@ -55,22 +54,19 @@ class SchedulerChecker:
     def lacks_tools(self, job):
         """Return whether no two responsive hosts have equal tools that agree with the job's pins."""
         hosts = defaultdict(set)
-        for worker in self._cluster.list_workers():
+        for worker in self.cluster.list_workers():
             versions = worker.executor.get_tool_versions([*job.pins, PROGRAM_TOOL, "/mount"])
             if versions.items() >= job.pins.items() and internals.is_worker_responsive(self.core, worker.name):
                 hosts[tuple(versions.values())].add(self.workers[worker.name].host)
         return all(len(each) < 2 for each in hosts.values())
 
     def may_have_lost_blobs(self, name):
-        if name in self._cluster.workers_with_full_disks:  # Its second copies may have been released.
-            return any(map(self._is_damaged_or_absent, self._cluster.worker_options))
+        if name in self.cluster.workers_with_full_disks:  # Its second copies may have been released.
+            return any(map(self._is_damaged_or_absent, self.cluster.worker_options))
         return self._is_damaged_or_absent(name)
 
     def _is_damaged_or_absent(self, name):
-        return name in self._cluster.workers_with_lost_blobs or not internals.is_worker_responsive(self.core, name)
-
-    def has_drained(self, name):
-        return name in self._cluster.drained_workers
+        return name in self.cluster.workers_with_lost_blobs or not internals.is_worker_responsive(self.core, name)
 
     def remove_worker(self, name):
         for lineage in self.lineages.values():
@@ -79,7 +75,7 @@ class SchedulerChecker:
     def has_starved_execution(self):
         """Return whether an audit anywhere has waited long enough to preempt, or a recomputation may have."""
         return any(
-            map(internals.has_open_recomputation, (each.core for each in self._cluster.list_schedulers()))
+            map(internals.has_open_recomputation, (each.core for each in self.cluster.list_schedulers()))
         ) or any(
             attempt.is_unavailable
             or (len(attempt.progress) > 1 and attempt.task.committed_attempt is not attempt)
@@ -124,9 +120,16 @@ class SchedulerChecker:
         execution = ObservedExecution(attempt, dispatch.role, worker, message.hubs)
         if dispatch.role == RECOMPUTE:
             require(attempt.is_verified, "dispatch", "the unverified {} is recomputed", attempt)
-            require(not attempt.origin, "dead end", "the reused {} is recomputed", attempt)
-            attempt.task.recomputation_counts["dispatched"] += 1
+            is_committed = attempt.task.committed_attempt is attempt and lineage.knows_commit(attempt)
+            require(
+                not is_committed or self.cluster.allows_lost_commits,
+                "dead end",
+                "the committed {} is recomputed",
+                attempt,
+            )
+            attempt.task.recomputation_count += 1
             self.counts["recomputations"] += 1
+            self.counts["recomputations of reused results"] += bool(attempt.origin)
         elif dispatch.role in (PRIMARY, AUDIT):
             is_due = lineage.is_live(attempt) and dispatch.role not in lineage.get_progress(attempt).digests
             require(is_due, "dispatch", "role {} of {} is superseded or complete", dispatch.role, attempt)
@@ -143,8 +146,6 @@ class SchedulerChecker:
         for message in messages:
             if isinstance(message, Inventory):
                 self._record_inventory(name, message)
-            elif isinstance(message, Replicated) and (lineage := self.lineages.get(message.partition_key)):
-                _record_replicas(lineage.job, name, message.replicas)
             elif isinstance(message, Report):
                 follows_inventory = any(isinstance(each, Inventory) for each in messages)
                 stale_count += self._record_report(name, message, follows_inventory)
@@ -193,49 +194,13 @@ class SchedulerChecker:
             return True
         return _record_result(lineage, execution, outcome)
 
-    def _may_store_after_commit(self, attempt):
-        """Return whether a command's output is published, or a full or draining worker has held it.
-
-        A synthetic output may only be published again, after a worker has failed to fetch it.
-        """
-        if not attempt.task.program.is_command:
-            return attempt.task.is_published and attempt.is_unavailable
-        names = self._cluster.drained_workers | self._cluster.workers_without_space
-        digests = list_blobs(attempt.expected_output)
-        may_leave = any((name, digest) in self._cluster.written_blobs for name in names for digest in digests)
-        return may_leave or attempt.task.is_published
-
     def check_publication(self, claim, digests):
         """Returns the attempts that the blobs belong to."""
-        lineage = self.lineages[claim.key]
-        attempts = [
-            attempt
-            for task in lineage.job.tasks
-            if task.partition == claim.partition
-            for attempt in task.attempts
-            if (attempt.is_verified and any(map(lineage.is_irreplaceable, [attempt, *attempt.ancestors.values()])))
-            or (attempt is task.committed_attempt and self._may_store_after_commit(attempt))
-            or (
-                lineage.is_live(attempt)
-                and lineage.get_progress(attempt).is_audited
-                and list_blobs(attempt.expected_output)
-                and (
-                    attempt.origin
-                    or ((task.is_published or lineage.is_retained(attempt)) and lineage.has_released_inputs(attempt))
-                )
-            )
-        ]
+        tasks = [task for task in self._jobs[claim.job.key].tasks if task.partition == claim.partition]
+        attempts = [attempt for task in tasks for attempt in task.attempts if attempt.is_verified]
         allowed = {digest for attempt in attempts for digest in list_blobs(attempt.expected_output)}
         require(allowed.issuperset(digests), "unverified bytes", "the stores are told to pull {}", digests)
         return attempts
-
-
-def _record_replicas(job, worker, replicas):
-    for task, digest, is_complete in replicas:
-        for attempt in job.tasks[task].attempts:
-            if attempt.origin and attempt.expected_digest == digest:
-                attempt.holders |= {worker} if is_complete else set()
-                attempt.is_unavailable |= not is_complete
 
 
 def _record_result(lineage, execution, result):
@@ -247,7 +212,7 @@ def _record_result(lineage, execution, result):
     if is_wrong := has_wrong_files or compute_output_digest(result.output) != attempt.expected_digest:
         task.failing_hosts.add(execution.worker.host)
     if execution.role == RECOMPUTE:
-        task.recomputation_counts["failed"] += is_wrong
+        attempt.has_failed_recomputation |= is_wrong
         return True
     return lineage.get_progress(attempt).accept_result(execution, result)
 
@@ -267,7 +232,7 @@ def _record_failure(lineage, execution, failure):
     if not failure.is_inconclusive:
         attempt.task.data_error_hosts.add(execution.worker.host)
     if execution.role == RECOMPUTE:
-        attempt.task.recomputation_counts["failed"] += failure.kind is not ErrorKind.WORKER_FAULT
+        attempt.has_failed_recomputation |= failure.kind is not ErrorKind.WORKER_FAULT
     else:
         attempt.has_error = True
         attempt.unchecked_error_hosts.add(execution.worker.host)

@@ -10,7 +10,7 @@ from tests.simulation.cluster import Cluster, ClusterOptions
 from tests.simulation.early_start import draw_submission
 from tests.simulation.faults import RandomFaults, find_largest_pair
 from tests.simulation.graphs import UNFIT_CPUS, draw_job, draw_layout
-from tests.simulation.jobs import BLOB_BYTES, Behavior
+from tests.simulation.jobs import BLOB_BYTES, Behavior, list_blobs
 from tests.simulation.nights import make_night
 from tests.simulation.omission_checks import lacks_evidence_to_omit
 from tests.simulation.reuse import draw_changes, submit_with_reuse
@@ -32,6 +32,8 @@ def run_seed(seed, is_tracing=False):
     with internals.reduce_limits(limit_names):
         cluster = Cluster(options, rng.getrandbits(64), is_tracing)
         cluster.loop.trace_event(options, "with reduced", limit_names)
+        if Random(f"stores {seed}").random() < 0.3:
+            _limit_stores(cluster.sink)
         feature_rng = Random(f"features {seed}")
         has_faults = _run_with_faults(
             cluster, rng, turnover_rng, partial(_submit_new_jobs, feature_rng, Random(f"early {seed}"))
@@ -46,6 +48,17 @@ def run_seed(seed, is_tracing=False):
         if (night_rng := Random(f"long night {seed}")).random() < 0.08:
             _run_long_night(cluster, night_rng, has_faults)
     return cluster
+
+
+def _limit_stores(sink):
+    """Give the stores space for each output once. They then refuse cuts, but every job can finish."""
+
+    def submit_job(job, *arguments, submit_job=sink.submit_job):
+        outputs = (task.program.compute_output(task.id, []) for task in job.tasks)
+        sink.storage.capacity_bytes += BLOB_BYTES * sum(len(list_blobs(output)) for output in outputs) + len(job.tasks)
+        submit_job(job, *arguments)
+
+    sink.storage.capacity_bytes, sink.submit_job = 0, submit_job
 
 
 def _run_long_night(cluster, rng, had_faults):
@@ -124,6 +137,8 @@ def _run_with_faults(cluster, rng, turnover_rng, submit_jobs):
     faults.schedule_faults(rng.choice([0, 1, 2, 4, 4, 8, 16]), interval_s)
     if turnover_rng.random() < 0.15:
         faults.schedule_turnover(turnover_rng, interval_s)
+    if turnover_rng.random() < 0.25:
+        faults.schedule_disk_losses(turnover_rng, interval_s)
     cluster.run_for(interval_s)
     for scheduler in cluster.list_schedulers():
         scheduler.get_status()  # Must not raise in any state.
@@ -155,9 +170,8 @@ def _run_to_completion(cluster, has_faults):
             job.record,
             job.get_failures(),
         )
-    if not (has_faults or cluster.counts["job retries"]):
+    if not (has_faults or cluster.counts["job retries"] or cluster.counts["recomputations of reused results"]):
         redone = {name: cluster.counts[name] for name in ("takeovers", "recomputations", "checkpoints")}
-        redone["checkpoints"] -= cluster.counts["checkpoints of commands"]  # Any of those may hold a date.
         redone["takeovers"] -= cluster.counts["spread partitions"]
         if min(each.max_blob_count for each in cluster.options.workers) < inf:
             del redone["checkpoints"]

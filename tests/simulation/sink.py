@@ -1,16 +1,14 @@
 """A model of the stores: one linearizable state that is available or not."""
 
-from collections import Counter, defaultdict
+from collections import Counter
+from functools import partial
 
 from msgspec.structs import replace
 
-from forerun.sink.formats import PublishedList
 from forerun.sink.records import Assignment, Assignments, JobRecord, Ownership, PartitionSummary
-from forerun.sink.retained import RetainedBlobs
 from forerun.tools.names import is_mount
-from tests.simulation.sink_checks import check_append, check_freed_outputs, check_outcome, check_retained_blobs
-
-SINK_NAME = "sink"
+from tests.simulation.sink_checks import check_append, check_durable_frontier, check_outcome
+from tests.simulation.storage import BlobStorage
 
 SPREAD_DELAY_S = 10  # As docs/architecture.md states.
 
@@ -22,19 +20,15 @@ class Sink:
         self.fault_rate = 0.0  # Of slow requests, slow replies, lost replies and stale assignments.
         self.jobs = {}  # By job key.
         self.worker_records = {}
-        self.blobs = set()  # (job key, digest)
         self.history = [Assignments(0, [])]  # Indexed by revision.
         # While set, schedulers keep the partitions of jobs that have succeeded, so that their state can be checked.
         self.hides_successes = False
         self.hidden_successes = {}  # The last running JobRecord, by job key.
         self.watchers = {}  # Callbacks by scheduler name.
         self.counts = Counter()
-        self.freed_blobs = set()  # Those that were in blobs until an entry freed them.
+        self.storage = BlobStorage(loop, self.counts, can_fetch_blob)
         self._loop = loop
-        self._can_fetch_blob = can_fetch_blob
         self._heartbeats = {}
-        self._retained_blobs = defaultdict(RetainedBlobs)  # By job key.
-        self._published_blobs = set()  # Those of blobs that an entry lists as published.
         self._claim_times = {}  # The latest of each scheduler.
 
     def draw_fault(self):
@@ -166,34 +160,19 @@ class Sink:
             del self.worker_records[name]
         self._add_revision()
 
-    def publish_blobs(self, job_key, blobs):
-        """Pull blobs from workers or other jobs. Returns the digests that the sink still lacks."""
-        present = {digest for _, digest in self.blobs} if blobs else ()
-        self.blobs.update(
-            (job_key, digest)
-            for digest, (_, sources) in blobs.items()
-            if digest in present or self._can_fetch_blob(SINK_NAME, digest, sources)
-        )
-        return [digest for digest in blobs if (job_key, digest) not in self.blobs]
-
-    def evict_blobs(self, job):
-        """Delete the retained blobs of job that are not pinned, and return their number."""
-        digests = self._retained_blobs[job.record.key].list_evictable()
-        self.blobs -= {(job.record.key, digest) for digest in digests}
-        self.counts["store evictions"] += 1
-        return len(digests)
-
-    def _free_blobs(self, claim, append):
-        key, retained = claim.job.key, self._retained_blobs[claim.job.key]
-        listed = PublishedList([], append.retained_digests, append.freed_digests, append.pinned_digests)
-        retained.apply_list(claim.partition, listed)
-        self._published_blobs.update((key, digest) for digest in append.published.keys() - append.retained_digests)
-        freed = {(key, digest) for digest in retained.freed_digests.intersection(append.freed_digests)}
-        self.freed_blobs |= (freed - self._published_blobs) & self.blobs
-        self.blobs -= freed - self._published_blobs
-        if append.batch.freed:
-            self.counts["freed outputs"] += len(append.batch.freed)
-            check_freed_outputs(self.jobs[key], append.batch, self.blobs)
+    def publish_blobs(self, job_key, blobs, cut_digests, is_required):
+        """Return the arguments of Scheduler.end_publication, or None while results wait for space."""
+        storage, running_keys = self.storage, [key for key, job in self.jobs.items() if job.is_running]
+        oversized = [digest for digest, (size, _) in blobs.items() if size > storage.max_blob_bytes]
+        if oversized and (is_required or not cut_digests):
+            return [], cut_digests, dict.fromkeys(oversized, "the file exceeds the stores' disks")
+        cut = {digest: blobs[digest] for digest in blobs if digest in cut_digests}
+        is_admitted = not oversized and storage.admit_cut(job_key, cut, is_required, running_keys)
+        results = {digest: blobs[digest] for digest in blobs if digest not in cut_digests}
+        if not storage.admit_results(job_key, results):
+            return None
+        missing = storage.copy_blobs(job_key, blobs if is_admitted else results, cut_digests)
+        return missing, frozenset() if is_admitted else cut_digests, {}
 
     def append_batch(self, claim, append):
         """Return whether the entry is committed. Repeating a request changes nothing."""
@@ -204,7 +183,7 @@ class Sink:
         if not self._is_current(claim) or append.log_index != len(log):
             self.counts["fenced appends"] += 1
             return False
-        if self.publish_blobs(claim.job.key, append.published):
+        if self.storage.copy_blobs(claim.job.key, append.published, append.retained_digests):
             return False
         self._loop.trace_event("partition", claim.key, "commits", append)
         log.append(append.batch)
@@ -212,11 +191,15 @@ class Sink:
         self.counts["commits"] += len(append.batch.tasks)
         self.counts["reused results"] += sum(map(len, append.batch.reused_from.values()))
         self.counts["omitted inputs"] += sum(map(len, append.batch.omitted_inputs.values()))
-        check_append(job, claim.partition, self.blobs)
-        check_retained_blobs(job, append)
-        self._free_blobs(claim, append)
+        self.counts["revocable rows"] += len(append.batch.verified.tasks) if append.batch.verified else 0
+        self.counts["freed outputs"] += len(append.batch.freed)
+        self.storage.apply_entry(claim.job.key, claim.partition, append)
+        check_append(job, claim.partition)
+        check_durable_frontier(job, partial(self.storage.is_listed, claim.job.key))
         if job.is_running and all(summary.settled for summary in job.summaries):
             check_outcome(job)
             is_complete = sum(summary.committed_count for summary in job.summaries) == len(job.tasks)
             self._update_job(job, state="succeeded" if is_complete else "failed")
+            if is_complete:
+                self.storage.delete_cuts(claim.job.key)
         return True

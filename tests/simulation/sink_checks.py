@@ -1,126 +1,150 @@
 """Checks of what the sink is sent and what it holds."""
 
-from forerun.lineage.tags import make_attempt_id
+from forerun.lineage.tags import TASK_MASK, make_attempt_id
 from forerun.messages.worker import AUDIT, PRIMARY
 from forerun.outputs import DIGEST_BYTES, OMITTED_DIGEST, FileSet, combine_input_digests, compute_output_digest
-from forerun.partition.takeover.replay import collect_retained_tasks
 from tests.simulation.jobs import list_blobs
 from tests.simulation.omission_checks import check_omissions, find_lost_tasks
 from tests.simulation.violations import require
 
 
-def _list_attempts(job, batch):
-    attempt_ids = list(map(make_attempt_id, batch.tasks, batch.attempts))
-    require(job.attempts.keys() >= set(attempt_ids), "P1", "{} names an attempt that was never launched", batch)
+def _list_attempts(job, rows):
+    attempt_ids = list(map(make_attempt_id, rows.tasks, rows.attempts))
+    require(job.attempts.keys() >= set(attempt_ids), "P1", "{} names an attempt that was never launched", rows)
     return [job.attempts[attempt_id] for attempt_id in attempt_ids]
 
 
 def check_sent_batch(job, batch):
     """Even an entry that is fenced reaches the stores, so it may hold only verified bytes."""
-    for attempt, output in zip(_list_attempts(job, batch), batch.outputs, strict=True):
-        require(attempt.is_verified, "unverified bytes", "the sink is sent {}, which is not verified", attempt)
-        is_correct = output is None or compute_output_digest(output) == attempt.expected_digest
-        if isinstance(output, FileSet) and isinstance(attempt.expected_output, FileSet):
-            is_correct = output == attempt.expected_output
-        require(is_correct, "unverified bytes", "the sink is sent a wrong output of {}", attempt)
+    for rows in filter(None, (batch, batch.verified)):
+        for attempt, output in zip(_list_attempts(job, rows), rows.outputs, strict=True):
+            require(attempt.is_verified, "unverified bytes", "the sink is sent {}, which is not verified", attempt)
+            is_correct = output is None or compute_output_digest(output) == attempt.expected_digest
+            if isinstance(output, FileSet) and isinstance(attempt.expected_output, FileSet):
+                is_correct = output == attempt.expected_output
+            require(is_correct, "unverified bytes", "the sink is sent a wrong output of {}", attempt)
 
 
-def check_append(job, partition, blobs):
-    """Check the entry that was just appended to the partition's log, and record its commits."""
-    log, summary = job.logs[partition], job.summaries[partition]
-    batch, epoch = log[-1], job.owners[partition].epoch
+def check_append(job, partition):
+    """Check the entry that was just appended to the partition's log, and record its rows."""
+    log = job.logs[partition]
+    _record_revocations(job, batch := log[-1])
     for row, attempt in enumerate(_list_attempts(job, batch)):
-        task, columns = attempt.task, slice(row * DIGEST_BYTES, (row + 1) * DIGEST_BYTES)
-        require(task.committed_attempt is None, "P3", "{} commits after {}", attempt, task.committed_attempt)
-        require(
-            task.partition == partition and not job.is_logged_superseded(attempt), "P3", "{} is superseded", attempt
-        )
-        require(all(each.id <= attempt.id for each in task.attempts), "P3", "{} commits after a replacement", attempt)
-        require(epoch in attempt.verified_epochs, "P4", "{} commits after its epoch ended", attempt)
-        for ancestor in attempt.ancestors.values():
-            is_committed = ancestor.task.committed_attempt is ancestor
-            require(is_committed, "sink closure", "{} commits without its ancestor {}", attempt, ancestor)
-        require(batch.digests[columns] == attempt.expected_digest, "P2", "{} commits a wrong digest", attempt)
-        _check_inputs(attempt, batch, batch.input_digests[columns])
-        _check_executions(attempt, batch, row, epoch)
-        output = batch.outputs[row]
-        is_stored = output is not None and all((job.record.key, digest) in blobs for digest in list_blobs(output))
-        require(is_stored or not task.is_published, "published output", "the sink lacks the output of {}", attempt)
-        require(is_stored or task.index not in batch.stored, "dead end", "the sink lacks the output of {}", attempt)
-        attempt.is_irrecoverable = attempt.origin and not is_stored
-        task.committed_attempt, task.committed_epoch = attempt, epoch
+        _check_row(job, partition, batch, row)
+        _record_commit(attempt, batch.outputs[row])
+    for row in range(len(batch.verified.tasks) if batch.verified else 0):
+        _check_row(job, partition, batch.verified, row)
     check_omissions(job, batch, len(log) - 1)
-    committed_count = sum(len(each.tasks) for each in log)
-    failed_count = sum(len(each.failures) for each in log if each.run == job.record.run)
-    is_consistent = (summary.committed_count, summary.failed_count) == (committed_count, failed_count)
-    require(is_consistent, "summary", "{} after {} commits and {} failures", summary, committed_count, failed_count)
+    _check_summary(job, partition)
+
+
+def _record_revocations(job, batch):
+    """An entry revokes a row together with the rows of all its descendants."""
+    revoked = [job.attempts[each] for each in batch.superseded if job.tasks[each & TASK_MASK].has_row(each)]
+    for attempt in revoked:
+        require(attempt.task.committed_attempt is None, "P1", "the commit of {} is retracted", attempt)
+        attempt.task.logged_attempt = None
+    for attempt in filter(None, (task.logged_attempt for task in job.tasks)) if revoked else ():
+        _check_ancestors_are_logged(attempt)
+
+
+def _check_ancestors_are_logged(attempt):
+    for each in attempt.ancestors.values():
+        is_own = each.task.partition == attempt.task.partition
+        logged = each.task.logged_attempt if is_own else each.task.committed_attempt
+        require(logged is each, "sink closure", "the log has {} without its ancestor {}", attempt, each)
+
+
+def _check_row(job, partition, rows, row):
+    attempt, epoch = job.attempts[make_attempt_id(rows.tasks[row], rows.attempts[row])], job.owners[partition].epoch
+    task, columns = attempt.task, slice(row * DIGEST_BYTES, (row + 1) * DIGEST_BYTES)
+    require(task.committed_attempt is None, "P3", "{} is logged after the commit of {}", attempt, task)
+    require(task.logged_attempt in (None, attempt), "P3", "{} is logged beside {}", attempt, task.logged_attempt)
+    require(task.partition == partition and not job.is_logged_superseded(attempt), "P3", "{} is superseded", attempt)
+    require(all(each.id <= attempt.id for each in task.attempts), "P3", "{} is logged after a replacement", attempt)
+    require(epoch in attempt.verified_epochs, "P4", "{} is logged after its epoch ended", attempt)
+    require(rows.digests[columns] == attempt.expected_digest, "P2", "{} is logged with a wrong digest", attempt)
+    if task.logged_attempt is None:
+        task.logged_attempt, attempt.logged_epoch = attempt, epoch
+    _check_ancestors_are_logged(attempt)
+    _check_inputs(attempt, rows, rows.input_digests[columns])
+    _check_executions(attempt, rows, row)
+
+
+def _record_commit(attempt, output):
+    task = attempt.task
+    for each in attempt.parents:
+        is_committed = each.task.committed_attempt is each
+        require(is_committed, "sink closure", "{} commits without its input {}", attempt, each)
+    require(not task.is_omitted_by_commit, "omission", "{} commits after a consumer has omitted it", attempt)
+    for each in attempt.list_omitted_tasks():
+        require(not each.committed_attempt, "omission", "{} omits the committed {}", attempt, each)
+        each.is_omitted_by_commit = True
+    task.committed_attempt, task.committed_output = attempt, output
+
+
+def _check_summary(job, partition):
+    summary, tasks = job.summaries[partition], [each for each in job.tasks if each.partition == partition]
+    committed_count = sum(bool(each.committed_attempt) for each in tasks)
+    verified_count = sum(bool(each.logged_attempt) for each in tasks) - committed_count
+    failed_count = sum(len(each.failures) for each in job.logs[partition] if each.run == job.record.run)
+    expected, actual = (committed_count, failed_count), (summary.committed_count, summary.failed_count)
+    require(actual == expected, "summary", "the (committed, failed) counts are {}, not {}", actual, expected)
+    # A new owner counts a row once it has heard of the commits of the row's remote inputs.
+    is_exact = job.owners[partition].epoch == 1 or summary.settled
+    is_consistent = verified_count * is_exact <= summary.verified_count <= verified_count
+    require(is_consistent, "summary", "verified_count is {}, not {}", summary.verified_count, verified_count)
     require(not summary.counters.input_mismatch_count, "input mismatch", "partition {} raised the alarm", partition)
 
 
-def check_retained_blobs(job, append):
-    """The stores repair only the blobs that an entry lists, and free the retained ones when the job succeeds."""
-    for task in map(job.tasks.__getitem__, append.batch.stored):
-        is_listed = append.published.keys() >= set(list_blobs(task.committed_attempt.expected_output))
-        require(is_listed, "dead end", "the entry that retains {} does not list its blobs", task)
-    for task in map(job.tasks.__getitem__, append.batch.tasks):
-        is_freed = not append.retained_digests.isdisjoint(list_blobs(task.committed_attempt.expected_output))
-        require(not (is_freed and task.is_published), "published output", "the output of {} is only retained", task)
+def check_durable_frontier(job, is_listed):
+    """Invariant 17, from the job's graph and the stores' contents alone. Published outputs stay for good.
+
+    is_listed says whether an entry has listed a blob digest, and no later one has freed it. A reused result may commit
+    without its bytes, but then LineageChecker requires that no consumer runs.
+    """
+    needed = {each for task in job.tasks if not task.committed_attempt for each in task.inputs}
+    for task in job.tasks:
+        if (attempt := task.committed_attempt) and (task.is_published or task in needed):
+            output = task.committed_output
+            is_durable = output is not None and all(map(is_listed, list_blobs(output)))
+            require(is_durable or not task.is_published, "published output", "the sink lacks the output of {}", task)
+            attempt.is_irrecoverable = not is_durable
+            is_allowed = is_durable or (attempt.origin and not attempt.was_durable)
+            require(is_allowed, "durable frontier", "the committed {} is needed, and the sink lacks it", task)
+            attempt.was_durable = is_durable
 
 
-def check_freed_outputs(job, batch, blobs):
-    """No uncommitted task would need a freed output if only the sink's outputs remained, and the others are intact."""
-    retained = {job.tasks[index] for log in job.logs for index in collect_retained_tasks(log)}
-    for task in retained:
-        is_stored = all((job.record.key, each) in blobs for each in list_blobs(task.committed_attempt.expected_output))
-        require(is_stored, "dead end", "a blob of the retained {} is freed", task)
-
-    def is_in_sink(task):
-        is_inline = task.program.is_command and not list_blobs(task.committed_attempt.expected_output)
-        return task in retained or task.is_published or is_inline
-
-    needed = [task for task in job.tasks if not task.committed_attempt]
-    for task in needed:
-        require(task.index not in batch.freed, "dead end", "{} is freed while it is needed", task)
-        needed += [each for each in task.inputs if each not in needed and not is_in_sink(each)]
-
-
-def _check_inputs(attempt, batch, input_digest):
+def _check_inputs(attempt, rows, input_digest):
     task, digests = attempt.task, {parent.task: parent.expected_digest for parent in attempt.parents}
     expected = combine_input_digests(digests.get(each, OMITTED_DIGEST) for each in task.inputs)
-    require(input_digest == expected, "P2", "{} commits a wrong input digest", attempt)
-    omitted = [each for each in task.inputs if each not in digests]
-    is_named = batch.omitted_inputs.get(task.index, []) == [each.index for each in omitted]
-    require(is_named, "ledger", "{} omitted {}", attempt, omitted)
-    require(not task.is_omitted_by_commit, "omission", "{} commits after a consumer has omitted it", attempt)
-    for each in omitted:
-        require(not each.committed_attempt, "omission", "{} omits the committed {}", attempt, each)
-        each.is_omitted_by_commit = True
+    require(input_digest == expected, "P2", "{} is logged with a wrong input digest", attempt)
+    omitted = [each.index for each in attempt.list_omitted_tasks()]
+    require(rows.omitted_inputs.get(task.index, []) == omitted, "ledger", "{} omitted {}", attempt, omitted)
 
 
-def _check_executions(attempt, batch, row, epoch):
-    executed = attempt
-    origins = [job_id for job_id, tasks in batch.reused_from.items() if attempt.task.index in tasks]
+def _check_executions(attempt, rows, row):
+    executed = attempt.original or attempt
+    origins = [job_id for job_id, tasks in rows.reused_from.items() if attempt.task.index in tasks]
     require(origins == ([attempt.origin.record.id] if attempt.origin else []), "ledger", "{} has {}", attempt, origins)
-    if attempt.origin:
-        original = attempt.origin[attempt.task.id]
-        executed, epoch = original.committed_attempt, original.committed_epoch
-        require(executed and not executed.origin, "ledger", "{} was not executed in {}", attempt, origins)
-    require(batch.list_executed_attempts()[row] == executed.number, "ledger", "{} was {}", attempt, executed)
-    workers = [executed.progress[epoch].executions[role].worker for role in (PRIMARY, AUDIT)]
-    logged = [(name, batch.domains[name]) for name in (batch.workers[row], batch.auditors[row])]
+    require(rows.list_executed_attempts()[row] == executed.number, "ledger", "{} was {}", attempt, executed)
+    workers = [executed.logged_progress.executions[role].worker for role in (PRIMARY, AUDIT)]
+    logged = [(name, rows.domains[name]) for name in (rows.workers[row], rows.auditors[row])]
     require(logged == [(each.name, each.host) for each in workers], "ledger", "{} ran on {}", attempt, workers)
     require(workers[0].host != workers[1].host, "audit placement", "{} ran twice on one host", attempt)
 
 
 def check_outcome(job):
-    """When a job ends, each task is exactly one of committed, failed and blocked."""
+    """When a job ends, each task is exactly one of logged, failed and blocked, and each logged result is committed."""
     failed = {job[task_id].index for task_id in job.get_failures()}
     lost, blocked_count = find_lost_tasks(job, omissible_only=False), 0
     for task in job.tasks:
         # A task that failed while speculating can have a failed ancestor.
         is_blocked = task.index not in failed and task.index in lost
-        outcomes = task.committed_attempt is not None, task.index in failed, is_blocked
-        require(sum(outcomes) == 1, "outcome", "(committed, failed, blocked) is {} for {}", outcomes, task)
+        outcomes = task.logged_attempt is not None, task.index in failed, is_blocked
+        require(sum(outcomes) == 1, "outcome", "(logged, failed, blocked) is {} for {}", outcomes, task)
+        if task.logged_attempt and not task.committed_attempt:
+            require(lost and not task.is_published, "outcome", "the job ends with the revocable {}", task)
         blocked_count += is_blocked
     totals = sum(each.failed_count for each in job.summaries), sum(each.blocked_count for each in job.summaries)
     require(totals == (len(failed), blocked_count), "summary", "the (failed, blocked) counts are {}", totals)

@@ -25,7 +25,6 @@ from forerun.messages.worker import (
 )
 from forerun.outputs import compute_output_digest
 from forerun.placement.disk import SURPLUS_USAGE
-from forerun.placement.loads import FULL_DISK_USAGE
 from forerun.worker.cache.blobs import SHORTAGE_REPORT_DURATION_S
 from forerun.worker.drain import Handover
 from forerun.worker.request import ExecutionError
@@ -126,7 +125,6 @@ class WorkerProcess(Process):
         """A routine that takes no more executions, and calls on_drained when the present ones are reported."""
         self.is_draining = True
         self._counts["drains"] += 1
-        self._cluster.drained_workers.add(self.name)
         for endpoint in self._endpoints.values():
             endpoint.send_frame([Draining()])
         while not self.slots.is_idle:
@@ -160,7 +158,9 @@ class WorkerProcess(Process):
         request, role = self._requests[execution], internals.get_execution_role(execution)
         request.slot = SimpleNamespace(release=lambda: self._release_slot(execution))
         try:
-            result = yield from self.executor.run_request(request, role, self.options.slowdown)
+            result = yield from self.executor.run_request(
+                request, role, execution.entry.attempt_id, self.options.slowdown
+            )
         except ExecutionError as error:
             self.slots.fail_execution(execution, error)
         else:
@@ -214,8 +214,6 @@ class WorkerProcess(Process):
     def get_disk_usage(self):
         if (usage := len(self.executor.blobs) / self.options.max_blob_count) > SURPLUS_USAGE:
             self._workers_with_full_disks.add(self.name)
-        if usage > FULL_DISK_USAGE:
-            self._cluster.workers_without_space.add(self.name)
         return usage
 
     def take_transferred_bytes(self, key):

@@ -1,0 +1,105 @@
+"""A model of the blobs that a majority of stores holds, and of the space for them."""
+
+from collections import Counter, defaultdict
+from math import inf
+
+from forerun.store.cut_space import MAX_OPTIONAL_FRACTION, MAX_SECONDARY_FRACTION
+from forerun.store.maintenance.unlogged import UNLOGGED_TIMEOUT_S
+
+from forerun.store.space import REFUSAL_LIFETIME_S
+
+SINK_NAME = "sink"
+_RESULT = "result"
+
+
+class BlobStorage:
+    """A blob is named by job key and digest. Equal blobs of several jobs take their space once."""
+
+    def __init__(self, loop, counts, can_fetch_blob):
+        self.capacity_bytes = 1 << 50
+        self.foreign_bytes = 0  # Taken by other programs.
+        self.max_blob_bytes = inf  # No deletion could make room for a larger one.
+        self.sizes = {}
+        self._loop = loop
+        self._counts = counts
+        self._can_fetch_blob = can_fetch_blob
+        self._holders = defaultdict(set)  # By blob: the partitions whose cuts list it, and _RESULT.
+        self._cut_blobs = set()
+        self._copy_times = {}
+        self._blocked_times = {}  # By job key.
+
+    @property
+    def available_bytes(self):
+        used_bytes = sum({digest: size for (_, digest), size in self.sizes.items()}.values())
+        return max(self.capacity_bytes - self.foreign_bytes - used_bytes, 0)
+
+    def is_listed(self, job_key, digest):
+        return (job_key, digest) in self.sizes and bool(self._holders.get((job_key, digest)))
+
+    def has_blob(self, digest):
+        return any(each == digest for _, each in self.sizes)
+
+    def count_cut_bytes(self, job_key):
+        return sum(size for blob, size in self.sizes.items() if blob[0] == job_key and blob in self._cut_blobs)
+
+    def admit_results(self, job_key, blobs):
+        if not (fits := self._count_missing_bytes(blobs) <= self.available_bytes):
+            self._record_refusal(job_key, is_blocked=True)
+        return fits
+
+    def admit_cut(self, job_key, blobs, is_required, running_keys):
+        """Follows store/cut_space.py."""
+        if not (byte_count := self._count_missing_bytes(blobs)):
+            return True
+        job_bytes = Counter({key: self.count_cut_bytes(key) for key in running_keys})
+        capacity_bytes, own_bytes = job_bytes.total() + self.available_bytes, job_bytes[job_key] + byte_count
+        fits = job_bytes.total() + byte_count <= capacity_bytes * (1 if is_required else MAX_OPTIONAL_FRACTION)
+        blocked = {key for key, at in self._blocked_times.items() if self._loop.now < at + REFUSAL_LIFETIME_S}
+        others = [count for key, count in job_bytes.items() if key != job_key and key not in blocked]
+        is_primary = job_bytes[job_key] >= max(others, default=0)
+        if fits and (is_primary or sum(sorted([*others, own_bytes])[:-1]) <= MAX_SECONDARY_FRACTION * capacity_bytes):
+            return True
+        self._record_refusal(job_key, is_blocked=is_required and not fits)
+        return False
+
+    def _count_missing_bytes(self, blobs):
+        present = {digest for _, digest in self.sizes}
+        return sum(size for digest, (size, _) in blobs.items() if digest not in present)
+
+    def _record_refusal(self, job_key, is_blocked):
+        self._counts["refused copies"] += 1
+        self.delete_unlisted_blobs(UNLOGGED_TIMEOUT_S)
+        if is_blocked:
+            self._blocked_times[job_key] = self._loop.now
+
+    def copy_blobs(self, job_key, blobs, cut_digests):
+        """Pull blobs from workers, checkpoints or other jobs. Returns the digests that are still missing."""
+        present = {digest for _, digest in self.sizes} if blobs else ()
+        for digest, (size, sources) in blobs.items():
+            blob = job_key, digest
+            if digest in cut_digests and blob not in self.sizes:
+                self._cut_blobs.add(blob)
+            elif digest not in cut_digests:
+                self._cut_blobs.discard(blob)
+            if digest in present or self._can_fetch_blob(digest, sources):
+                self._counts["copied cut bytes"] += size * (blob not in self.sizes and digest in cut_digests)
+                self.sizes[blob], self._copy_times[blob] = size, self._loop.now
+        return [digest for digest in blobs if (job_key, digest) not in self.sizes]
+
+    def apply_entry(self, job_key, partition, append):
+        """A freed blob goes at once, which is the worst case."""
+        for digest in append.published:
+            self._holders[job_key, digest].add(partition if digest in append.retained_digests else _RESULT)
+        for digest in append.freed_digests:
+            self._holders[job_key, digest].discard(partition)
+            if not self._holders[job_key, digest]:
+                self.sizes.pop((job_key, digest), None)
+
+    def delete_unlisted_blobs(self, min_age_s=0):
+        for blob in [each for each in self.sizes if not self.is_listed(*each)]:
+            if self._loop.now >= self._copy_times[blob] + min_age_s:
+                del self.sizes[blob]
+
+    def delete_cuts(self, job_key):
+        for blob in [each for each in self.sizes if each[0] == job_key and each in self._cut_blobs]:
+            del self.sizes[blob]
