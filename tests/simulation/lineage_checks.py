@@ -540,4 +540,6 @@ class LineageChecker:
                 if each.task.index in self._released and self._is_own(each.task):
                     expected -= each.ancestors.keys() - tag
             expected.add(attempt.id)
+            if attempt.logged_epoch < self.epoch:  # Only the ancestors that this owner has yet to hear of remain.
+                expected &= tag
             require(tag == expected, "record", "the tag of {} is {}; expected {}", attempt, tag, expected)

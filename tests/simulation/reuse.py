@@ -2,7 +2,6 @@
 
 from random import Random
 
-from forerun.sink.verified_rows import collect_verified_rows
 from msgspec import json
 from msgspec.structs import replace
 
@@ -15,6 +14,7 @@ from forerun.client.reuse.tools import ClusterTools
 from forerun.job.format.spec import SANDBOX_VERSION
 from forerun.sink.protocol import JobImage
 from forerun.sink.records import Assignment, CommandRecord
+from forerun.sink.verified_rows import collect_verified_rows
 from tests.simulation.jobs import Behavior, Program, list_blobs
 
 MOUNT_STAMP = b"stamp"

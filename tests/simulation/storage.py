@@ -5,7 +5,6 @@ from math import inf
 
 from forerun.store.cut_space import MAX_OPTIONAL_FRACTION, MAX_SECONDARY_FRACTION
 from forerun.store.maintenance.unlogged import UNLOGGED_TIMEOUT_S
-
 from forerun.store.space import REFUSAL_LIFETIME_S
 
 SINK_NAME = "sink"
