@@ -118,6 +118,8 @@ def load_cluster_config(path: Path | str, role: Role = Role.CLIENT) -> ClusterCo
     config = replace(read_json_file(path, ClusterConfig), path=path)
     for member in config.stores + config.schedulers:
         parse_address(member.address)
+    store_list = ", ".join(sorted(f"{store.name} at {store.address}" for store in config.stores))
+    config = replace(config, credentials=replace(config.credentials, store_list=store_list))
     if config.etcd_credentials is None:
         return config
     files = (path.parent / file for file in msgspec.structs.astuple(config.etcd_credentials))

@@ -8,7 +8,9 @@ from hashlib import sha256
 import pytest
 
 from forerun.cluster.local import LocalCluster
+from forerun.errors import ClusterUnavailableError
 from forerun.locks import hold_lock_file
+from forerun.net.tls import Role
 from forerun.store.commands import RegisterIncarnation
 from tests.harness.blob_files import find_blob_path, iterate_copies
 from tests.harness.coroutines import run_async, wait_until
@@ -119,3 +121,25 @@ async def test_replacement_stores_a_small_shared_blob_at_most_twice(tmp_path):
         await replace_store(cluster, "store-0")
         copies = iterate_copies(cluster.get_data_dir("store-0"))
         assert len({path.stat().st_ino for digest, path, _ in copies if digest in digests}) == 2
+
+
+@run_async
+async def test_store_and_client_with_another_list_of_stores_are_refused(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        original_directory, moved_directory = cluster.config_directory, tmp_path / "moved"
+        shutil.copytree(original_directory, moved_directory)
+        address = cluster.get_config(Role.CLIENT).get_member("store-0").address
+        for path in moved_directory.glob("*.json"):
+            path.write_text(path.read_text().replace(address, address.replace("127.0.0.1", "127.0.0.2")))
+        await cluster.kill_stores("store-2")
+        cluster.config_directory = moved_directory
+        cluster.start_nodes("store-2")
+        with pytest.raises(ClusterUnavailableError, match=r"lists other stores \(store-0 at 127\.0\.0\.1"):
+            await cluster.connect(Role.CLIENT, outage_timeout_s=1).list_jobs()
+        cluster.config_directory = original_directory
+
+        await cluster.wait_for_status("store-2", lambda status: "stores (store-0 at 127.0.0.2" in status.detail)
+        await cluster.submit_job("job")
+        assert not cluster.list_blobs("store-2")
+        assert cluster.count_messages("store-1", "lists other stores") == 1
+        await cluster.restart_stores("store-2")

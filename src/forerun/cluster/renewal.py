@@ -4,6 +4,8 @@ import asyncio
 import logging
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from forerun.config import ClusterConfig, load_cluster_config
 from forerun.errors import InvalidInputError
 from forerun.net.tls import RENEWAL_POLL_INTERVAL_S, get_current_credentials, renew_credentials
@@ -18,6 +20,7 @@ async def follow_renewals(config: ClusterConfig) -> None:
         with suppress(InvalidInputError):
             latest = await asyncio.to_thread(load_cluster_config, config.path, config.role)
             is_same_owner = (latest.cluster_id, latest.role) == (config.cluster_id, config.role)
-            if is_same_owner and latest.credentials != get_current_credentials(config.credentials):
-                renew_credentials(config.credentials, latest.credentials)
+            renewed = replace(latest.credentials, store_list=config.credentials.store_list)
+            if is_same_owner and renewed != get_current_credentials(config.credentials):
+                renew_credentials(config.credentials, renewed)
                 logger.info("loaded a new certificate from %s", config.path)

@@ -9,7 +9,7 @@ from functools import partial
 from forerun.errors import ForerunError
 from forerun.net.address import format_address, get_address_family, parse_address
 from forerun.net.connection import Connection
-from forerun.net.handshake import HANDSHAKE_TIMEOUT_S, is_tls_client, perform_handshake
+from forerun.net.handshake import HANDSHAKE_TIMEOUT_S, StoreListError, is_tls_client, perform_handshake
 from forerun.net.tls import Credentials, Role, create_context
 
 logger = logging.getLogger(__name__)
@@ -47,6 +47,7 @@ class Listener:
         self._loop = asyncio.get_running_loop()
         self._step_limit = asyncio.Semaphore(_HANDSHAKE_STEPS_PER_ITERATION)
         self._tasks: set[asyncio.Task[None]] = set()
+        self._logged_refusals: set[str] = set()
         self._is_closed = False
         self._resume_accepting()
 
@@ -91,6 +92,11 @@ class Listener:
                     if not await is_tls_client(sock):
                         return await self._accept_raw(sock)
             connection = await perform_handshake(sock, peer_address, self._credentials, True, self._step_limit)
+        except StoreListError as error:
+            if str(error) not in self._logged_refusals:  # A refused peer connects again many times a second.
+                self._logged_refusals.add(str(error))
+                logger.error("refused %s: %s", peer_address, error)
+            return
         except OSError as error:
             logger.info("handshake with %s failed: %r", peer_address, error)
             return

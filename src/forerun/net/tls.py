@@ -21,12 +21,13 @@ class Role(StrEnum):
     CLIENT = "client"
 
 
-class Credentials(Struct, frozen=True):
+class Credentials(Struct, frozen=True, omit_defaults=True):
     """The cluster's CA certificate, and one role's certificate and private key, all as PEM text."""
 
     ca_certificate: str
     certificate: str
     private_key: str
+    store_list: str = ""  # Of the configuration that they were loaded with. A peer with another one is refused.
 
     def __repr__(self) -> str:
         return "Credentials(...)"  # Keeps private_key out of logs and tracebacks.

@@ -188,6 +188,10 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         replies = await asyncio.gather(*calls, return_exceptions=True)
         return [reply for reply in replies if not isinstance(reply, BaseException)]
 
+    def count_replies(self) -> dict[str, int]:
+        """Return how many replies each store has sent, including those that came after their timeout."""
+        return {name: link.client.reply_count for name, link in self._pool.links.items()}
+
     async def get_store_statuses(self) -> list[StoreStatus]:
         """Return the status of every store. Needs no majority."""
 

@@ -34,6 +34,24 @@ MAX_WRITES_PER_INTERVAL = 8
 MAX_JOBS_PER_STEP = 200
 
 
+class StatusPoller:
+    """A store whose replies are only late keeps its last status."""
+
+    def __init__(self, sink: SinkClient) -> None:
+        self._sink = sink
+        self._statuses: dict[str, StoreStatus] = {}  # The last that each store sent in time.
+        self._reply_counts: dict[str, int] = {}
+
+    async def poll_stores(self) -> list[StoreStatus]:
+        statuses = await self._sink.get_store_statuses()
+        previous_counts, self._reply_counts = self._reply_counts, self._sink.count_replies()
+        self._statuses |= {each.name: each for each in statuses if each.state != "unreachable"}
+        return [
+            self._statuses.get(each.name, each) if count != previous_counts.get(each.name) else each
+            for each, count in zip(statuses, self._reply_counts.values(), strict=True)
+        ]
+
+
 class HistoryService:
     def __init__(self, config: ClusterConfig, records: ReplicatedRecords, store_index: int) -> None:
         self._config = config
@@ -55,15 +73,14 @@ class HistoryService:
     async def observe_continuously(self) -> NoReturn:
         """Runs in every state of the store, because an outage is worth recording."""
         async with SinkClient(self._config) as sink:
+            poller = StatusPoller(sink)
             while True:
                 await asyncio.sleep(STATUS_INTERVAL_S)
                 with suppress(ForerunError):
                     await self._read_jobs()
                 if self._progress:
                     sent_at = time.time()
-                    stores, times = await asyncio.gather(
-                        sink.get_store_statuses(), sink.call_stores(GetStoreTime(), float)
-                    )
+                    stores, times = await asyncio.gather(poller.poll_stores(), sink.call_stores(GetStoreTime(), float))
                     has_majority = len(times) >= compute_majority(len(stores))
                     max_store_time = max(times) if has_majority else inf
                     await self._observe_jobs(stores, sent_at - min([sent_at, *times]), max_store_time)

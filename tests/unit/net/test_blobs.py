@@ -1,10 +1,12 @@
 import asyncio
 import errno
+import gc
 import os
 import random
 import threading
 import time
-from contextlib import nullcontext
+import tracemalloc
+from contextlib import nullcontext, suppress
 from hashlib import sha256
 
 import pytest
@@ -84,6 +86,28 @@ async def test_blobs_of_every_size_survive_upload_and_fetch(network, tmp_path):
     await client.download_blobs(paths, [second_address])
     for digest, data in boundary_blobs.items():
         assert [path.read_bytes() for path in paths[digest]] == [data, data]
+
+
+@pytest.mark.parametrize("size", [CHUNK_BYTES, LARGE_BYTES])
+async def test_transfer_leaves_no_buffer_to_the_cycle_collector(network, tmp_path, size):
+    """Workers and schedulers run it rarely."""
+    digest, data = create_blob(size)
+    addresses = [start_server(network, tmp_path / name)[1] for name in ("empty", "source")]
+    client, target = create_client(network), BlobDirectory(tmp_path / "target")
+    gc.disable()
+    tracemalloc.start()
+    try:
+        for _ in range(20):
+            await client.upload_blobs(addresses[1], BUCKET, {digest: data})
+            await client.read_blobs([digest], addresses)
+            with suppress(BlobUnavailableError):
+                await client.copy_blobs([digest, bytes(32)], addresses, target)
+        used_bytes = tracemalloc.get_traced_memory()[0]
+        gc.collect()
+        assert used_bytes - tracemalloc.get_traced_memory()[0] < CHUNK_BYTES
+    finally:
+        tracemalloc.stop()
+        gc.enable()
 
 
 async def test_transfer_whose_frames_take_longer_than_the_stall_timeout_succeeds(network, tmp_path):

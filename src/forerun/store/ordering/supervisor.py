@@ -29,6 +29,7 @@ _ETCD_PROBE_INTERVAL_S = 0.25
 _PROBE_TIMEOUT_S = 0.4
 _MAX_PROBE_DELAY_S = 1.5
 _DELAY_DECAY = 0.75
+_MAX_LEADERLESS_PROBES = 3  # They outlast an election, which is no loss of the quorum.
 _MAJORITY_PROBE_TIMEOUT_S = 3.0
 _MAX_RESTART_DELAY_S = 5.0
 _MIN_FAILURE_DELAY_S = 0.6  # Longer than the other stores' polls, so that one of them can become the learner.
@@ -204,10 +205,11 @@ class Supervisor:
             self._probe_delay_s = max(time.monotonic() - started_at, _DELAY_DECAY * self._probe_delay_s)
 
         async def watch_leader() -> NoReturn:
-            while True:
+            leaderless_count = 0
+            while leaderless_count < _MAX_LEADERLESS_PROBES:
                 await asyncio.sleep(_PROBE_TIMEOUT_S)
-                if not (await self._etcd.get_status()).leader:
-                    raise EtcdError("etcd has no leader")
+                leaderless_count = 0 if (await self._etcd.get_status()).leader else leaderless_count + 1
+            raise EtcdError("etcd has no leader")
 
         has_quorum, started_at = False, time.monotonic()
         self._late_at = started_at + min(max(2 * self._probe_delay_s, _PROBE_TIMEOUT_S), _MAX_PROBE_DELAY_S)
