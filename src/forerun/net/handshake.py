@@ -1,4 +1,4 @@
-"""Turns a TCP socket into a Connection: socket options, mutual TLS, then the protocol version."""
+"""Turns a TCP socket into a Connection: socket options, mutual TLS, then the protocol version and the stores."""
 
 import asyncio
 import socket
@@ -18,12 +18,17 @@ LINK_TIMEOUT_S = 12
 
 _TLS_HANDSHAKE_RECORD = b"\x16"
 _GREETING_FORMAT = struct.Struct(">8sI")
+_MAX_GREETING_BYTES = 16 << 10
 _MAGIC = b"forerun\0"
-GREETING = _GREETING_FORMAT.pack(_MAGIC, PROTOCOL_VERSION)  # The first TLS record in each direction.
+GREETING = _GREETING_FORMAT.pack(_MAGIC, PROTOCOL_VERSION)  # Begins the first TLS record in each direction.
 
 
 class ProtocolVersionError(ConnectionError):
     """The peer runs a release with another wire protocol."""
+
+
+class StoreListError(ConnectionError):
+    """The peer's configuration lists other stores, so its majorities need not overlap with this node's."""
 
 
 async def perform_handshake(
@@ -39,9 +44,11 @@ async def perform_handshake(
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
             await _complete_operation(sock, session, session.tls.do_handshake, step_limit)
             connection = Connection(sock, session, peer_address)  # Refuses a certificate without a role.
-            session.tls.write(GREETING)
-            greeting = await _complete_operation(sock, session, session.tls.read, step_limit)
-        _check_greeting(greeting)
+            session.tls.write(GREETING + credentials.store_list.encode())
+            greeting = await _complete_operation(
+                sock, session, lambda: session.tls.read(_MAX_GREETING_BYTES), step_limit
+            )
+        _check_greeting(greeting, credentials.store_list)
         return connection
     except BaseException:
         sock.close()
@@ -100,11 +107,17 @@ async def _wait_readable(sock: socket.socket) -> None:
         loop.remove_reader(sock.fileno())
 
 
-def _check_greeting(greeting: bytes) -> None:
-    if len(greeting) != _GREETING_FORMAT.size or not greeting.startswith(_MAGIC):
+def _check_greeting(greeting: bytes, store_list: str) -> None:
+    if len(greeting) < _GREETING_FORMAT.size or not greeting.startswith(_MAGIC):
         raise ConnectionError(f"invalid greeting {greeting[:32]!r}")
-    _, version = _GREETING_FORMAT.unpack(greeting)
+    _, version = _GREETING_FORMAT.unpack_from(greeting)
     if version != PROTOCOL_VERSION:
         raise ProtocolVersionError(
             f"the peer uses wire protocol version {version}; this release uses version {PROTOCOL_VERSION}"
+        )
+    peer_list = greeting[_GREETING_FORMAT.size :].decode(errors="replace")
+    if peer_list and store_list and peer_list != store_list:
+        raise StoreListError(
+            f"the peer's configuration lists other stores ({peer_list}) than this one ({store_list}); "
+            "give every node and client the same list, and restart the nodes whose list was wrong"
         )
