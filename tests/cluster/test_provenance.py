@@ -231,7 +231,7 @@ def test_logs_of_committed_and_failed_tasks(client, job_id, tmp_path):
     assert "task bob/read failed" in run_forerun("wait", failed_job, "--group", "bob", expected_status=1).stdout
     logs = client.get_logs(failed_job, "bob/read")
     assert (logs.state, logs.stdout, logs.stderr) == ("failed", "started\n", "truncated\n")
-    assert "neither committed nor failed" in run_forerun("logs", failed_job, "bob/next", expected_status=2).stderr
+    assert "not verified, committed or failed" in run_forerun("logs", failed_job, "bob/next", expected_status=2).stderr
     assert (
         "not released"
         in run_forerun("results", failed_job, "--group", "bob", "--ro-crate", "crate", expected_status=1).stderr

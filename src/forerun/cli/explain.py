@@ -88,6 +88,7 @@ def _format_tools(tools: Tools) -> Iterator[str]:
         yield f"  host programs {tools.host_programs}"
     yield from (f"  program {program.describe_version()}" for program in tools.programs.values())
     yield from (f"  mount {path} {fingerprint}".rstrip() for path, fingerprint in tools.mounts.items())
+    yield from (f"  the audit saw {name} as {version}" for name, version in tools.audit_trees.items())
     yield from (f"  large files of mount {path} {version}" for path, version in tools.large_files.items())
     if tools.environment:
         yield f"  environment variables {', '.join(tools.environment)}"

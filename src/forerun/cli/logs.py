@@ -11,7 +11,7 @@ from forerun.client.status.task_logs import TaskLogs
 def show_logs(
     job_id: JobIdArgument, task_id: TaskIdArgument, cluster: ClusterOption, as_json: JsonOption = False
 ) -> None:
-    """Show the end of stdout and stderr of a committed or failed task."""
+    """Show the end of stdout and stderr of a verified, committed or failed task."""
     with Client(cluster) as client:
         logs = client.get_logs(job_id, task_id)
     print_value(logs, _format_logs, as_json)

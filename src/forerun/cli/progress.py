@@ -9,7 +9,7 @@ from datetime import timedelta
 from itertools import accumulate
 
 from forerun.cli.output import format_time_left, print_lines
-from forerun.cli.reports import format_notice
+from forerun.cli.reports import format_disagreements, format_notice
 from forerun.client.status.report import Report
 from forerun.text import escape_text
 
@@ -18,6 +18,8 @@ MIN_LINE_INTERVAL_S = 2.0
 MAX_LINE_INTERVAL_S = 60.0
 MIN_ANNOUNCED_ROLLBACK = 100
 
+_STATE_STYLES = {"committed": "green", "verified": "bright_green", "unverified": "yellow", "running": "cyan"}
+
 
 class ProgressTracker:
     """Derives stalls, new incidents and notable rollbacks from successive reports."""
@@ -25,18 +27,20 @@ class ProgressTracker:
     def __init__(self) -> None:
         self.stall_reasons: list[str] = []
         self.announcements: list[str] = []  # Of the latest report only.
-        self._faults: set[tuple[str, str]] = set()  # The kinds and nodes of the incidents that continue.
-        self._counts = (0, 0, 0)
+        self._faults: set[tuple[str, str]] = set()  # The kinds and nodes of the incidents that continue, and steps.
+        self._counts = (0, 0, 0, 0)
         self._changed_at = 0.0
         self._announced_count = 0
 
     def add_report(self, report: Report, elapsed_s: float) -> None:
-        counts = (report.committed_count, report.unverified_count, report.execution_count)
+        counts = (report.committed_count, report.verified_count, report.unverified_count, report.execution_count)
         if counts != self._counts:
             self._counts, self._changed_at = counts, elapsed_s
         self.stall_reasons = report.wait_reasons if elapsed_s - self._changed_at >= STALL_THRESHOLD_S else []
         ongoing = [notice for notice in report.incidents if notice.ended_at is None]
+        faults: dict[tuple[str, str], str]
         faults = {(notice.kind, node): format_notice(notice) for notice in ongoing for node in notice.nodes or [""]}
+        faults |= {("step", text): text for text in format_disagreements(report)}
         self.announcements = [*{text: None for fault, text in faults.items() if fault not in self._faults}]
         self._faults = set(faults)
         invalidated_count = report.largest_rollback.invalidated_count
@@ -47,9 +51,10 @@ class ProgressTracker:
 
 def _format_counts(report: Report) -> str:
     failed = f"  failed {report.failed_count:,}" if report.failed_count else ""
+    audits = f"failed audits {report.audit_failure_count:,}  " if report.audit_failure_count else ""
     return (
         f"running {report.running_count:,}  unverified {report.unverified_count:,}  "
-        f"committed {report.committed_count:,}/{report.task_count:,}  "
+        f"verified {report.verified_count:,}  committed {report.committed_count:,}/{report.task_count:,}  {audits}"
         f"rolled back {report.invalidated_count:,}{failed}  "
         f"ETA {format_time_left(report.remaining_s, report.is_remaining_uncertain)}"
     )
@@ -97,13 +102,14 @@ def _open_live_display(tracker: ProgressTracker) -> Iterator[Callable[[Report, f
     def display_report(report: Report, elapsed_s: float) -> None:
         width = max(10, min(console.width - 16, 80))
         bar = Text()
-        counts = (report.committed_count, report.unverified_count, report.running_count, report.task_count)
-        for total, character, style in zip(accumulate(counts), "█▒░·", ("green", "yellow", "cyan", "dim"), strict=True):
+        counts = (report.committed_count, report.verified_count, report.unverified_count, report.running_count)
+        totals, styles = [*accumulate(counts), report.task_count], [*_STATE_STYLES.values(), "dim"]
+        for total, character, style in zip(totals, "█▓▒░·", styles, strict=True):
             bar.append(character * (min(width, width * total // report.task_count) - len(bar)), style)
         bar.append(f" {report.committed_percent:3}% {timedelta(seconds=int(elapsed_s))}")
         legend = Text(_format_counts(report))
-        for label, style in {"running": "cyan", "unverified": "yellow", "committed": "green", "failed": "red"}.items():
-            legend.highlight_words([label], style)
+        for label, style in (_STATE_STYLES | {"failed": "red"}).items():
+            legend.highlight_regex(rf"\b{label}\b", style)
         for line in tracker.announcements:
             console.print(line, style="magenta")
         reasons = [Text(escape_text(reason), "dim") for reason in tracker.stall_reasons]

@@ -32,6 +32,8 @@ def format_rollback(rollback: Rollback) -> str:
 
 def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
     yield f"job {report.job_id} {report.state}: {report.committed_count:,} of {report.task_count:,} tasks committed"
+    if report.verified_count:
+        yield f"  verified: {report.verified_count:,} more tasks, which are not committed"
     if report.group_count:
         yield f"  samples: {report.released_group_count:,} of {report.group_count:,} released"
     if report.state == "running":
@@ -51,14 +53,16 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
         yield f"  reused: {report.reused_count:,} results of earlier jobs"
     if report.transferred_bytes:
         yield f"  transferred: {format_bytes(report.transferred_bytes)} to workers"
+    if report.cut_bytes:
+        yield f"  durable intermediates: {format_bytes(report.cut_bytes)} copied to the stores"
     if report.largest_rollback.invalidated_count:
         yield f"  largest rollback: {format_rollback(report.largest_rollback)}"
     if report.input_mismatch_count:
         yield f"  ALARM: {report.input_mismatch_count:,} attempts failed the check of input digests and were redone"
     for step in report.unreproducible_steps:
         yield (
-            f"  warning: step {step!r} passes its audits only after mismatches, so its outputs cannot be recomputed "
-            "and are kept in the stores. See docs/reproducible-outputs.md."
+            f"  warning: step {step!r} passes its audits only after mismatches, so its outputs are not reproducible. "
+            "See docs/reproducible-outputs.md."
         )
     yield from (
         ["  `forerun status --steps` shows time and memory by step."]
@@ -66,7 +70,7 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
         else _format_steps(report.steps)
     )
     # A terminal shows the end of a long report.
-    yield from (f"  {line}" for line in (*format_turnover(report), *report.wait_reasons))
+    yield from (f"  {line}" for line in (*format_turnover(report), *format_disagreements(report), *report.wait_reasons))
     yield from _format_incidents(report, show_all)
     if report.failed_count:
         yield f"  failures: {report.failed_count:,} failed, {report.blocked_count:,} blocked by a failed ancestor"
@@ -77,11 +81,20 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
     yield from format_failures(report.failures)
 
 
+def format_disagreements(report: Report) -> Iterator[str]:
+    for step in report.disagreeing_steps:
+        yield (
+            f"WARNING: step {step!r} has failed every audit so far: its two executions give different outputs. "
+            "See docs/reproducible-outputs.md."
+        )
+
+
 def format_turnover(report: Report) -> Iterator[str]:
     if report.departure_count or report.recomputed_count or report.checkpointed_bytes:
         yield (
             f"turnover: {format_quantity(report.departure_count, 'worker')} departed, "
-            f"{format_quantity(report.recomputed_count, 'committed output')} recomputed, "
+            f"{format_quantity(report.recomputed_count, 'lost output')} recomputed, "
+            f"{format_quantity(report.revoked_count, 'verified attempt')} revoked, "
             f"{report.checkpointed_bytes:,} bytes checkpointed"
         )
     if names := report.awaited_workers:

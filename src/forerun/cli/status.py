@@ -16,6 +16,7 @@ from forerun.cli.output import format_table, format_time_left, print_value
 from forerun.cli.reports import (
     format_awaited_tasks,
     format_causes,
+    format_disagreements,
     format_failures,
     format_group_status,
     format_notice,
@@ -204,13 +205,14 @@ def _format_workers(workers: list[WorkerStatus], show_all: bool) -> Iterator[str
 
 
 def _format_jobs(jobs: list[Report]) -> Iterator[str]:
-    counts = "TASKS", "COMMITTED", "UNVERIFIED", "RUNNING", "FAILED"
+    counts = "TASKS", "COMMITTED", "VERIFIED", "UNVERIFIED", "RUNNING", "FAILED"
     yield from format_table(
         ("JOB", "NAME", "STATE", "SUBMITTED", *counts, "DONE", "ETA", "SAMPLES"),
         (
             (
                 *(job.job_id, job.name, job.state, _format_submission(job.submitted_at)),
-                *(job.task_count, job.committed_count, job.unverified_count, job.running_count, job.failed_count),
+                *(job.task_count, job.committed_count, job.verified_count, job.unverified_count),
+                *(job.running_count, job.failed_count),
                 *(f"{job.committed_percent}%", format_time_left(job.remaining_s, job.is_remaining_uncertain)),
                 f"{job.released_group_count:,}/{job.group_count:,}" if job.group_count else "-",
             )
@@ -219,4 +221,4 @@ def _format_jobs(jobs: list[Report]) -> Iterator[str]:
     )
     for job in jobs:
         turnover = format_turnover(job) if job.state == "running" else ()
-        yield from (f"{job.job_id}: {line}" for line in (*turnover, *job.wait_reasons))
+        yield from (f"{job.job_id}: {line}" for line in (*turnover, *format_disagreements(job), *job.wait_reasons))

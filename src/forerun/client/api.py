@@ -268,7 +268,7 @@ class Client:
         return self._loop.run(explain_task(self._monitor, self._open_index(job_id), task_id))
 
     def get_logs(self, job_id: str, task_id: str) -> TaskLogs:
-        """Return the end of stdout and stderr of a committed or failed task."""
+        """Return the end of stdout and stderr of a verified, committed or failed task."""
         return self._loop.run(read_task_logs(self._open_index(job_id), task_id))
 
     def get_group_status(self, job_id: str, group: str) -> GroupStatus:

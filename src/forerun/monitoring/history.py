@@ -28,10 +28,7 @@ class Point(Struct, frozen=True):
     running_count: int = 0
     attempt_count: int = 0  # This and the next count are cumulative, so that downsampling loses nothing.
     invalidated_count: int = 0
-
-    @property
-    def executed_count(self) -> int:
-        return self.committed_count + self.unverified_count
+    verified_count: int = 0  # Not committed yet. Up to version 2, unverified_count includes these.
 
 
 class JobHistory(Struct, frozen=True):
@@ -56,7 +53,7 @@ class Observation(NamedTuple):
     max_store_time: float = math.inf  # The latest of the stores' clocks. Infinite unless a majority has answered.
 
 
-HISTORY_FORMAT = StoredFormat("job-history", 2, JobHistory, oldest_version=1)
+HISTORY_FORMAT = StoredFormat("job-history", 3, JobHistory, oldest_version=1)
 
 
 def encode_history(history: JobHistory) -> bytes:
@@ -88,13 +85,17 @@ def select_counters(summaries: Sequence[PartitionSummary], live: dict[int, Parti
 def build_point(summaries: Sequence[PartitionSummary], live: dict[int, PartitionStatus], now: float) -> Point:
     """Only the sink decides what is committed. A task that commits between the two replies is counted once."""
     counters = select_counters(summaries, live)
+    verified_count = sum(each.verified_count for partition, each in enumerate(summaries) if partition not in live)
+    unverified_count = 0
+    for partition, status in live.items():
+        count = status.committed_count + status.verified_count - summaries[partition].committed_count
+        verified_count += max(count, 0)
+        unverified_count += max(status.unverified_count + min(count, 0), 0)
     return Point(
         time=now,
         committed_count=sum(summary.committed_count for summary in summaries),
-        unverified_count=sum(
-            max(status.committed_count + status.unverified_count - summaries[partition].committed_count, 0)
-            for partition, status in live.items()
-        ),
+        verified_count=verified_count,
+        unverified_count=unverified_count,
         running_count=sum(status.running_count for status in live.values()),
         attempt_count=sum(part.attempt_count for part in counters),
         invalidated_count=sum(part.invalidated_count for part in counters),

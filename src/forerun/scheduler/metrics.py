@@ -25,6 +25,7 @@ def collect_samples(scheduler: Scheduler) -> Iterator[Sample]:
             ("throttled", partition.throttled_count),
             ("running", partition.running_count),
             ("unverified", partition.unverified_count),
+            ("verified", partition.verified_count),
             ("committed", partition.committed_count),
         ):
             yield Sample("tasks", "Tasks of an owned partition.", count, labels | {"state": state})
@@ -35,6 +36,8 @@ def collect_samples(scheduler: Scheduler) -> Iterator[Sample]:
             ("audit_failures_total", "Failed audits.", counters.audit_failure_count),
             ("invalidated_attempts_total", "Descendant attempts undone.", counters.invalidated_count),
             ("recomputed_outputs_total", "Lost outputs recomputed.", counters.recomputed_count),
+            ("revoked_attempts_total", "Verified attempts undone after a loss.", counters.revoked_count),
+            ("cut_bytes_total", "Intermediate outputs made durable.", counters.cut_bytes),
             ("checkpointed_bytes_total", "Intermediate outputs copied to stores.", counters.checkpointed_bytes),
             ("departed_workers", "Workers that left during the job.", counters.departure_count),
             ("input_mismatches_total", "Alarms of the pre-commit input check.", counters.input_mismatch_count),

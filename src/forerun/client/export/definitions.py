@@ -7,11 +7,13 @@ from hashlib import sha256
 from msgspec import Struct
 
 from forerun.client.export.ledger import ExternalSource, Tools
+from forerun.client.reading.trees import add_audit_trees
 from forerun.job.format.graph import PartitionGraph
 from forerun.job.format.spec import CommandSpec, JobSettings, TaskSpec, decode_spec, get_task_settings
-from forerun.sink.records import CommandRecord
+from forerun.sink.records import CommandRecord, CommitBatch
 from forerun.tools.names import LARGE_FILE, VERSION_BYTES, get_requirement, resolve_proxy
 from forerun.tools.sets import ToolSet, decode_tool_set
+from forerun.trees.versions import SYSTEM
 
 
 class Definition(Struct, frozen=True, gc=False):
@@ -26,22 +28,23 @@ def read_spec(graph: PartitionGraph, task: int) -> TaskSpec:
 
 
 def describe_command(
-    graph: PartitionGraph,
-    task: int,
-    job_settings: JobSettings,
-    fingerprints: dict[str, str],
-    record: CommandRecord | None,
+    graph: PartitionGraph, task: int, job_settings: JobSettings, batch: CommitBatch, record: CommandRecord | None
 ) -> Definition:
-    """fingerprints, by mount path, and record come from the task's commit. A mount without one has the value ""."""
+    """batch and record come from the task's row. A mount whose digest they lack has the value ""."""
     spec = read_spec(graph, task)
     assert isinstance(spec, CommandSpec)
     settings = get_task_settings(job_settings, spec)
     pin_sets = zip(sorted(set(settings.mounts)), record.pin_sets if record else (), strict=False)
-    tool_set = decode_tool_set(record.tool_set if record else b"")
+    tool_set = add_audit_trees(decode_tool_set(record.tool_set if record else b""), batch.trees)
+    versions = {name: tree.version for name, tree in tool_set.trees.items()}
+    digests = versions or {
+        **batch.mount_fingerprints,
+        SYSTEM: record.tools if record else b"",
+    }  # Of an earlier release.
     tools = Tools(
         image=settings.image.digest.hex() if settings.image else None,
-        host_programs=record.tools.hex() if record and record.tools and not settings.image else None,
-        mounts={path: fingerprints.get(path, "") for path in sorted(settings.mounts)},
+        host_programs=None if settings.image else digests.get(SYSTEM, b"").hex() or None,
+        mounts={path: digests.get(path, b"").hex() for path in sorted(settings.mounts)},
         environment=sorted(settings.environment),
         sandbox_version=record.sandbox_version if record else None,
         confined=settings.confined,
@@ -49,6 +52,11 @@ def describe_command(
         programs=tool_set.programs,
         entrypoint=settings.image_summary.entrypoint if settings.image_summary and settings.entrypoint else [],
         image_tag=settings.image_summary.tag or None if settings.image_summary else None,
+        audit_trees={
+            name: tree.version.hex()
+            for name, tree in sorted(tool_set.audit_trees.items())
+            if tree.version != versions[name]
+        },
     )
     files = {name: ExternalSource(path, digest.hex()) for name, path, digest in _list_sources(spec)}
     return Definition(spec.command, files, tools)

@@ -3,7 +3,7 @@
 from itertools import repeat
 
 import numpy as np
-from msgspec.structs import astuple, replace
+from msgspec.structs import astuple
 
 from forerun.client.export.definitions import describe_command
 from forerun.client.export.ledger import LEDGER_VERSION, VERSION_WITHOUT_DOMAINS, LedgerEntry, compute_record_digest
@@ -11,19 +11,6 @@ from forerun.client.reading.catalog import JobCatalog, JobNames, PartitionInputs
 from forerun.job.format.graph import COMMAND_FLAG, PUBLISH_FLAG
 from forerun.outputs import DIGEST_BYTES, SYNTHETIC_FILE_NAME, FileSet, OutputFile
 from forerun.sink.records import CommitBatch, join_tool_sets
-
-
-def select_rows(batch: CommitBatch, rows: list[int]) -> CommitBatch:
-    return replace(
-        batch,
-        tasks=[batch.tasks[row] for row in rows],
-        attempts=[batch.attempts[row] for row in rows],
-        digests=_select_digests(batch.digests, rows),
-        input_digests=_select_digests(batch.input_digests, rows),
-        workers=[batch.workers[row] for row in rows],
-        auditors=[batch.auditors[row] for row in rows],
-        outputs=[batch.outputs[row] for row in rows],
-    )
 
 
 def create_entries(
@@ -81,12 +68,11 @@ def create_entries(
 def _add_commands(
     catalog: JobCatalog, partition: PartitionInputs, batch: CommitBatch, entries: dict[int, LedgerEntry]
 ) -> None:
-    fingerprints = {path: fingerprint.hex() for path, fingerprint in batch.mount_fingerprints.items()}
     records = join_tool_sets(batch.commands, batch.tool_sets)
     for task, entry in entries.items():
         assert partition.command_graph
         record = records.get(task)
-        definition = describe_command(partition.command_graph, task, catalog.settings, fingerprints, record)
+        definition = describe_command(partition.command_graph, task, catalog.settings, batch, record)
         entry.command, entry.external_files, entry.tools = astuple(definition)
         if record:
             entry.duration_s, entry.cpu_s = round(record.duration_s, 3), round(record.cpu_s, 3)
@@ -103,10 +89,6 @@ def _add_origins(names: JobNames, batch: CommitBatch, entries: dict[int, LedgerE
 
 def get_row_digest(batch: CommitBatch, row: int) -> bytes:
     return batch.digests[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES]
-
-
-def _select_digests(digests: bytes, rows: list[int]) -> bytes:
-    return np.frombuffer(digests, np.uint8).reshape(-1, DIGEST_BYTES)[rows].tobytes()
 
 
 def _get_files(batch: CommitBatch, row: int) -> list[OutputFile]:

@@ -30,15 +30,16 @@ class Tools(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True,
     """What a command saw besides its inputs."""
 
     image: str | None = None  # SHA-256 of the image archive.
-    host_programs: str | None = None  # Without an image, the fingerprint of the primary worker's programs.
-    mounts: dict[str, str] = {}  # Mount path -> fingerprint.
+    host_programs: str | None = None  # Without an image, the digest of the system's tree.
+    mounts: dict[str, str] = {}  # Mount path -> the digest of its tree.
     environment: list[str] = []  # Names only, because a value may be a secret.
     sandbox_version: int | None = None
-    confined: bool = True
+    confined: bool = True  # False only in a job of an earlier release.
     large_files: dict[str, str] = {}  # Mount path -> a digest of its large files that were opened, if any was.
     programs: dict[str, Program] = {}  # Without an image: by the word of the script.
     image_tag: str | None = None
     entrypoint: list[str] = []  # The image's, if the script was passed through it.
+    audit_trees: dict[str, str] = {}  # SYSTEM or a mount path -> the tree of the audit, where that was another one.
 
 
 class ExternalSource(Struct, frozen=True, forbid_unknown_fields=True, gc=False):

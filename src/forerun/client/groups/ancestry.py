@@ -138,6 +138,9 @@ def _mask_tools(entry: LedgerEntry, other_names: OtherNames) -> None:
         large_files={
             path: each for path, each in entry.tools.large_files.items() if not other_names.may_occur_in(path)
         },
+        audit_trees={
+            name: each for name, each in entry.tools.audit_trees.items() if not other_names.may_occur_in(name)
+        },
         programs={word: each for word, each in entry.tools.programs.items() if not other_names.may_occur_in(each.path)},
         image_tag=None if other_names.may_occur_in(entry.tools.image_tag or "") else entry.tools.image_tag,
         environment=[name for name in entry.tools.environment if not other_names.may_occur_in(name)],

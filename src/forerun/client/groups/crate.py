@@ -166,6 +166,7 @@ class _CrateGraph:
         fingerprints = {"host programs": tools.host_programs, **tools.mounts}
         kind = ["File", "SoftwareSourceCode"]
         platform = [f"{name}: fingerprint {value}" for name, value in fingerprints.items() if value]
+        platform += [f"{name} in the audit: fingerprint {value}" for name, value in tools.audit_trees.items()]
         platform += [program.describe_version() for program in tools.programs.values()]
         properties = {"name": entry.id, "runtimePlatform": platform}
         if entry.command is None:  # Redacted, or a synthetic task.

@@ -30,7 +30,7 @@ class GroupStatus(Struct, kw_only=True):
     released: bool  # Every task of the group is committed.
     task_count: int
     committed_count: int
-    # The uncommitted tasks of the group and its ancestry that wait for no other task, the group's own first.
+    # See ReleaseState.awaited.
     waiting_for: list[TaskStatus] = []  # The first MAX_LISTED_TASKS.
     waiting_for_count: int = 0
     failures: list[Failure] = []  # In the group and its uncommitted ancestry.

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from forerun.client.export.entries import create_entries, select_rows
+from forerun.client.export.entries import create_entries
 from forerun.client.export.ledger import LedgerEntry
 from forerun.client.reading.catalog import JobCatalog, JobNames, PartitionInputs
 from forerun.client.retry import add_outage_retries, retry_during_outage
@@ -20,6 +20,7 @@ from forerun.outputs import OutputFile
 from forerun.sink.backup_directory import identify_job
 from forerun.sink.client import SinkClient
 from forerun.sink.records import CommitBatch, JobRecord
+from forerun.sink.verified_rows import select_rows
 
 T = TypeVar("T")
 

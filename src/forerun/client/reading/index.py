@@ -8,10 +8,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from forerun.client.export.entries import create_entries, select_rows
+from forerun.client.export.entries import create_entries
 from forerun.client.export.ledger import LedgerEntry
 from forerun.client.reading.catalog import JobCatalog
 from forerun.client.reading.commits import BATCHES_PER_READ, ReplacedLogError, read_log_tails
+from forerun.client.reading.verified import iterate_verified_rows, read_image_logs
 from forerun.client.status.failures import FailureLog
 from forerun.client.status.report import Failure
 from forerun.concurrency import run_until_all, split_batches
@@ -21,6 +22,7 @@ from forerun.sink.formats import decode_batch_in_part
 from forerun.sink.log_index import INDEX_FORMAT
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure
+from forerun.sink.verified_rows import select_rows
 
 
 class CommittedTask(NamedTuple):
@@ -90,6 +92,24 @@ class JobIndex:
             ]
             async for batch in self._iterate_batches(digests, committed):
                 yield select_rows(batch, [row for row, task in enumerate(batch.tasks) if task in committed])
+
+    async def read_verified_rows(self, tasks: Collection[int]) -> AsyncIterator[CommitBatch]:
+        """Like read_records, for those of tasks that are verified but not committed. These rows are no results."""
+        image = await self.sink.get_job_image(self.catalog.job.id)
+        if image.assignment.job.key != self.catalog.job.key:
+            return
+        parts = self.catalog.split_by_partition(np.fromiter(tasks, np.int64, len(tasks)))
+        logs = await read_image_logs(self.sink, image, [each for each in parts if image.summaries[each].verified_count])
+        for partition, log in logs.items():
+            missing = set(parts[partition].tolist())
+            async for batch in iterate_verified_rows(
+                self.sink, log, image.summaries[partition].verified_count, missing
+            ):
+                if rows := [row for row, task in enumerate(batch.tasks) if task in missing]:
+                    yield select_rows(batch, rows)
+                missing.difference_update(batch.tasks)
+                if not missing:
+                    break
 
     async def read_entries(self, tasks: Collection[int]) -> dict[int, CommittedTask]:
         """Return the ledger entries of the committed ones among tasks."""

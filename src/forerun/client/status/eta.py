@@ -15,11 +15,11 @@ ETA_PRIOR_VERDICT_COUNT = 100  # Keeps one early failure from dominating the fai
 def estimate_time_left(
     job: JobRecord, summaries: Sequence[PartitionSummary], schedulers: Sequence[SchedulerStatus]
 ) -> tuple[float | None, bool]:
-    """Return the seconds, or None unless every unsettled partition has a forecast, and whether they are uncertain."""
+    """Return the seconds, or None without a forecast or while a step never agrees, and whether they are uncertain."""
     live = select_live_partitions(job, schedulers)
     unsettled = [live.get(index) for index, summary in enumerate(summaries) if not summary.settled]
     forecasts = [status.forecast for status in unsettled if status and status.forecast]
-    if not forecasts or len(forecasts) < len(unsettled):
+    if not forecasts or len(forecasts) < len(unsettled) or any(each.disagreeing_steps for each in live.values()):
         return None, False
     failure_count = sum(status.counters.audit_failure_count for status in live.values())
     verdict_count = job.task_count - sum(each.unaudited_count for each in forecasts) + failure_count

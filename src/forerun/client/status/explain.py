@@ -13,7 +13,7 @@ from forerun.client.status.monitor import ClusterMonitor
 from forerun.client.status.release import read_release_state
 from forerun.job.format.graph import COMMAND_FLAG
 from forerun.messages.status import ExplainTasks, TaskExplanation, TaskState
-from forerun.sink.records import CommitBatch, JobRecord
+from forerun.sink.records import CommitBatch, JobRecord, join_tool_sets
 
 MAX_TAG_LENGTH = 100_000
 
@@ -24,7 +24,7 @@ STATE_REASONS: dict[TaskState, str] = {
     "running": "Its primary execution has not ended.",
     "unaudited": "It waits for the verdict of its audit.",
     "audited": "It passed its own audit, and waits until its inputs are verified.",
-    "verified": "It waits for a majority of stores to record its commit.",
+    "verified": "It is no result until it commits, and runs again if its output is lost before that.",
     "failed": "It has exhausted its retries. `forerun retry` runs it again after the job has ended.",
     "blocked": "One of its ancestors has failed.",
 }
@@ -36,9 +36,9 @@ class TaskStatus(Struct):
     attempt: int = 0
     worker: str | None = None
     auditor: str | None = None
-    digest: str | None = None  # This and the next fields are set only once it is committed.
+    digest: str | None = None  # This and the next field are set only once it is committed.
     committed_at: float | None = None
-    worker_domain: str | None = None
+    worker_domain: str | None = None  # This and the next field are set once it is verified.
     auditor_domain: str | None = None
 
     @classmethod
@@ -60,7 +60,7 @@ class Explanation(Struct):
     record_truncated: bool
     wait_reasons: list[str]
     failed_ancestors: list[str] = []  # Of an uncommitted task.
-    # The remaining fields are those of the ledger. Until the commit, only the first four are set, without fingerprints.
+    # The remaining fields are those of the ledger. files and the last three are set only by the commit.
     group: str | None = None
     command: str | None = None
     external_files: dict[str, ExternalSource] | None = None
@@ -82,9 +82,16 @@ async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -
     live = await query_owners(monitor, job, [task, *inputs])
     tag = await _collect_tag(monitor, catalog, job, live[task]) if task in live else []
     statuses = {each: TaskStatus.create(await catalog.get_task_id(each), live.get(each)) for each in [task, *inputs]}
-    # The sink is read last, so a task that commits meanwhile is shown as committed.
+    unknown = {each for each, status in statuses.items() if status.state == "uncommitted"}
+    if statuses[task].state == "verified":
+        unknown.add(task)
+    own_row = None
+    async for batch in index.read_verified_rows(unknown - await index.find_committed(unknown)):
+        _apply_rows(batch, statuses, is_committed=False)
+        own_row = batch if task in batch.tasks else own_row
+    # The commits are read last, so a task that commits meanwhile is shown as committed.
     async for batch in index.read_records(list(statuses)):
-        _apply_commit_records(batch, statuses)
+        _apply_rows(batch, statuses, is_committed=True)
     failures = index.get_failures(job.run)
     for each, status in statuses.items():
         if each in failures and status.state != "committed":
@@ -116,16 +123,20 @@ async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -
     input_statuses = [statuses[each] for each in inputs]
     explanation = Explanation(status, input_statuses, history, tag, len(tag) >= MAX_TAG_LENGTH, reasons)
     explanation.failed_ancestors = failed_ancestors
-    await _add_provenance(index, task, explanation)
+    await _add_provenance(index, task, own_row or CommitBatch(job.run), explanation)
     return explanation
 
 
-async def _add_provenance(index: JobIndex, task: int, explanation: Explanation) -> None:
+async def _add_provenance(index: JobIndex, task: int, verified: CommitBatch, explanation: Explanation) -> None:
     catalog = index.catalog
     explanation.group = await catalog.get_group(task)
     graph = (await catalog.load_inputs(catalog.find_partition(task))).command_graph
     if graph and graph.flags[task - graph.first_task] & COMMAND_FLAG:
-        _copy_fields(describe_command(graph, task, catalog.settings, {}, None), explanation)
+        record = join_tool_sets(verified.commands, verified.tool_sets).get(task)
+        _copy_fields(describe_command(graph, task, catalog.settings, verified, record), explanation)
+        if record:
+            explanation.duration_s, explanation.cpu_s = record.duration_s, record.cpu_s
+            explanation.peak_memory_mb = record.peak_memory_mb
     if explanation.task.committed_at is not None:
         _copy_fields((await index.read_entries([task]))[task].entry, explanation)
 
@@ -167,17 +178,17 @@ async def _collect_tag(
     return sorted(tag, key=lambda attempt: attempt.audited)
 
 
-def _apply_commit_records(batch: CommitBatch, statuses: dict[int, TaskStatus]) -> None:
+def _apply_rows(batch: CommitBatch, statuses: dict[int, TaskStatus], is_committed: bool) -> None:
     attempts = batch.list_executed_attempts()
     for row, task in enumerate(batch.tasks):
         statuses[task] = TaskStatus(
             id=statuses[task].id,
-            state="committed",
+            state="committed" if is_committed else "verified",
             attempt=attempts[row],
             worker=batch.workers[row],
             auditor=batch.auditors[row],
-            digest=get_row_digest(batch, row).hex(),
-            committed_at=batch.committed_at,
+            digest=get_row_digest(batch, row).hex() if is_committed else None,
+            committed_at=batch.committed_at if is_committed else None,
             worker_domain=batch.domains.get(batch.workers[row]),
             auditor_domain=batch.domains.get(batch.auditors[row]),
         )

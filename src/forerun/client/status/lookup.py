@@ -95,6 +95,8 @@ async def _look_up_task(monitor: ClusterMonitor, index: JobIndex, task: int) -> 
     status = TaskStatus.create(task_id, live.get(task))
     if task in state.failures:
         status.state = "failed"
+    elif task not in live and [rows async for rows in index.read_verified_rows([task])]:
+        status.state = "verified"
     elif job.state == "failed" or state.is_blocked:
         status.state = "blocked"
     reasons = [] if status.state == "uncommitted" or status.state == "committed" else [STATE_REASONS[status.state]]

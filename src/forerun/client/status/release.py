@@ -19,7 +19,7 @@ MAX_SEARCH_DEPTH = 5000  # In a deeper ancestry, the tasks at this distance are 
 
 class ReleaseState(NamedTuple):
     uncommitted: list[int]  # Of the given tasks.
-    # The uncommitted tasks and ancestors that wait for no other task, the given ones first.
+    # The unverified tasks and ancestors that wait for no other task, the given ones first. Without any, uncommitted.
     awaited: list[int]
     failures: dict[int, Failure]
     is_blocked: bool  # Whether one of the given tasks has failed, or cannot run because of a failure.
@@ -57,10 +57,24 @@ class _CommittedTasks:
         if self._replies is None:
             self._replies = await self._monitor.call_schedulers(GetCommittedTasks(self._job.key), dict[int, bytes])
         for bitmap in filter(None, [summary.committed_tasks, *(reply.get(partition) for reply in self._replies)]):
-            mask = np.unpackbits(np.frombuffer(zlib.decompress(bitmap), np.uint8), count=task_count).view(np.bool_)
+            mask = _decode_bitmap(bitmap, task_count)
             if mask.sum() >= summary.committed_count:  # A replaced owner is behind the sink.
                 return mask
         return None
+
+
+def _decode_bitmap(bitmap: bytes, task_count: int) -> Array:
+    return np.unpackbits(np.frombuffer(zlib.decompress(bitmap), np.uint8), count=task_count).view(np.bool_)
+
+
+async def _query_verified_tasks(monitor: ClusterMonitor, index: JobIndex, job: JobRecord) -> Array:
+    """Return a mask of the tasks that the schedulers which answer have verified or committed."""
+    mask, request = np.zeros(job.task_count, np.bool_), GetCommittedTasks(job.key, includes_verified=True)
+    for reply in await monitor.call_schedulers(request, dict[int, bytes]) if job.state == "running" else ():
+        for partition, bitmap in reply.items():
+            tasks = index.catalog.get_task_range(partition)
+            mask[tasks.start : tasks.stop] |= _decode_bitmap(bitmap, len(tasks))
+    return mask
 
 
 async def read_release_state(
@@ -83,13 +97,15 @@ async def read_release_state(
     relevant = [summary if each in partitions else PartitionSummary() for each, summary in enumerate(summaries)]
     failures = await index.read_failures(job.run, relevant)
     is_failed[list(failures)] = True
+    is_pending = is_uncommitted & ~is_failed & ~await _query_verified_tasks(monitor, index, job)
     for consumers, inputs in edges:
-        has_awaited_input[consumers[is_uncommitted[inputs] & ~is_failed[inputs]]] = True
-    roots = np.flatnonzero(is_uncommitted & (is_failed | ~has_awaited_input))
+        has_awaited_input[consumers[is_pending[inputs]]] = True
+    roots = np.flatnonzero(is_uncommitted & is_failed | is_pending & ~has_awaited_input)
     roots = roots[np.argsort(~np.isin(roots, uncommitted), kind="stable")]
     failed = {task: failures[task] for task in roots[is_failed[roots]].tolist()}
     is_blocked = not (await _find_blocked_tasks(index, edges, list(failed))).isdisjoint(uncommitted.tolist())
-    return ReleaseState(uncommitted.tolist(), roots[~is_failed[roots]].tolist(), failed, is_blocked)
+    awaited = roots[~is_failed[roots]] if len(roots) else uncommitted
+    return ReleaseState(uncommitted.tolist(), awaited.tolist(), failed, is_blocked)
 
 
 async def _find_blocked_tasks(index: JobIndex, edges: list[tuple[Array, Array]], failed: list[int]) -> set[int]:

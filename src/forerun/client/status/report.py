@@ -75,6 +75,7 @@ class Report(Struct, kw_only=True):
     priority: int
     task_count: int
     committed_count: int
+    verified_count: int  # Not committed yet, and therefore no results.
     failed_count: int
     blocked_count: int
     committed_percent: int  # Rounded down.
@@ -96,6 +97,8 @@ class Report(Struct, kw_only=True):
     invalidated_count: int
     stale_result_count: int
     recomputed_count: int
+    revoked_count: int = 0
+    cut_bytes: int = 0
     checkpointed_bytes: int = 0
     departure_count: int = 0
     awaited_workers: list[str] = []  # Absent, and the only holders of outputs that tasks need.
@@ -106,6 +109,7 @@ class Report(Struct, kw_only=True):
     tag_bytes: TagBytes
     largest_rollback: Rollback
     unreproducible_steps: list[str] = []  # Their audits pass only by chance.
+    disagreeing_steps: list[str] = []  # Of a running job: several of their audits have failed, and none has passed.
     wait_reasons: list[str] = []
     failures: list[Failure] = []
     failure_causes: list[FailureCause] = []  # The most frequent first.
@@ -135,6 +139,7 @@ def build_report(
         priority=job.priority,
         task_count=job.task_count,
         committed_count=point.committed_count,
+        verified_count=point.verified_count,
         committed_percent=100 * point.committed_count // job.task_count,
         group_count=job.group_count,
         released_group_count=None if job.group_count is None else count_released_groups(summaries),
@@ -153,6 +158,8 @@ def build_report(
         invalidated_count=point.invalidated_count,
         stale_result_count=sum(part.stale_result_count for part in counters),
         recomputed_count=sum(part.recomputed_count for part in counters),
+        revoked_count=sum(part.revoked_count for part in counters),
+        cut_bytes=sum(part.cut_bytes for part in counters),
         checkpointed_bytes=sum(part.checkpointed_bytes for part in counters),
         departure_count=max((part.departure_count for part in counters), default=0),
         awaited_workers=awaited_workers,
@@ -161,6 +168,7 @@ def build_report(
         transferred_bytes=sum(part.transferred_bytes for part in counters),
         input_mismatch_count=sum(part.input_mismatch_count for part in counters),
         unreproducible_steps=sorted({name for part in counters for name in part.unreproducible_steps}),
+        disagreeing_steps=sorted({name for each in live.values() for name in each.disagreeing_steps}),
         tag_bytes=summarize_tag_sizes(counters),
         largest_rollback=max(
             merge_rollbacks(counters).values(),

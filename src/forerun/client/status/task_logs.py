@@ -1,4 +1,4 @@
-"""The end of a command's stdout and stderr, which the sink stores with its commit record or its failure."""
+"""The end of a command's stdout and stderr, which the sink stores with its verified row, commit or failure."""
 
 from typing import Literal
 
@@ -11,10 +11,10 @@ from forerun.sink.records import CommandRecord
 
 
 class TaskLogs(Struct):
-    """Of a committed task's primary execution, or of a failed task's last one."""
+    """Of a verified or committed task's primary execution, or of a failed task's last one."""
 
     id: str
-    state: Literal["committed", "failed"]
+    state: Literal["verified", "committed", "failed"]
     attempt: int
     worker: str
     message: str | None = None  # The diagnosis of a failed task.
@@ -28,18 +28,24 @@ class TaskLogs(Struct):
 async def read_task_logs(index: JobIndex, task_id: str) -> TaskLogs:
     job, _ = await index.catalog.read_progress()
     task = await index.catalog.find_task(task_id)
-    if batch := await anext(index.read_records([task]), None):
-        record = batch.commands.get(task)
-        if record and record.logs_digest:
-            record = join_logs(record, await index.sink.read_blob(record.logs_digest))
-        return _add_record(TaskLogs(task_id, "committed", batch.list_executed_attempts()[0], batch.workers[0]), record)
-    if failure := index.get_failures(job.run).get(task):
+    batch = await anext(index.read_records([task]), None)
+    if not batch and (failure := index.get_failures(job.run).get(task)):
         return _add_record(
             TaskLogs(task_id, "failed", failure.attempt, failure.worker, failure.message), failure.command
         )
-    raise InvalidInputError(
-        f"task {task_id!r} has no logs, because it is neither committed nor failed; `forerun explain` shows its state"
+    verified = None if batch else await anext(index.read_verified_rows([task]), None)
+    if not (batch := batch or verified or await anext(index.read_records([task]), None)):  # It may commit meanwhile.
+        raise InvalidInputError(
+            f"task {task_id!r} has no logs, because it is not verified, committed or failed; "
+            "`forerun explain` shows its state"
+        )
+    record = batch.commands.get(task)
+    if record and record.logs_digest:
+        record = join_logs(record, await index.sink.read_blob(record.logs_digest))
+    logs = TaskLogs(
+        task_id, "verified" if verified else "committed", batch.list_executed_attempts()[0], batch.workers[0]
     )
+    return _add_record(logs, record)
 
 
 def _add_record(logs: TaskLogs, record: CommandRecord | None) -> TaskLogs:

@@ -4,7 +4,7 @@ import { createElement, getElement } from "./dom.js";
 
 const MAX_NAMED_NODES = 3;
 
-export const PROGRESS_STATES = ["committed", "unverified", "running", "failed", "blocked"];
+export const PROGRESS_STATES = ["committed", "verified", "unverified", "running", "failed", "blocked"];
 
 export function createPlaceholder(text) {
   return createElement("p", { class: "empty" }, text);

@@ -4,7 +4,7 @@ import { createChart, createLabel, createPlaceholder } from "./components.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
 import { formatCompact, formatCount, formatQuantity } from "./format.js";
 
-const STATES = ["committed", "unverified", "launched", "blocked"];
+const STATES = ["committed", "verified", "unverified", "launched", "blocked"];
 const HEADING_HEIGHT = 20;
 const ROWS_HEIGHT = 512;
 const MAX_ROW_HEIGHT = 24;
@@ -32,7 +32,7 @@ export function renderLevels({ report, levels }) {
   renderChildren(
     "levels",
     createChart(
-      "Share of each level's tasks that are committed, unverified, running or queued, and failed or blocked",
+      "Share of each level's tasks that are committed, verified, unverified, running or queued, and failed or blocked",
       width,
       HEADING_HEIGHT + rowHeight * names.length,
       createRowLabels({ width, left }, 8, "Level", "Launched", "Tasks"),

@@ -85,10 +85,11 @@ function describeCommitRate(timeline) {
   return `${count} commit${count === 1 ? "" : "s"} per ${unit} in the last ${formatDuration(Math.round(windowS))}`;
 }
 
-function createTurnover({ departure_count, recomputed_count, checkpointed_bytes, awaited_workers }) {
+function createTurnover({ departure_count, recomputed_count, revoked_count, checkpointed_bytes, awaited_workers }) {
   const counts = [
     `${formatQuantity(departure_count, "worker")} departed`,
-    `${formatQuantity(recomputed_count, "committed output")} recomputed`,
+    `${formatQuantity(recomputed_count, "lost output")} recomputed`,
+    `${formatQuantity(revoked_count, "verified attempt")} revoked`,
     `${formatBytes(checkpointed_bytes)} checkpointed`,
   ];
   const awaited = `Waiting for ${formatQuantity(awaited_workers.length, "absent worker")}`;
@@ -100,10 +101,15 @@ function createTurnover({ departure_count, recomputed_count, checkpointed_bytes,
   return sentences.length > 0 && createElement("div", { id: "turnover" }, disclosure);
 }
 
+function describeDisagreement(step) {
+  return `Step “${step}” has failed every audit so far. See docs/reproducible-outputs.md.`;
+}
+
 function describeWaits(report) {
   const describeWait = (count, reason) =>
     count && `${formatQuantity(count, "task")} ${count === 1 ? "waits" : "wait"} ${reason}.`;
   const sentences = [
+    ...report.disagreeing_steps.map(describeDisagreement),
     ...report.wait_reasons,
     describeWait(report.ready_count, "for a slot"),
     describeWait(report.throttled_count, "for audits, because speculation is throttled"),

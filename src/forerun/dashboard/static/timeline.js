@@ -11,8 +11,9 @@ const AXIS_HEIGHT = 22;
 const MIN_TICK_SPACING = 90;
 const DAY_S = 86400;
 const TIME_STEPS_S = [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 14400, 43200];
+const OUTPUT_STATES = ["committed", "verified", "unverified"];
 const PLOTS = [
-  { caption: "Committed and unverified", states: ["committed", "unverified"], top: 24, bottom: 176, tickCount: 5 },
+  { caption: "Committed, verified and unverified", states: OUTPUT_STATES, top: 24, bottom: 176, tickCount: 5 },
   { caption: "Running", states: ["running"], top: 210, bottom: 240, tickCount: 1 },
   { caption: "Attempts rolled back, cumulative", states: ["invalidated"], top: 274, bottom: 304, tickCount: 1 },
 ];
@@ -50,7 +51,7 @@ export function renderTimeline({ timeline, incidents, state }) {
   renderChildren(
     "timeline",
     createChart(
-      "Committed, unverified, running and rolled-back tasks, and incidents, over time",
+      "Committed, verified, unverified, running and rolled-back tasks, and incidents, over time",
       width,
       bottom + AXIS_HEIGHT,
       PLOTS.map((plot) => createPlot(plot, timeline, scaleTime, selected)),
@@ -70,7 +71,7 @@ function createPlot({ caption, states, top, bottom, tickCount }, timeline, scale
   const listVertices = (layerCount) =>
     timeline.map((each) => `${scaleTime(each.time).toFixed(1)},${scaleCount(sumCounts(each, layerCount)).toFixed(1)}`);
   const right = scaleTime(timeline.at(-1).time);
-  const readout = selected && states.map((state) => formatCount(selected[`${state}_count`])).join(" and ");
+  const readout = selected && states.map((state) => formatCount(selected[`${state}_count`])).join(", ");
   return createElement(
     "g",
     {},
