@@ -77,9 +77,12 @@ class StubMonitor(ClusterMonitor):
             for index in range(1000)
         ]
         levels = LevelCounts(1_000_000, 31_250, [31_250] * 32, [10] * 32, [5000] * 32, [20_000] * 32, [0] * 32)
+        levels.verified = [100] * 32
         self.partitions = [
             PartitionStatus(1, index, 1, 7, 0, 320, 160_000, 640_000, Counters(), [MARKUP], levels) for index in (0, 1)
         ]
+        for partition in self.partitions:
+            partition.verified_count = 3200
         self.summaries = [PartitionSummary(committed_count=640_000)] * 2
 
     async def call_schedulers(self, request, reply_type):

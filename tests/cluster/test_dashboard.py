@@ -62,11 +62,13 @@ def test_page_follows_jobs_on_a_real_cluster(shared_cluster, client, tmp_path):
             expect(page.locator("#levels-note")).to_have_text("100 levels")
             level_titles = page.locator("#levels title")
             expect(level_titles).to_have_count(25)
-            expect(level_titles.nth(12)).to_contain_text("2 committed, 2 unverified, 0 launched, 0 blocked of 4")
+            expect(level_titles.nth(12)).to_contain_text(
+                "2 committed, 0 verified, 2 unverified, 0 launched, 0 blocked of 4"
+            )
             page.locator("#timeline svg").hover(
                 position={"x": page.locator("#timeline").bounding_box()["width"] - 2, "y": 99}
             )
-            expect(page.locator("#timeline")).to_contain_text("Committed and unverified: 50 and 50")
+            expect(page.locator("#timeline")).to_contain_text("Committed, verified and unverified: 50, 0, 50")
 
             client.cancel(job_id)
             expect(page.locator("#summary .badge")).to_have_text("cancelled")
@@ -87,10 +89,10 @@ def test_page_follows_jobs_on_a_real_cluster(shared_cluster, client, tmp_path):
 def test_page_shows_a_large_cluster_and_its_outages():
     monitor = StubMonitor()
     with ExitStack() as server, open_page(server.enter_context(serve_monitor(monitor))) as page:
-        legend = ["1,280,000 committed", "320,000 unverified", "640 running", "399,360 not started"]
+        legend = ["1,280,000 committed", "6,400 verified", "320,000 unverified", "640 running", "392,960 not started"]
         expect(page.locator("#summary .legend span")).to_have_text(legend)
         expect(page.locator(".waits")).to_have_text(f"{MARKUP} 14 tasks wait for a slot.")
-        expect(page.locator("#levels title").last).to_contain_text("1,000,000: 40,000 committed, 10,000 unverified")
+        expect(page.locator("#levels title").last).to_contain_text("1,000,000: 40,000 committed, 200 verified, 10,000")
         expect(page.locator("#worker-grid i")).to_have_count(1000)
         assert page.locator("*").count() < 2000
 
@@ -122,16 +124,20 @@ def test_page_shows_turnover_and_opens_every_list_of_workers():
     del monitor.workers[6:]
     monitor.lost_workers = {f"lost-{index}": 9 for index in range(4)}
     monitor.partitions[0].awaited_workers = ["lost-1"]
-    monitor.partitions[0].counters = Counters(recomputed_count=7, checkpointed_bytes=2_400_000_000, departure_count=4)
+    monitor.partitions[0].counters = Counters(
+        recomputed_count=7, revoked_count=1, checkpointed_bytes=2_400_000_000, departure_count=4
+    )
+    monitor.partitions[0].disagreeing_steps = ["qc"]
     now = time.time()
     monitor.job = replace(monitor.job, submitted_at=now - 7200)
     points = [Point(now - 7200), Point(now - 3600, 1_279_988), Point(now - 30, 1_280_000)]
     monitor.history = encode_history(JobHistory(points))
     with serve_monitor(monitor) as url, open_page(url) as page:
         expect(page.locator("#turnover")).to_have_text(
-            "Turnover: 4 workers departed, 7 committed outputs recomputed, 2.4 GB checkpointed. "
-            "Waiting for 1 absent worker: lost-1."
+            "Turnover: 4 workers departed, 7 lost outputs recomputed, 1 verified attempt revoked, "
+            "2.4 GB checkpointed. Waiting for 1 absent worker: lost-1."
         )
+        expect(page.locator(".waits")).to_contain_text("Step “qc” has failed every audit so far.")
         expect(page.locator("#summary .legend small")).to_contain_text("12 commits per hour")
         page.locator(".notice summary", has_text="and 1 more").click()
         monitor.lost_workers["lost-4"] = 9

@@ -160,7 +160,7 @@ def test_progress_is_a_bar_on_a_terminal_and_plain_lines_otherwise(tmp_path, mon
 
     with start_waiting() as process:
         line = process.stderr.readline()
-    assert "committed 1/3  rolled back 0  ETA" in line and "\x1b" not in line
+    assert "verified 0  committed 1/3  rolled back 0  ETA" in line and "\x1b" not in line
 
     primary, secondary = pty.openpty()
     with start_waiting(stderr=secondary) as process, open(primary, "rb", buffering=0) as terminal:

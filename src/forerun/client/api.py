@@ -57,7 +57,7 @@ class PreparedJob:
 
     compiled: "CompiledJob"
     compile_s: float  # Counts toward submit_s.
-    keeps_programs: bool = False  # It reuses results, with their pins, even if the workers' programs have changed.
+    keeps_programs: bool = False  # It reuses results even if the workers' programs have changed.
 
 
 def prepare_job(job: "Job | StrPath", scheduler_count: int, listeners: "Listeners | None" = None) -> PreparedJob:

@@ -11,21 +11,33 @@ from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.log_columns import LogColumns
 from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.sources import SourceJob
-from forerun.client.reuse.tools import ClusterTools
+from forerun.client.reuse.trees import TreeComparison
 from forerun.job.compile.compiler import compile_tasks
 from forerun.job.compile.external_files import MAX_INLINE_ENTRY_COUNT
 from forerun.job.format.reuse import REUSE_PLAN_FORMAT
 from forerun.job.format.spec import SANDBOX_VERSION
-from forerun.outputs import FileSet
+from forerun.messages.trees import Donors
+from forerun.outputs import FileSet, OutputFile
 from forerun.partition.reuse.candidates import CandidateTable
-from forerun.sink.records import CommandRecord, CommitBatch
+from forerun.sink.records import CommandRecord, CommitBatch, TreePin
+from forerun.tools.sets import ToolSet, encode_tool_set
+from forerun.trees.versions import SYSTEM, TreeId, TreeReport
 
-RECORD = CommandRecord(0, 0, 0, b"", b"", b"programs", SANDBOX_VERSION, (b"stamp",))
-MOUNTS = {"/reference": b"reference", "/panel": b"panel"}
-STAMPS = dict.fromkeys(MOUNTS, frozenset([b"stamp"]))
-TOOLS = ClusterTools(MOUNTS, frozenset([b"programs"]), STAMPS)
+RECORD = CommandRecord(0, 0, 0, b"", b"", b"", SANDBOX_VERSION)
+OLD, NEW, THIRD = (TreeId(name, name, name) for name in (b"old", b"new", b"third"))
+OLD_COPY = TreeId(b"old", b"copy", b"copy")  # It has other modification times.
 HEADER = {"mounts": ["/reference"], "environment": {"MODE": "strict"}}
 CALL = {"id": "call", "inputs": ["a", "b"], "command": "call --depth 10", "outputs": ["x"], "files": {"r": "reads"}}
+
+
+def create_donors(changes=()):
+    """Each tree is OLD on two workers, unless changes lists its version on each worker. The first two are donors."""
+    trees = dict.fromkeys([SYSTEM, "/reference", "/panel"], (OLD, OLD)) | dict(changes)
+    donors = Donors({name: TreePin(tuple(ids[:2]), ("0", "1")) for name, ids in trees.items() if ids[1:]}, {})
+    for name, ids in trees.items():
+        for index, tree in enumerate(ids):
+            donors.reports.setdefault(str(index), {})[name] = TreeReport(tree)
+    return donors
 
 
 @pytest.fixture
@@ -44,7 +56,9 @@ def find_reasons(tmp_path):
     def find(
         call=None,
         header=None,
-        tools=TOOLS,
+        trees=(),
+        earlier_trees=(),
+        tool_sets=(),
         record=RECORD,
         both=None,
         both_headers=None,
@@ -54,17 +68,18 @@ def find_reasons(tmp_path):
         earlier = build_graph(both or {}, both_headers or {}, {})
         tasks, digests = list(range(len(earlier))), sha256().digest() * len(earlier)
         outputs, workers = [FileSet([], name) for name in map(earlier.read_task_id, tasks)], ["worker"] * len(tasks)
-        batch = CommitBatch(
-            1, 0, tasks, tasks, digests, digests, workers, workers, outputs, [], {"worker": "host"}, MOUNTS
-        )
+        batch = CommitBatch(1, 0, tasks, tasks, digests, digests, workers, workers, outputs, [], {"worker": "host"})
+        batch.trees = create_donors(earlier_trees).pins
         for task in filter(earlier.is_command.__getitem__, tasks):
-            stamps = record.mount_stamps * len(earlier.get_settings(task).mounts)
-            batch.commands[task] = replace(record, mount_stamps=stamps)
+            seen = {name: batch.trees[name].ids[0] for name in [SYSTEM, *earlier.get_settings(task).mounts]}
+            tool_set = replace(ToolSet(trees=seen), **dict(tool_sets).get(earlier.read_task_id(task), {}))
+            batch.commands[task] = record
+            batch.tool_sets.setdefault(encode_tool_set(tool_set), []).append(task)
         columns = LogColumns("earlier")
         columns.add_batch(replace(batch, **batch_fields))
         os.utime(tmp_path / "copy", (1, 1))
         job = build_graph((both or {}) | (call or {}), (both_headers or {}) | (header or {}), new_inputs or {})
-        preview = select_candidates(job, [SourceJob(earlier, [columns])], tools).preview
+        preview = select_candidates(job, [SourceJob(earlier, [columns])], TreeComparison(create_donors(trees))).preview
         return {each.reason: set(each.examples) if each.task_count < 4 else "all" for each in preview.reasons}
 
     return find
@@ -101,15 +116,14 @@ def test_result_of_a_command_with_the_network_is_never_reused(find_reasons, has_
     [
         ({"header": {"environment": {}}}, "environment"),
         ({"header": {"mounts": []}}, "mounts"),
-        ({"tools": ClusterTools({"/reference": b"new"}, TOOLS.host_fingerprints, STAMPS)}, "mounts"),
-        ({"record": replace(RECORD, mount_stamps=(b"old",))}, "mounts"),
-        ({"tools": ClusterTools({}, TOOLS.host_fingerprints, STAMPS), "mount_fingerprints": {}}, "mounts"),
-        ({"tools": ClusterTools(MOUNTS, frozenset([b"new"]), STAMPS)}, "host_programs"),
-        ({"tools": ClusterTools(MOUNTS, frozenset([b"programs", b"new"]), STAMPS)}, "host_programs"),
-        (
-            {"tools": ClusterTools(MOUNTS, frozenset([b""]), STAMPS), "record": replace(RECORD, tools=b"")},
-            "host_programs",
-        ),
+        ({"trees": {"/reference": [NEW, NEW]}}, "mounts"),
+        ({"trees": {"/reference": [OLD_COPY, OLD_COPY]}}, "mounts"),
+        ({"trees": {"/reference": []}}, "mounts"),
+        ({"trees": {SYSTEM: [NEW, NEW]}}, "host_programs"),
+        ({"trees": {SYSTEM: [OLD, NEW]}}, "host_programs"),
+        ({"trees": {SYSTEM: [NEW, NEW, OLD]}}, "host_programs"),
+        ({"trees": {SYSTEM: [NEW, THIRD]}, "earlier_trees": {SYSTEM: [OLD, NEW]}}, "host_programs"),
+        ({"trees": {SYSTEM: []}}, "host_programs"),
         ({"record": replace(RECORD, sandbox_version=SANDBOX_VERSION - 1)}, "sandbox"),
     ],
 )
@@ -118,9 +132,50 @@ def test_change_of_the_surroundings_runs_every_command(find_reasons, changes, re
 
 
 def test_changed_mount_runs_only_the_tasks_that_have_it(find_reasons):
-    tools = ClusterTools(MOUNTS | {"/panel": b"new"}, TOOLS.host_fingerprints, STAMPS)
     assert find_reasons(both={"mounts": ["/panel"]}) == {}
-    assert find_reasons(both={"mounts": ["/panel"]}, tools=tools) == {"mounts": {"call"}}
+    assert find_reasons(both={"mounts": ["/panel"]}, trees={"/panel": [NEW, NEW]}) == {"mounts": {"call"}}
+
+
+@pytest.mark.parametrize(
+    ("earlier", "current"),
+    [
+        ([OLD, NEW], [NEW, OLD]),
+        ([OLD, NEW], [NEW, NEW]),  # The audits ran on it.
+        ([OLD, OLD], [OLD, OLD, NEW]),  # The donors outvote an upgraded worker.
+        ([OLD, OLD], [OLD_COPY, OLD_COPY, OLD]),
+        ([OLD, OLD], [OLD]),
+    ],
+)
+@pytest.mark.parametrize("name", [SYSTEM, "/reference"])
+def test_result_is_reused_on_the_trees_of_either_execution(find_reasons, name, earlier, current):
+    assert find_reasons(earlier_trees={name: earlier}, trees={name: current}) == {}
+
+
+def test_reused_result_keeps_the_trees_of_the_job_that_executed_it(find_reasons):
+    trees = dict.fromkeys([SYSTEM, "/reference"], OLD)
+    changes = {"earlier_trees": {SYSTEM: [OLD, NEW]}, "tool_sets": {"call": {"trees": trees, "audit_trees": trees}}}
+    assert find_reasons(trees={SYSTEM: [OLD, NEW]}, **changes) == {"host_programs": {"call"}}
+
+
+def test_result_whose_record_lacks_a_tree_is_not_reused(find_reasons):
+    assert find_reasons(tool_sets={"call": {"trees": {SYSTEM: OLD}}}) == {"mounts": {"call"}}
+
+
+def test_results_with_two_versions_of_a_large_file_are_not_both_reused(find_reasons):
+    tool_sets = {name: {"versions": {"genome": name.encode()}} for name in ("call", "count")}
+    assert find_reasons(tool_sets=tool_sets) == {"pins": {"count"}}
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_only_a_committed_row_has_its_published_files_in_the_sink(is_committed):
+    compiled = compile_tasks([{"id": "report", "synthetic": {"output_bytes": 1 << 20}}])
+    job, digest, columns = JobGraph(compiled.manifest, compiled.blobs), sha256().digest(), LogColumns("earlier")
+    output = FileSet([OutputFile("output", digest, 1 << 20)], "report")
+    batch = CommitBatch(1, 0, [0], [1], digest, digest, ["a"], ["b"], [output], [], {"a": "a", "b": "b"})
+    columns.add_batch(batch, is_committed)
+    sources, trees = [SourceJob(job, [columns])], TreeComparison(create_donors())
+    planned = attach_plans(compiled, job, sources, trees, select_candidates(job, sources, trees))
+    assert planned.manifest.reuse_digests and planned.manifest.file_digests == [digest] * is_committed
 
 
 @pytest.mark.parametrize("in_place", [False, True])
@@ -171,8 +226,8 @@ def test_each_task_gets_its_own_output_in_any_partition_layout(layout):
         CommitBatch(1, 0, tasks, tasks, digests, digests, workers, workers, [*outputs.values()], [], {"worker": "host"})
     )
     compiled, job = compile_layout(layout.split())
-    sources = [SourceJob(earlier, [columns])]
-    planned = attach_plans(compiled, job, sources, TOOLS, select_candidates(job, sources, TOOLS))
+    sources, trees = [SourceJob(earlier, [columns])], TreeComparison(create_donors())
+    planned = attach_plans(compiled, job, sources, trees, select_candidates(job, sources, trees))
 
     plans = [REUSE_PLAN_FORMAT.decode(planned.blobs[digest]) for digest in planned.manifest.reuse_digests]
     expected = [[outputs[name] for name in names if name in outputs] for names in layout.split()]

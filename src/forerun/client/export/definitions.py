@@ -37,10 +37,8 @@ def describe_command(
     pin_sets = zip(sorted(set(settings.mounts)), record.pin_sets if record else (), strict=False)
     tool_set = add_audit_trees(decode_tool_set(record.tool_set if record else b""), batch.trees)
     versions = {name: tree.version for name, tree in tool_set.trees.items()}
-    digests = versions or {
-        **batch.mount_fingerprints,
-        SYSTEM: record.tools if record else b"",
-    }  # Of an earlier release.
+    earlier_fingerprints = {**batch.mount_fingerprints, SYSTEM: record.tools if record else b""}
+    digests = versions or earlier_fingerprints
     tools = Tools(
         image=settings.image.digest.hex() if settings.image else None,
         host_programs=None if settings.image else digests.get(SYSTEM, b"").hex() or None,

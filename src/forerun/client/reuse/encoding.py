@@ -13,7 +13,7 @@ from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.log_columns import IN_SINK
 from forerun.client.reuse.planner import Selection
 from forerun.client.reuse.sources import SourceJob
-from forerun.client.reuse.tools import ClusterTools
+from forerun.client.reuse.trees import TreeComparison
 from forerun.job.arrays import Array, RaggedArray, invert_permutation, sort_indices
 from forerun.job.compile.compiler import CompiledJob
 from forerun.job.format.codec import Column, pack_column
@@ -21,8 +21,7 @@ from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.job.format.manifest import MANIFEST_FORMAT
 from forerun.job.format.reuse import REUSE_PLAN_FORMAT, SHORT_OUTPUT_TYPE, ReusePlan
 from forerun.outputs import FileSet, Output
-from forerun.sink.records import MAX_PIN_SET_SIZE, PinSet
-from forerun.tools.installation import encode_page, fit_pages, is_installed, name_page
+from forerun.sink.records import PinSet
 from forerun.tools.names import compute_pin_key
 from forerun.tools.sets import pack_pins
 from forerun.worker.synthetic.outputs import wrap_as_file
@@ -33,17 +32,16 @@ MAX_ENCODER_COUNT = 2  # Each needs temporary copies of one plan.
 
 
 def attach_plans(
-    compiled: CompiledJob, job: JobGraph, sources: list[SourceJob], tools: ClusterTools, selection: Selection
+    compiled: CompiledJob, job: JobGraph, sources: list[SourceJob], trees: TreeComparison, selection: Selection
 ) -> CompiledJob:
     """Return compiled with one ReusePlan per partition, or unchanged if every task will run."""
     if selection.preview.run_count == len(job):
         return compiled
-    versions = selection.pins | {name_page(0): encode_page(filter(is_installed, selection.pins))}
-    pins = {compute_pin_key(tool, tools.mount_fingerprints): version for tool, version in versions.items()}
-    compiled = replace_fields(compiled, pin_sets={"": PinSet(pack_pins(fit_pages(pins, MAX_PIN_SET_SIZE)))})
+    pins = {compute_pin_key(file): version for file, version in trees.file_versions.items()}
+    compiled = replace_fields(compiled, pin_sets={"": PinSet(pack_pins(pins))})
 
     def encode_plan(partition: int) -> tuple[bytes, bytes]:
-        blob = REUSE_PLAN_FORMAT.encode(_build_plan(job, partition, sources, tools, selection))
+        blob = REUSE_PLAN_FORMAT.encode(_build_plan(job, partition, sources, trees, selection))
         return sha256(blob).digest(), blob
 
     with ThreadPoolExecutor(MAX_ENCODER_COUNT) as executor:
@@ -67,7 +65,7 @@ def attach_plans(
 
 
 def _build_plan(
-    job: JobGraph, partition: int, sources: list[SourceJob], tools: ClusterTools, selection: Selection
+    job: JobGraph, partition: int, sources: list[SourceJob], trees: TreeComparison, selection: Selection
 ) -> ReusePlan:
     start, stop = job.manifest.partition_starts[partition : partition + 2]
     vertices, source_indices = (selection.rows[:, start:stop].T >= 0).nonzero()
@@ -117,7 +115,7 @@ def _build_plan(
     job_ids, origins = gather_indices([each.job_ids for each in sources], [each.origins for each in sources])
     site_offsets = np.array([0, *accumulate(len(each.sites) for each in sources)])[source_indices]
     return ReusePlan(
-        mount_fingerprints=tools.mount_fingerprints,
+        reuse_digests={name: sorted(digests) for name, digests in sorted(trees.reuse_digests.items())},
         is_urgent=not selection.is_certain[start:stop].all() or bool(selection.is_certain.all()),
         flags=selection.flags[job.vertex_tasks[partition]].tobytes(),
         row_counts=pack_column(np.bincount(vertices, minlength=stop - start)),
@@ -138,6 +136,4 @@ def _build_plan(
         auditors=pack_column(gather_column([each.auditors for each in sources]) + site_offsets),
         job_ids=job_ids,
         sites=list(chain.from_iterable(each.sites for each in sources)),
-        unreproducible_steps=sorted({name for each in sources for name in each.unreproducible_steps}),
-        input_times={key: each.input_times[key] for each in sources for key in job_ids if key in each.input_times},
     )

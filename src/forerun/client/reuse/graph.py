@@ -35,7 +35,6 @@ class JobGraph:
         self.cpus = _join_columns((each.cpus for each in graphs), np.uint16)
         self.memory_mb = _join_columns((each.memory_mb for each in graphs), np.uint32)
         self.levels = _join_columns(each.levels for each in graphs)
-        self.is_exported = _join_columns(each.export_counts for each in graphs) > 0
         self.is_command = self.flags & COMMAND_FLAG > 0
         self.has_network = self.flags & NETWORK_FLAG > 0
 
@@ -59,10 +58,6 @@ class JobGraph:
     def release_specs(self) -> None:
         """Free the largest column until it is used again."""
         vars(self).pop("specs", None)
-
-    @cached_property
-    def _step_indices(self) -> Array:
-        return _join_columns((each.step_indices for each in self._graphs), np.uint16)
 
     @cached_property
     def consumers(self) -> RaggedArray:
@@ -89,9 +84,6 @@ class JobGraph:
 
     def read_task_id(self, task: int) -> str:
         return self.decode_spec(task).id
-
-    def get_step_name(self, task: int) -> str:
-        return self.manifest.step_names[int(self._step_indices[task])]
 
     def list_inputs(self, tasks: Array) -> Array:
         return self.inputs.take_rows(tasks).values

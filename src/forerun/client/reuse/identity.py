@@ -13,7 +13,7 @@ from msgspec.structs import astuple
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.preview import Reason
 from forerun.client.reuse.sources import SourceJob
-from forerun.client.reuse.tools import ClusterTools, compare_tools
+from forerun.client.reuse.trees import TreeComparison
 from forerun.job.arrays import Array, RaggedArray
 from forerun.job.compile.strings import StringColumn
 from forerun.job.format.spec import CommandSpec, JobSettings, TaskSpec, decode_spec, get_task_settings
@@ -55,8 +55,7 @@ class Comparison:
     reasons: Array  # Reason.NONE if that result is a candidate.
 
 
-def compare_jobs(job: JobGraph, source: SourceJob, tools: ClusterTools, pins: dict[str, bytes]) -> Comparison:
-    """Also add the pins of the candidates to pins."""
+def compare_jobs(job: JobGraph, source: SourceJob, trees: TreeComparison) -> Comparison:
     earlier = source.graph
     counterparts = _match_ids(job, earlier)
     rows = np.where(counterparts < 0, -1, source.rows[counterparts])
@@ -87,9 +86,9 @@ def compare_jobs(job: JobGraph, source: SourceJob, tools: ClusterTools, pins: di
     commands = np.flatnonzero((reasons == Reason.NONE) & job.is_command)
     add_reason(_select_reordered_inputs(job, commands, earlier, counterparts), Reason.FILE_ORDER)
     tasks = np.flatnonzero(reasons == Reason.NONE)
-    add_reason(tasks[~source.has_domains[source.batch_indices[rows[tasks]]]], Reason.SANDBOX)
+    add_reason(tasks[~source.has_domains[rows[tasks]]], Reason.SANDBOX)
     if len(commands := tasks[job.is_command[tasks]]):
-        add_reason(commands, compare_tools(job, commands, source, rows[commands], tools, pins))
+        add_reason(commands, trees.compare_results(job, commands, source, rows[commands]))
     return Comparison(rows, reasons)
 
 

@@ -7,12 +7,14 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from forerun.client.reading.trees import add_audit_trees
 from forerun.concurrency import split_batches
 from forerun.job.format.result_details import ResultDetails, encode_details
 from forerun.outputs import DIGEST_BYTES, FileSet, Output
 from forerun.sink.client import SinkClient
 from forerun.sink.formats import BATCH_FORMAT
 from forerun.sink.records import CommandRecord, CommitBatch
+from forerun.tools.sets import decode_tool_set, encode_tool_set
 
 BATCHES_PER_READ = 32
 SHORT_OUTPUT_BYTES = DIGEST_BYTES  # The size of job.reuse.SHORT_OUTPUT_TYPE.
@@ -25,7 +27,7 @@ NOT_KEPT = 3
 
 
 class LogColumns:
-    """Collects commit records. Each batch can be freed at once, which is faster than holding millions of strings."""
+    """Collects rows of logs. Each batch can be freed at once, which is faster than holding millions of strings."""
 
     def __init__(self, job_id: str) -> None:
         self.tasks = array("i")
@@ -45,24 +47,20 @@ class LogColumns:
         self.logs_digest_indices = array("i")  # Values of logs_digests.
         self.logs_digests: defaultdict[bytes, int] = defaultdict(count(1).__next__, {b"": 0})
         self.reused_from: dict[str, array[int]] = {job_id: array("i")}
-        self.input_times: dict[str, float] = {}  # As in CommitBatch.
-        self.batch_sizes: list[int] = []
-        self.mount_fingerprints: list[dict[str, bytes]] = []  # By batch.
-        self.has_domains: list[bool] = []  # By batch. False in version 1 of the format.
+        self.has_domains = bytearray()  # False in version 1 of the format.
+        self.is_committed = bytearray()
         self._domains: dict[str, str] = {}
         self._name_indices: dict[str, int] = {}
 
-    def add_batch(self, batch: CommitBatch) -> None:
+    def add_batch(self, batch: CommitBatch, is_committed: bool = True) -> None:
         self.tasks.fromlist(batch.tasks)
         self.attempts.fromlist(batch.list_executed_attempts())
         self.digests += batch.digests
         self.input_digests += batch.input_digests
         self._add_details(batch)
         self.locations.extend([INLINE if type(each) is bytes else _locate_output(each) for each in batch.outputs])
-        self.batch_sizes.append(len(batch.tasks))
-        self.mount_fingerprints.append(batch.mount_fingerprints)
-        self.has_domains.append(bool(batch.domains))
-        self.input_times |= batch.input_times
+        self.has_domains += bytes([bool(batch.domains)]) * len(batch.tasks)
+        self.is_committed += bytes([is_committed]) * len(batch.tasks)
         for origin, tasks in batch.reused_from.items():
             self.reused_from.setdefault(origin, array("i")).fromlist(tasks)
         if not batch.domains.items() <= self._domains.items():
@@ -76,7 +74,9 @@ class LogColumns:
         self.has_short_output += bytes(is_short)
         short_outputs: list[Any] = list(compress(batch.outputs, is_short))
         self.short_outputs += b"".join(short_outputs)
-        tool_sets = {task: tool_set for tool_set, tasks in batch.tool_sets.items() for task in tasks}
+        tool_sets: dict[int, bytes] = {}
+        for data, tasks in batch.tool_sets.items():
+            tool_sets |= dict.fromkeys(tasks, encode_tool_set(add_audit_trees(decode_tool_set(data), batch.trees)))
         sizes, template_indices, logs_digest_indices = (array("i", bytes(4 * len(batch.tasks))) for _ in range(3))
         for row in [row for row, flag in enumerate(is_short) if not flag and batch.outputs[row] is not None]:
             details = ResultDetails(batch.outputs[row])

@@ -10,10 +10,10 @@ from forerun.client.reuse.identity import compare_jobs
 from forerun.client.reuse.log_columns import INLINE, NOT_KEPT, ON_WORKERS
 from forerun.client.reuse.preview import DESCRIPTIONS, Reason, ReusePreview, RunReason
 from forerun.client.reuse.sources import SourceJob
-from forerun.client.reuse.tools import ClusterTools
+from forerun.client.reuse.trees import TreeComparison
 from forerun.job.arrays import Array, compute_offsets, sort_indices
 from forerun.job.format.graph import HUB_FLAG, PUBLISH_FLAG
-from forerun.job.format.reuse import DELAYED_FLAG, DIGEST_TYPE, UNNEEDED_FLAG, VERIFIED_INPUTS_FLAG
+from forerun.job.format.reuse import DIGEST_TYPE, UNNEEDED_FLAG, VERIFIED_INPUTS_FLAG
 
 EXAMPLE_COUNT = 3
 MAX_AWAITED_LEVEL = 3  # Bounds the successive commits of hubs for which a task waits.
@@ -25,16 +25,14 @@ class Selection:
     is_certain: Array  # By task index: it descends from no task that will run.
     flags: Array  # Of ReusePlan.flags, by task index.
     preview: ReusePreview
-    pins: dict[str, bytes]  # Those of the candidates, with which the new job starts.
 
 
-def select_candidates(job: JobGraph, sources: list[SourceJob], tools: ClusterTools) -> Selection:
+def select_candidates(job: JobGraph, sources: list[SourceJob], trees: TreeComparison) -> Selection:
     """Of several candidates that read the same inputs, that of the first source is taken."""
     shape = len(sources), len(job)
     rows, reasons, locations = np.empty(shape, np.int32), np.empty(shape, np.uint8), np.zeros(shape, np.uint8)
-    pins: dict[str, bytes] = {}
     for index, source in enumerate(sources):
-        comparison = compare_jobs(job, source, tools, pins)
+        comparison = compare_jobs(job, source, trees)
         rows[index], reasons[index] = comparison.rows, comparison.reasons
         locations[index, comparison.rows >= 0] = source.locations[comparison.rows[comparison.rows >= 0]]
     is_published, is_gone = job.flags & PUBLISH_FLAG > 0, locations == NOT_KEPT
@@ -61,10 +59,6 @@ def select_candidates(job: JobGraph, sources: list[SourceJob], tools: ClusterToo
         may_change | (is_published & find_tasks(locations == ON_WORKERS)),
         lambda tasks: np.concatenate([job.list_consumers(tasks), _select_tasks(job.list_inputs(tasks), is_evictable)]),
     )
-    is_deferred = is_evictable & may_run
-    is_read = job.mark_tasks(job.list_inputs(np.flatnonzero(will_run)))
-    is_requested_at_once = is_read | job.is_exported | (job.flags & HUB_FLAG > 0)
-    is_delayed = compute_closure(is_deferred & ~is_requested_at_once, job.list_consumers)
     preview = ReusePreview(
         task_count=len(job),
         reused_count=int((~may_change).sum()),
@@ -74,12 +68,12 @@ def select_candidates(job: JobGraph, sources: list[SourceJob], tools: ClusterToo
         reasons=_summarize_reasons(job, reasons.max(axis=0, initial=Reason.NEW_TASK)),
     )
     job.release_specs()
-    flags = ~is_deferred * np.uint8(UNNEEDED_FLAG) | is_delayed * np.uint8(DELAYED_FLAG)
+    flags = ~(is_evictable & may_run) * np.uint8(UNNEEDED_FLAG)
     # An unchanged reference commits at once, which is sooner than its descendants could be matched one by one.
     is_hub = job.flags & HUB_FLAG > 0
-    readers = job.list_consumers(np.flatnonzero(is_hub & (job.levels <= MAX_AWAITED_LEVEL) & ~may_change & ~is_delayed))
-    flags[readers[~is_hub[readers] & ~may_change[readers] & ~is_delayed[readers]]] |= VERIFIED_INPUTS_FLAG
-    return Selection(np.where(reasons == Reason.NONE, rows, -1), ~may_change, flags, preview, pins)
+    readers = job.list_consumers(np.flatnonzero(is_hub & (job.levels <= MAX_AWAITED_LEVEL) & ~may_change))
+    flags[readers[~is_hub[readers] & ~may_change[readers]]] |= VERIFIED_INPUTS_FLAG
+    return Selection(np.where(reasons == Reason.NONE, rows, -1), ~may_change, flags, preview)
 
 
 def _select_tasks(tasks: Array, mask: Array) -> Array:

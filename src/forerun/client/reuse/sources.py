@@ -1,4 +1,4 @@
-"""The committed results of an earlier job, as columns by row."""
+"""The verified results of an earlier job, as columns by row."""
 
 from array import array
 from collections.abc import Iterable
@@ -13,30 +13,26 @@ from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.job.format.result_details import decode_details
 from forerun.job.format.reuse import DIGEST_TYPE, SHORT_OUTPUT_TYPE
 from forerun.outputs import Output
-from forerun.sink.protocol import JobImage
 
 T = TypeVar("T")
 
 
 class SourceJob:
-    """Only the log is read, so a superseded or unverified result is never seen. A *row* is one commit record."""
+    """Only the log is read, so a superseded or unverified result is never seen. A *row* is committed or revocable."""
 
-    def __init__(self, graph: JobGraph, parts: list[LogColumns], image: JobImage | None = None) -> None:
+    def __init__(self, graph: JobGraph, parts: list[LogColumns]) -> None:
         """Takes the large columns out of parts."""
         tasks = _move_column(parts, "tasks")
         self.graph = graph
-        self.pin_sets = image.pin_sets if image else {}
-        self.is_retried = bool(image and image.assignment.job.run > 1)  # A retry may have dropped the pins.
-        summaries = image.summaries if image else []
-        self.unreproducible_steps = {name for each in summaries for name in each.counters.unreproducible_steps}
         self.rows = np.full(len(graph), -1, np.int32)  # By task index.
         self.rows[tasks] = np.arange(len(tasks))
         self.attempts = _move_column(parts, "attempts")
         self.digests = _move_column(parts, "digests").view(DIGEST_TYPE)
         self.input_digests = _move_column(parts, "input_digests").view(DIGEST_TYPE)
         self.locations = _move_column(parts, "locations")
-        published = self.rows[(graph.flags & PUBLISH_FLAG > 0) & (self.rows >= 0)]
-        self.locations[published[self.locations[published] == ON_WORKERS]] = IN_SINK
+        is_released = (graph.flags[tasks] & PUBLISH_FLAG > 0) & _move_column(parts, "is_committed").view(np.bool_)
+        self.locations[is_released & (self.locations == ON_WORKERS)] = IN_SINK
+        self.has_domains = _move_column(parts, "has_domains").view(np.bool_)
 
         self.short_outputs = _move_column(parts, "short_outputs").view(SHORT_OUTPUT_TYPE)
         self.has_short_output = _move_column(parts, "has_short_output").view(np.bool_)
@@ -49,14 +45,6 @@ class SourceJob:
         self.sites, self.workers = _merge_tables((each.site_indices, each.workers) for each in parts)
         _, self.auditors = _merge_tables((each.site_indices, each.auditors) for each in parts)
 
-        batch_sizes = np.array([size for part in parts for size in part.batch_sizes], np.intp)
-        self.batch_indices = np.arange(len(batch_sizes), dtype=np.int32).repeat(batch_sizes)
-        self.mount_fingerprints = [each for part in parts for each in part.mount_fingerprints]  # By batch.
-        self.has_domains = np.array([each for part in parts for each in part.has_domains], np.bool_)
-
-        self.input_times = dict(item for part in parts for item in part.input_times.items())  # By job id.
-        if image:
-            self.input_times[image.assignment.job.id] = image.assignment.job.input_time
         self.job_ids: list[str] = []
         self.origins = np.zeros(len(tasks), np.int32)  # Indices into job_ids.
         for job_id, reused_tasks in (item for part in parts for item in part.reused_from.items()):

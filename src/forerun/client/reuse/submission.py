@@ -1,9 +1,9 @@
-"""Reads the earlier jobs and the workers' tools, and plans a submission with them."""
+"""Reads the earlier jobs and the workers' trees, and plans a submission with them."""
 
 import asyncio
-from dataclasses import replace
 
 from forerun.client.loop_thread import LoopThread
+from forerun.client.reading.verified import iterate_verified_rows, read_image_logs
 from forerun.client.reuse.encoding import attach_plans
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.log_columns import LogColumns, read_columns
@@ -11,9 +11,10 @@ from forerun.client.reuse.log_process import read_columns_in_process
 from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.preview import ReusePreview
 from forerun.client.reuse.sources import SourceJob
-from forerun.client.reuse.tool_queries import explain_changes, query_tools
-from forerun.client.reuse.tools import ClusterTools
+from forerun.client.reuse.tree_queries import explain_changes, query_donors
+from forerun.client.reuse.trees import TreeComparison
 from forerun.client.status.monitor import ClusterMonitor
+from forerun.errors import InvalidInputError
 from forerun.job.compile.compiler import CompiledJob
 from forerun.job.format.codec import decode_manifest
 from forerun.machine import get_core_count
@@ -30,26 +31,37 @@ def plan_reuse(
     """Add the results of the jobs with records to compiled. Read during the compilation, they would add to its peak."""
     sources = [loop.run(_load_source(monitor.sink, record)) for record in records]
     job = JobGraph(compiled.manifest, compiled.blobs)
-    tools = loop.run(query_tools(monitor, job, sources)) if sources and job.is_command.any() else ClusterTools()
-    selection = select_candidates(job, sources, replace(tools, ignores_hosts=keeps_programs))
-    preview = loop.run(explain_changes(monitor, sources, tools, selection.preview))
-    return attach_plans(compiled, job, sources, tools, selection), preview
+    trees = TreeComparison(loop.run(query_donors(monitor, job, sources)), ignores_system=keeps_programs)
+    selection = select_candidates(job, sources, trees)
+    preview = loop.run(explain_changes(monitor, trees, selection.preview))
+    return attach_plans(compiled, job, sources, trees, selection), preview
 
 
 async def _load_source(sink: SinkClient, record: JobRecord) -> SourceJob:
+    image = await sink.get_job_image(record.id)
+    if image.assignment.job.key != record.key:
+        raise InvalidInputError(f"job {record.id!r} was deleted, or replaced by a restore, while it was being read")
+    logs = await read_image_logs(sink, image, list(range(record.partition_count)))
+
     async def load_graph() -> JobGraph:
         manifest = decode_manifest(await sink.read_blob(record.manifest_digest))
         blobs = await sink.blobs.read_blobs(manifest.graph_digests + manifest.names_digests)
         return await asyncio.to_thread(JobGraph, manifest, blobs)
 
+    async def load_revocable_rows() -> LogColumns:
+        columns = LogColumns(record.id)
+        for partition, log in logs.items():
+            row_count = image.summaries[partition].verified_count
+            async for batch in iterate_verified_rows(sink, log, row_count, range(record.task_count)):
+                columns.add_batch(batch, is_committed=False)
+        return columns
+
     async def load_columns() -> list[LogColumns]:
-        logs = await sink.read_logs(record, dict.fromkeys(range(record.partition_count), 0))
         digests = [digest for log in logs.values() for digest in log]
         part_count = min(record.task_count // TASKS_PER_PROCESS + 1, get_core_count(), MAX_PLANNER_COUNT)
         read_part = read_columns_in_process if part_count > 1 else read_columns
         parts = [read_part(sink, record.id, digests[index::part_count]) for index in range(part_count)]
-        return await asyncio.gather(*parts)
+        return await asyncio.gather(*parts, load_revocable_rows())
 
     graph, columns = await asyncio.gather(load_graph(), load_columns())
-    image = await sink.get_job_image(record.id)  # After the logs, so that it has the pins of all their results.
-    return await asyncio.to_thread(SourceJob, graph, columns, image)
+    return await asyncio.to_thread(SourceJob, graph, columns)

@@ -1,6 +1,6 @@
 """The earlier results that a partition may take over. The client writes one plan per partition at submission.
 
-A *candidate* is a committed result of a task that was identical in everything but, perhaps, the content of its inputs.
+A *candidate* is a verified result of a task that was identical in everything but, perhaps, the content of its inputs.
 A plan refers to no blob but logs, which the job's manifest lists too, so the earlier jobs can be deleted.
 """
 
@@ -13,7 +13,7 @@ from forerun.outputs import DIGEST_BYTES, Output
 from forerun.sink.records import CommandRecord
 
 UNNEEDED_FLAG = 1  # No consumer of the task can come to run, so nothing needs the bytes of its result.
-DELAYED_FLAG = 2  # The task or an ancestor may wait for its consumers before it commits.
+# Up to version 5, the flag 2 had another meaning.
 VERIFIED_INPUTS_FLAG = 4  # The task is matched only on verified inputs, so that its descendants are matched in bulk.
 
 DIGEST_TYPE = np.dtype((np.void, DIGEST_BYTES))
@@ -44,8 +44,6 @@ class ReusePlan(Struct):
     template_indices: Column | None = None
     logs_digests: list[bytes] = []
     logs_digest_indices: Column | None = None
-    unreproducible_steps: list[str] = []  # As the earlier jobs found. Their needed outputs get checkpoints.
-    input_times: dict[str, float] = {}  # As in CommitBatch. Empty up to version 4.
     # By tree: the values of TreeId.reuse_digest on which every candidate is valid. Any other pin voids the plan.
     reuse_digests: dict[str, list[bytes]] = {}
     mount_fingerprints: dict[str, bytes] = {}  # Up to version 5, instead of reuse_digests.
