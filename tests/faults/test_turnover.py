@@ -45,7 +45,8 @@ def test_drain_of_every_worker_keeps_committed_outputs_in_the_stores(open_cluste
             wait_until(lambda: count_holding_stores() == 3)
             wait_until(lambda: not find_paths(cluster.directory, "data/*/checkpoints/*.manifest"))
         expected_line = (
-            f"turnover: 2 workers departed, 0 committed outputs recomputed, {sum(SIZES):,} bytes checkpointed"
+            "turnover: 2 workers departed, 0 lost outputs recomputed, 0 verified attempts revoked, "
+            f"{sum(SIZES):,} bytes checkpointed"
         )
         wait_until(lambda: expected_line in job.run_command("status", job.id))
         with cluster.keep_killed(*(cluster.stores + cluster.schedulers if fault == "restart" else [])):

@@ -87,6 +87,14 @@ def test_overdue_task_makes_the_time_left_long_and_uncertain(cluster):
     assert read_time_left(cluster, job) == (pytest.approx(9.5, abs=1), True)
 
 
+def test_repeated_audit_failures_make_the_time_left_long_and_uncertain(cluster):
+    lines = [make_synthetic(f"{name}/qc", [], 1000, group=name) for name in "ab"]
+    job = cluster.submit_job([lines[0], lines[1] | {"corrupt_attempts": 60}])
+    assert cluster.loop.run_until(lambda: any(len(task.attempts) > 10 for task in job.tasks), 600)
+    remaining_s, is_uncertain = read_time_left(cluster, job)
+    assert remaining_s > 7 and is_uncertain
+
+
 def test_time_left_is_unknown_before_the_first_output(cluster):
     job = cluster.submit_job([make_synthetic("a", sleep_ms=9000)])
     cluster.run_for(5)

@@ -116,6 +116,7 @@ class GetCommittedTasks(Struct, tag=True):
     """Answered, for each of the job's partitions that this scheduler owns, by a zlib-compressed bitmap by vertex."""
 
     job_key: int
+    includes_verified: bool = False
 
 
 class TaskExplanation(Struct):

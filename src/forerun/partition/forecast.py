@@ -55,6 +55,11 @@ class Forecaster:
         overrun_s = float(overruns_s[np.isfinite(overruns_s)].max(initial=0))
         durations_s[running] -= elapsed_s
         latency_s = costs.estimate_mean_verdict_latency_s()
+        # So is a task that has failed several audits, for all of them but the first.
+        for vertex, history in parts.attempts.histories.items():
+            if history.mismatch_count > 1 and (is_due[vertex] or states[vertex] == PRODUCED):
+                attempt_s = float(step_durations_s[costs.row_indices[vertex]]) + (latency_s or 0)
+                overrun_s = max(overrun_s, (history.mismatch_count - 1) * attempt_s)
         if self._speculation:
             paths_s = parts.queue.paths.compute_lengths(durations_s, latency_s or 0, 0)
         else:

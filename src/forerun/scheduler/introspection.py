@@ -6,7 +6,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from forerun.lineage.tasks import COMMITTED
+from forerun.lineage.tasks import COMMITTED, VERIFIED
 from forerun.messages.status import (
     ExplainTasks,
     GetCommittedTasks,
@@ -117,8 +117,9 @@ def _list_wait_reasons(tables: PlacementTables, partition: Partition) -> Iterato
 
 
 def encode_committed_tasks(scheduler: Scheduler, request: GetCommittedTasks) -> dict[int, bytes]:
+    states = [VERIFIED, COMMITTED] if request.includes_verified else [COMMITTED]
     return {
-        key.partition: encode_task_bitmap(reactor.parts.tasks, [COMMITTED])
+        key.partition: encode_task_bitmap(reactor.parts.tasks, states)
         for key, (reactor, _) in scheduler.partitions.active.items()
         if key.job_key == request.job_key
     }

@@ -168,7 +168,6 @@ class CommitBatch(Struct):
     launches: Launches | None = None
     tool_sets: ToolSets = {}  # Of commands.
     start_times: list[float] = []  # A column of CommandRecord.started_at. Empty without commands, and in version 4.
-    input_times: dict[str, float] = {}  # No longer written.
     verified: "CommitBatch | None" = None  # Revocable rows, with the fields that describe rows. See verified_rows.py.
     has_durable_cut: bool = False  # stored has each row whose blobs a later task may read. From version 8 on.
 
