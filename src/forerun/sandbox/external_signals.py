@@ -13,12 +13,13 @@ from forerun.sandbox.signal_recipients import SentSignal, read_pid_namespace
 
 SIGINFO = struct.Struct("i4xi4xi108x")  # si_signo, si_code, si_pid.
 
-# These can end no process. A scheduler suspends and resumes its jobs with some of them.
-_HARMLESS_SIGNALS = {
+# These can end no process, apart from the user-defined two, which no part of a system sends unasked.
+_ALLOWED_SIGNALS = {
     *(signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT),
     *(signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU),
+    *(signal.SIGUSR1, signal.SIGUSR2),
 }
-_HARMLESS_MASK = sum(1 << each - 1 for each in _HARMLESS_SIGNALS)
+_ALLOWED_MASK = sum(1 << each - 1 for each in _ALLOWED_SIGNALS)
 _SIGNALFD_SIGINFO = struct.Struct("i4xii112x")  # ssi_signo, ssi_code, ssi_pid.
 _SENDER_CODES = (0, -1, -6)  # SI_USER, SI_QUEUE, SI_TKILL.
 _SI_TIMER = -2
@@ -52,7 +53,7 @@ class ExternalSignals:
             self._own_signals.setdefault(pid, set()).add(signal_number)
 
     def finish_sending(self, thread_id: int) -> None:
-        if (sent := self.senders.pop(thread_id, None)) and sent.signal_number not in _HARMLESS_SIGNALS:
+        if (sent := self.senders.pop(thread_id, None)) and sent.signal_number not in _ALLOWED_SIGNALS:
             self.record_own_signal(sent.list_recipients(), sent.signal_number)
 
     def record_signalfd(self) -> None:
@@ -79,7 +80,7 @@ class ExternalSignals:
 
     def check_delivery(self, thread_id: int, signal_number: int) -> None:
         """Call this when the thread is stopped before the delivery of signal_number."""
-        if signal_number not in _HARMLESS_SIGNALS:
+        if signal_number not in _ALLOWED_SIGNALS:
             information = array("B", bytes(SIGINFO.size))
             linux.call_ptrace(_PTRACE_GETSIGINFO, thread_id, 0, information.buffer_info()[0])
             if self._is_external(thread_id, *SIGINFO.unpack(information)) and not is_signal_ignored(
@@ -89,7 +90,7 @@ class ExternalSignals:
 
     def check_taken_signal(self, thread_id: int, signal_number: int, code: int, sender_id: int) -> None:
         """Call this when the thread has dequeued a signal without its delivery."""
-        if signal_number not in _HARMLESS_SIGNALS and self._is_external(thread_id, signal_number, code, sender_id):
+        if signal_number not in _ALLOWED_SIGNALS and self._is_external(thread_id, signal_number, code, sender_id):
             self._record_signal(signal_number)
 
     def check_read(self, thread_id: int, fd: int, address: int, size: int) -> None:
@@ -98,16 +99,16 @@ class ExternalSignals:
             for fields in _SIGNALFD_SIGINFO.iter_unpack(linux.read_memory(thread_id, address, size)):
                 self.check_taken_signal(thread_id, *fields)
 
-    def check_kill(self, thread_id: int) -> None:
-        """Call this at the exit stop of a thread that a SIGKILL ends, when no other process can have seen its end.
+    def check_kill(self, thread_id: int, is_zombie: bool) -> None:
+        """Call this when a SIGKILL has ended the thread: before it is reaped, and at its exit stop if it has one.
 
-        Call it again before the thread is reaped: one that is killed in another stop may skip that stop.
+        In that stop no other process has seen its end, so a parent or a namespace that is ending is the cause.
         """
         with suppress(OSError):
             status = linux.read_process_file(thread_id, "status")
             pid, tracer_id = (int(read_field(status, name)[0]) for name in ("Tgid", "TracerPid"))
             # The supervisor reaps an orphan twice: as its tracer, and then as its parent.
-            if not tracer_id or signal.SIGKILL in self._own_signals.get(pid, ()):
+            if not tracer_id or (is_zombie and pid != thread_id) or signal.SIGKILL in self._own_signals.get(pid, ()):
                 return
             sent_kills = (each for each in self.senders.values() if each.signal_number == signal.SIGKILL)
             if (
@@ -143,11 +144,11 @@ class ExternalSignals:
 
 
 def _is_signalfd(thread_id: int, fd: int | str) -> bool:
-    """Return False for one that can take only _HARMLESS_SIGNALS."""
+    """Return False for one that can take only _ALLOWED_SIGNALS."""
     with suppress(FileNotFoundError):
         if os.readlink(f"/proc/{thread_id}/fd/{fd}") == "anon_inode:[signalfd]":
             (mask,) = read_field(linux.read_process_file(thread_id, f"fdinfo/{fd}"), "sigmask")
-            return bool(int(mask, 16) & ~_HARMLESS_MASK)
+            return bool(int(mask, 16) & ~_ALLOWED_MASK)
     return False
 
 

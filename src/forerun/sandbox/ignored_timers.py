@@ -38,6 +38,8 @@ class IgnoredTimers:
 
     def record_call(self, pid: int, registers: list[int]) -> None:
         """Call this at the entry of a native sigaction or one of seccomp.TIMER_CALLS. Raises OSError."""
+        if registers[ORIG_RAX] == seccomp.SIGACTION and not self._timers:
+            return
         timers, dispositions = self._timers.setdefault(process_id := read_process_id(pid), set()), {}
         first, address = registers[RDI] & 0xFFFF_FFFF, registers[RSI]
         match registers[ORIG_RAX]:

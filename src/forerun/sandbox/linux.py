@@ -46,12 +46,14 @@ SYSCALL_INSTRUCTION_BYTES = 2
 REGISTER_COUNT = 27
 NATIVE_CODE_SEGMENT = 0x33
 _MAX_PATH_BYTES = 4096
+_VECTOR = struct.Struct("Pn")  # A struct iovec.
 _SYS_PIDFD_OPEN, _SYS_OPENAT2, _SYS_PIDFD_GETFD = 434, 437, 438
 _OPEN_WITHOUT_LINKS = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 4)  # A struct open_how with RESOLVE_NO_SYMLINKS.
 _OPEN_IN_ROOT = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 0x10)
 _OPEN_IN_MOUNT = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC | os.O_NOFOLLOW, 0, 1)  # With RESOLVE_NO_XDEV.
 
 _libc = ctypes.CDLL(None, use_errno=True)
+_libc.process_vm_readv.argtypes = [ctypes.c_long, ctypes.c_char_p] * 2 + [ctypes.c_long] * 2
 _libc.ptrace.argtypes = [ctypes.c_long] * 4
 
 
@@ -62,10 +64,13 @@ def _call_libc(name: str, *arguments: int | str | bytes | None) -> int:
     ]
     result: int = getattr(_libc, name)(*values)
     if result < 0:
-        error_number = ctypes.get_errno()
         paths = ", ".join(repr(value) for value in arguments if isinstance(value, str))
-        raise OSError(error_number, f"{name}({paths}): {os.strerror(error_number)}")
+        raise _build_error(f"{name}({paths})")
     return result
+
+
+def _build_error(call: str) -> OSError:
+    return OSError(error_number := ctypes.get_errno(), f"{call}: {os.strerror(error_number)}")
 
 
 def unshare_namespaces(flags: int) -> None:
@@ -191,7 +196,7 @@ def open_in_mount(directory_fd: int, name: str) -> int:
 
 def call_ptrace(request: int, pid: int, address: int, data: int) -> None:
     if _libc.ptrace(request, pid, address, data) < 0:
-        raise OSError(error_number := ctypes.get_errno(), f"ptrace: {os.strerror(error_number)}")
+        raise _build_error("ptrace")
 
 
 def read_registers(pid: int) -> list[int]:
@@ -212,8 +217,9 @@ def is_native_call(registers: list[int]) -> bool:
 def read_memory(pid: int, address: int, size: int) -> bytes:
     """Return size bytes, which are zeros from the first unmapped page on."""
     buffer = array("B", bytes(size))
-    local, remote = (struct.pack("Pn", start, size) for start in (buffer.buffer_info()[0], address))
-    _call_libc("process_vm_readv", pid, local, 1, remote, 1, 0)
+    local, remote = _VECTOR.pack(buffer.buffer_info()[0], size), _VECTOR.pack(address, size)
+    if _libc.process_vm_readv(pid, local, 1, remote, 1, 0) < 0:
+        raise _build_error("process_vm_readv")
     return buffer.tobytes()
 
 

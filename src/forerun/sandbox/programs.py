@@ -9,24 +9,31 @@ from forerun.sandbox import linux
 _MAX_PROGRAM_COUNT = 10_000
 _OMITTED_PREFIXES = ("/dev/", "/proc/", "/forerun/")
 _AT_EXECFN = 31  # The entry of the auxiliary vector that points to the path that execve got.
+_MAX_VECTOR_BYTES = 1024
 
 
 def record_program(pid: int, paths: set[str]) -> None:
     """Call this at the exec stop of pid. It adds the path that the command has named, and a script's interpreter."""
-    with open(f"/proc/{pid}/auxv", "rb", buffering=0) as file:
-        entries = dict(
-            struct.iter_unpack("2Q" if linux.is_native_call(linux.read_registers(pid)) else "2I", file.read())
-        )
-    names = [linux.read_absolute_path(pid, None, entries[_AT_EXECFN])] if _AT_EXECFN in entries else []
-    if not (names and _is_executable_of(pid, names[0])):
+    executable, name = os.readlink(f"/proc/{pid}/exe"), _read_named_path(pid)
+    names = [name]
+    if name != executable and not _is_executable_of(pid, name):
         interpreter = linux.read_process_file(pid, "cmdline").partition("\0")[0]
-        names.append(interpreter if _is_executable_of(pid, interpreter) else os.readlink(f"/proc/{pid}/exe"))
-    for name in names:
-        # A link before .. may lead elsewhere than its parent directory.
-        directory, separator, suffix = name.rpartition("/../")
+        names.append(interpreter if _is_executable_of(pid, interpreter) else executable)
+    for name in filter(None, names):
+        directory, separator, suffix = name.rpartition("/../")  # A link before .. may lead anywhere.
         path = os.path.normpath(f"{os.path.realpath(f'{directory}/..')}/{suffix}" if separator else name)
         if len(paths) < _MAX_PROGRAM_COUNT and not path.startswith(_OMITTED_PREFIXES):
             paths.add(f"/{path.lstrip('/')}")
+
+
+def _read_named_path(pid: int) -> str:
+    fd = os.open(f"/proc/{pid}/auxv", os.O_RDONLY)
+    try:
+        vector = os.read(fd, _MAX_VECTOR_BYTES)
+    finally:
+        os.close(fd)
+    entries = dict(struct.iter_unpack("2Q" if linux.is_native_call(linux.read_registers(pid)) else "2I", vector))
+    return linux.read_absolute_path(pid, None, entries[_AT_EXECFN]) if _AT_EXECFN in entries else ""
 
 
 def _is_executable_of(pid: int, path: str) -> bool:

@@ -10,7 +10,6 @@ from contextlib import suppress
 
 from forerun.sandbox.disk_space import DiskMonitor
 from forerun.sandbox.idleness import IdlenessDetector
-from forerun.sandbox.interruptions import trap_writers_of_parent
 from forerun.sandbox.machine_size import MachineFiles
 from forerun.sandbox.process_tree import ProcessTree
 from forerun.sandbox.protocol import Launch, Outcome, ProcessResult
@@ -18,6 +17,7 @@ from forerun.sandbox.shared_writes import SharedWriteDetector
 from forerun.sandbox.tracing import Tracer
 
 _WAIT_ALL = 0x4000_0000  # __WALL: also threads.
+_KILL_EVENT = (os.CLD_KILLED, signal.SIGKILL)
 _MAX_STOP_BATCH_SIZE = 64  # Busy tracees must not keep the supervisor from enforcing limits.
 _MIN_STALLED_CHECK_COUNT = 3
 _TAIL_BYTES = 4096
@@ -209,9 +209,7 @@ class Supervisor:
                 if (event := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT | os.WNOHANG | _WAIT_ALL)) is None:
                     return True
                 if event.si_code in (os.CLD_EXITED, os.CLD_KILLED, os.CLD_DUMPED):
-                    trap_writers_of_parent(event.si_pid)
-                if (event.si_code, event.si_status) == (os.CLD_KILLED, signal.SIGKILL):
-                    self._signals.check_kill(event.si_pid)
+                    self._tracer.prepare_reaping(event.si_pid, (event.si_code, event.si_status) == _KILL_EVENT)
                 try:
                     pid, wait_status, usage = os.wait4(event.si_pid, os.WNOHANG | _WAIT_ALL)
                 except ChildProcessError:  # The thread has taken its leader's id in an execve.

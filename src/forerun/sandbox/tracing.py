@@ -19,6 +19,7 @@ from forerun.sandbox.interruptions import (
     may_be_interrupted,
     trap_other_threads,
     trap_recipients,
+    trap_writers_of_parent,
 )
 from forerun.sandbox.linux import ORIG_RAX, RAX
 from forerun.sandbox.programs import record_program
@@ -28,9 +29,10 @@ from forerun.sandbox.signal_recipients import SIGNAL_INDICES, read_sent_signal
 from forerun.sandbox.space_calls import SPACE_CALLS, start_space_call
 from forerun.sandbox.transfers import Call
 
-_CONTINUE, _SYSCALL, _GET_EVENT_MESSAGE, _SEIZE, _LISTEN = 7, 24, 0x4201, 0x4206, 0x4208
-_OPTIONS = 0xDF  # PTRACE_O_TRACE: SYSGOOD, FORK, VFORK, CLONE, EXEC, EXIT and SECCOMP.
-_FORK_EVENTS, _EVENT_EXEC, _EVENT_EXIT, _EVENT_SECCOMP, _EVENT_STOP = (1, 2, 3), 4, 6, 7, 128
+_CONTINUE, _SYSCALL, _SET_OPTIONS, _GET_EVENT_MESSAGE, _SEIZE, _LISTEN = 7, 24, 0x4200, 0x4201, 0x4206, 0x4208
+_OPTIONS = 0x9F  # PTRACE_O_TRACE: SYSGOOD, FORK, VFORK, CLONE, EXEC and SECCOMP.
+_TRACE_EXIT = 0x40
+_EVENT_FORK, _EVENT_VFORK, _EVENT_CLONE, _EVENT_EXEC, _EVENT_EXIT, _EVENT_SECCOMP, _EVENT_STOP = 1, 2, 3, 4, 6, 7, 128
 _SYSCALL_STOP = signal.SIGTRAP | 0x80
 _RED_ZONE_BYTES = 128  # A function may keep data this far below its stack pointer.
 _MAX_ERROR_BYTES = 4096
@@ -48,6 +50,9 @@ class Tracer:
         self.external_signals = ExternalSignals()
         self.programs: set[str] = set()
         self._launch = launch
+        self._pid_namespace = os.readlink("/proc/thread-self/ns/pid")
+        self._tracees: set[int] = set()  # The threads that have had their first stop.
+        self._has_threads = False
         self._disk = disk
         self._stops_closing = disk is not None and not disk.deleted_files.is_supported
         self._shared_writes = shared_writes
@@ -82,9 +87,10 @@ class Tracer:
             if (message := status_file.read(_MAX_ERROR_BYTES)) != b"\0":
                 raise CannotSuperviseError(f"cannot install a seccomp filter: {os.fsdecode(message)}")
             try:
-                linux.call_ptrace(_SEIZE, pid, 0, _OPTIONS)
+                linux.call_ptrace(_SEIZE, pid, 0, _OPTIONS | _TRACE_EXIT * self._stops_closing)
             except OSError as error:
                 raise CannotSuperviseError(f"cannot trace a child process with {error.strerror}") from error
+            self._tracees.add(pid)
             start_file.write(b"\0")
             while (wait_status := os.waitpid(pid, 0)[1]) >> 16 != _EVENT_EXEC and os.WIFSTOPPED(wait_status):
                 self.resume_tracee(pid, wait_status)
@@ -97,7 +103,15 @@ class Tracer:
     def start_program(self, pid: int) -> None:
         self._resume_thread(pid, _CONTINUE, 0)
 
+    def prepare_reaping(self, pid: int, is_killed: bool) -> None:
+        """Call this before the exited thread pid is reaped. is_killed tells whether a SIGKILL has ended it."""
+        if self._has_threads:
+            trap_writers_of_parent(pid)
+        if is_killed:
+            self.external_signals.check_kill(pid, is_zombie=True)
+
     def forget_tracee(self, pid: int) -> None:
+        self._tracees.discard(pid)
         self._forget_calls(pid)
         self.external_signals.forget_thread(pid)
         self._ignored_timers.forget_process(pid)
@@ -110,7 +124,12 @@ class Tracer:
             self._deferred_stops[pid] = wait_status
             return
         with suppress(OSError):  # The thread was killed, or its call fails too.
-            if signal_number == _SYSCALL_STOP and pid in self._interrupted_calls:
+            if pid not in self._tracees:
+                self._tracees.add(pid)
+                request = _CONTINUE if event != _EVENT_STOP or signal_number == signal.SIGTRAP else _LISTEN
+                if os.readlink(f"/proc/{pid}/ns/pid") != self._pid_namespace:
+                    _trace_exit(pid)
+            elif signal_number == _SYSCALL_STOP and pid in self._interrupted_calls:
                 request = _SYSCALL if self._interrupted_calls.continue_transfer(pid) else _CONTINUE
             elif signal_number == _SYSCALL_STOP:
                 self._handle_call_stop(pid)
@@ -119,15 +138,18 @@ class Tracer:
             elif event == _EVENT_SECCOMP:
                 if not self._start_call(pid):
                     return
-            elif event in _FORK_EVENTS:
+            elif _EVENT_FORK <= event <= _EVENT_CLONE:
+                self._has_threads |= event == _EVENT_CLONE
                 self.external_signals.record_fork(pid, _read_event_message(pid))
             elif event == _EVENT_EXEC:
+                if self._has_threads and (former_id := _read_event_message(pid)) != pid:
+                    self.forget_tracee(former_id)  # It has taken its leader's id.
                 self._forget_calls(pid)
                 self.external_signals.record_program(pid)
                 record_program(pid, self.programs)
             elif event == _EVENT_EXIT:
                 if _read_event_message(pid) == signal.SIGKILL:
-                    self.external_signals.check_kill(pid)
+                    self.external_signals.check_kill(pid, is_zombie=False)
                 if self._disk and self._stops_closing:
                     self._disk.check_space()
             elif event == _EVENT_STOP and signal_number == signal.SIGTRAP:
@@ -163,11 +185,14 @@ class Tracer:
         elif call.number in (seccomp.SIGNALFD, seccomp.SIGNALFD4):
             handler = lambda _: self._finish_signalfd(pid)  # noqa: E731
         elif call.number == seccomp.PRCTL:
+            _trace_exit(pid)
             self.external_signals.record_parent_death_signal(pid, call.arguments[1] & 0xFFFF_FFFF)
         elif call.number in (seccomp.SCHED_GETAFFINITY, seccomp.SYSINFO):
             registers[ORIG_RAX], registers[RAX] = -1, machine_size.answer_call(pid, call, self._launch)
             linux.write_registers(pid, registers)
         elif call.number in (seccomp.SIGACTION, *seccomp.TIMER_CALLS):
+            if call.number == seccomp.TIMER_CREATE:
+                _trace_exit(pid)
             self._ignored_timers.record_call(pid, registers)
         if handler:
             self._result_handlers[pid] = handler
@@ -237,6 +262,11 @@ class Tracer:
             # A killed thread has left its stop. _LISTEN gives EIO if it is at its exit stop, which wait4 reports next.
             if error.errno != errno.ESRCH and (request, error.errno) != (_LISTEN, errno.EIO):
                 raise
+
+
+def _trace_exit(pid: int) -> None:
+    """For a thread that Linux may kill on the command's behalf. Its later children inherit this."""
+    linux.call_ptrace(_SET_OPTIONS, pid, 0, _OPTIONS | _TRACE_EXIT)
 
 
 def _read_event_message(pid: int) -> int:

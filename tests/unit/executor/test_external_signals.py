@@ -50,7 +50,7 @@ def run_with_signal(harness, script, signal_number, signals_all=False):
         ("touch out; : > >({} || :)", signal.SIGTERM, ErrorKind.TERMINATED),
         ("touch out; {} || :", signal.SIGKILL, ErrorKind.OUT_OF_MEMORY),
         ("{} || exit 65", signal.SIGHUP, ErrorKind.TERMINATED),
-        ("touch out; {} || :", signal.SIGUSR1, ErrorKind.TERMINATED),
+        ("touch out; {} || :", signal.SIGALRM, ErrorKind.TERMINATED),
         ("touch out; {} || :", signal.SIGRTMIN + 1, ErrorKind.TERMINATED),
     ],
 )
@@ -153,6 +153,10 @@ def test_signal_to_the_supervisor_and_the_launcher_leaves_the_result(harness, wo
             process.send_signal(signal_number)
     assert task.exception() is None
     assert worker.read_stdout("echo next") == "next\n"
+
+
+def test_user_defined_signal_is_left_to_the_script(harness):
+    assert run_with_signal(harness, "touch out; {} || :", signal.SIGUSR1) is None
 
 
 def test_suspension_and_ignored_signals_leave_the_result(harness):
