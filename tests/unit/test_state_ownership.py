@@ -15,8 +15,7 @@ OWNED_PREFIXES = {
     "partition/state/statistics.py": ("self._counters.", "counters.", "stats."),  # The stored form of the counters.
     "worker/slots/results.py": ("report.", "self._get_report(", "outcome.duration_s"),  # Messages, until they are sent.
     "worker/slots/grants.py": ("grant.", "account.grant.", "space.", "common."),  # Likewise: each is a Grant.
-    "worker/mounts/calls.py": ("_thread_state.",),  # A threading.local.
-    "worker/trees/calls.py": ("_thread_state.",),
+    "worker/trees/calls.py": ("_thread_state.",),  # A threading.local.
 }
 MUTATORS = {
     *("add", "append", "appendleft", "clear", "difference_update", "discard", "extend", "extendleft", "insert"),

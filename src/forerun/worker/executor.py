@@ -23,23 +23,21 @@ from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
 from forerun.sandbox.directory import create_scratch_root
+from forerun.sink.records import CommandRecord
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError, OversizedExecutionError
 from forerun.worker.cache.hold_log import HoldKey, HoldLog
 from forerun.worker.cache.holds import HoldTable
 from forerun.worker.command.runner import CommandRunner
 from forerun.worker.difference import DIFFERENCE_REMEDY, describe_file_difference, list_differing_files
-from forerun.worker.mounts.keys import select_cluster_keys
-from forerun.worker.mounts.layout import SYSTEM_DIRECTORIES, is_inside
-from forerun.worker.mounts.tree import CACHE_MARKER
 from forerun.worker.redaction import redact_environment
 from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionResult, ProducedOutput
 from forerun.worker.synthetic.large import SyntheticTaskRunner
 from forerun.worker.synthetic.small import SmallTaskRunner
-from forerun.worker.tools import ToolObserver
 from forerun.worker.transfer.inputs import InputFetcher, InputPlan, list_output_files, plan_inputs
 from forerun.worker.transfer.manifests import ManifestCache
 from forerun.worker.trees.provider import CheckTrees, TreeProvider
+from forerun.worker.trees.walk import CACHE_MARKER
 
 MAX_RESUMABLE_DISK_USAGE = 0.6  # Below the usage at which schedulers stop dispatching to a worker.
 
@@ -79,7 +77,6 @@ class Executor:
         self._manifests = ManifestCache(self._cache)
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address, private_paths)
         self.small_tasks = SmallTaskRunner(self._cache, self.holds, self._fetcher, self._address)
-        self._tools = ToolObserver(private_paths, lambda: asyncio.sleep(0, True))
         self._command_runner = CommandRunner(self._cache, scratch_root)
         self._synthetic_runner = SyntheticTaskRunner(self._cache)
         self._background_tasks.start_task(self.holds.maintain_log())
@@ -88,7 +85,7 @@ class Executor:
         self._background_tasks.start_task(self._cache.follow_free_space())
         self._background_tasks.start_task(self._cache.packs.maintain_packs())
         if self._node.scans_host_at_start:
-            self._tools.host_programs.get_current_scan()
+            self._background_tasks.start_task(self.trees.hash_system_tree())
         return self._address
 
     async def run_request(self, request: ExecutionRequest) -> ExecutionResult:
@@ -136,19 +133,18 @@ class Executor:
         async with (
             self._convert_errors(),
             self._fetcher.hold_inputs(plan, request.slot) as copies,
-            self._bind_trees(request) as check_tools,
+            self._bind_trees(request) as check_trees,
             task as produced,
         ):
-            record = await check_tools(produced.command)
+            record = await check_trees(produced.command)
             await self._fetcher.check_inputs(plan, copies)
             output = await self._hold_output(request, produced)
         return ExecutionResult(output, combine_input_digests(plan.output_digests), record)
 
     @asynccontextmanager
     async def _bind_trees(self, request: ExecutionRequest) -> AsyncIterator[CheckTrees]:
-        if not (request.trees and isinstance(request.spec, CommandSpec)):
-            async with self._tools.guard_tools(request) as check_tools:
-                yield check_tools
+        if not isinstance(request.spec, CommandSpec):
+            yield _keep_record
             return
         async with AsyncExitStack() as holds:
             image = (archive := request.settings.image) and await self._command_runner.hold_image(archive, holds)
@@ -236,17 +232,12 @@ class Executor:
         """Return the size of the blobs that were fetched for the partition since the last call."""
         return self._fetcher.take_transferred_bytes(key)
 
-    async def read_tool_versions(self, tools: list[str], repeat_count: int = 0, job_key: int = 0) -> dict[str, bytes]:
-        """A tool that is missing, unreadable or hanging is ABSENT. The arguments are as in GetToolVersions."""
-        return await self._tools.read_versions(tools, repeat_count, job_key)
-
     async def close(self) -> None:
         """Stop serving and save the holds. The caller has ended its executions."""
         self._listener.close()
         self._server.close()
         await self.small_tasks.close()
         await self._fetcher.close()
-        self._tools.close()
         await self._background_tasks.cancel_tasks()
         await self.trees.close()
         await self._cache.packs.close()
@@ -291,6 +282,10 @@ class Executor:
             raise
 
 
+async def _keep_record(record: CommandRecord | None) -> CommandRecord | None:
+    return record
+
+
 def _list_key_paths(config: ClusterConfig) -> list[Path]:
     """Return the paths that may hold keys. A directory with a store's or a scheduler's file is private as a whole."""
     if config.path is None:
@@ -298,7 +293,4 @@ def _list_key_paths(config: ClusterConfig) -> list[Path]:
     directory = config.path.parent
     if any(get_config_path(directory, role).exists() for role in (Role.STORE, Role.SCHEDULER)):
         return [config.path, directory]
-    paths = [config.path, get_config_path(directory, Role.CLIENT)]
-    if is_inside(str(directory.resolve()), *SYSTEM_DIRECTORIES):  # No scan of a mount finds the earlier keys there.
-        paths += select_cluster_keys(sorted(set(directory.glob("*")) - set(paths)), config.cluster_id, paths)
-    return paths
+    return [config.path, get_config_path(directory, Role.CLIENT)]

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -64,25 +64,6 @@ class Slot:
         """Call this once the task's last process has ended. The end of the execution implies it."""
 
 
-class MountLinks(Struct):
-    """The symbolic links that may leave a mount, and its entries that a command may be unable or forbidden to read."""
-
-    paths: list[str]  # Below the mount, each with a leading slash.
-    checked_views: set[object] = set()  # The sandboxes that are known to show their targets.
-    possible_keys: list[Path] = []  # The real paths of the files that may hold a private key.
-    cluster_keys: list[Path] | None = None  # Those that must be masked, once a sandbox has selected them.
-    unlisted_directories: list[str] = []  # Real paths. The fingerprint lacks their files, which commands may use.
-
-    def set_cluster_keys(self, paths: list[Path]) -> None:
-        self.cluster_keys = paths
-
-    def mark_checked(self, view: object) -> None:
-        self.checked_views.add(view)
-
-    def forget_checks(self) -> None:
-        self.checked_views.clear()
-
-
 class ExecutionRequest(Struct):
     """One execution. Its blobs stay held under (job_key, partition, task index, output digest) until released."""
 
@@ -96,7 +77,6 @@ class ExecutionRequest(Struct):
     cpus: int
     memory_mb: int  # 0 means no limit.
     corruption: bytes | None  # If set, an injected fault alters the output with these unique bytes.
-    mount_links: dict[str, MountLinks] = {}  # By mount.
     slot: Slot = Slot()
     inline_bytes: int = MAX_INLINE_BYTES  # As in DispatchEntry.
     omits_all_inputs: bool = False
@@ -106,27 +86,17 @@ class ExecutionRequest(Struct):
     submitted_at: float = 0  # JobRecord.input_time; 0 for an early execution.
     trees: dict[str, TreeId] = {}  # By name. For one that is missing, a command sees this host's own.
     programs: Sequence[str] = ()  # As in ProcessResult, once the command has ended.
-    root: Root | None = None  # What a command sees of the host, beside its image. None means the live directories.
-    trace: tuple[Any, ...] | None = None  # As in ProcessResult. None unless the script has run to its end.
+    root: Root = Root()  # What a command sees of the host, beside its image.
 
     @property
     def partition_key(self) -> PartitionKey:
         return PartitionKey(self.job_key, self.partition)
-
-    def list_unlisted_directories(self) -> list[str]:
-        return [path for links in self.mount_links.values() for path in links.unlisted_directories]
 
     def set_root(self, root: Root) -> None:
         self.root = root
 
     def set_programs(self, programs: Sequence[str]) -> None:
         self.programs = programs
-
-    def set_trace(self, trace: tuple[Any, ...]) -> None:
-        self.trace = trace
-
-    def set_mount_links(self, mount_links: dict[str, MountLinks]) -> None:
-        self.mount_links = mount_links
 
 
 class ProducedOutput(NamedTuple):

@@ -4,12 +4,16 @@ import os
 import pytest
 import uvloop
 
+from forerun import host_cache
 from forerun.sandbox import launcher as process
-from forerun.worker.command import runner, sandbox, staging
+from forerun.sandbox.root import Root
+from forerun.trees.versions import SYSTEM
+from forerun.worker.command import runner, staging
 from forerun.worker.command.staging import StagingMethod
-from forerun.worker.command.trial import METHOD_VARIABLE
-from forerun.worker.mounts import layout
-from tests.unit.executor.harness import Harness
+from forerun.worker.command.trial import METHOD_VARIABLE, build_trial_root
+from forerun.worker.trees import roots
+from forerun.worker.trees.layout import RootView
+from tests.unit.executor.harness import SYSTEM_TREES, Harness
 
 
 @pytest.fixture
@@ -61,10 +65,37 @@ def share_large_files(monkeypatch):
 
 
 @pytest.fixture
-def system_root(tmp_path, monkeypatch):
-    """A directory that the worker treats like /usr/local."""
+def system_root(harness, tmp_path, monkeypatch):
+    """A directory that the worker treats like /usr/local, beside its /etc in `configuration`.
+
+    The two are all of the system tree, which is scanned for each run. Commands get the host's programs from outside it.
+    """
     (root := tmp_path / "local" / "bin").mkdir(parents=True)
-    monkeypatch.setattr(sandbox, "PROGRAM_ROOTS", (*layout.PROGRAM_ROOTS, str(root.parent)))
-    for module in layout, sandbox:
-        monkeypatch.setattr(module, "SYSTEM_DIRECTORIES", (*module.SYSTEM_DIRECTORIES, str(root.parent)))
+    (tmp_path / "configuration").mkdir()
+    monkeypatch.delitem(SYSTEM_TREES, SYSTEM)
+    monkeypatch.setattr(roots, "PROGRAM_ROOTS", (str(root.parent),))
+    monkeypatch.setattr(roots, "CONFIGURATION_DIRECTORY", str(tmp_path / "configuration"))
+    for name in "GENERATED_ROOTS", "CACHE_ROOTS":
+        monkeypatch.setattr(roots, name, ())
+    build_root = RootView.build_root
+
+    def add_programs(view):
+        binds = build_root(view).binds
+        return Root(build_trial_root().binds * any(path == "/etc" for _, path in binds) + binds)
+
+    monkeypatch.setattr(RootView, "build_root", add_programs)
     return root.parent
+
+
+@pytest.fixture
+def start_host(harness, system_root, tmp_path_factory, monkeypatch):
+    """Returns a function that starts a worker with an empty cache of trees, as on another host."""
+
+    def start_worker():
+        directory = tmp_path_factory.mktemp("cache")
+        monkeypatch.setattr(host_cache, "user_cache_path", lambda _: directory)
+        worker = harness.start_worker()
+        worker.cache_directory = directory / "hosts" / "trees"
+        return worker
+
+    return start_worker

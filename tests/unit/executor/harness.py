@@ -18,18 +18,22 @@ from forerun.blobs.server import register_blob_handlers
 from forerun.cluster.provision import create_cluster_files
 from forerun.config import Member, NodeConfig, load_cluster_config
 from forerun.job.format.spec import CommandSpec, ExternalFile, JobSettings
+from forerun.messages.trees import HoldTrees
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, OutputFile
+from forerun.trees.versions import SYSTEM, PinnedTree
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionError, ExecutionRequest
+from forerun.worker.trees.provider import TreeProvider
 from tests.harness.blob_files import write_blob
 
 JOB_KEY = 7
 FIRST_INPUT_TASK = 1000
 EXTERNAL_MTIME, SUBMITTED_AT = 1_600_000_000, 1_700_000_000
 WAIT_FOR_TEST = "echo > started; while [[ -s started ]]; do sleep 0.01; done"
+SYSTEM_TREES = {}  # The pin of every command. The first Harness adds this host's tree, as a job would.
 
 
 def create_request(spec, inputs=(), task=0, cpus=1, memory_mb=0, corruption=None, **settings):
@@ -39,13 +43,15 @@ def create_request(spec, inputs=(), task=0, cpus=1, memory_mb=0, corruption=None
     )
 
 
-def create_command(command, outputs=("out",), task_id="task", files=(), timeout_s=None, mtimes=None, **options):
-    """mtimes has the times in seconds of some of files, by name."""
+def create_command(
+    command, outputs=("out",), task_id="task", files=(), timeout_s=None, mtimes=None, trees=None, **options
+):
+    """mtimes has the times in seconds of some of files, by name. A mount that trees lacks is scanned for each run."""
     files = sorted(files, key=lambda file: file.name)
     mtimes = {file.name.removesuffix("/"): EXTERNAL_MTIME for file in files} | (mtimes or {})
     mtimes_ns = {name: int(mtime * 10**9) for name, mtime in mtimes.items()}
     spec = CommandSpec(task_id, 0, 0, command, list(outputs), files, timeout_s, mtimes_ns=mtimes_ns)
-    return replace(create_request(spec, **options), submitted_at=SUBMITTED_AT)
+    return replace(create_request(spec, **options), submitted_at=SUBMITTED_AT, trees=trees or dict(SYSTEM_TREES))
 
 
 def create_inline_input(task_id, path, data):
@@ -59,6 +65,24 @@ def create_sleep_command():
 
 def count_processes(command):
     return sum(process.info["cmdline"] == command.split() for process in psutil.process_iter(["cmdline"]))
+
+
+async def hold_trees(provider, trees, sources, is_copied):
+    pins = [(name, PinnedTree(tree_id, tuple(each.address for each in sources))) for name, tree_id in trees.items()]
+    reports = asyncio.Queue()
+    provider.set_listener(reports.put_nowait)
+    report = provider.hold_trees(HoldTrees(JOB_KEY, pins, list(trees) * is_copied))
+    while len(report.copied if is_copied else report.usable) < len(trees):
+        if (report := await reports.get()).errors:
+            break
+    return report
+
+
+async def pin_system_tree(config, directory):
+    provider = TreeProvider(config, [], directory)
+    SYSTEM_TREES[SYSTEM] = (await provider.report_trees([SYSTEM]))[SYSTEM].id
+    assert not (await hold_trees(provider, SYSTEM_TREES, (), is_copied=True)).errors
+    await provider.close()
 
 
 class Worker:
@@ -88,6 +112,19 @@ class Worker:
         with pytest.raises(ExecutionError) as caught:
             self.run_command(command, **options)
         return caught.value
+
+    def report_tree(self, name):
+        return self.runner.run(self.executor.trees.report_trees([str(name)]))[str(name)]
+
+    def pin_trees(self, *names):
+        """Return the value of create_command's trees for this host's present versions."""
+        reports = self.runner.run(self.executor.trees.report_trees(map(str, names)))
+        assert [report.error for report in reports.values()] == [""] * len(names)
+        return SYSTEM_TREES | {name: report.id for name, report in reports.items()}
+
+    def hold_trees(self, trees, sources=(), is_copied=False):
+        """Return the HeldTrees in which every tree is usable and, with is_copied, copied; or one has an error."""
+        return self.runner.run(hold_trees(self.executor.trees, trees, sources, is_copied))
 
     def read_file(self, file):
         return self.get_blob_path(file.digest).read_bytes() if file.data is None else file.data
@@ -132,6 +169,8 @@ class Harness:
             load_cluster_config(directory / "cluster", Role.WORKER),
             stores=[Member("store-0", f"127.0.0.1:{self.store_listener.port}")],
         )
+        if not SYSTEM_TREES:
+            runner.run(pin_system_tree(self.config, directory / "trees"))
 
     def start_worker(self, data_dir=None, disk_mb=0):
         """By default the worker keeps no released blob, so that a leaked reference shows as a file."""

@@ -1,28 +1,29 @@
-"""A mount's stamp covers the references of a repository whose `.git` is a file."""
+"""Reuse compares the references of a mounted repository, which its version ignores."""
 
 import subprocess
 
 import pytest
 
-from forerun.tools.names import STAMP
-from tests.unit.executor.test_tracing import read_version
-
 
 @pytest.mark.parametrize(
     "command",
     [
+        "git clone origin pipeline/tool",
         "git init pipeline; git -C pipeline -c protocol.file.allow=always submodule add $PWD/origin tool",
         "git -C origin worktree add ../pipeline/tool",
     ],
-    ids=["submodule", "worktree"],
+    ids=["clone", "submodule", "worktree"],
 )
-def test_new_tag_changes_the_stamp_of_a_mount(worker, tmp_path, command):
-    script = f"""git init origin; git -C origin -c user.name=a -c user.email=a@b commit --allow-empty -m a
-        {command}; find origin pipeline -name tags -exec touch -d '1 hour ago' {{}} +"""
+@pytest.mark.parametrize("tag", ["v1.1", "release/1.1"])
+def test_new_tag_changes_what_reuse_compares(worker, tmp_path, command, tag):
+    script = f"git init origin; git -C origin -c user.name=a -c user.email=a@b commit --allow-empty -m a; {command}"
     subprocess.run(["bash", "-ec", script], cwd=tmp_path, check=True)
-    stamp = read_version(worker, tool := f"{STAMP}{tmp_path}/pipeline")
-    assert read_version(worker, tool) == stamp
+    mount = tmp_path / ("origin" if "worktree" in command else "pipeline")  # That with the references.
+    before = worker.report_tree(mount).id
+    subprocess.run(["git", "status"], cwd=tmp_path / "pipeline/tool", check=True)
+    assert worker.report_tree(mount).id.reuse_digest == before.reuse_digest
 
-    subprocess.run(["git", "tag", "v1.1"], cwd=tmp_path / "pipeline/tool", check=True)
+    subprocess.run(["git", "tag", tag], cwd=tmp_path / "pipeline/tool", check=True)
 
-    assert read_version(worker, tool) != stamp
+    after = worker.report_tree(mount).id
+    assert after.version == before.version and after.reuse_digest != before.reuse_digest

@@ -6,25 +6,26 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from forerun import host_cache
-from forerun.tools.names import LARGE_FILE, get_requirement, name_large_file, resolve_proxy
-from forerun.worker.mounts import content, watcher
+from forerun.messages.worker import ErrorKind
+from forerun.tools.names import get_requirement, name_large_file, resolve_proxy
+from forerun.tools.sets import decode_tool_set
 from forerun.worker.request import ExecutionError
-from tests.unit.executor.test_mounts import (
+from forerun.worker.trees import content, plans, watcher
+from tests.unit.executor.harness import WAIT_FOR_TEST
+from tests.unit.executor.tree_files import (
     create_mounting_command,
-    get_seen_versions,
-    read_version,
+    read_tools,
     rewrite_file,
+    run_during_change,
     write_file,
 )
 
 
 @pytest.fixture
-def root(tmp_path, monkeypatch):
+def root(harness, tmp_path, monkeypatch):
     """A mount whose files are all large."""
     monkeypatch.setattr(content, "DATA_BUDGET_BYTES", 0)
     monkeypatch.setattr(content, "PROGRAM_BUDGET_BYTES", 0)
-    monkeypatch.setattr(host_cache, "user_cache_path", lambda _: tmp_path)
     monkeypatch.setattr("forerun.worker.command.files.TIMESTAMP_RESOLUTION_S", 0)
     for name in ("data/read", "data/unread"):
         write_file(tmp_path / "mount" / name, "#!/bin/sh\necho v1\n")
@@ -41,7 +42,11 @@ def hashed_names(monkeypatch):
 
 
 def get_seen_files(worker, request):
-    return {tool: version for tool, version in get_seen_versions(worker, request).items() if LARGE_FILE in tool}
+    return read_tools(worker, request).versions
+
+
+def read_version(worker, tool, repeat_count=1):
+    return worker.runner.run(worker.executor.trees.read_file_versions([tool], repeat_count))[tool]
 
 
 @pytest.mark.parametrize(
@@ -62,60 +67,88 @@ def test_opened_file_is_hashed_once_per_host_and_reported(worker, peer, root, ha
     assert read_version(worker, tool) == version
 
 
-@pytest.mark.parametrize("is_large_in_inner_mount", [True, False])
 @pytest.mark.parametrize("inner_path", ["data", "data/read", "link"])
-def test_opened_file_is_also_reported_for_the_mounts_of_other_tasks(
-    worker, root, monkeypatch, inner_path, is_large_in_inner_mount
-):
+def test_opened_file_is_also_reported_for_the_mounts_of_other_tasks(worker, root, inner_path):
     write_file(root / "other/file", "x" * 20)
-    monkeypatch.setattr(content, "DATA_BUDGET_BYTES", 0 if is_large_in_inner_mount else 40)
-    (root / "data/read").chmod(0o644)
-    inner_mount, other_mount = str(root / inner_path), str(root / "other")
-    request = create_mounting_command(inner_mount, f"cat {inner_mount}{'/read' * (inner_path == 'data')} > out")
-    inner_versions = get_seen_versions(worker, replace(request, submitted_at=time.time() + 3600))
-    expected = {tool: version for tool, version in inner_versions.items() if get_requirement(tool) == inner_mount}
-    assert len(expected) == 1 + is_large_in_inner_mount
-    for mount in inner_mount, other_mount:
-        read_version(worker, mount)
-    request = create_mounting_command(root, f"cat {root}/data/read > out")
-    settings = replace(request.settings, task_mounts=[str(root), inner_mount, other_mount])
-    versions = get_seen_files(worker, replace(request, settings=settings, submitted_at=time.time() + 3600))
-    assert {resolve_proxy(tool): each for tool, each in versions.items() if resolve_proxy(tool) != tool} == expected
-    assert {get_requirement(tool) for tool in versions} == {str(root)}
+    trees = worker.pin_trees(root, inner_mount := root / inner_path, root / "other")
+    command = f"cat {inner_mount}{'/read' * (inner_path == 'data')} > out"
+    inner_versions = get_seen_files(worker, create_mounting_command(inner_mount, command, trees=trees))
+    versions = get_seen_files(worker, create_mounting_command(root, f"cat {root}/data/read > out", trees=trees))
+    assert len(versions) == 2 and set(map(get_requirement, versions)) == {str(root)}
+    assert resolve_proxies(versions) == resolve_proxies(inner_versions)
     assert {tool: read_version(worker, tool) for tool in versions} == versions
 
 
+def resolve_proxies(versions):
+    return {resolve_proxy(tool): version for tool, version in versions.items()}
+
+
+def test_file_that_is_not_large_in_another_mount_must_have_its_pinned_content(worker, root, monkeypatch):
+    write_file(root / "other/file", "x" * 20)
+    (root / "data/read").chmod(0o644)
+    monkeypatch.setattr(content, "DATA_BUDGET_BYTES", 40)
+    worker.hold_trees(trees := worker.pin_trees(root, root / "data"), is_copied=True)
+    request = create_mounting_command(root, f"cat {root}/data/read > out", trees=trees)
+    assert len(get_seen_files(worker, request)) == 1
+    rewrite_file(root / "data/read", "v1", "v2")
+    with pytest.raises(
+        ExecutionError, match=f"/data/read' differs from the job's pinned version of mount '{root}/data'"
+    ):
+        worker.run(request)
+
+
 def test_opened_file_is_reported_for_only_one_of_many_links_to_its_mount(worker, root, tmp_path_factory):
-    links = [str(tmp_path_factory.mktemp("sample") / "reference") for _ in range(4)]
+    links = sorted(str(tmp_path_factory.mktemp("sample") / "reference") for _ in range(4))
     for link in links:
         os.symlink(root, link)
-        read_version(worker, link)
+    trees = worker.pin_trees(*links)
     for link in links[0], links[-1]:
-        request = create_mounting_command(link, f"cat {link}/data/read > out")
-        settings = replace(request.settings, task_mounts=links)
-        versions = get_seen_files(worker, replace(request, settings=settings, submitted_at=time.time() + 3600))
-        assert name_large_file(min(links), b"/data/read") in map(resolve_proxy, versions)
-        assert len(versions) == 3
+        versions = get_seen_files(worker, create_mounting_command(link, f"cat {link}/data/read > out", trees=trees))
+        assert resolve_proxies(versions).keys() == {name_large_file(each, b"/data/read") for each in (links[0], link)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each host reports a proxy for its first link only")
 def test_large_file_is_compared_between_hosts_with_different_sets_of_links(worker, peer, root, tmp_path_factory):
     links = sorted(str(tmp_path_factory.mktemp("sample") / "reference") for _ in range(4))
     for link in links:
         os.symlink(root, link)
+    trees = worker.pin_trees(*links)
 
     def read_versions(host, link):
-        for each in links:
-            read_version(host, each)
-        request = create_mounting_command(link, f"cat {link}/data/read > out")
-        versions = get_seen_files(host, replace(request, settings=replace(request.settings, task_mounts=links)))
-        return {resolve_proxy(tool): version for tool, version in versions.items()}
+        request = create_mounting_command(link, f"cat {link}/data/read > out", trees=trees)
+        return resolve_proxies(get_seen_files(host, request))
 
     before = read_versions(worker, links[3])
     os.unlink(links[0])
     rewrite_file(root / "data/read", "v1", "v2")
     after = read_versions(peer, links[2])
     assert any(after.get(tool, version) != version for tool, version in before.items())
+
+
+@pytest.fixture
+def upgraded_request(worker, root, monkeypatch):
+    """A command on a mount whose program the host has replaced, and which it therefore binds from a copy."""
+    monkeypatch.setattr(content, "PROGRAM_BUDGET_BYTES", 100)
+    worker.hold_trees(trees := worker.pin_trees(root), is_copied=True)
+    rewrite_file(root / "data/read", "v1", "v2")
+    return create_mounting_command(root, f"{WAIT_FOR_TEST}; cat {root}/data/* | grep v > out", trees=trees)
+
+
+def test_large_file_is_bound_into_the_copy_of_its_mount(harness, worker, root, upgraded_request):
+    result = run_during_change(harness, worker, upgraded_request, lambda: None).result()
+    assert result.output.files[0].data == b"echo v1\n" * 2
+    assert list(decode_tool_set(result.command.tool_set).versions) == [name_large_file(str(root), b"/data/unread")]
+    task = run_during_change(harness, worker, upgraded_request, lambda: rewrite_file(root / "data/unread", "v1", "v2"))
+    assert task.exception().kind == ErrorKind.TERMINATED and f"{root}/data/unread" in str(task.exception())
+
+
+@pytest.mark.parametrize("fault", ["size", "missing", "count"])
+def test_copy_that_cannot_have_its_large_files_is_refused(worker, root, upgraded_request, monkeypatch, fault):
+    if fault == "count":
+        monkeypatch.setattr(plans, "MAX_BIND_COUNT", 0)
+    else:
+        write_file(root / "data/unread", "other") if fault == "size" else (root / "data/unread").unlink()
+    with pytest.raises(ExecutionError, match="mount its subdirectories" if fault == "count" else "data/unread' is too"):
+        worker.run(upgraded_request)
 
 
 def test_every_file_is_hashed_without_watches(worker, root, hashed_names, monkeypatch):

@@ -4,11 +4,13 @@ import os
 from tempfile import NamedTemporaryFile
 
 import pytest
+from msgspec.structs import replace
 
 from forerun.messages.worker import ErrorKind
-from forerun.tools.names import STAMP
+from forerun.worker.request import ExecutionError
+from tests.unit.executor.harness import create_command
 from tests.unit.executor.test_images import store_image
-from tests.unit.executor.test_mounts import install_tool, read_version, write_file
+from tests.unit.executor.tree_files import install_tool, write_file
 
 
 @pytest.fixture(params=["host", "image"])
@@ -60,14 +62,14 @@ def test_link_into_shared_memory_is_refused(worker, tmp_path):
         assert f"link '{mount}/lane2'" in str(worker.get_error("touch out", mounts=[str(mount)]))
 
 
-def test_stamp_changes_when_the_target_of_a_link_appears(worker, tmp_path, monkeypatch):
-    monkeypatch.setattr("forerun.worker.command.files.TIMESTAMP_RESOLUTION_S", 0)
+def test_link_is_refused_once_its_target_appears(worker, tmp_path):
     (mount := tmp_path / "run").mkdir()
     (mount / "lane2").symlink_to("../lane2")
-    stamp = read_version(worker, f"{STAMP}{mount}")
+    request = create_command("touch out", mounts=[str(mount)], trees=worker.pin_trees(mount))
+    worker.run(request)
     (tmp_path / "lane2").touch()
-    read_version(worker, str(mount), repeat_count=0)
-    assert read_version(worker, f"{STAMP}{mount}") != stamp
+    with pytest.raises(ExecutionError, match="is not in the sandbox"):
+        worker.run(replace(request, job_key=request.job_key + 1))
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root reads files whatever their modes are")
@@ -83,12 +85,21 @@ def test_file_that_only_the_worker_can_use_is_refused(worker, tmp_path, name, mo
 
 
 @pytest.mark.parametrize("name", ["script", "module.py"])
-def test_stamp_follows_the_order_of_directories_but_not_a_new_pycache(harness, worker, tmp_path, name):
+def test_reuse_follows_the_order_of_directories_but_not_a_new_pycache(harness, worker, tmp_path, name):
     for index, directory in enumerate("ab"):
         write_file(tmp_path / "runs" / directory / name)
         os.utime(tmp_path / "runs" / directory, (index, index))
-    stamp = read_version(worker, tool := f"{STAMP}{tmp_path}/runs")
+    digest = worker.report_tree(mount := tmp_path / "runs").id.reuse_digest
     write_file(tmp_path / "runs/a/__pycache__/script.pyc")
-    assert read_version(worker, tool) == read_version(harness.start_worker(), tool) == stamp
+    assert [each.report_tree(mount).id.reuse_digest for each in (worker, harness.start_worker())] == [digest] * 2
     os.utime(tmp_path / "runs/a", (2, 2))
-    assert read_version(worker, tool) != stamp
+    assert worker.report_tree(mount).id.reuse_digest != digest
+
+
+def test_reuse_follows_the_times_and_modes_of_files(worker, tmp_path):
+    path = install_tool(mount := tmp_path / "tool") / "share/tool/data"
+    tree_ids = [worker.report_tree(mount).id]
+    for change in lambda: os.utime(path, (1, 1)), lambda: path.chmod(0o444):
+        change()
+        tree_ids.append(worker.report_tree(mount).id)
+    assert (len({each.version for each in tree_ids}), len({each.reuse_digest for each in tree_ids})) == (1, 3)

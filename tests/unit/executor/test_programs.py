@@ -1,6 +1,5 @@
-"""The host programs that a worker reports with an execution."""
+"""The programs that a worker reports with an execution."""
 
-import os
 import shutil
 import subprocess
 import time
@@ -9,11 +8,10 @@ from pathlib import Path
 
 import pytest
 
-from forerun.messages.worker import ErrorKind
-from forerun.tools.names import ABSENT, FILE
 from forerun.tools.sets import decode_tool_set
+from forerun.trees.versions import SYSTEM
 from tests.unit.executor.harness import create_command
-from tests.unit.executor.test_mounts import WAIT_FOR_TEST, run_during_change, write_file
+from tests.unit.executor.tree_files import install_program, write_file
 
 DEFAULT_PATH = "/usr/local/bin:/usr/bin:/bin"
 
@@ -24,76 +22,41 @@ def options(system_root):
     return {"environment": {"PATH": f"{system_root}/first:{system_root}/second:{DEFAULT_PATH}"}}
 
 
-def install_program(path, text):
-    write_file(path, text)
-    path.chmod(0o755)
-
-
 def read_tools(worker, command, **options):
     return decode_tool_set(worker.run(create_command(f"{command} > out", **options)).command.tool_set)
 
 
-def list_conflicts(first, second):
-    """Return the tools for which a job would accept only one of two tool sets."""
-    return [tool for tool, version in first.versions.items() if second.versions.get(tool, version) != version]
-
-
-def test_program_is_reported_with_its_digest_libraries_and_package(worker):
+def test_program_is_reported_with_its_digest_and_package(worker):
     tools, path = read_tools(worker, "cat <<< sort"), shutil.which("cat", path=DEFAULT_PATH)
     assert tools.programs.keys() == {"bash", "cat"}
     program = tools.programs["cat"]
     assert (program.path, program.sha256) == (path, sha256(Path(path).read_bytes()).hexdigest())
-    assert any(tool.startswith(FILE) and "libc.so" in tool for tool in tools.versions)
-    assert worker.runner.run(worker.executor.read_tool_versions(list(tools.versions))) == tools.versions
     if shutil.which("dpkg-query"):
         assert program.version == subprocess.check_output(["dpkg-query", "-Wf${Version}", program.package], text=True)
 
 
-def test_version_follows_upgrades_and_shadowing_but_not_links_or_times(worker, options, system_root, tmp_path):
-    first, second = system_root / "first" / "tool", system_root / "second" / "tool"
-    original = read_tools(worker, "tool", **options)
-    assert original.versions[f"{FILE}{first}"] == ABSENT
-    os.link(second, tmp_path / "link")
-    second.touch()
-    assert read_tools(worker, "tool", **options) == original
-    (tmp_path / "link").write_text("#!/bin/sh\necho v2")
-    assert list_conflicts(original, read_tools(worker, "tool", **options)) == [f"{FILE}{second}"]
-    install_program(first, "#!/bin/sh")
+def test_program_is_reported_in_its_pinned_version(worker, options, system_root):
+    worker.hold_trees(trees := worker.pin_trees(SYSTEM), is_copied=True)
+    original = read_tools(worker, "tool", trees=trees, **options).programs["tool"]
+    assert original.sha256 == sha256((system_root / "second/tool").read_bytes()).hexdigest()
+    install_program(system_root / "second/tool", "#!/bin/sh\necho v2")
+    install_program(first := system_root / "first/tool", "#!/bin/sh")
+    assert read_tools(worker, "tool", trees=trees, **options).programs["tool"] == original
     assert read_tools(worker, "tool", **options).programs["tool"].path == str(first)
 
 
-def test_interpreters_and_libraries_are_covered(worker, options, system_root):
-    install_program(interpreter := system_root / "interpreter", "#!/usr/bin/env sh\necho v1")
-    install_program(system_root / "second" / "tool", f"#!{interpreter}")
-    original = read_tools(worker, "tool", **options)
-    assert original.programs.keys() == {"bash", "tool", "interpreter", "env", "sh"}
-    assert any("/ld-" in tool for tool in original.versions)
-    library = next(name for name in original.versions if name.startswith(FILE) and "libc.so" in name)
-    copy = shutil.copy(library.removeprefix(FILE), system_root)
-    assert read_tools(worker, f"LD_LIBRARY_PATH={system_root} tool", **options).versions[FILE + copy]
-    install_program(interpreter, "#!/usr/bin/env sh\necho v2")
-    assert list_conflicts(original, read_tools(worker, "tool", **options)) == [f"{FILE}{interpreter}"]
+def test_mounted_program_is_reported_with_its_pinned_conda_package(worker, tmp_path):
+    install_program(path := tmp_path / "environment/bin/tool", "#!/bin/sh")
+    write_file((root := path.parent.parent) / "conda-meta/tool-1.2-h0.json", '{"files": ["bin/tool"]}')
+    worker.hold_trees(trees := worker.pin_trees(root), is_copied=True)
+    shutil.rmtree(root)
+    program = read_tools(worker, path, mounts=[str(root)], trees=trees).programs["tool"]
+    assert (program.path, program.package, program.version) == (str(path), "tool", "1.2")
 
 
-def test_equal_launchers_of_two_installations_conflict(worker, options, system_root):
-    tool_sets = []
-    for version in "12":
-        install_program(system_root / f"tool-{version}/run", '#!/bin/sh\ncat "$(readlink -f "$0").jar"')
-        write_file(system_root / f"tool-{version}/run.jar", version)
-        (link := system_root / "second/tool").unlink()
-        link.symlink_to(f"../tool-{version}/run")
-        tool_sets.append(read_tools(worker, "tool", **options))
-    assert list_conflicts(*tool_sets) == [f"{FILE}{link}"]
-
-
-@pytest.mark.parametrize("status", [0, 1])
-def test_upgrade_during_the_execution_replaces_its_result_or_error(harness, worker, options, system_root, status):
-    request = create_command(f"tool; {WAIT_FOR_TEST}; tool > out", **options)
-    path = system_root / "second" / "tool"
-    error = run_during_change(
-        harness, worker, request, lambda: path.write_text(f"#!/bin/sh\nexit {status}")
-    ).exception()
-    assert (error.kind, str(error)) == (ErrorKind.TERMINATED, f"the file {path} changed while the task ran")
+def test_interpreters_are_reported(worker, tmp_path):
+    install_program(path := tmp_path / "tools/tool", "#!/usr/bin/env sh\necho v1")
+    assert read_tools(worker, path, mounts=[str(path.parent)]).programs.keys() >= {"bash", "tool", "env", "sh"}
 
 
 def test_error_reports_its_programs(worker):
@@ -121,11 +84,6 @@ def test_programs_of_the_scripts_that_a_command_runs_are_reported(harness, worke
         request = create_command(f"{tmp_path}/s/run {tmp_path}/s/data > out", mounts=[str(tmp_path / "s")])
     programs = decode_tool_set(worker.run(request).command.tool_set).programs
     assert programs.keys() & {"sort", "wc", "tac"} == {"sort"}
-
-
-def test_libraries_of_a_program_among_the_files_are_reported(harness, worker):
-    file = harness.store_file("tool", Path(shutil.which("grep", path=DEFAULT_PATH)).read_bytes(), executable=True)
-    assert "libpcre" in str(read_tools(worker, "./tool --version", files=[file]).versions)
 
 
 def test_text_of_a_script_costs_the_worker_no_time(worker):

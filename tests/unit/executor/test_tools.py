@@ -12,23 +12,21 @@ def create_java_command(statements):
 
 
 @require_programs("javac")
-def test_jvm_sees_the_cpus_and_the_memory_of_the_task(worker, confined):
+def test_jvm_sees_the_cpus_and_the_memory_of_the_task(worker):
     command = create_java_command(
         'var r = Runtime.getRuntime(); System.out.print(r.availableProcessors() + " " + (r.maxMemory() >> 20) + " " '
         '+ System.getProperty("site"));'
     )
     options = {"cpus": 3, "memory_mb": 1000, "environment": {"JAVA_TOOL_OPTIONS": "-Dsite=7"}}
-    cpu_count, heap_mb, site = map(int, worker.read_stdout(command, confined=confined, **options).split())
+    cpu_count, heap_mb, site = map(int, worker.read_stdout(command, **options).split())
     assert (cpu_count, site) == (3, 7)
-    assert heap_mb == pytest.approx(245 if confined else 725, abs=25)
+    assert heap_mb == pytest.approx(245, abs=25)
 
 
 @require_programs("java")
 def test_notice_about_jvm_options_never_reaches_an_output(worker):
     command = "java -version 2>&1"
     assert "Picked up" not in worker.read_stdout(command, cpus=2, memory_mb=1000)
-    error = worker.get_error(f"({command}) > out", cpus=2, memory_mb=1000, confined=False)
-    assert "output 'out' contains the JVM's notice" in str(error)
 
 
 @require_programs("javac")

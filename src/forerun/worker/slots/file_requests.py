@@ -78,5 +78,5 @@ class FileRequests:
         self._send_reply(scheduler, self._executor.trees.hold_trees(message))
 
     async def _report_versions(self, scheduler: str, message: GetToolVersions) -> None:
-        versions = await self._executor.read_tool_versions(message.tools, message.repeat_count, message.job_key)
+        versions = await self._executor.trees.read_file_versions(message.tools, message.repeat_count)
         self._send_reply(scheduler, ToolVersions(message.job_key, versions))

@@ -118,22 +118,18 @@ class TreeCache:
         with suppress(OSError):
             if sha256(data := self._read_file(digest.hex())).digest() == digest:
                 return data
-            (self._root / "files" / digest.hex()).unlink()
         return None
 
     def save_object(self, data: bytes) -> bytes:
         """Return its digest. Raises OSError."""
-        if not self.has_object(digest := sha256(data).digest()):
+        if not self.load_object(digest := sha256(data).digest()):
             self._write_file(digest.hex(), data)
         return digest
-
-    def has_object(self, digest: bytes) -> bool:
-        return _touch_path(self._root / "files" / digest.hex())
 
     def load_manifest(self, digest: bytes) -> Manifest | None:
         """Return None unless all of its listings are present too."""
         manifest = decode_manifest(data) if (data := self.load_object(digest)) else None
-        return manifest if manifest and all(self.has_object(part.listing) for part in manifest.parts) else None
+        return manifest if manifest and all(self.load_object(part.listing) for part in manifest.parts) else None
 
     def load_entries(self, part: Part) -> list[Entry]:
         """Raises OSError."""
@@ -304,8 +300,6 @@ def _release_directory(fd: int) -> None:
     os.close(fd)
 
 
-def _touch_path(path: Path | int) -> bool:
+def _touch_path(path: Path | int) -> None:
     with suppress(OSError):
         os.utime(path)
-        return True
-    return False

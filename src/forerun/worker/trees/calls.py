@@ -47,7 +47,10 @@ class _Call:
     def __init__(self, function: Callable[..., Any], *arguments: Hashable) -> None:
         def run_function() -> Any:
             _thread_state.call = self
-            return function(*arguments)
+            try:
+                return function(*arguments)
+            finally:
+                _thread_state.call = None  # Its result may hold locks.
 
         self.progress_at = self._observed_at = time.monotonic()
         self.observers: list[Callable[[], object]] = []

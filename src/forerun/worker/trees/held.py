@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from contextlib import closing
 from functools import partial
@@ -75,6 +76,7 @@ class HeldTree:
 
     def close(self) -> None:
         self._tasks.close()
+        self.plan, self._copies, self._planning = None, [], None
 
     def _start_planning(self) -> asyncio.Task[TreePlan]:
         if not self._planning or self._planning.done():
@@ -89,6 +91,8 @@ class HeldTree:
                 plan = await self._run_planner(LiveState(), TreePlanner.plan_existing_copies)
             if not plan:
                 state = await self.live.watch_tree()
+                if self.error:  # The cache may have lost the listings of that scan, or a repair has caused no event.
+                    state = await self.live.scan_tree(time.monotonic())
                 avoids_live = self._avoids_live or (is_system and not self.live.is_watched)
                 plan = await self._run_planner(state, partial(TreePlanner.plan_tree, avoids_live=avoids_live))
             self.plan, self.error = plan, ""
@@ -104,11 +108,13 @@ class HeldTree:
         try:
             copy_tree = partial(TreePlanner.copy_tree, manifest=plan.manifest)
             self._copies = await self._run_planner(self.live.state, copy_tree)
-            self.is_copied = True
+            self.is_copied, self.error = True, ""
             if plan.manifest.parts and not self._copies:
                 logger.warning("there is no space for a copy of %s", describe_tree(self.live.name))
         except UnavailableTreeError as error:
             self._record_error(error)
+            if not await self._host.calls.run_call(self._host.cache.load_manifest, plan.manifest_digest):
+                self.plan = None
         self._on_change()
 
     async def _run_planner(self, state: LiveState, function: Callable[[TreePlanner], T]) -> T:

@@ -148,7 +148,7 @@ class Peers:
 
     def _fetch_listings(self, address: str, manifest: Manifest, cache: TreeCache) -> bool:
         for part in manifest.parts:
-            if not cache.has_object(part.listing):
+            if not cache.load_object(part.listing):
                 if not (data := self._fetch_object(address, part.listing)):
                     return False
                 cache.save_object(data)

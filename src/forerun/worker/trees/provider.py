@@ -98,6 +98,10 @@ class TreeProvider:
                     states[index] = LiveState(error=f"{describe_tree(tree.name)} keeps changing on this worker")
         return {tree.name: _build_report(state) for tree, state in zip(trees, states, strict=True)}
 
+    async def hash_system_tree(self) -> None:
+        """Spare the first job the wait for that, unless a worker of this host has done it before."""
+        await self._get_live_tree(SYSTEM).scan_tree(0)
+
     async def read_listing(self, name: str, tree_id: TreeId) -> bytes:
         """Answer GetTreeListing."""
         try:
@@ -226,7 +230,12 @@ class TreeProvider:
     async def _get_root(self, job_key: int, trees: list[BoundTree], image_root: str | None) -> SharedRoot:
         plans = [tree.plan for tree in trees]
         if not (root := self._roots.get(key := (job_key, image_root, *(plan.serial_number for plan in plans)))):
-            root = self._roots[key] = await self._calls.run_call(SharedRoot, tuple(plans), image_root, self._cache)
+            try:
+                root = self._roots[key] = await self._calls.run_call(SharedRoot, tuple(plans), image_root, self._cache)
+            except OSError as error:
+                for tree in trees:
+                    tree.tree.discard_plan(tree.plan)
+                raise ExecutionError(ErrorKind.TERMINATED, f"cannot read the task's mounts: {error}") from error
         return root
 
     def _get_live_tree(self, name: str) -> LiveTree:

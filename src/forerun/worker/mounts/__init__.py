@@ -1,1 +1,0 @@
-"""Fingerprints of the paths that a job mounts. See journal/mount-fingerprints.md."""

@@ -1,0 +1,375 @@
+"""A command sees the trees that its job has pinned, whatever its host has. Each host has its own cache of trees."""
+
+import errno
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from forerun.messages.worker import ErrorKind
+from forerun.tools.listings import decode_listing
+from forerun.trees import manifest
+from forerun.trees.versions import SYSTEM
+from forerun.worker.trees import builder, cache, peers, roots, watcher
+from tests.unit.executor.harness import JOB_KEY, WAIT_FOR_TEST, create_command
+from tests.unit.executor.test_images import store_image
+from tests.unit.executor.tree_files import (
+    CHANGES,
+    install_program,
+    install_tool,
+    read_tools,
+    replace_link,
+    rewrite_file,
+    run_during_change,
+    write_file,
+)
+
+# Prints all that a command can tell about the files below a directory, except the times and sizes of directories.
+DESCRIBE = r"""cd {}; find . \( -type d -printf '%p %m\n' -o -printf '%p %y %m %s %T@ %l\n' \) | sort
+    find . -type f -print0 | sort -z | xargs -0 cksum"""
+
+
+class Tree:
+    """An installation in the system tree or in a mount."""
+
+    def __init__(self, root, is_mount):
+        self.root = install_tool(root)
+        self.name = str(root) if is_mount else SYSTEM
+        self.mounts = [str(root)] * is_mount
+
+    def pin(self, donor):
+        """Pin the tree on donor, and wait for its copy."""
+        self.trees = donor.pin_trees(*{SYSTEM, self.name})
+        assert donor.hold_trees(self.trees, is_copied=True).errors == {}
+
+    def read_stdout(self, worker, command=DESCRIBE):
+        return worker.read_stdout(command.format(self.root), mounts=self.mounts, trees=self.trees)
+
+    def create_command(self, command):
+        return create_command(command.format(self.root), mounts=self.mounts, trees=self.trees)
+
+
+@pytest.fixture(params=["system", "mount"])
+def tree(request, system_root, tmp_path):
+    return Tree((system_root if request.param == "system" else tmp_path / "opt") / "tool", request.param == "mount")
+
+
+@pytest.fixture
+def small_parts(harness, monkeypatch):
+    """Nearly every directory is a part."""
+    monkeypatch.setattr(manifest, "MAX_PART_WEIGHT", 80 << 10)
+
+
+@pytest.fixture
+def written_paths(harness, monkeypatch):
+    paths, write_file = [], builder.PartBuilder._write_file
+
+    def record_write(self, entry, *arguments, **options):
+        paths.append(os.fsdecode(entry.path))
+        return write_file(self, entry, *arguments, **options)
+
+    monkeypatch.setattr(builder.PartBuilder, "_write_file", record_write)
+    return paths
+
+
+def list_copies(worker):
+    return sorted((worker.cache_directory / "parts").iterdir())
+
+
+@pytest.mark.parametrize("has_small_parts", [False, True])
+@pytest.mark.parametrize("change", CHANGES)
+def test_job_outlives_a_change_of_every_host(start_host, tree, change, has_small_parts, request):
+    if has_small_parts:
+        request.getfixturevalue("small_parts")
+    write_file(tree.root / os.fsdecode(b"latin-\xe9/empty"))
+    (tree.root / "share" / "genome").write_bytes(os.urandom(5 << 20) + bytes(3 << 20))
+    command = f"({DESCRIBE}) | cat -v"
+    tree.pin(donor := start_host())
+    expected = tree.read_stdout(donor, command)
+    assert expected == subprocess.check_output(command.format(tree.root), shell=True, text=True, env={"LC_ALL": "C"})
+    CHANGES[change](tree.root)
+    assert (other := start_host()).hold_trees(tree.trees, [donor]).errors == {}
+    assert tree.read_stdout(other, command) == expected
+    if change == "hard_link" and tree.mounts:  # No event has told the donor of it.
+        assert (
+            donor.get_error(f"{tree.root}/bin/tool", mounts=tree.mounts, trees=tree.trees).kind
+            == ErrorKind.MOUNT_CHANGED
+        )
+    assert tree.read_stdout(donor, command) == expected
+    assert read_tools(other, tree.create_command("touch out")).trees == tree.trees
+
+
+@pytest.mark.parametrize("change", ["tool", "link", "new_file", "directory", "removal"])
+def test_execution_on_the_live_directory_is_repeated_on_the_pinned_version(harness, start_host, tree, change):
+    tree.pin(donor := start_host())
+    (worker := start_host()).hold_trees(tree.trees, [donor])
+    request = tree.create_command(f"{WAIT_FOR_TEST}; {{}}/bin/alias > out")
+    error = run_during_change(harness, worker, request, lambda: CHANGES[change](tree.root)).exception()
+    assert error.kind == ErrorKind.MOUNT_CHANGED and "changed while the task ran" in str(error)
+    assert run_during_change(harness, worker, request, lambda: None).result().output.files[0].data == b"v1\n"
+
+
+def test_change_of_the_host_does_not_disturb_a_command_on_the_copy_of_the_system(harness, start_host, system_root):
+    (tree := Tree(system_root / "tool", is_mount=False)).pin(donor := start_host())
+    request = tree.create_command(f"{WAIT_FOR_TEST}; {{}}/bin/tool > out")
+    task = run_during_change(harness, donor, request, lambda: CHANGES["tool"](tree.root))
+    assert task.result().output.files[0].data == b"v1\n"
+
+
+def test_undone_edit_of_the_live_system_replaces_the_result(harness, start_host, system_root):
+    path, worker = install_tool(system_root) / "bin/tool", start_host()
+    request = create_command(f"{WAIT_FOR_TEST}; touch out", trees=worker.pin_trees(SYSTEM))
+    task = run_during_change(harness, worker, request, lambda: [rewrite_file(path, *each) for each in ("12", "21")])
+    assert task.exception().kind == ErrorKind.TERMINATED
+
+
+def test_system_without_watches_is_copied_instead_of_scanned(harness, start_host, system_root, monkeypatch):
+    monkeypatch.setattr(watcher, "MAX_WATCH_COUNT", 0)
+    worker = start_host()
+    request = create_command(
+        f"{WAIT_FOR_TEST}; {install_tool(system_root)}/bin/tool > out", trees=worker.pin_trees(SYSTEM)
+    )
+    task = run_during_change(harness, worker, request, lambda: CHANGES["tool"](system_root))
+    assert task.result().output.files[0].data == b"v1\n"
+
+
+def test_configuration_is_pinned_without_secrets_and_the_identity_of_its_host(start_host, tmp_path):
+    directory = tmp_path / "configuration"
+    for name in "tool.conf", "machine-id", "passwd", "ssh/config", "secret", "private/tool.conf":
+        write_file(directory / name, "v1")
+    (directory / "secret").chmod(0o600)
+    (directory / "private").chmod(0o700)
+    (directory / "tool.conf").chmod(0o644)
+    trees = (donor := start_host()).pin_trees(SYSTEM)
+    write_file(directory / "machine-id", "other")
+    assert start_host().report_tree(SYSTEM).id.version == trees[SYSTEM].version
+    donor.hold_trees(trees)
+    write_file(directory / "tool.conf", "v2")
+    (worker := start_host()).hold_trees(trees, [donor])
+    assert worker.read_stdout("grep -r v. /etc; id -un", trees=trees) == "/etc/tool.conf:v1\nforerun\n"
+
+
+def test_files_that_each_host_generates_are_pinned_but_do_not_prevent_reuse(start_host, tmp_path, monkeypatch):
+    write_file(path := tmp_path / "texmf" / "pdftex.fmt", "a4")
+    monkeypatch.setattr(roots, "GENERATED_ROOTS", (str(path.parent),))
+    monkeypatch.setattr(manifest, "_UNCOMPARED_SYSTEM_PATH", manifest.re.compile(bytes(path.parent)))
+    trees = (donor := start_host()).pin_trees(SYSTEM)
+    donor.hold_trees(trees, is_copied=True)
+    write_file(path, "letter")
+    (worker := start_host()).hold_trees(trees, [donor])
+    assert worker.read_stdout(f"cat {path}", trees=trees) == "a4"
+    assert worker.report_tree(SYSTEM).id.reuse_digest == trees[SYSTEM].reuse_digest
+
+
+def test_python_keeps_its_modules_and_their_bytecode(start_host, tree):
+    """An import hook may find modules anywhere, and a copy with other mtimes would make the bytecode stale."""
+    write_file(tree.root / "checkout" / "caller.py", "VERSION = 1")
+    os.utime(tree.root / "checkout" / "caller.py", (10**9, 10**9))
+    subprocess.run(["/usr/bin/python3", "-m", "compileall", "-q", tree.root], check=True)
+    tree.pin(donor := start_host())
+    shutil.rmtree(tree.root / "checkout")
+    write_file(tree.root / "checkout" / "caller" / "__init__.py", "VERSION = 2")
+    (worker := start_host()).hold_trees(tree.trees, [donor])
+    command = (
+        "PYTHONPATH={}/checkout python3 -vc 'import caller; print(caller.VERSION)' 2>&1 | grep 'caller.*matches\\|^.$'"
+    )
+    match_line, version = tree.read_stdout(worker, command).splitlines()
+    assert "__pycache__" in match_line and version == "1"
+
+
+def test_cache_that_has_changed_since_the_pin_does_not_prevent_a_copy(start_host, tree):
+    for name in "__pycache__/gone.pyc", ".git/index":
+        write_file(tree.root / name, "old")
+    tree.trees = (donor := start_host()).pin_trees(*{SYSTEM, tree.name})
+    (tree.root / "__pycache__/gone.pyc").unlink()
+    write_file(tree.root / ".git/index", "new")
+    assert donor.hold_trees(tree.trees, is_copied=True).errors == {}
+    shutil.rmtree(tree.root)
+    assert tree.read_stdout(donor, "cat {}/.git/index") == "new"
+
+
+def test_overlapping_mounts_show_one_version_to_tasks_with_and_without_an_image(
+    harness, start_host, system_root, tmp_path
+):
+    install_tool(root := system_root / "tool")
+    (link := tmp_path / "current").symlink_to(root / "bin")
+    trees = (donor := start_host()).pin_trees(SYSTEM, root, link)
+    donor.hold_trees(trees, is_copied=True)
+    replace_link(link, install_tool(tmp_path / "next", version=2) / "bin")
+    CHANGES["tool"](root)
+    write_file(root / "bin" / "plugin")
+    (worker := start_host()).hold_trees(trees, [donor])
+    for directory, mounts in (root / "bin", []), (root / "bin", [root]), (link, [link]), (link, [root, link]):
+        for options in [{}, {"image": store_image(harness)}] if mounts else [{}]:
+            command = f"cd {directory}; cat tool; echo *"
+            output = worker.read_stdout(command, mounts=list(map(str, mounts)), trees=trees, **options)
+            assert output == "#!/bin/sh\necho v1\nalias tool\n"
+
+
+def test_host_that_differs_in_one_file_copies_only_its_part(start_host, tree, small_parts, written_paths):
+    for index in range(20):
+        write_file(tree.root / "lib" / f"{index}.so", str(index))
+    tree.pin(donor := start_host())
+    expected = tree.read_stdout(donor)
+    CHANGES["tool"](tree.root)
+    written_paths.clear()
+    (worker := start_host()).hold_trees(tree.trees, [donor])
+    assert tree.read_stdout(worker) == expected
+    assert [path for path in written_paths if path.endswith((".so", "/tool"))] == [written_paths[-1]]
+
+
+def test_copy_of_another_version_writes_only_the_changed_file(start_host, tree, written_paths):
+    tree.pin(donor := start_host())
+    old_trees = tree.trees
+    CHANGES["tool"](tree.root)
+    written_paths.clear()
+    tree.pin(donor)
+    assert [os.path.basename(path) for path in written_paths] == ["tool"]
+    assert tree.read_stdout(donor, "{}/bin/tool") == "v2\n"
+    tree.trees = old_trees
+    assert tree.read_stdout(donor, "{}/bin/tool") == "v1\n"
+
+
+def test_workers_of_a_host_share_one_copy(harness, start_host, tree, written_paths):
+    tree.pin(start_host())
+    written_paths.clear()
+    shutil.rmtree(tree.root)
+    assert tree.read_stdout(harness.start_worker(), "{}/bin/tool") == "v1\n" and not written_paths
+
+
+def test_tree_survives_the_replacement_of_every_holder(harness, start_host, tree):
+    tree.pin(holder := start_host())
+    expected = tree.read_stdout(holder)
+    CHANGES["directory"](tree.root)
+    for _ in range(2):
+        successor = start_host()
+        assert successor.hold_trees(tree.trees, [holder], is_copied=True).errors == {}
+        harness.workers.remove(holder)
+        harness.runner.run(holder.executor.close())
+        shutil.rmtree(holder.cache_directory)
+        holder = successor
+    assert tree.read_stdout(holder) == expected
+
+
+def test_equal_host_serves_a_tree_whose_donor_is_gone(harness, start_host, tmp_path):
+    tree = Tree(tmp_path / "opt", is_mount=True)
+    tree.pin(donor := start_host())
+    harness.workers.remove(donor)
+    harness.runner.run(donor.executor.close())
+    (tree.root / "bin" / "tool").touch()
+    (equal_host := start_host()).hold_trees(tree.trees, is_copied=True)
+    shutil.rmtree(tree.root)
+    assert (worker := start_host()).hold_trees(tree.trees, [donor, equal_host]).errors == {}
+    assert tree.read_stdout(worker, "{}/bin/tool") == "v1\n"
+
+
+def test_lost_version_is_named_until_it_is_restored(start_host, tree):
+    tree.trees = (worker := start_host()).pin_trees(*{SYSTEM, tree.name})
+    CHANGES["tool"](tree.root)
+    report = worker.hold_trees(tree.trees)
+    assert f"'{tree.root}/bin/tool' differs from the job's pinned version" in report.errors[tree.name]
+    assert tree.name not in dict(report.usable)
+    assert worker.get_error("touch out", mounts=tree.mounts, trees=tree.trees).kind == ErrorKind.MOUNT_CHANGED
+    rewrite_file(tree.root / "bin" / "tool", "v2", "v1")
+    assert tree.read_stdout(worker, "{}/bin/tool") == "v1\n"
+    assert worker.hold_trees(tree.trees).errors == {}
+
+
+@pytest.mark.parametrize("fault", ["disk", "transfer"])
+def test_damaged_file_of_a_peer_is_not_used(start_host, tree, monkeypatch, fault):
+    for donor in (donors := [start_host(), start_host()]):
+        tree.pin(donor)
+    shutil.rmtree(tree.root)
+    worker = start_host()
+    with monkeypatch.context() as patch:
+        if fault == "disk":
+            rewrite_file(next(donors[0].cache_directory.rglob("bin/tool")), "v1", "v3")
+        else:
+            patch.setattr(peers.TreeServer, "_read_files", lambda _, request: [b"damaged"] * len(request.files))
+        assert "/bin/tool" in worker.hold_trees(tree.trees, donors[:1]).errors[tree.name]
+    worker.hold_trees(tree.trees, donors)
+    assert tree.read_stdout(worker, "{}/bin/tool") == "v1\n"
+
+
+@pytest.mark.parametrize("fault", ["full disk", "quota"])
+def test_host_without_space_for_a_copy_runs_commands_and_serves_its_files(start_host, tree, monkeypatch, fault):
+    def refuse_write(*_, **__):
+        raise OSError(errno.EDQUOT, "Disk quota exceeded")
+
+    tree.trees = (donor := start_host()).pin_trees(*{SYSTEM, tree.name})
+    donor.hold_trees(tree.trees)
+    with monkeypatch.context() as patch:
+        if fault == "quota":
+            patch.setattr(builder.PartBuilder, "_write_file", refuse_write)
+        else:
+            patch.setattr(shutil, "disk_usage", lambda _: shutil._ntuple_diskusage(1, 1, 0))
+        report = donor.hold_trees(tree.trees, is_copied=True)
+        assert report.copied == report.usable and not report.errors
+        assert not any(donor.cache_directory.rglob("alias"))
+        assert tree.read_stdout(donor, "{}/bin/tool") == "v1\n"
+    monkeypatch.setattr(builder.PartBuilder, "_copy_local_file", lambda *_: False)  # As on a host without the tree.
+    assert (worker := start_host()).hold_trees(tree.trees, [donor], is_copied=True).errors == {}
+    shutil.rmtree(tree.root)
+    assert tree.read_stdout(worker, "{}/bin/tool") == "v1\n"
+
+
+def test_cache_that_cannot_be_used_is_replaced_by_the_data_directory(harness, tree, tmp_path, monkeypatch):
+    write_file(tmp_path / "file")
+    monkeypatch.setattr("forerun.host_cache.user_cache_path", lambda _: tmp_path / "file")
+    tree.pin(worker := harness.start_worker())
+    shutil.rmtree(tree.root)
+    assert tree.read_stdout(worker, "{}/bin/tool") == "v1\n" and worker.find_files("tool")
+
+
+@pytest.mark.parametrize("deleted_count", [1, None])
+def test_deletion_of_the_cache_replaces_the_result(harness, start_host, system_root, deleted_count):
+    (tree := Tree(system_root / "tool", is_mount=False)).pin(worker := start_host())
+
+    def delete_files():
+        """Like an interrupted `rm -r`."""
+        copy = next(path for path in list_copies(worker) if any(path.rglob("data")))
+        for name in os.listdir(copy)[:deleted_count]:
+            shutil.rmtree(copy / name)
+
+    request = tree.create_command(f"{WAIT_FOR_TEST}; cat {{}}/share/tool/data > out || true")
+    assert run_during_change(harness, worker, request, delete_files).exception().kind == ErrorKind.MOUNT_CHANGED
+    assert run_during_change(harness, worker, request, lambda: None).result().output.files[0].data == b"ACGT"
+
+
+def test_copy_that_a_power_loss_has_truncated_is_not_used(harness, start_host, tree, monkeypatch, written_paths):
+    tree.pin(donor := start_host())
+    next(donor.cache_directory.rglob("share/tool/data")).write_bytes(b"")
+    monkeypatch.setattr(cache, "read_boot_id", lambda: "nextboot")
+    written_paths.clear()
+    (worker := harness.start_worker()).hold_trees(tree.trees, is_copied=True)
+    shutil.rmtree(tree.root)
+    assert tree.read_stdout(worker, "cat {}/share/tool/data") == "ACGT"
+    assert {os.path.basename(path) for path in written_paths if not path.startswith("/etc/")} == {"data"}
+
+
+def test_only_the_copies_that_no_job_holds_are_evicted(harness, start_host, tmp_path, monkeypatch):
+    monkeypatch.setattr(cache, "_CLEANUP_INTERVAL_S", 0)
+    monkeypatch.setattr(cache, "MAX_UNUSED_COPY_BYTES", 0)
+    donor, tree = start_host(), Tree(tmp_path / "opt", is_mount=True)
+    tree.pin(donor)
+    copies, other = list_copies(donor), harness.start_worker()
+    shutil.rmtree(tree.root)
+    install_program(tmp_path / "other" / "first", "")
+    other.report_tree(tmp_path / "other")
+    assert list_copies(donor) == copies and tree.read_stdout(donor, "{}/bin/tool") == "v1\n"
+    harness.call(donor.executor.release_job, JOB_KEY)
+    assert donor.executor.trees.list_job_keys() == []
+    install_program(tmp_path / "other" / "second", "")
+    other.report_tree(tmp_path / "other")
+    assert list_copies(donor) == []
+
+
+def test_listings_of_two_versions_differ_in_the_changed_file(harness, start_host, tree, small_parts):
+    worker, listings = start_host(), []
+    for change in lambda root: write_file(root / "__pycache__" / "a.pyc"), CHANGES["tool"]:
+        change(tree.root)
+        data = harness.runner.run(worker.executor.trees.read_listing(tree.name, worker.report_tree(tree.name).id))
+        listings.append(decode_listing(data))
+    indices = (listings[0].entry_keys != listings[1].entry_keys).nonzero()[0]
+    assert listings[0].list_paths(indices) == [bytes(tree.root / "bin" / "tool")]
