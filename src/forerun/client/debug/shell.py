@@ -170,8 +170,8 @@ class _Session:
 
     async def _compare_mounts(self, task: int, paths: list[str]) -> None:
         async for batch in self._index.read_records([task] if paths else []):
-            for path, fingerprint in (await self._executor.read_tool_versions(paths)).items():
-                if batch.mount_fingerprints.get(path, fingerprint) != fingerprint:
+            for path, report in (await self._executor.trees.report_trees(paths)).items():
+                if batch.mount_fingerprints.get(path, version := report.id and report.id.version) != version:
                     self._print_note(f"the mount {path!r} differs on this machine from what the task saw")
 
     async def _convert_to_input(self, task: int, output: Output) -> FileSet:

@@ -19,7 +19,6 @@ from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec, ExternalFile, 
 from forerun.lru import LruCache
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet, OutputFile
-from forerun.sandbox.configuration import copy_configuration
 from forerun.sandbox.directory import measure_tree, remove_tree
 from forerun.sandbox.launcher import Launcher, SupervisorConnection
 from forerun.sandbox.protocol import SHELL, Entry, Launch, ProcessResult
@@ -37,7 +36,6 @@ from forerun.worker.command.failure import classify_failure, format_failure
 from forerun.worker.command.images import hold_image, list_image_entries
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
 from forerun.worker.command.redirected_log import append_redirected_log
-from forerun.worker.command.sandbox import build_live_root
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
 from forerun.worker.command.shell import replace_script
 from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, Stager, Staging, StagingMethod
@@ -241,9 +239,6 @@ class CommandRunner:
             entries.append((_INPUT_LIST_NAME, FILE_MODES[False], input_list.encode(), None))
         image = await self.hold_image(settings.image, holds) if settings.image else None
         layers, root = staging.layers, request.root
-        if root is None:
-            configuration = await self._trees.hold_tree("etc", [], _copy_configuration, holds)
-            root = await run_blocking(build_live_root, request, str(configuration), image.root if image else None)
         if image:
             entries += await run_blocking(list_image_entries, image)
             layers = [*layers, os.path.relpath(image.root, self._root)] if method.has_overlay else []
@@ -304,11 +299,6 @@ class CommandRunner:
             )
             supervisor = await self._take_supervisor(False, directory, [], holds)
             return await supervisor.prepare_command(launch) or await supervisor.run_command()
-
-
-async def _copy_configuration(tree: SharedTree) -> None:
-    await run_blocking(os.makedirs, tree.path)
-    await run_blocking(copy_configuration, "/etc", str(tree.path), [])
 
 
 def _create_record(request: ExecutionRequest, result: ProcessResult, started_at: float) -> CommandRecord:
