@@ -17,7 +17,7 @@ from forerun.worker.trees.content import hash_large_file, hash_version
 from forerun.worker.trees.held import HeldTree
 from forerun.worker.trees.layout import build_view
 from forerun.worker.trees.live import LiveState, describe_tree
-from forerun.worker.trees.plans import TreePlan, format_path
+from forerun.worker.trees.plans import TreePlan, UnavailableTreeError, format_path
 from forerun.worker.trees.programs import describe_program, name_programs
 from forerun.worker.trees.scanner import Scan
 from forerun.worker.trees.walk import read_status
@@ -64,6 +64,8 @@ class BoundTree:
         """Return the versions of the large files that were opened. Raises ExecutionError after any change."""
         try:
             return await self._check_tree(submitted_at, find_copies)
+        except UnavailableTreeError as error:
+            raise ExecutionError(ErrorKind.TERMINATED, str(error)) from error
         except OSError as error:
             raise self._build_error(f"is unreadable on this worker: {error}") from error
 

@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from forerun.concurrency import BackgroundTasks
 from forerun.net.tls import Credentials
+from forerun.trees.manifest import Manifest
 from forerun.trees.versions import SYSTEM, TreeId
 from forerun.worker.trees.cache import PartCopy
 from forerun.worker.trees.live import Host, LiveState, LiveTree, describe_tree
@@ -65,6 +66,10 @@ class HeldTree:
             self.plan = None
         plan = self.plan or await asyncio.shield(self._start_planning())
         return plan, plan.state
+
+    async def load_manifest(self) -> Manifest:
+        """It may exist although this worker cannot provide the tree. Raises UnavailableTreeError."""
+        return (await self._run_planner(self.live.state, TreePlanner.load_manifest))[1]
 
     def discard_plan(self, plan: TreePlan) -> None:
         """An execution with plan has overlapped a change."""

@@ -91,7 +91,7 @@ class TreePlanner:
 
     def plan_tree(self, avoids_live: bool) -> TreePlan:
         """With avoids_live, even equal parts are copied if there is space."""
-        digest, manifest = self._load_manifest()
+        digest, manifest = self.load_manifest()
         live_paths = self._select_live_parts(manifest)
         if avoids_live and self._has_space_for_copy(manifest):
             with suppress(OSError, UnavailableTreeError):
@@ -107,7 +107,8 @@ class TreePlanner:
                 raise
             return []
 
-    def _load_manifest(self) -> tuple[bytes, Manifest]:
+    def load_manifest(self) -> tuple[bytes, Manifest]:
+        """Return that of the pinned tree, or of an equal one, with its digest. The cache then has its listings."""
         own_id = self._state.scan.id if self._state.scan else None
         digests = [
             self._tree_id.manifest,

@@ -220,7 +220,7 @@ class TreeProvider:
         for other_name, other_path in list_other_names(name, path, tree_ids):
             if (entry := self._entries.get(key := (tree_ids[other_name].version, other_path))) is None:
                 self._job_trees.setdefault(request.job_key, set()).add((other_name, tree_ids[other_name]))
-                manifest = (await self._bind_tree(other_name, tree_ids[other_name])).plan.manifest
+                manifest = await self._get_held_tree(other_name, tree_ids[other_name]).load_manifest()
                 entry = await self._calls.run_call(find_entry, manifest, other_path, self._cache)
             if entry:
                 self._entries[key] = entry
