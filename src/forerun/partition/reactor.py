@@ -435,4 +435,5 @@ class PartitionReactor:
             self._reuse.run_tick(now)
 
     def is_verified(self, task: int) -> bool:
-        return self.parts.tasks.states[self.parts.tasks.get_vertex(task)] in (VERIFIED, COMMITTED)
+        attempt = self.parts.attempts.live.get(vertex := self.parts.tasks.get_vertex(task))
+        return attempt.is_logged if attempt else self.parts.tasks.states[vertex] in (VERIFIED, COMMITTED)
