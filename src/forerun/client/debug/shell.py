@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from subprocess import CompletedProcess
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,15 +19,19 @@ from forerun.client.status.monitor import ClusterMonitor
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.job.format.graph import PartitionGraph
-from forerun.job.format.spec import CommandSpec, get_task_settings
+from forerun.job.format.spec import CommandSpec
 from forerun.messages.stored_outputs import StoreOutputs
 from forerun.net.tls import Role
-from forerun.outputs import FileSet, Output, compute_output_digest
+from forerun.outputs import DIGEST_BYTES, FileSet, Output, compute_output_digest
 from forerun.sandbox.directory import remove_tree
+from forerun.sink.records import CommandRecord, join_tool_sets
 from forerun.text import escape_lines
+from forerun.tools.sets import decode_tool_set
+from forerun.trees.versions import TreeId
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.synthetic.outputs import wrap_as_file
+from forerun.worker.trees.live import describe_tree
 
 
 def run_shell(run_with_streams: Callable[[Sequence[int]], int], script: str | None) -> CompletedProcess[str]:
@@ -65,6 +70,15 @@ async def debug_task(
         await run_blocking(remove_tree, directory)
 
 
+class _Row(NamedTuple):
+    """A committed or verified result."""
+
+    output: Output | None
+    digest: bytes
+    omitted_inputs: list[int]
+    record: CommandRecord | None
+
+
 class _Session:
     """Gets each input from the stores, else from a worker through the stores, and else by computing it here."""
 
@@ -81,16 +95,16 @@ class _Session:
         self._standard_fds = standard_fds
         self._index = index
         self._graphs: dict[int, PartitionGraph] = {}
-        self._outputs: dict[int, FileSet] = {}  # The committed outputs that the executor holds.
+        self._outputs: dict[int, FileSet] = {}  # The verified outputs that the executor holds.
+        self._rows: dict[int, _Row] = {}
 
     async def run_shell(self, task: int) -> int:
         request = await self._create_request(task, [])
-        if not isinstance(spec := request.spec, CommandSpec):
-            raise InvalidInputError(f"task {spec.id!r} is synthetic, so it has no sandbox")
+        if not isinstance(request.spec, CommandSpec):
+            raise InvalidInputError(f"task {request.spec.id!r} is synthetic, so it has no sandbox")
         inputs = await self._list_inputs(task)
         await self._restore_outputs(inputs)
-        await self._compare_mounts(task, get_task_settings(self._catalog.settings, spec).mounts)
-        request = await self._create_request(task, inputs)
+        request = replace(await self._create_request(task, inputs), trees=await self._compare_trees(task))
         if os.isatty(self._standard_fds[0]):
             self._print_note('run the script with: bash -euo pipefail "$FORERUN_SCRIPT"')
         with connect_terminal(self._standard_fds) as terminal:
@@ -99,17 +113,25 @@ class _Session:
         return result.output[0]
 
     async def _list_inputs(self, task: int) -> list[int]:
-        """Return the inputs that the task runs with, all of which are committed."""
+        """Return the inputs that the task runs with. _rows then has them all, and the task if it has a result."""
         inputs = await self._catalog.get_task_inputs(task)
-        committed = await self._index.find_committed([task, *inputs])
-        omitted = set(self._index.omitted_inputs.get(task, ())) if task in committed else set(inputs) - committed
-        if omitted and task not in committed:
+        await self._load_rows({task, *inputs} - self._rows.keys())
+        omitted = set(self._rows[task].omitted_inputs) if task in self._rows else set(inputs) - self._rows.keys()
+        if omitted and task not in self._rows:
             graph = await self._load_graph(task)
             has_failed = task in self._index.get_failures(self._catalog.job.run)
             if not has_failed or len(omitted) > graph.max_failed_inputs.get(task - graph.first_task, 0):
                 task_id, input_id = [await self._catalog.get_task_id(each) for each in (task, min(omitted))]
                 raise InvalidInputError(f"task {task_id!r} has no verified inputs: {input_id!r} is not committed")
         return [each for each in inputs if each not in omitted]
+
+    async def _load_rows(self, tasks: set[int]) -> None:
+        for read_batches in self._index.read_verified_rows, self._index.read_records:  # A row may commit meanwhile.
+            async for batch in read_batches(tasks):
+                records = join_tool_sets(batch.commands, batch.tool_sets)
+                for index, (task, output) in enumerate(zip(batch.tasks, batch.outputs, strict=True)):
+                    digest = batch.digests[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]
+                    self._rows[task] = _Row(output, digest, batch.omitted_inputs.get(task, []), records.get(task))
 
     async def _restore_outputs(self, tasks: list[int]) -> None:
         await self._fetch_outputs(tasks)
@@ -127,10 +149,13 @@ class _Session:
 
     async def _fetch_outputs(self, tasks: list[int]) -> None:
         outputs = {}
-        async for batch in self._index.read_records(set(tasks) - self._outputs.keys()):
-            for task, output in zip(batch.tasks, batch.outputs, strict=True):
-                if output is not None:
-                    outputs[task] = await self._convert_to_input(task, output)
+        for task in set(tasks) - self._outputs.keys():
+            if task not in self._rows:
+                raise ForerunError(
+                    f"the result of {await self._catalog.get_task_id(task)!r} was just revoked; try again"
+                )
+            if (output := self._rows[task].output) is not None:
+                outputs[task] = await self._convert_to_input(task, output)
         if missing_outputs := await self._hold_outputs(outputs):
             await self._copy_to_stores(list(missing_outputs))
             await self._hold_outputs(missing_outputs)
@@ -161,18 +186,27 @@ class _Session:
         request = await self._create_request(task, inputs)
         self._print_note(f"the cluster no longer has the output of {request.spec.id!r}; computing it on this machine")
         output = (await self._executor.run_request(request)).output
-        if compute_output_digest(output) != self._index.get_digest(task):
+        if compute_output_digest(output) != self._rows[task].digest:
             raise ForerunError(
-                f"on this machine, task {request.spec.id!r} gives another output than the committed one; "
+                f"on this machine, task {request.spec.id!r} gives another output than the verified one; "
                 "use a machine with the workers' programs and mounts"
             )
         self._outputs[task] = await self._convert_to_input(task, output)
 
-    async def _compare_mounts(self, task: int, paths: list[str]) -> None:
-        async for batch in self._index.read_records([task] if paths else []):
-            for path, report in (await self._executor.trees.report_trees(paths)).items():
-                if batch.mount_fingerprints.get(path, version := report.id and report.id.version) != version:
-                    self._print_note(f"the mount {path!r} differs on this machine from what the task saw")
+    async def _compare_trees(self, task: int) -> dict[str, TreeId]:
+        """Return this machine's versions of the trees that task last ran on, and name those that differ."""
+        failure = self._index.get_failures(self._catalog.job.run).get(task)
+        record = self._rows[task].record if task in self._rows else failure and failure.command
+        seen_trees = decode_tool_set(record.tool_set).trees if record else {}
+        reports = await self._executor.trees.report_trees(seen_trees)
+        own_trees = {name: report.id for name, report in reports.items() if report.id}
+        for name, own_tree in own_trees.items():
+            if own_tree.version != (seen_version := seen_trees[name].version):
+                self._print_note(
+                    f"{describe_tree(name)} differs on this machine from what the task saw: "
+                    f"its digest is {own_tree.version.hex()}, not {seen_version.hex()}"
+                )
+        return own_trees
 
     async def _convert_to_input(self, task: int, output: Output) -> FileSet:
         task_id = await self._catalog.get_task_id(task)
