@@ -20,6 +20,7 @@ class GetTrees(TreeMessage):
 
     job_key: int  # Negative for a client's query.
     names: list[str]
+    earlier_pins: dict[str, bytes] = {}  # As in protocol.Pins. A tree that contradicts one is refused.
 
 
 class Trees(TreeMessage):

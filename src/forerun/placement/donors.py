@@ -23,25 +23,33 @@ class Election:
 
     def __init__(self, job_key: int, send_message: Callable[[str, GetTrees | GetTreeListing], object]) -> None:
         self.reports: dict[str, dict[str, TreeReport]] = {}  # By worker and name.
+        self.earlier_pins: dict[str, bytes] = {}
         self._job_key = job_key
         self._send_message = send_message
         self._awaited_workers: set[str] = set()
+        self._outdated_workers: set[str] = set()  # Their answers precede a restart.
         self._quorum_at = inf
         self._chosen: dict[str, TreePin] = {}  # They wait for the listings of other trees.
         self._listings: dict[tuple[str, bytes], Listing] = {}  # By name and version.
         self._listing_deadlines: dict[tuple[str, str, bytes], float] = {}  # By worker, name and version.
+
+    def restart(self, earlier_pins: dict[str, bytes]) -> None:
+        """Have every worker asked again, also those whose answers are outstanding."""
+        self.earlier_pins, self.reports, self._quorum_at = earlier_pins, {}, inf
+        self._outdated_workers = self._awaited_workers.copy()
 
     def request_reports(self, names: list[str], workers: Iterable[str], asks_again: bool) -> None:
         for worker in workers:
             is_known = not asks_again and self.reports.get(worker, {}).keys() >= set(names)
             if not (is_known or worker in self._awaited_workers):
                 self._awaited_workers.add(worker)
-                self._send_message(worker, GetTrees(self._job_key, names))
+                self._send_message(worker, GetTrees(self._job_key, names, self.earlier_pins))
 
     def record_reports(self, worker: str, reports: dict[str, TreeReport]) -> None:
-        if worker in self._awaited_workers:
-            self._awaited_workers.remove(worker)
+        if worker in self._awaited_workers and worker not in self._outdated_workers:
             self.reports[worker] = self.reports.get(worker, {}) | reports
+        self._awaited_workers.discard(worker)
+        self._outdated_workers.discard(worker)
 
     def record_listing(self, worker: str, message: TreeListing) -> None:
         if self._listing_deadlines.pop((worker, message.name, message.id.version), None) is None:

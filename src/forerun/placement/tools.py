@@ -93,6 +93,8 @@ class JobTools:
         if request is self._request:
             self._request, self.has_news = None, self.has_news or bool(request.trees)
             self.pins.add_pins(pins.trees, pins.files)
+            if pins.earlier:
+                self._election.restart(pins.earlier)
 
     def exchange_messages(
         self, get_peers: Callable[[], Peers], expects_workers: Callable[[], bool], now: float
@@ -113,7 +115,7 @@ class JobTools:
                 if not trees:
                     self._election.request_reports(names, domains, is_due and trees is not None)
         if self._request is None and ((proposals := pins.take_proposals()) or trees):
-            self._request = PinTools(self.job, trees or {}, proposals)
+            self._request = PinTools(self.job, trees or {}, proposals, bool(self._election.earlier_pins))
             return self._request
         return None
 

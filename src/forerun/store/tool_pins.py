@@ -4,19 +4,22 @@ They may be many, so they lie in the buckets of *pin sets*. A job adds to its ow
 pins of its hosts' files there too, and further sets, which it may share with other jobs.
 """
 
+import zlib
 from collections.abc import Collection
-from itertools import chain, islice
+from itertools import chain, count, islice
 
 from forerun.sink.records import MAX_PIN_SET_SIZE, Assignment, PinSet
 from forerun.store.ordering.table import RecordReader, Table, Transaction
 from forerun.store.tables import format_job_key
-from forerun.tools.names import PIN_KEY_BYTES, compute_pin_key
+from forerun.tools.names import ABSENT, EARLIER_FILE, PIN_KEY_BYTES, compute_pin_key
 from forerun.tools.sets import count_packed_entries, pack_pins, unpack_pins
+from forerun.trees.versions import SYSTEM
 
 _PIN_BUCKET_COUNT = 256  # A pin's bucket is the first byte of its key.
 _OWN_SET_NAME = ""
 _WORKER_SET_NAME = "workers"  # An earlier release's pins of generated files. Nothing reads them.
 _LOST = b"lost"  # The id of a set that a backup lacks. Also the version that it gives every tool, and no worker has.
+_LOST_NAMES = "list of the job's pinned files"  # No worker has this tool.
 
 _JOB_PIN_SETS = Table("job-pin-sets", dict[str, bytes])  # By format_job_key: the id of each pin set.
 _REFERENCE_COUNTS = Table("pin-set-references", int)  # By the id in hexadecimal. A missing record stands for 1.
@@ -41,6 +44,20 @@ class FilePins:
                         self._buckets[key[0]][key] = added_pins[key] = version
         _add_pins(self._transaction, self._assignment.job.key, added_pins)
         return {file: pin for file in chain(*proposals) if (pin := self.get_pin(file)) is not None}
+
+    def read_earlier_pins(self, names: Collection[str]) -> dict[str, bytes]:
+        """Return protocol.Pins.earlier. That release listed the names of the hosts' files in pins of their own."""
+        pins = {name: each for name, each in self._assignment.mount_fingerprints.items() if name in names}
+        for index in count() if SYSTEM in names else ():
+            if not (page := self.get_pin(f"page {index} of pinned names")):
+                break
+            if page == _LOST:
+                return pins | {_LOST_NAMES: _LOST}
+            tools = zlib.decompress(page).decode().splitlines()
+            pins |= {
+                each: self.get_pin(each) or ABSENT for each in tools if each.startswith((EARLIER_FILE, _LOST_NAMES))
+            }
+        return pins
 
     def get_pin(self, file: str) -> bytes | None:
         if (key := compute_pin_key(file, self._assignment.mount_fingerprints))[0] not in self._buckets:

@@ -16,6 +16,7 @@ VERSION_BYTES = 8  # Except for mounts.
 PIN_KEY_BYTES = 8
 
 LARGE_FILE = "mounted file "
+EARLIER_FILE = "file "  # Before the quoted path of a host's file, which release 2a12099 pinned.
 
 # Each of these precedes a quoted path, or name, on the host.
 FILE = "file "  # What the path leads to. It may be a directory, or nothing.
