@@ -67,8 +67,11 @@ class Cluster:
         is_connected = self.network.is_connected(reader, server.name) and self.network.is_connected(server.name, reader)
         return is_connected and server.is_alive and not (server.is_paused or server.executor.is_unreachable)
 
+    def list_reachable_servers(self, reader, addresses):
+        return [self._blob_servers[each] for each in addresses if self.can_reach_blobs(reader, each)]
+
     def can_fetch_blob(self, reader, digest, sources):
-        servers = [self._blob_servers[each] for each in sources if self.can_reach_blobs(reader, each)]
+        servers = self.list_reachable_servers(reader, sources)
         return any(digest in each.executor.blobs or (each.name, digest) in self.cached_blobs for each in servers)
 
     def can_fetch_checkpoint(self, digest):

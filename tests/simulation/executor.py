@@ -9,16 +9,14 @@ from forerun.job.format.spec import CommandSpec
 from forerun.messages.worker import RECOMPUTE, ErrorKind
 from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
 from forerun.sink.records import CommandRecord
-from forerun.tools.names import ABSENT, FILE, is_mount
-from forerun.tools.sets import ToolSet, encode_tool_set
+from forerun.tools.sets import encode_tool_set
+from forerun.trees.versions import SYSTEM
 from forerun.worker.cache.packs import WRITE_DELAY_S
 from forerun.worker.request import ExecutionError
 from tests.simulation.jobs import Behavior, list_blobs, make_stamp
+from tests.simulation.trees import BROKEN_VERSION, REFERENCE_VERSION, REJECTING_VERSION, HostTrees
 
 HANG_DURATION_S = 1e9
-PROGRAM_TOOL = f"{FILE}/usr/bin/tool"
-REFERENCE_VERSION = b"v1"  # The checker takes the outputs of any other version for wrong ones.
-BROKEN_VERSION = b"broken"
 COLLECTION_DURATION_S = 0.0005
 WALL_CLOCK_OFFSET_S = 1_500_000_000
 WRITEBACK_DELAY_S = 60.0  # After this long, the kernel has written a blob that nothing flushed.
@@ -44,8 +42,7 @@ class Executor:
         self.error_kind = None  # If set, every execution ends with it.
         self.missing_versions = set()  # A command with such a Program.version exits with status 1 at once.
         self.misreports_files = False  # It flips a bit in what it says about its outputs.
-        self.mount_fingerprint = b"v1"
-        self.program_version = None  # If set, every command runs PROGRAM_TOOL, and its output shows this version.
+        self.trees = HostTrees(cluster, worker_name)
         self._cluster = cluster
         self._rng = cluster.loop.rng
         self._worker_name = worker_name
@@ -57,6 +54,7 @@ class Executor:
     def keep_cache(self, previous):
         """Take over the disk of the worker's previous process."""
         self.holds, self.blobs, self._durable_times = previous.holds, previous.blobs, previous._durable_times
+        self.trees = previous.trees
 
     def lose_unflushed_blobs(self):
         self.blobs = {each for each in self.blobs if self._durable_times[each] <= self._cluster.loop.now}
@@ -109,16 +107,17 @@ class Executor:
 
     def run_request(self, request, role, attempt_id, slowdown):
         """A routine that returns (output, input digest, CommandRecord or None) or raises ExecutionError."""
-        is_command = isinstance(request.spec, CommandSpec)
-        tools = [*request.settings.mounts, *[PROGRAM_TOOL] * (self.program_version is not None)] * is_command
-        record = None
-        if is_command:
-            tool_set = encode_tool_set(ToolSet(self.get_tool_versions(tools))) if tools else b""
+        record, program_version = None, REFERENCE_VERSION
+        if isinstance(request.spec, CommandSpec):
+            tools = self.trees.observe_tools(request, role)
+            if not all(self.trees.has_tree(name, each.version) for name, each in tools.trees.items()):
+                yield COLLECTION_DURATION_S
+                raise ExecutionError(ErrorKind.MOUNT_CHANGED, "a pinned tree has changed")
+            program_version = next(iter(tools.versions.values()), tools.trees[SYSTEM].version)
+            tool_set = encode_tool_set(tools)
             record = CommandRecord(0, 0, 0, b"", b"", b"", 0, tool_set=tool_set, started_at=self._get_wall_time())
         try:
-            result = yield from self._compute_output(
-                request, role, attempt_id, slowdown, is_command and self.program_version
-            )
+            result = yield from self._compute_output(request, role, attempt_id, slowdown, program_version)
         except ExecutionError as error:
             error.command = record
             raise
@@ -129,17 +128,16 @@ class Executor:
     def _get_wall_time(self):
         return WALL_CLOCK_OFFSET_S + self._cluster.loop.now
 
-    def get_tool_versions(self, tools):
-        return {tool: self.mount_fingerprint if is_mount(tool) else self.program_version or ABSENT for tool in tools}
-
     def _compute_output(self, request, role, attempt_id, slowdown, program_version):
         job = self._cluster.sink.jobs.get(request.job_key) or self._cluster.find_early_job(self._worker_name, request)
         task = job[request.spec.id]
         input_digests = list(map(compute_output_digest, request.inputs))
         has_corrupt_input = not job.correct_digests.issuperset(input_digests)
-        if task.program.version in self.missing_versions or program_version in (ABSENT, BROKEN_VERSION):
+        if task.program.version in self.missing_versions or program_version.startswith(
+            (BROKEN_VERSION, REJECTING_VERSION)
+        ):
             yield COLLECTION_DURATION_S
-            raise ExecutionError(ErrorKind.TASK_FAILED, "exit status 1")
+            raise _build_exit_error(65 if program_version.startswith(REJECTING_VERSION) else 1)
         held_blobs = set().union(*self.holds.values()) if task.id in self.preallocated_counts else ()
         disk_blob_count = self._cluster.worker_options[self._worker_name].disk_blob_count
         if len(held_blobs) + self.preallocated_counts.get(task.id, 0) > disk_blob_count:
@@ -151,7 +149,7 @@ class Executor:
         request.slot.release()
         yield COLLECTION_DURATION_S
         corruption = self._apply_behavior(job, task, request, role, has_corrupt_input) or request.corruption
-        if program_version not in (None, False, REFERENCE_VERSION):
+        if program_version != REFERENCE_VERSION:
             corruption = corruption or program_version
         stamp = str(self._cluster.loop.now) if role == RECOMPUTE else make_stamp(job, attempt_id)
         output = replace(task.program, stamp=stamp).compute_output(task.id, request.inputs, corruption)

@@ -117,15 +117,11 @@ class PartitionProbe:
 
     @property
     def known_pins(self):
-        return self._parts.tools.table.pins
+        return self._parts.tools.pins.files
 
     @property
-    def has_ballots(self):
-        return self._parts.tools.table.has_ballots
-
-    @property
-    def has_tool_differences(self):
-        return any(self._parts.tools.table.describe_differences())
+    def has_disputes(self):
+        return bool(self._parts.tools.pins.disputes)
 
     @property
     def hub_aliases(self):
@@ -221,7 +217,7 @@ def find_scheduler_leaks(core, live_workers):
             if load.worker.name in live_workers and load.worker.is_responsive
             if load.deductions or not (load.grant.is_fillable and load.grant.can_admit(*load.worker.size[:2]))
         ],
-        tools=core.tables.registry.tools._jobs,
+        tools=core.tables.registry.tools.jobs,
         early_offers=core._early_starter.offers,
     )
 

@@ -149,7 +149,7 @@ class Job:
         header = {"inject": {"audit_failure_rate": audit_failure_rate, "seed": injection_seed}, "mounts": list(mounts)}
         self.compiled = compiled = compile_tasks(lines, header=header | {"environment": environment or {}}, **options)
         self.lines = lines
-        self.tools = tools  # The fingerprint of the workers' programs.
+        self.tools = tools  # The reuse_digest of the workers' systems.
         self.day = day
         self.priority = priority
         self.reuse_plans = []  # Encoded.
@@ -183,8 +183,8 @@ class Job:
         self.owners = []
         self.logs = []
         self.summaries = []
-        self.pins = {}
-        self.mount_fingerprints = {}
+        self.pins = {}  # Of large files.
+        self.trees = {}
 
     def __getitem__(self, task_id):
         return self.tasks_by_id[task_id]

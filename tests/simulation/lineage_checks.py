@@ -316,7 +316,8 @@ class LineageChecker:
             tool_versions = self.get_progress(attempt).tool_versions
             if self._awaits_pins(attempt):
                 if self.is_live(attempt):
-                    require(self._probe.has_ballots, "verdict missed", "no ballot is open for {}", attempt)
+                    is_settled = len(set(tool_versions)) == len(dict(tool_versions)) or self._probe.has_disputes
+                    require(is_settled, "verdict missed", "no dispute is open for {}", attempt)
                     self._held_attempts.append(attempt)
             elif has_other_version(tool_versions, self.known_pins):
                 require(not self.is_live(attempt), "rollback missed", "{} survives with another version", attempt)
@@ -445,7 +446,7 @@ class LineageChecker:
 
     def _check_failure(self, task):
         """A task fails only through its own errors or mismatches on verified inputs."""
-        if task.program.is_command and self._probe.has_tool_differences and self._scheduler.lacks_tools(self.job):
+        if task.program.is_command and self._scheduler.lacks_tools(self.job):
             return
         if any(self._is_blocked_by_outputs(task, worker) for worker in self._scheduler.cluster.list_workers()):
             return

@@ -10,22 +10,23 @@ from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.log_columns import LogColumns
 from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.sources import SourceJob
-from forerun.client.reuse.tools import ClusterTools
+from forerun.client.reuse.trees import TreeComparison
 from forerun.job.format.spec import SANDBOX_VERSION
-from forerun.sink.protocol import JobImage
-from forerun.sink.records import Assignment, CommandRecord
+from forerun.messages.trees import Donors
+from forerun.sink.records import CommandRecord, TreePin
 from forerun.sink.verified_rows import collect_verified_rows
+from forerun.tools.sets import ToolSet, encode_tool_set
+from forerun.trees.versions import SYSTEM
 from tests.simulation.jobs import Behavior, Program, list_blobs
+from tests.simulation.trees import REFERENCE_VERSION, build_tree_id
 
-MOUNT_STAMP = b"stamp"
 
-
-def submit_with_reuse(cluster, job, sources, cached_fraction=1.0, mount_fingerprints=None):
+def submit_with_reuse(cluster, job, sources, cached_fraction=1.0):
     """Returns the preview. Each earlier output is still on its two workers with probability cached_fraction."""
     graph = JobGraph(job.manifest, job.compiled.blobs)
     source_jobs = list(map(_load_source, sources))
-    mounts = mount_fingerprints or {}
-    tools = ClusterTools(mounts, frozenset([job.tools]), dict.fromkeys(mounts, frozenset([MOUNT_STAMP])))
+    pins = {name: TreePin((each, each), ("a", "b")) for name, each in _list_tree_ids(job, graph).items()}
+    tools = TreeComparison(Donors(pins, {}))
     selection = select_candidates(graph, source_jobs, tools)
     compiled = attach_plans(job.compiled, graph, source_jobs, tools, selection)
     job.reuse_plans = [compiled.blobs[digest] for digest in compiled.manifest.reuse_digests]
@@ -46,14 +47,22 @@ def _list_rows(job):
     return [batch for log in job.logs for batch in [*log, *collect_verified_rows(log)]]
 
 
+def _list_tree_ids(job, graph):
+    mounts = dict.fromkeys([*graph.settings.mounts, *graph.settings.task_mounts], build_tree_id(REFERENCE_VERSION))
+    return {SYSTEM: build_tree_id(REFERENCE_VERSION, job.tools), **mounts}
+
+
 def _load_source(job):
-    """The simulated workers send no CommandRecord, so each command gets one with the tools of its job."""
-    record = CommandRecord(0, 0, 0, b"", b"", job.tools, SANDBOX_VERSION, (MOUNT_STAMP,) * len(job.mount_fingerprints))
+    """Each command gets a complete CommandRecord, with the tools of its job."""
+    graph = JobGraph(job.manifest, job.compiled.blobs)
+    tool_set = encode_tool_set(ToolSet(trees=_list_tree_ids(job, graph)))
+    record = CommandRecord(0, 0, 0, b"", b"", job.tools, SANDBOX_VERSION)
     columns = LogColumns(job.record.id)
     for batch in _list_rows(job):
         columns.add_batch(
             replace(
                 batch,
+                tool_sets={tool_set: [task for task in batch.tasks if job.tasks[task].program.is_command]},
                 commands={
                     task: replace(record, duration_s=job.tasks[task].program.duration_s)
                     for task in batch.tasks
@@ -61,8 +70,7 @@ def _load_source(job):
                 },
             )
         )
-    image = JobImage(Assignment(job.record, job.owners, job.mount_fingerprints), job.summaries, [])
-    return SourceJob(JobGraph(job.manifest, job.compiled.blobs), [columns], image)
+    return SourceJob(graph, [columns])
 
 
 def draw_changes(rng, lines):

@@ -17,7 +17,6 @@ from forerun.messages.worker import (
 )
 from forerun.outputs import FileSet, compute_output_digest
 from tests.simulation import internals
-from tests.simulation.executor import PROGRAM_TOOL
 from tests.simulation.jobs import list_blobs
 from tests.simulation.lineage_checks import LineageChecker, ObservedAttempt, get_tool_versions, has_other_version
 from tests.simulation.violations import require
@@ -52,13 +51,16 @@ class SchedulerChecker:
         return next(job for job in self._jobs.values() if job.record.id == job_id)
 
     def lacks_tools(self, job):
-        """Return whether no two responsive hosts have equal tools that agree with the job's pins."""
-        hosts = defaultdict(set)
+        """Return whether no two responsive hosts have the job's pinned trees, and equal or pinned large files."""
+        hosts, keys = defaultdict(set), [(name, each) for name, pin in job.trees.items() for each in pin.versions]
+        has_differences = False
         for worker in self.cluster.list_workers():
-            versions = worker.executor.get_tool_versions([*job.pins, PROGRAM_TOOL, "/mount"])
-            if versions.items() >= job.pins.items() and internals.is_worker_responsive(self.core, worker.name):
-                hosts[tuple(versions.values())].add(self.workers[worker.name].host)
-        return all(len(each) < 2 for each in hosts.values())
+            trees = worker.executor.trees
+            has_pins = all(trees.has_tree(*key) for key in keys) and {*job.pins.values()} <= {trees.large_file_version}
+            has_differences |= not has_pins
+            if has_pins and internals.is_worker_responsive(self.core, worker.name):
+                hosts[trees.large_file_version].add(self.workers[worker.name].host)
+        return (has_differences or len(hosts) > 1) and all(len(each) < 2 for each in hosts.values())
 
     def may_have_lost_blobs(self, name):
         if name in self.cluster.workers_with_full_disks:  # Its second copies may have been released.

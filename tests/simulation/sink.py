@@ -5,8 +5,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from forerun.sink.protocol import Pins
 from forerun.sink.records import Assignment, Assignments, JobRecord, Ownership, PartitionSummary
-from forerun.tools.names import is_mount
 from tests.simulation.sink_checks import check_append, check_durable_frontier, check_outcome
 from tests.simulation.storage import BlobStorage
 
@@ -47,8 +47,7 @@ class Sink:
 
     def _add_revision(self):
         assignments = [
-            Assignment(self._get_visible_record(job), job.owners.copy(), job.mount_fingerprints)
-            for job in self.jobs.values()
+            Assignment(self._get_visible_record(job), job.owners.copy(), trees=job.trees) for job in self.jobs.values()
         ]
         running = [assignment for assignment in assignments if assignment.job.state == "running"]
         resumable_keys = [key for key, job in self.jobs.items() if job.record.state in ("failed", "cancelled")]
@@ -143,16 +142,17 @@ class Sink:
 
     def pin_tools(self, request):
         if (job := self.jobs[request.job.key]).record != request.job:
-            return {}
-        for proposal in request.proposals:
+            return Pins()
+        for proposal in request.file_proposals:
             if all(
                 version is not None and job.pins.get(tool, version) == version for tool, version in proposal.items()
             ):
                 job.pins.update(proposal)
-        if (mounts := {tool: pin for tool, pin in job.pins.items() if is_mount(tool)}) != job.mount_fingerprints:
-            job.mount_fingerprints = mounts
+        if request.trees.keys() - job.trees.keys():
+            job.trees = request.trees | job.trees
             self._add_revision()
-        return {tool: job.pins[tool] for proposal in request.proposals for tool in proposal if tool in job.pins}
+        files = {tool: job.pins[tool] for proposal in request.file_proposals for tool in proposal if tool in job.pins}
+        return Pins({name: job.trees[name] for name in request.trees}, files)
 
     def put_worker_record(self, name, record):
         self.worker_records[name] = record

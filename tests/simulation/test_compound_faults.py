@@ -16,6 +16,7 @@ from tests.simulation.scenarios import (
     wait_for_dispatch,
     wait_for_output,
 )
+from tests.simulation.trees import EMPTY_VERSION
 
 
 @pytest.mark.parametrize(
@@ -31,11 +32,9 @@ def test_hosts_that_fail_quickly_do_not_use_up_the_retries(kind, damaged_count):
 
 
 def test_job_with_an_empty_mount_starts_while_a_worker_is_paused():
-    from forerun.messages.fingerprints import EMPTY_FINGERPRINT
-
     cluster = start_cluster(tick_interval_s=0.1)
     for worker in cluster.list_workers():
-        worker.executor.mount_fingerprint = EMPTY_FINGERPRINT
+        worker.executor.trees.mount_version = EMPTY_VERSION
     cluster.nodes["worker-0"].pause()
     cluster.submit_job([make_command("a", [], Program())], mounts=["/opt/empty"])
     cluster.wait_for_jobs()

@@ -84,7 +84,7 @@ def test_memory_of_a_retry_fits_the_workers_that_have_the_mount():
     for worker in cluster.list_workers()[:2]:
         worker.executor.error_kind = ErrorKind.OUT_OF_MEMORY
     for worker in cluster.list_workers()[2:]:
-        worker.executor.mount_fingerprint = b""
+        worker.executor.trees.mount_version, worker.executor.trees.has_space = b"", False
     job = cluster.submit_job([make_command("a", [], Program(duration_s=1), memory_mb=1000)], mounts=["/opt/tool"])
     cluster.run_until(lambda: len(job["a"].attempts) == 1 and any(batch.superseded for batch in job.logs[0]))
     for worker in cluster.list_workers():
@@ -135,22 +135,6 @@ def test_workers_that_alone_can_run_a_job_with_many_failed_audits_stay_healthy()
     finish_job(cluster, cluster.submit_job(make_tasks("a", 2000, sleep_ms=20)))
 
     assert set(get_worker_states(cluster).values()) == {"healthy"}
-
-
-def test_job_uses_only_the_workers_whose_mount_most_domains_have():
-    cluster = start_cluster(make_workers(6))
-    for worker, fingerprint in zip(cluster.list_workers(), [b"v2", b"v2", b""], strict=False):
-        worker.executor.mount_fingerprint = fingerprint
-    job = cluster.submit_job(make_pairs(20), mounts=["/opt/tool"])
-    cluster.run_for(0.3)
-    reasons = " ".join(list_wait_reasons(cluster))
-    cluster.nodes["worker-3"].executor.mount_fingerprint = b"v2"
-
-    finish_job(cluster, job)
-
-    assert "pinned version on worker-0, worker-1" in reasons and "missing on worker-2" in reasons
-    assert {each.worker.name for each in cluster.executions.values()} == {"worker-3", "worker-4", "worker-5"}
-    assert all(batch.mount_fingerprints == {"/opt/tool": b"v1"} for batch in job.logs[0])
 
 
 def test_recomputation_reads_a_published_ancestor_from_the_sink():

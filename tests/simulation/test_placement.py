@@ -152,10 +152,11 @@ def test_job_with_a_higher_priority_gets_the_free_slots_first(scheduler_count):
     assert routine.record.state == "succeeded"
 
 
-def test_task_with_its_own_mount_runs_only_where_that_is_and_the_others_run_everywhere():
+def test_task_with_its_own_mount_runs_only_where_that_fits_and_the_others_run_everywhere():
     cluster = start_cluster()
     for name in "worker-0", "worker-1":
-        cluster.nodes[name].executor.mount_fingerprint = b""
+        trees = cluster.nodes[name].executor.trees
+        trees.mount_version, trees.has_space = b"", False
     mounted = [make_command(f"mounted-{n}", [], Program(duration_s=0.1), mounts=["/opt/tool"]) for n in range(10)]
     job = cluster.submit_job(mounted + make_tasks("plain", 10, sleep_ms=100))
 

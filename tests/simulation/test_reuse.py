@@ -409,9 +409,9 @@ def test_failover_commits_each_reused_result_once(partitions):
 def test_nothing_is_reused_if_a_mount_changes_after_the_submission():
     cluster, first = run_first_night(make_lines(), mounts=["/reference"])
     job = Job(make_lines(), mounts=["/reference"])
-    preview = submit_with_reuse(cluster, job, [first], mount_fingerprints=first.mount_fingerprints)
+    preview = submit_with_reuse(cluster, job, [first])
     for worker in cluster.list_workers():
-        worker.executor.mount_fingerprint = b"v2"
+        worker.executor.trees.mount_version = b"v2"
 
     finish_job(cluster, job)
 

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 from msgspec import msgpack
 
+from forerun.messages.trees import GetTreeListing, GetTrees, HoldTrees
 from forerun.messages.worker import (
     COMPARE,
     Draining,
@@ -20,7 +21,6 @@ from forerun.messages.worker import (
     Replicate,
     Replicated,
     RetainedJobs,
-    ToolVersions,
     ToWorker,
 )
 from forerun.outputs import compute_output_digest
@@ -227,8 +227,8 @@ class WorkerProcess(Process):
                 self.executor.release_holds([key for key in self.executor.holds if key[0] in job_keys])
             case DrainProgress():
                 self._handover.record_progress(scheduler, message, self.loop.now)
-            case GetToolVersions(job_key, tools):
-                self.slots.send_message(scheduler, ToolVersions(job_key, self.executor.get_tool_versions(tools)))
+            case GetTrees() | GetTreeListing() | HoldTrees() | GetToolVersions():
+                self.slots.send_message(scheduler, self.executor.trees.answer_message(message))
             case Replicate():
                 self.start_routine(self._replicate_outputs(scheduler, message))
 

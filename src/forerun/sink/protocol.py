@@ -181,11 +181,13 @@ class PinTools(Struct, tag=True):
     job: JobRecord
     trees: dict[str, TreePin]
     file_proposals: list[dict[str, bytes | None]]
+    has_earlier_pins: bool = False  # The donors were compared with Pins.earlier.
 
 
 class Pins(Struct):
     trees: dict[str, TreePin] = {}  # Those of the request.
     files: dict[str, bytes] = {}
+    earlier: dict[str, bytes] = {}  # An earlier release's pins of those trees, by tool. If set, no tree was pinned.
 
 
 class PutWorkerRecord(Struct, tag=True):

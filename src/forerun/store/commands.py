@@ -131,14 +131,18 @@ class PinTools(Struct, tag=True):
     job: JobRecord
     trees: dict[str, TreePin]
     file_proposals: list[dict[str, bytes | None]]
+    has_earlier_pins: bool = False
 
     def execute(self, transaction: Transaction) -> Pins:
         if (current := _get_same_run(transaction, self.job)) is None or current.job.state != "running":
             return Pins()
+        files = (file_pins := FilePins(transaction, current)).pin_versions(self.file_proposals)
         trees = {name: current.trees.get(name, pin) for name, pin in self.trees.items()}
-        if trees.keys() - current.trees.keys():
+        if new_names := trees.keys() - current.trees.keys():
+            if not self.has_earlier_pins and (earlier := file_pins.read_earlier_pins(new_names)):
+                return Pins({}, files, earlier)
             put_assignment(transaction, replace(current, trees=current.trees | trees))
-        return Pins(trees, FilePins(transaction, current).pin_versions(self.file_proposals))
+        return Pins(trees, files)
 
 
 class PutHistory(Struct, tag=True):
