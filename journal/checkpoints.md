@@ -1,5 +1,7 @@
 # Keeping progress when workers leave
 
+The [durable frontier](durable-frontier.md) has replaced retained outputs and the copies of every command; checkpoints now hold revocable outputs. 2a12099 has the earlier code.
+
 ## Problem
 
 Intermediate outputs lived only on workers. At 903259a, `mixed --output-bytes 8192` with every worker drained and replaced each 30 s had

@@ -1,5 +1,7 @@
 # Reusing the results of earlier jobs
 
+The [durable frontier](durable-frontier.md) has replaced the deferrals, hold requests and retention of reused outputs. 2a12099 has that code.
+
 ## Problem
 
 In a week's trial, a typo in the last step discarded 290 committed tasks, three late samples reran everything, and every

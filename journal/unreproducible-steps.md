@@ -1,5 +1,7 @@
 # Tools that write dates
 
+Only the warning remains. The [durable frontier](durable-frontier.md) has replaced the protection of such outputs, which 2a12099 has.
+
 ## Problem
 
 Six of twelve real tools failed their audits through dates, or passed when both executions started within one tick of the date. FastQC

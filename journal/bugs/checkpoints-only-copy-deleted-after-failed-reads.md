@@ -1,5 +1,7 @@
 # Failed reads deleted the only copy of an output
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run check of placement and workers.
 
 **How it showed.** A step that writes the time was reported as unreproducible, and all workers drained. For 20 s their successors could

@@ -1,5 +1,7 @@
 # A cancellation skipped the required checkpoints
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run check that followed leads from reading the code.
 
 **How it showed.** A job was cancelled just after the outputs of an unreproducible step had committed. Its workers drained with status 0, and `retry` failed:

@@ -1,5 +1,7 @@
 # One store's restart failed the consumers of unreproducible outputs
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run check of placement and workers.
 
 **How it showed.** After a drain, each output of an unreproducible step had one checkpoint. One of three stores was down for 60 s. The scheduler

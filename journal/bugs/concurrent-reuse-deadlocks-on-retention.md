@@ -1,5 +1,7 @@
 # Retention misjudged the stores' space
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run test of large and concurrent jobs, in three forms.
 
 | How it showed | Cause | Fix |

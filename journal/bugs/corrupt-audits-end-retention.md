@@ -1,5 +1,7 @@
 # Two ordinary failed audits ended a marked step's retention
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run test of retention. It was never released.
 
 **How it showed.** A date marked a step, and two of its tasks then had one corrupt execution each. Later outputs were missing from a backup, and the restored job failed, while `status` said that they were kept.

@@ -1,5 +1,7 @@
 # A drain left an output on one store's disk
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run test of the core.
 
 **How it showed.** Both holders of 12 outputs with an unnoticed date drained, while two other workers stayed. One store's disk was then replaced, and 5 consumers failed for good.

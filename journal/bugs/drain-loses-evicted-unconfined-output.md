@@ -1,5 +1,7 @@
 # A drain dropped the last copies of an evicted output
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run check of durability. It was a regression from retaining unreplayable outputs, unpinned, at their commit.
 
 **How it showed.** Another job's result made the stores evict three of six dated intermediates. That job was deleted. Both workers, which held all six,

@@ -1,5 +1,7 @@
 # Late retention had no bound in its log entry
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model's reading of the code. It was not run at full size, and never released.
 
 **How it would show.** Once a step is found unreproducible, one request to a store names every blob of its earlier outputs. Several hundred thousand blobs

@@ -1,5 +1,7 @@
 # Late retention stopped at a partition's edge
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run test of the fix that introduced [retained outputs](checkpoints-store-restart-fails-job.md). It was never released.
 
 **How it showed.** A step was found unreproducible after its outputs had been consumed in another partition and released. The workers were replaced, and the consumers' consumers failed.

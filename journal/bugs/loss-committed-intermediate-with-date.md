@@ -1,5 +1,7 @@
 # A committed intermediate with a day stamp was lost with two workers
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** earlier work, which admitted it in the manual. A model-run check reproduced it.
 
 **How it showed.** A task wrote the day and committed. Both its workers were lost, and the day changed. Its recomputation differed, so its consumer failed, also after `retry`. So did

@@ -1,5 +1,7 @@
 # An output that had left its workers had one evictable copy
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** model-run tests of the core and the schedulers.
 
 **How it showed.** Full or drained workers gave up outputs with an unnoticed date. One store's disk was replaced, or results took the space, and the consumers failed for good.

@@ -1,5 +1,7 @@
 # A recomputation under the restored clock exceeded its timeout
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run check of the core.
 
 **How it showed.** A dated command with `timeout_s: 15` read the time 3 million times. Its output was lost, every recomputation under the original clock timed out, and its consumer failed, also after `retry`.

@@ -1,5 +1,7 @@
 # Timed waits expire at once under a restored clock
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 A model-run check of [recomputation under the original clock](loss-committed-intermediate-with-date.md) found this. A dated command that called
 `multiprocessing.Event.wait(10)` failed when it was recomputed after a restore, and so did its consumer. No wrong output can result, because a recomputation must match its digest.
 

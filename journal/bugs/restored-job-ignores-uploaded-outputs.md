@@ -1,5 +1,7 @@
 # A restored job ignores the outputs that are uploaded after its creation
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run check of the stores.
 
 **Symptom.** A backup whose evictable outputs did not all fit was restored into a cluster with connected workers. One job's

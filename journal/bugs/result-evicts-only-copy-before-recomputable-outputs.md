@@ -1,5 +1,7 @@
 # A result evicted only copies while recomputable outputs stayed
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 A model-run check of the [eviction of retained outputs](retained-outputs-block-results.md) found this. After drains, a large result deleted the only checkpoints of a running job's
 unreproducible outputs, while a cancelled job's recomputable outputs took 40% of each store.
 

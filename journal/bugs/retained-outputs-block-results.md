@@ -1,5 +1,7 @@
 # Retained outputs blocked results for ever
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run test of [the retention of moved outputs](released-output-has-one-evictable-copy.md), which caused it.
 
 **How it showed.** After a drain, a cancelled job kept half of each store. The next job's result of 60% waited until that job was deleted. Commit 9f95422 finished.

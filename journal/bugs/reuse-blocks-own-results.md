@@ -1,5 +1,7 @@
 # Reused intermediates took the space of their job's results
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run test of the schedulers.
 
 **How it showed.** A job with `--reuse` whose results needed 70% of the stores' space stopped at 61 of 80 tasks. 9f95422 finished it.

@@ -1,5 +1,7 @@
 # With --reuse, a cohort step failed instead of omitting a bad sample
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 A model-run check of clients' histories edited a step and added a bad sample. With `--reuse` the cohort step failed.
 
 **Cause.** The good samples' results stayed unverified behind [deferred results](reuse-with-failing-step-never-ends.md). The survey

@@ -1,5 +1,7 @@
 # A job's reused outputs blocked its own cohort result
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run test of the core, in 3 of 3 runs.
 
 **How it showed.** Reused alignments took 42% of the stores and a cohort result needed 62%. Reports read both. The job stayed at 16 of 25 commits, and finished without `--reuse`.

@@ -1,5 +1,7 @@
 # Reuse filled the stores and never ended
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run test of the core.
 
 **How it showed.** A job reused 480 MB of intermediates beside stores of 400 MB. It stopped for ever, and so did another job's result. Without `--reuse` it succeeded.

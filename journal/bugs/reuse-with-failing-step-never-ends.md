@@ -1,5 +1,7 @@
 # A job with --reuse and a typo never ended
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 A model-run check of the core put a typo into one step and submitted the job again with `--reuse`. It never ended.
 
 **Cause.** Three waits formed a cycle. A failed task waited for its step to end or the job to become idle. Its sibling held its

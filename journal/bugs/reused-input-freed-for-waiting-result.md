@@ -1,5 +1,7 @@
 # A reused input was freed for a result that still did not fit
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run test of retention. It was never released.
 
 **How it showed.** A result of 73 MB waited for stores with 40 MB. Its reused input of 2.7 MB, which held a date, was freed. After a backup and a restore on larger stores, the consumer failed for good.

@@ -1,5 +1,7 @@
 # A new owner copies a freed reused output again (open)
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** the simulator's `unverified bytes` check, with seed 7301976. The bytes are those of a committed attempt, and the seed passes every other check.
 The copy only wastes a transfer and space on the stores.
 

@@ -1,5 +1,7 @@
 # One audit on two faulty machines filled the stores
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run test of the fix that introduced [retained outputs](checkpoints-store-restart-fails-job.md). It was never released.
 
 **How it showed.** Two workers with bad memory ran one task. Its deterministic step was marked unreproducible, all its outputs were retained, the stores filled, and the job never ended.

@@ -1,5 +1,7 @@
 # An unreproducible step's outputs never left full workers
 
+Superseded by the [durable frontier](../durable-frontier.md). 2a12099 has the code that this entry describes.
+
 **Found by** a model-run test of [retention for full workers](released-output-has-one-evictable-copy.md). It was never released.
 
 **How it showed.** 320 MB of intermediates, three stores with 379 MB each, two workers with 64 MB: good tasks failed for space at about 112 of 241 commits. 9f95422 finished that job.

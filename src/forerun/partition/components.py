@@ -78,7 +78,8 @@ class Components:
         self.redo_costs = redo_costs = RedoCosts(log, claim.job.submitted_at, tasks, attempts, outputs, costs)
         table = CheckpointTable(claim.job.key, log, tasks, outputs, statistics, instructions)
         self.exposures = exposures = ExposureEstimator(tasks)
-        self.queue = queue = ReadyQueue(graph, tasks, exposures, costs, claim.job.speculation)
+        segments = SegmentTable(graph, tasks)
+        self.queue = queue = ReadyQueue(graph, tasks, exposures, costs, segments, claim.job.speculation)
         self.exports = exports = Exports(graph, tasks, outputs, exposures, replicas, instructions)
         self.imports = imports = Imports(manifest.partition_starts, tasks, outputs, instructions)
         self.cuts = cuts = CutTable(log.stored_vertices, tasks, outputs)
@@ -100,7 +101,6 @@ class Components:
         self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, absent, replicas, instructions)
         self.publisher = publisher = Publisher(tasks, outputs, cuts, table, self.recovery, replicas, instructions)
         publisher.request_copies(log.uncopied_vertices)
-        segments = SegmentTable(graph, tasks)
         self.planner = planner = CommitPlanner(
             tasks,
             attempts,

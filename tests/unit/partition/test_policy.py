@@ -5,6 +5,7 @@ from forerun.costs.estimates import CostEstimates
 from forerun.job.compile.compiler import compile_tasks
 from forerun.job.format.codec import decode_graph, decode_names
 from forerun.lineage.tasks import TaskTable
+from forerun.partition.commit.segments import SegmentTable
 from forerun.partition.launch.paths import MAX_ANALYZED_HEIGHTS
 from forerun.partition.launch.policy import ReadyQueue
 from forerun.partition.launch.throttle import ExposureEstimator
@@ -16,8 +17,9 @@ class QueueDriver:
 
     def __init__(self, inputs_by_id, speculation=True, get_fields=lambda _: {"step": "step"}, durations_s=None):
         tasks = [
-            {"id": task_id, "inputs": inputs, "synthetic": {}} | get_fields(task_id)
+            {"id": task_id, "inputs": inputs} | (fields if "command" in fields else {"synthetic": {}} | fields)
             for task_id, inputs in inputs_by_id.items()
+            for fields in [get_fields(task_id)]
         ]
         job = compile_tasks(tasks, partitions=[int(task_id.startswith("remote")) for task_id in inputs_by_id])
         graph = decode_graph(job.blobs[job.manifest.graph_digests[0]])
@@ -29,7 +31,9 @@ class QueueDriver:
         self.estimator = ExposureEstimator(self.tasks)
         self.costs = CostEstimates(graph, job.manifest.step_names, b"", b"")
         self.record_durations(durations_s or {self.ids[0]: 0.001})
-        self.queue = ReadyQueue(graph, self.tasks, self.estimator, self.costs, speculation)
+        self.queue = ReadyQueue(
+            graph, self.tasks, self.estimator, self.costs, SegmentTable(graph, self.tasks), speculation
+        )
         self.now = 0.0
         self.launched = {}  # Attempts by task id.
 
@@ -238,3 +242,10 @@ def test_groups_are_staggered_if_their_steps_have_different_needs(last_cpus, is_
     driver.record_unrelated_verdicts(1, 0, turnaround_s=100)
     order = driver.run_tasks(audit=True, duration_s=1)
     assert (order.index("s20-3") < order.index("s79-0")) == is_overlapping
+
+
+def test_short_branch_that_reads_a_commands_output_launches_with_the_long_one():
+    inputs_by_id = {"bam": [], "long0": ["bam"], "long1": ["long0"], "long2": ["long1"], "short": ["bam"]}
+    inputs_by_id |= {"long3": ["long2"]}
+    partition = QueueDriver(inputs_by_id, get_fields=lambda _: {"step": "step", "command": ":", "outputs": ["output"]})
+    assert set(partition.run_tasks(audit=True)[:3]) == {"bam", "long0", "short"}

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from forerun.job.arrays import mark_run_starts, sort_indices
 from forerun.job.compile.analysis import label_components
-from forerun.job.format.graph import HUB_FLAG, NETWORK_FLAG, PUBLISH_FLAG, PartitionGraph
+from forerun.job.format.graph import COMMAND_FLAG, HUB_FLAG, NETWORK_FLAG, PUBLISH_FLAG, PartitionGraph
 from forerun.lineage.tasks import TaskTable, narrow_integers
 
 MAX_INTERNAL_FAN = 16  # Without groups, a task with more inputs or consumers is taken to connect samples.
@@ -66,6 +66,17 @@ class SegmentTable:
         is_awaited = self._is_exported | (flags & (HUB_FLAG | NETWORK_FLAG) > 0)
         is_awaited[producers[flags[consumers] & NETWORK_FLAG > 0]] = True
         return is_awaited.tobytes()
+
+    def list_shared_edges(self) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
+        """Return the producers and consumers of the commands' outputs that several tasks of one segment alone read."""
+        is_shared = (self._get_flags() & COMMAND_FLAG > 0) & (np.diff(self._tasks.consumer_offsets) > 1)[
+            : self._tasks.task_count
+        ]
+        if not is_shared.any():
+            return np.zeros(0, np.int32), np.zeros(0, np.int32)
+        producers, consumers = self._list_own_edges()
+        is_selected = (is_shared & ~np.frombuffer(self.is_boundary, np.bool_))[producers]
+        return producers[is_selected], consumers[is_selected]
 
     def _get_flags(self) -> NDArray[np.uint8]:
         return np.frombuffer(self._tasks.flags, np.uint8)
