@@ -9,6 +9,7 @@ import numpy as np
 from forerun.costs.estimates import CostEstimates
 from forerun.job.format.graph import NETWORK_FLAG, PartitionGraph
 from forerun.lineage.tasks import COMMITTED, VERIFIED, WAITING, TaskTable, copy_to_array
+from forerun.partition.commit.segments import SegmentTable
 from forerun.partition.launch.buckets import RankedBuckets
 from forerun.partition.launch.level_window import LevelWindow, measure_ancestry_widths
 from forerun.partition.launch.paths import WIDE_JOIN_INPUT_COUNT
@@ -34,6 +35,7 @@ class ReadyQueue:
         tasks: TaskTable,
         estimator: ExposureEstimator,
         costs: CostEstimates,
+        segments: SegmentTable,
         speculation: bool,
     ) -> None:
         self.estimates = AuditEstimates()
@@ -54,7 +56,7 @@ class ReadyQueue:
             self._window = LevelWindow(graph.levels, measure_ancestry_widths(vertices, vertices, tasks.get_inputs))
             self._window_levels = copy_to_array(np.where(is_wide, np.iinfo(np.int32).max, graph.levels))
 
-        self._ranking = Ranking(graph, tasks, costs)
+        self._ranking = Ranking(graph, tasks, costs, segments)
         self.paths = self._ranking.paths
         self._costs = costs
         self._costs_version = costs.version

@@ -5,6 +5,9 @@ task counts as its step's duration or as one level, whichever is longer. That pu
 and its consumers, so few descendants exist when an audit fails. It also finishes every sample at the very end, so a
 job that is long enough is split into *waves* that run one after another. A task belongs to the first wave whose sinks
 depend on it.
+
+The tasks of a segment that read the same output launch together. A short side branch would otherwise keep that output on
+the workers, and put it into the cut of every result that commits meanwhile (journal/durable-frontier.md).
 """
 
 from array import array
@@ -17,6 +20,7 @@ from forerun.costs.estimates import CostEstimates
 from forerun.costs.samples import BUCKET_EDGES_S
 from forerun.job.format.graph import PartitionGraph
 from forerun.lineage.tasks import TaskTable, copy_to_narrow_array, narrow_integers
+from forerun.partition.commit.segments import SegmentTable
 from forerun.partition.launch.paths import RemainingPaths
 
 MAX_WAVE_COUNT = 8  # A power of two, so that halving the count merges whole waves.
@@ -28,7 +32,8 @@ MAX_LEVEL_ERROR = 1.5  # Paths are computed again when a step's levels have chan
 
 
 class Ranking:
-    def __init__(self, graph: PartitionGraph, tasks: TaskTable, costs: CostEstimates) -> None:
+    def __init__(self, graph: PartitionGraph, tasks: TaskTable, costs: CostEstimates, segments: SegmentTable) -> None:
+        self._shared_edges = segments.list_shared_edges()
         self.paths = RemainingPaths(graph, tasks)
         self._costs = costs
         self._step_levels = np.ones(len(costs.task_counts))
@@ -81,9 +86,17 @@ class Ranking:
             ranks += (self._stagger_levels * (positions - positions[0]) / positions[-1])[costs.groups]
         span = ranks.max() - np.quantile(ranks, LONG_PATH_SHARE, method="lower") + 1
         ranks += span * (self._waves // (MAX_WAVE_COUNT // wave_count))
+        self._align_siblings(ranks)
         ranks[self._sampled_vertices] -= np.ptp(ranks) + 1
         ranks *= RANKS_PER_LEVEL
         return copy_to_narrow_array(ranks.round(out=ranks))
+
+    def _align_siblings(self, ranks: NDArray[np.float32]) -> None:
+        producers, consumers = self._shared_edges
+        if len(producers):
+            best_ranks = np.full(len(ranks), np.inf, np.float32)
+            np.minimum.at(best_ranks, producers, ranks[consumers])
+            np.minimum.at(ranks, consumers, best_ranks[producers])
 
     def compute_depth_first_ranks(self) -> "array[int]":
         return copy_to_narrow_array(self._path_levels)
