@@ -30,12 +30,14 @@ def test_noexec_data_directory_gives_right_results_or_none(open_cluster, tmp_pat
         assert any("worker-2" in notice.text and "noexec" in notice.text for notice in status.notices)
 
 
-@pytest.mark.parametrize("confined", [True, False])
-def test_local_run_without_namespaces_refuses_only_confined_commands(tmp_path, monkeypatch, confined):
+@pytest.mark.parametrize("is_command", [True, False])
+def test_local_run_without_namespaces_refuses_only_commands(tmp_path, monkeypatch, is_command):
     (program := tmp_path / "bwrap").write_text("#!/bin/sh\necho 'No permissions to create new namespace' >&2\nexit 1\n")
     program.chmod(0o755)
     monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    job_file = write_job_file(tmp_path / "job.jsonl", [{"id": "a", "command": "true"}], confined=confined)
-    process = run_forerun("run", job_file, "--workers", 2, "--schedulers", 1, expected_status=int(confined))
-    assert ("No permissions to create new namespace" in process.stderr) == confined
+    job_file = write_job_file(
+        tmp_path / "job.jsonl", [{"id": "a"} | ({"command": "true"} if is_command else {"synthetic": {}})]
+    )
+    process = run_forerun("run", job_file, "--workers", 2, "--schedulers", 1, expected_status=int(is_command))
+    assert ("No permissions to create new namespace" in process.stderr) == is_command
