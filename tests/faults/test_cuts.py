@@ -98,3 +98,15 @@ def test_required_cut_waits_for_space_and_says_so(open_cluster):
 
         job.run_to_end()
         assert job.read_outputs() == {"consumer": "1\n"}
+
+
+def test_input_of_a_task_that_fits_no_worker_commits(open_cluster):
+    tasks = create_pair(cpus=2 * SLOT_COUNT, group="first")
+    with open_cluster(worker_count=2) as cluster:
+        job = SubmittedJob(cluster, tasks)
+        job.wait_while_running(lambda report: report.verified_count == 1)
+        assert not count_holding_stores(cluster)
+
+        job.wait_for_commits(1)
+
+        assert count_holding_stores(cluster) >= 2

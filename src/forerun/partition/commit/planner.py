@@ -2,17 +2,19 @@
 
 A revocable output is *open* while only unverified tasks of its own segment still need it. The verified part of a
 segment commits whenever it has no open output, because its cut then holds only what the stores need in any case. A
-*root* that stays revocable forces the commits of its ancestors' segments, with the open outputs in their cuts.
+*root* that stays revocable forces the commits of its ancestors' segments, with the open outputs in their cuts. So does
+an open output whose consumer is ready but fits no worker, because its segment may not advance for hours.
 """
 
 import logging
 from collections import deque
 from dataclasses import dataclass, field
+from functools import cache
 from math import inf
 
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.lineage.tags import TASK_BITS
-from forerun.lineage.tasks import COMMITTED, TaskTable
+from forerun.lineage.tasks import COMMITTED, RUNNING, TaskTable
 from forerun.partition.checkpoints.policy import CheckpointPolicy
 from forerun.partition.commit.cuts import CutTable
 from forerun.partition.commit.pending import PendingCommits
@@ -23,7 +25,7 @@ from forerun.partition.commit.segments import SegmentTable
 from forerun.partition.failures.omissions import Omissions
 from forerun.partition.failures.recovery import Recovery
 from forerun.partition.interfaces import Instructions
-from forerun.partition.state.attempts import Attempt, AttemptTable
+from forerun.partition.state.attempts import Attempt, AttemptTable, Requirements
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
 from forerun.sink.records import TaskFailure
@@ -32,6 +34,7 @@ logger = logging.getLogger(__name__)
 
 MAX_ROOT_WAIT_S = 3.0  # For a published task, or one without consumers, before it forces its commit.
 MAX_SETTLEMENT_WAIT_S = 10.0  # For the commits of a failed partition that no root needs.
+MAX_PLACEMENT_WAIT_S = 20.0  # For a consumer that fits no worker. A larger worker may be starting.
 REVIEW_INTERVAL_S = 0.25
 MIN_REVIEW_INTERVAL_PER_OUTPUT_S = 0.0002  # Keeps reviews to a few percent of a core.
 
@@ -80,6 +83,7 @@ class CommitPlanner:
         self._segments: dict[int, _Segment] = {}  # By number.
         self._roots: set[int] = set()  # The revocable ones.
         self._root_deadlines: deque[tuple[float, Attempt]] = deque()
+        self._open_deadlines: deque[tuple[float, Attempt]] = deque()
         self._urgent_roots: list[Attempt] = []
         self._settlement_deadline = inf
         self._next_review_at = 0.0
@@ -128,6 +132,7 @@ class CommitPlanner:
         open_outputs = segment.open_outputs
         if is_open:
             open_outputs[vertex] = tasks.count_consumers(vertex)
+            self._open_deadlines.append((self._instructions.get_time() + MAX_PLACEMENT_WAIT_S, attempt))
         elif self._may_be_open(attempt):
             self._outputs.mark_consumed([vertex])
         for each in filter(open_outputs.__contains__, tasks.get_inputs(vertex)):
@@ -226,12 +231,36 @@ class CommitPlanner:
                 self._end_segment(number)
             return
         if now >= self._next_review_at:
+            self._force_unplaceable_inputs(now)
             self._review_copies(is_settling, now)
         if is_settling:
             self.advance_commits(now)
             if self._revocable and (now >= self._settlement_deadline or not self._publisher.is_copying):
                 self._publisher.cancel_copies(list(self._revocable))
                 self._commits.abandon_revocable()
+
+    def _force_unplaceable_inputs(self, now: float) -> None:
+        tasks, deadlines = self._tasks, self._open_deadlines
+
+        @cache
+        def fits_two_domains(cpus: int = 1, memory_mb: int = 0) -> bool:
+            workers = self._instructions.list_capable_workers(Requirements(cpus, memory_mb))  # Absent ones too.
+            return len({worker.site.domain for worker in workers}) >= 2
+
+        def is_unplaceable(vertex: int) -> bool:
+            if tasks.states[vertex] > RUNNING or tasks.missing_counts[vertex]:
+                return False
+            requirements = self._attempts.build_requirements(vertex)
+            return not fits_two_domains(requirements.cpus, requirements.memory_mb) and fits_two_domains()
+
+        while deadlines and deadlines[0][0] <= now:
+            vertex = (attempt := deadlines.popleft()[1]).vertex
+            segment = self._segments.get(self._table.numbers[vertex])
+            if segment and vertex in segment.open_outputs and segment.attempts[vertex] is attempt:
+                if any(map(is_unplaceable, tasks.get_consumers(vertex))):
+                    self._urgent_roots.append(attempt)
+                else:
+                    deadlines.append((now + MAX_PLACEMENT_WAIT_S, attempt))
 
     def _is_settling(self) -> bool:
         """Return whether every revocable task is needed only by tasks that are failed or blocked."""
