@@ -1,5 +1,7 @@
 # Evictable blobs blocked commits on two full stores
 
+Stores no longer evict retained outputs; see [cut-space.md](../cut-space.md). 2a12099 has the code described here.
+
 **Found by** a model-run check of the stores. Two causes were reproduced on real stores with small disks. In both, a commit had not ended after 60 s.
 
 | Cause | Fix |

@@ -1,5 +1,7 @@
 # A pin on an evicted output blocked every backup
 
+Stores no longer evict retained outputs; see [cut-space.md](../cut-space.md). 2a12099 has the code described here.
+
 **Found by** a model-run test of the operator's tools.
 
 **How it showed.** The stores evicted an output, and its step was later found unreproducible. Every `backup` then left out the job, and a restarted store reported a lost blob.

@@ -1,5 +1,7 @@
 # One store's eviction marker hid the loss of a blob by the others
 
+Stores no longer evict retained outputs; see [cut-space.md](../cut-space.md). 2a12099 has the code described here.
+
 **Found by** a model-run check of the stores.
 
 **How it showed.** One store evicted a retained blob, and the other two lost their files. `backup` succeeded, and no store reported a lost blob.

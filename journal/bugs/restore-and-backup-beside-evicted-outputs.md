@@ -1,5 +1,7 @@
 # Three faults of `restore` and `backup` with evictable outputs
 
+Stores no longer evict retained outputs; see [cut-space.md](../cut-space.md). 2a12099 has the code described here.
+
 **Found by** a model-run test of the stores' fixes. None was a regression.
 
 | How it showed | Cause | Fix | Test |

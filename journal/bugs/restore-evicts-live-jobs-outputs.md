@@ -1,5 +1,7 @@
 # `restore` evicted another job's outputs for uploads that it could omit
 
+Stores no longer evict retained outputs; see [cut-space.md](../cut-space.md). 2a12099 has the code described here.
+
 **Found by** reading, and reproduced on real stores.
 
 **How it showed.** A cancelled job of the target cluster had 25 MB of retained outputs. `restore --job` evicted them from two of three stores for

@@ -1,5 +1,7 @@
 # `restore` skipped a job whose blobs were all on the stores
 
+Stores no longer evict retained outputs; see [cut-space.md](../cut-space.md). 2a12099 has the code described here.
+
 **Found by** a model-run reading of `restore`, and reproduced on real stores.
 
 **How it showed.** A deferred job is created after the last job, which is never deferred, and whose evictable outputs or new results can fill the stores.

@@ -1,5 +1,7 @@
 # `restore` refused a job because its evictable outputs did not fit
 
+Stores no longer evict retained outputs; see [cut-space.md](../cut-space.md). 2a12099 has the code described here.
+
 A model-run check of the operator's tools found this. A job with under 1 KB of results was deleted, and its restore required 80 MB for intermediates, of which the stores had evicted one.
 
 **Cause.** `restore` required every retained blob that the backup had. The error also ended a restore of all jobs.

@@ -1,5 +1,7 @@
 # `salvage` left out a job with an evicted output
 
+Stores no longer evict retained outputs; see [cut-space.md](../cut-space.md). 2a12099 has the code described here.
+
 **Found by** a model-run test of the operator's tools.
 
 **How it showed.** `salvage` exited with "missing or damaged" for a job that `backup` could copy.

@@ -1,5 +1,7 @@
 # A retained blob that no log listed blocked a result
 
+Stores no longer evict retained outputs; see [cut-space.md](../cut-space.md). 2a12099 has the code described here.
+
 **Found by** a model-run reading of the core, and reproduced on real stores.
 
 **How it showed.** A store had a blob in a job's retained bucket that no log entry listed, as after a takeover between the pull and its entry.

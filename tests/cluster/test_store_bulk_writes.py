@@ -33,7 +33,8 @@ def count_quorum_losses(cluster):
 
 
 def measure_temporary_files(data_dir):
-    return sum(path.stat().st_size for path in find_paths(data_dir, "**") if "tmp" in path.relative_to(data_dir).parts)
+    paths = [*find_paths(data_dir, "blobs/tmp/*"), *find_paths(data_dir, "checkpoints/**/*")]
+    return sum(path.stat().st_size for path in paths)
 
 
 async def publish_blobs(cluster, job, blobs, sources):

@@ -48,6 +48,7 @@ async def test_evicted_blobs_are_no_damage_and_the_others_are_kept(tmp_path, ori
         assert all(cluster.list_blobs(name) >= expected for name in cluster.stores)
         await back_up_sink(cluster.client, tmp_path / "new")
         assert (await restore_sink(cluster.client, tmp_path / "new")).unchanged_count == len(JOB_STATES)
-    await back_up_sink(SalvagedSink(cluster.get_data_dir("store-0"), list(JOB_STATES), []), tmp_path / "salvaged")
+        await cluster.kill_stores(*cluster.stores)
+        await back_up_sink(SalvagedSink(cluster.get_data_dir("store-0"), list(JOB_STATES), []), tmp_path / "salvaged")
 
     assert list_saved_digests(tmp_path / "new") == list_saved_digests(tmp_path / "salvaged") == expected

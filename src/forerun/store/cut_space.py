@@ -14,11 +14,13 @@ from typing import NamedTuple
 from forerun.blobs.protocol import compute_copy_timeout_s
 from forerun.sink.blob_protocol import ReleaseCutSpace, ReserveCutSpace, get_bucket_job_key
 from forerun.store.disk.storage import BlobStorage
+from forerun.store.maintenance.unlogged import UNLOGGED_TIMEOUT_S
 from forerun.store.space import REFUSAL_LIFETIME_S
 
 # Of the space that the cuts of running jobs have and could take:
 MAX_OPTIONAL_FRACTION = 0.5  # For all of them, after an optional one.
 MAX_SECONDARY_FRACTION = 0.25  # For those of all jobs but the one with the most.
+STALL_TIMEOUT_S = 2 * UNLOGGED_TIMEOUT_S  # By then, the store has deleted what was freed or never logged.
 _MEASUREMENT_LIFETIME_S = 1.0
 
 
@@ -39,7 +41,8 @@ class CutSpace:
         self._capacity_bytes = 0  # The stored part of those, and the available space.
         self._optional_capacity_bytes = 0  # Less the checkpoints that may be only copies.
         self._measured_at = -math.inf
-        self._blocked_times: dict[int, float] = {}  # By job key: when it last lacked space that no rule withheld.
+        # By job key: the first and last of the consecutive times at which it lacked space that no rule withheld.
+        self._blocked_times: dict[int, tuple[float, float]] = {}
         self._lock = asyncio.Lock()
 
     async def reserve_space(self, request: ReserveCutSpace) -> bool:
@@ -59,6 +62,7 @@ class CutSpace:
             deadline = time.monotonic() + compute_copy_timeout_s(byte_count := sum(sizes.values()))
             self._reservations.update({(key, each): _Reservation(size, deadline) for each, size in sizes.items()})
             self._job_bytes[key] += byte_count
+            self._blocked_times.pop(key, None)
             return True
 
     async def release_space(self, request: ReleaseCutSpace) -> None:
@@ -66,8 +70,14 @@ class CutSpace:
             self._release_blobs(request.job_key, request.digests)
 
     def record_blocked_job(self, job_key: int) -> None:
-        """The job waits for more space in any case, so no other job has to leave it any."""
-        self._blocked_times[job_key] = time.monotonic()
+        now = time.monotonic()
+        first_time, last_time = self._blocked_times.get(job_key, (now, now))
+        self._blocked_times[job_key] = (first_time if now - last_time < REFUSAL_LIFETIME_S else now), now
+
+    def _is_stalled(self, job_key: int) -> bool:
+        """Return whether the job needs more space in any case, so that no other job has to leave it any."""
+        first_time, last_time = self._blocked_times.get(job_key, (0, 0))
+        return last_time - first_time >= STALL_TIMEOUT_S
 
     def _release_blobs(self, job_key: int, digests: list[bytes]) -> None:
         for digest in digests:
@@ -80,7 +90,7 @@ class CutSpace:
         max_bytes = min(MAX_OPTIONAL_FRACTION * self._capacity_bytes, self._optional_capacity_bytes)
         if job_bytes.total() > (self._capacity_bytes if is_required else max_bytes):
             return False
-        others = [count for key, count in job_bytes.items() if key != job_key and key not in self._blocked_times]
+        others = [count for key, count in job_bytes.items() if key != job_key and not self._is_stalled(key)]
         if self._job_bytes[job_key] >= max(others, default=0):
             return True
         secondary_bytes = sum(sorted([*others, job_bytes[job_key]])[:-1])
@@ -100,7 +110,7 @@ class CutSpace:
             for (key, digest), each in self._reservations.items()
             if digest in missing and each.deadline > now and not self._has_ended(key)
         }
-        self._blocked_times = {key: at for key, at in self._blocked_times.items() if now - at < REFUSAL_LIFETIME_S}
+        self._blocked_times = {key: at for key, at in self._blocked_times.items() if now - at[1] < REFUSAL_LIFETIME_S}
         self._capacity_bytes = stored_bytes.total() + storage.space.get_usage().available_bytes
         self._optional_capacity_bytes = stored_bytes.total() + storage.space.get_unprotected_bytes()
         self._job_bytes, self._measured_at = stored_bytes, now

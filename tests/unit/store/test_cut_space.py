@@ -58,7 +58,7 @@ async def test_optional_cuts_leave_half_of_the_space(store):
 
 @pytest.mark.parametrize("change", ["ended", "blocked", "released"])
 @run_async
-async def test_other_jobs_share_a_quarter_while_the_largest_can_continue(store, change):
+async def test_other_jobs_share_a_quarter_while_the_largest_can_continue(store, change, monkeypatch):
     await store.storage.check_disk()
     assert await store.space.reserve_space(ReserveCutSpace(1, {bytes(32): 400}, True))
     assert await store.reserve_bytes(2, 200)
@@ -68,6 +68,9 @@ async def test_other_jobs_share_a_quarter_while_the_largest_can_continue(store, 
     if change == "ended":
         store.ended_keys.add(1)
     elif change == "blocked":
+        assert not await store.reserve_bytes(1, 700)
+        assert not await store.reserve_bytes(2, 100)  # Deletions may be under way.
+        monkeypatch.setattr("forerun.store.cut_space.STALL_TIMEOUT_S", 1e-9)
         assert not await store.reserve_bytes(1, 700)
     else:
         await store.space.release_space(ReleaseCutSpace(1, [bytes(32)]))

@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
+import math
 import os
+import time
 from collections.abc import Callable
 from contextlib import aclosing, suppress
 from typing import NoReturn, Protocol, TypeVar, cast
@@ -67,6 +69,7 @@ class ReplicatedRecords:
     ) -> None:
         self.last_error = ""  # Why the file does not hold the current records.
         self.loading_revision: int | None = None  # The reply to GetLoadingRevision.
+        self.applied_at = -math.inf  # The time.monotonic() at which it last applied entries, after catching up.
         self._name = name
         self._etcd = etcd
         self._pool = pool
@@ -228,6 +231,8 @@ class ReplicatedRecords:
                     command = self._execute_entry(copy, entry)
                     copy.add_command(command)
                     self._writer.add_changes(command.changes)
+                    if self._is_caught_up:
+                        self.applied_at = time.monotonic()
                 self._advance_durable_position(copy)
 
     def _execute_entry(self, copy: RecordCopy, entry: Entry) -> AppliedCommand:

@@ -214,10 +214,13 @@ class Supervisor:
         has_quorum, started_at = False, time.monotonic()
         self._late_at = started_at + min(max(2 * self._probe_delay_s, _PROBE_TIMEOUT_S), _MAX_PROBE_DELAY_S)
         try:
-            with suppress(EtcdError, TimeoutError):
-                async with asyncio.timeout(REQUEST_TIMEOUT_S):
-                    await run_until_first(pass_entry(), watch_leader())
-                has_quorum = True
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                await run_until_first(pass_entry(), watch_leader())
+            has_quorum = True
+        except TimeoutError:  # The probe may be queued behind commands.
+            has_quorum = self._records.applied_at > started_at + _PROBE_TIMEOUT_S
+        except EtcdError:
+            pass
         finally:
             self._late_at = math.inf
         self._exchange.update_report(has_quorum=has_quorum)
