@@ -22,6 +22,7 @@ from forerun.job.format.directories import DIRECTORY_FORMAT, DirectoryManifest
 from forerun.job.format.spec import CommandSpec, ExternalDirectory, ExternalFile, JobSettings
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output
+from forerun.trees.versions import SYSTEM, TreeId
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionRequest
 
@@ -38,10 +39,12 @@ SCRIPTS = {
 
 
 def create_request(
-    task_id: str, script: str, inputs: list[Output], directories: list[ExternalDirectory]
+    task_id: str, script: str, inputs: list[Output], directories: list[ExternalDirectory], system: TreeId
 ) -> ExecutionRequest:
     spec = CommandSpec(task_id, 0, 0, script, ["out"], [], None, directories=directories)
-    return ExecutionRequest(1, 0, 1, spec, JobSettings(), inputs, [0] * len(inputs), 1, 512, None)
+    return ExecutionRequest(
+        1, 0, 1, spec, JobSettings(), inputs, [0] * len(inputs), 1, 512, None, trees={SYSTEM: system}
+    )
 
 
 def create_directory(root: Path, count: int, is_in_place: bool) -> ExternalDirectory:
@@ -65,13 +68,15 @@ async def measure_case(root: Path, case: str, duration_s: float) -> str:
     await executor.close()
     directories = [create_directory(root, FILE_COUNT, case == "in_place")] if case in ("stored", "in_place") else []
     await (executor := Executor(config, node)).start()
+    system = (await executor.trees.report_trees([SYSTEM]))[SYSTEM].id
+    assert system
     size = 100_000_000 if case.startswith("large") else 1_000_000 * (case == "input")
-    source = await executor.run_request(create_request("source", f"head -c {size} < <(yes 1) > out", [], []))
+    source = await executor.run_request(create_request("source", f"head -c {size} < <(yes 1) > out", [], [], system))
     durations: list[float] = []
     while len(durations) < 3 or sum(durations[1:]) < duration_s:
         started_at = time.perf_counter()
         result = await executor.run_request(
-            create_request(case, SCRIPTS[case], [source.output] * bool(size), directories)
+            create_request(case, SCRIPTS[case], [source.output] * bool(size), directories, system)
         )
         durations.append(time.perf_counter() - started_at)
         assert isinstance(result.output, FileSet) and result.output.files[0].data == b"1\n"
