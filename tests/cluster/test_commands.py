@@ -1,6 +1,7 @@
 """Command tasks on a real cluster. Most tests reproduce a fault that other workflow engines have had."""
 
 import os
+import time
 from hashlib import sha256
 
 import psutil
@@ -11,25 +12,24 @@ from forerun.config import load_cluster_config
 from forerun.net.tls import Role
 from forerun.worker.cache.hold_log import HoldLog
 from forerun.worker.synthetic.outputs import compute_output
-from tests.harness.support import TIMEOUT_S, run_forerun, wait_until
+from tests.harness.gate import build_gate_test, build_gate_wait
+from tests.harness.support import TIMEOUT_S, find_paths, run_forerun, wait_until
 from tests.unit.executor.harness import count_processes, create_sleep_command
-
-# A command can see the test's flag through a mount. The flag is a file's mtime, because the content is pinned.
-WAIT_FOR_FLAG = "until (($(stat -c %Y {flag}))); do sleep 0.05; done\n"
 
 
 @pytest.fixture
 def flag(tmp_path):
-    (tmp_path / "flags").mkdir()
-    path = tmp_path / "flags" / "flag"
-    path.touch()
-    os.utime(path, (0, 0))
-    return path
+    """The gates of a test open once this file exists."""
+    return tmp_path / "flag"
 
 
 @pytest.fixture
-def job(flag):
-    return Job(mounts=[flag.parent])
+def job():
+    return Job()
+
+
+def add_gate(job, flag):
+    return job.add_command("gate", build_gate_wait(flag), network=True)
 
 
 def read_results(client, job_id):
@@ -56,12 +56,13 @@ def wait_for_commit(client, job_id, task_id):
 
 
 def list_worker_files(cluster):
-    """Return the names of the workers' files, apart from blobs that no hold protects from eviction."""
+    """Return the names of the workers' files, apart from idle trees and blobs that no hold protects from eviction."""
     nodes, config = cluster.list_nodes("worker"), load_cluster_config(cluster.directory, Role.WORKER)
     logs = [HoldLog(node.data_dir / "executor" / "pins.log", config.cluster_id) for node in nodes]
     holds = {(log, entry.key): entry.blobs for log in logs for entry in log.read_entries()}
     held = {digest.hex() for blobs in holds.values() for digest in blobs}
-    names = {name for node in nodes for _, _, names in os.walk(node.data_dir) for name in names} - {"node.lock"}
+    directories = (each for node in nodes for each in os.walk(node.data_dir) if "/executions/tree-" not in each[0])
+    names = {name for _, _, names in directories for name in names} - {"node.lock"}
     return {name for name in names if name in held or len(name) != 64}
 
 
@@ -75,8 +76,8 @@ def test_commands_and_synthetic_tasks_consume_each_other(client, job):
 
 
 def test_partial_output_of_a_timed_out_command_is_never_reused(client, job, flag):
-    command = "echo first >> out; (($(stat -c %Y {flag}))) || sleep 600; echo second >> out"
-    job.add_command("slow", command, flag=str(flag), outputs="out", timeout_s=1)
+    command = f"echo first >> out; {build_gate_test(flag)} || sleep 600; echo second >> out"
+    job.add_command("slow", command, outputs="out", timeout_s=1, network=True)
     job_id = client.submit(job)
     assert "timeout_s=1" in wait_for_failure(client, job_id).message
     assert read_results(client, job_id) == {}
@@ -133,18 +134,19 @@ def test_invalidated_output_is_not_reused_after_a_restart(start_cluster, job, fl
     cluster = start_cluster(workers=2, schedulers=1)
     source = job.add_command("source", "seq 5000 > out", outputs="out", corrupt_attempts=1, audit_delay_ms=500)
     copy = job.add_command("copy", "cp {source} out", source=source, outputs="out")
-    job.add_command("head", WAIT_FOR_FLAG + "head -n 3 {copy} > out", flag=str(flag), copy=copy, outputs="out")
+    job.add_command("head", "head -n 3 {copy} > out", copy=copy, inputs=[add_gate(job, flag)], outputs="out")
     with Client(cluster.directory) as client:
         job_id = client.submit(job)
-        assert wait_for_commit(client, job_id, "source").attempt == 2
+        wait_until(lambda: client.explain_task(job_id, "source").duration_s)  # Its verification is in the log.
         cluster.kill_node("scheduler-0")
         cluster.start_node("scheduler-0")
         flag.touch()
         assert wait_for_results(client, job_id) == {"head": "1\n2\n3\n"}
+        assert wait_for_commit(client, job_id, "source").attempt == 2
 
 
 def test_changed_file_is_read_as_submitted_if_stored_and_fails_if_in_place(client, job, flag, tmp_path):
-    gate = job.add_command("gate", WAIT_FOR_FLAG, flag=str(flag))
+    gate = add_gate(job, flag)
     for name in ("stored", "in-place"):
         (path := tmp_path / name).write_text(name)
         job.add_command(
@@ -163,27 +165,25 @@ def test_changed_file_is_read_as_submitted_if_stored_and_fails_if_in_place(clien
 
 
 @pytest.mark.parametrize("reproducible", [True, False])
-def test_lost_output_is_recomputed_and_checked_against_its_committed_digest(start_cluster, job, flag, reproducible):
+def test_lost_output_is_recomputed_and_revoked_if_it_differs(start_cluster, job, flag, reproducible):
     cluster = start_cluster()
     for store in cluster.list_nodes("store"):
         (store.data_dir / "checkpoints").touch()  # A checkpoint would replace the recomputation.
-    command = "(echo {flags}; seq 5000; {reproducible} || stat -c %Y {flags}/flag) > out"
-    source = job.add_command(
-        "source", command, flags=str(flag.parent), reproducible=str(reproducible).lower(), outputs="out"
-    )
-    gate = job.add_command("gate", WAIT_FOR_FLAG, flag=str(flag))
-    job.add_command("tail", "tail -n 1 {source} > out", source=source, inputs=[gate], outputs="out")
+    stamp = "0" if reproducible else "$(($(date +%s) / 4))"
+    source = job.add_command("source", f"(seq 5000; echo {stamp}) > out", outputs="out")
+    job.add_command("tail", "tail -n 1 {source} > out", source=source, inputs=[add_gate(job, flag)], outputs="out")
     with Client(cluster.directory) as client:
         job_id = client.submit(job)
-        digest = wait_for_commit(client, job_id, "source").files["out"]
-        copies = [node.data_dir / "executor" / "blobs" / digest for node in cluster.list_nodes("worker")]
-        assert len([path.write_text("corrupt") for path in copies if path.exists()]) == 2
+        wait_until(lambda: client.get_report(job_id).verified_count)
+        copies = find_paths(cluster.directory, f"data/*/executor/blobs/{'?' * 64}")
+        assert len([path.write_text("corrupt") for path in copies]) == 2
+        period = time.time() // 4
+        wait_until(lambda: time.time() // 4 > period)
         flag.touch()
-        if reproducible:
-            assert wait_for_results(client, job_id) == {"tail": "5000\n"}
-        else:
-            assert "digest" in wait_for_failure(client, job_id).message
-            assert read_results(client, job_id) == {}
+        content = "".join(f"{number}\n" for number in range(1, 5001)) + wait_for_results(client, job_id)["tail"]
+        assert wait_for_commit(client, job_id, "source").files["out"] == sha256(content.encode()).hexdigest()
+        report = client.get_report(job_id)
+        assert (report.recomputed_count, report.revoked_count) == ((1, 0) if reproducible else (0, 1))
 
 
 def test_repeated_rollbacks_leave_no_files_processes_or_descriptors(start_cluster):
@@ -261,13 +261,16 @@ def test_rollback_kills_a_hung_consumer_and_errors_on_corrupt_inputs_use_no_retr
 def test_intermediate_is_deleted_while_the_job_runs(shared_cluster, client, job, flag):
     first = job.add_command("first", "(echo {flag}; seq 5000) > out", flag=str(flag), outputs="out")
     second = job.add_command("second", "tac {first} > out", first=first, outputs="out")
-    job.add_command("third", WAIT_FOR_FLAG + "head -n 1 {second} > out", flag=str(flag), second=second, outputs="out")
+    job.add_command("third", "head -n 1 {second} > out", second=second, inputs=[add_gate(job, flag)], outputs="out")
     job_id = client.submit(job)
-    first_digest, second_digest = (wait_for_commit(client, job_id, name).files["out"] for name in ("first", "second"))
+    lines = [f"{line}\n".encode() for line in (flag, *range(1, 5001))]
+    first_digest, second_digest = (sha256(b"".join(each)).hexdigest() for each in (lines, lines[::-1]))
+    wait_until(lambda: client.get_report(job_id).verified_count == 2)
     wait_until(lambda: first_digest not in list_worker_files(shared_cluster))
     assert second_digest in list_worker_files(shared_cluster)
     flag.touch()
     assert wait_for_results(client, job_id) == {"third": "5000\n"}
+    assert wait_for_commit(client, job_id, "first").files["out"] == first_digest
     wait_until(lambda: second_digest not in list_worker_files(shared_cluster))
 
 

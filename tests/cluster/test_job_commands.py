@@ -239,8 +239,8 @@ def test_retry_uses_a_changed_mount_only_on_request_and_the_ledger_shows_both(tm
 
     (mount / "version").write_text("2")
     run_command("retry", job_id)
-    wait_until(lambda: any("--accept-changed-mounts" in each for each in client.get_report(job_id).wait_reasons))
-    assert client.get_report(job_id).committed_count == 1
+    report = client.wait(job_id, timeout_s=TIMEOUT_S)
+    assert (report.state, report.committed_count) == ("failed", 1)
     run_command("retry", job_id, "--accept-changed-mounts")
     run_command("results", job_id, "--follow", "--ledger", tmp_path / "ledger")
 

@@ -160,7 +160,7 @@ def test_reads_that_change_behind_an_unchanged_timestamp_are_noticed(client, tmp
     assert run_job(client, build_night(tmp_path), first)[1] == {"a/align", "a/call", "cohort"}
 
 
-def test_intermediates_are_read_from_restarted_workers_and_are_computed_afresh_once_gone(start_cluster, tmp_path):
+def test_intermediates_are_read_from_restarted_workers_and_are_recomputed_once_gone(start_cluster, tmp_path):
     cluster = start_cluster()
     with Client(cluster.directory) as client:
         first, _ = run_job(client, build_night(tmp_path))
@@ -180,8 +180,9 @@ def test_intermediates_are_read_from_restarted_workers_and_are_computed_afresh_o
 
     with Client(cluster.directory) as client:
         job_id, executed = run_job(client, build_night(tmp_path, summary="wc -c"), first)
-        assert executed == {"index", "b/align", "b/call", "cohort"}  # The cohort of a alone has published a's calls.
-        assert client.get_report(job_id).recomputed_count == 0
+        assert executed == {"cohort"}
+        # index, b/align and b/call. The cohort of a alone has published a's calls.
+        assert client.get_report(job_id).recomputed_count == 3
 
 
 def test_image_is_compared_by_content(client, tmp_path):
