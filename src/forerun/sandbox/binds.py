@@ -1,6 +1,7 @@
 """Mounts the directories and files of a root in a sandbox. No source is ever written to."""
 
 import os
+import stat
 import time
 from contextlib import suppress
 
@@ -13,24 +14,25 @@ from forerun.sandbox.trees import write_file
 
 def add_mounts(root: str, mounts: list[Mount], execution_directory: str) -> None:
     """Bind each of mounts below the host's path root. Raises OSError or ValueError."""
-    is_bound = {"": False}  # By mount point in the sandbox: whether it shows a source.
-    for source, path in mounts:
-        if is_reserved_mount(destination := resolve_path(root, path)):
-            raise ValueError(f"cannot mount {path!r}: in the sandbox, it leads to {destination!r}")
-        is_directory = os.access(f"{source}/", os.F_OK)
-        if not os.access(root + destination + "/" * is_directory, os.F_OK) or (
-            not is_directory and os.path.isdir(root + destination)
-        ):
+    mount_points = [("", False)]  # In the order of their mounting, with whether each shows a source.
+    for source, destination in mounts:
+        if linux.has_link(root + destination):  # The host must not follow it.
+            path, destination = destination, resolve_path(root, destination)
+            if is_reserved_mount(destination):
+                raise ValueError(f"cannot mount {path!r}: in the sandbox, it leads to {destination!r}")
+        try:
+            linux.bind_tree(source, root + destination)
+        except (FileNotFoundError, NotADirectoryError):
+            is_directory = stat.S_ISDIR(os.stat(source).st_mode)
             parent = os.path.dirname(destination)
             while not os.path.isdir(root + parent):
                 parent = os.path.dirname(parent)
-            if is_bound[max((each for each in is_bound if f"{parent}/".startswith(f"{each}/")), key=len)]:
+            if next(is_source for path, is_source in reversed(mount_points) if f"{parent}/".startswith(f"{path}/")):
                 names = _rebuild_directory(root + parent, execution_directory, root + destination)
-                is_bound |= {parent: False} | {f"{parent}/{name}": True for name in names}
+                mount_points += (parent, False), *((f"{parent}/{name}", True) for name in names)
             _create_mount_point(root + destination, is_directory)
-        linux.bind_tree(source, root + destination)
-        is_bound = {each: value for each, value in is_bound.items() if not each.startswith(f"{destination}/")}
-        is_bound[destination] = True
+            linux.bind_tree(source, root + destination)
+        mount_points.append((destination, True))
 
 
 def write_resolver_files(execution_directory: str) -> list[Mount]:
