@@ -81,17 +81,13 @@ def differing_file(request, hosts):
 
 
 def test_job_uses_one_of_two_installed_versions(hosts, differing_file):
-    versions = {}
     for host, version in zip("abcde", ["v1", "v2", "v1", "v2", "v1"], strict=True):
-        (worker,) = hosts.add_host(host, version)
-        versions[worker] = version
+        hosts.add_host(host, version)
     job = hosts.submit_job(["last"], TASK_IDS)
     job.wait_for_commits(len(TASK_IDS))
     assert hosts.has_large_file or job.get_report().audit_failure_count == 0
     pinned_version = job.read_outputs()[TASK_IDS[0]]
-    for worker, version in versions.items():
-        if version != pinned_version and not hosts.has_large_file:  # Or else it may not have read the file.
-            job.wait_for_status_line(worker, hosts.mount)
+    assert hosts.has_large_file or pinned_version == "v1"
     job.run_to_end()
     assert set(job.read_outputs().values()) == {pinned_version}
     assert len(set(hosts.read_fingerprints(job).values())) == 1
@@ -101,9 +97,13 @@ def test_job_uses_one_of_two_installed_versions(hosts, differing_file):
 def test_version_of_a_single_domain_is_not_pinned(hosts, differing_file):
     hosts.add_host("a", "v2", worker_count=2)
     hosts.add_host("b", "v1")
-    job = hosts.submit_job([], TASK_IDS)
-    job.wait_for_reason(hosts.mount)
-    hosts.add_host("c", "v1")
+    if hosts.has_large_file:  # Only its readers tell the versions apart, so the job waits for a third host.
+        job = hosts.submit_job([], TASK_IDS)
+        job.wait_for_reason(hosts.mount)
+        hosts.add_host("c", "v1")
+    else:
+        hosts.add_host("c", "v1")
+        job = hosts.submit_job([], TASK_IDS)
     assert job.run_to_end().audit_failure_count == 0 or hosts.has_large_file
     assert list_suspected_workers(hosts.cluster) == []
     assert job.read_outputs() == dict.fromkeys(TASK_IDS, "v1")
@@ -179,20 +179,16 @@ def test_restored_job_keeps_to_its_large_files(hosts):
 
 
 @pytest.mark.parametrize("fault", ["missing", "empty", "lost in mid-job"])
-def test_host_without_the_mount_fails_no_task(hosts, fault):
+def test_host_without_the_mount_runs_tasks_on_a_copy(hosts, fault):
     bad_workers = hosts.add_host("a", "v1" if fault == "lost in mid-job" else None, worker_count=3)
     if fault == "empty":
         hosts.get_installation("a").mkdir()
     for host in "bc":
         hosts.add_host(host, "v1")
+    job = hosts.submit_job(TASK_IDS)
+    job.wait_while_running(lambda _: job.list_blocked_executions(*bad_workers))
     if fault == "lost in mid-job":
-        job = hosts.submit_job(TASK_IDS)
-        job.wait_while_running(lambda _: job.list_blocked_executions(*bad_workers))
         shutil.rmtree(hosts.get_installation("a"))
-    else:
-        job = hosts.submit_job(TASK_IDS[:1], TASK_IDS[1:])
-        job.wait_for_commits(len(TASK_IDS) - 1)
-        job.wait_for_status_line(bad_workers[0], hosts.mount)
     job.run_to_end()
     assert job.read_outputs() == dict.fromkeys(TASK_IDS, "v1")
     assert list_suspected_workers(hosts.cluster) == []
@@ -206,20 +202,21 @@ def test_upgrade_under_running_executions_commits_no_result_of_the_new_version(h
     for host in "ab":
         hosts.install_tool(host, "v2")
     release_executions(executions)
-    if hosts.has_large_file:  # Its change is found only by an execution that read it from start to end.
+    if hosts.has_large_file:  # Nobody has a copy of it.
         release_until_refused(job)
-    for worker in upgraded_workers:
-        job.wait_for_status_line(worker, hosts.mount)
-    for host in "cd":
-        hosts.add_host(host, "v1")
+        for worker in upgraded_workers:
+            job.wait_for_status_line(worker, hosts.mount)
+        for host in "cd":
+            hosts.add_host(host, "v1")
     job.run_to_end()
     assert job.read_outputs() == {"first": "v1", "second": "v1"}
     assert list_suspected_workers(hosts.cluster) == []
 
 
 @pytest.mark.parametrize("interruption", ["cancel", "restart"])
-def test_job_continues_with_a_changed_mount_only_on_request(hosts, differing_file, interruption):
-    cluster = hosts.cluster
+@pytest.mark.parametrize(("has_large_file", "is_accepted"), [(False, False), (False, True), (True, True)])
+def test_job_continues_with_a_changed_mount_only_on_request(hosts, has_large_file, is_accepted, interruption):
+    cluster, hosts.has_large_file = hosts.cluster, has_large_file
     for host in "ab":
         hosts.add_host(host, "v1")
     job = hosts.submit_job(["second"], ["first"])
@@ -238,10 +235,12 @@ def test_job_continues_with_a_changed_mount_only_on_request(hosts, differing_fil
 
     cluster.wait_until_ready()
     deadline = time.monotonic() + 3
-    job.wait_while_running(is_waiting_for_the_mount)
-    job.run_command("retry", job.id, "--accept-changed-mounts")
+    if hosts.has_large_file:
+        job.wait_while_running(is_waiting_for_the_mount)
+    if is_accepted:
+        job.run_command("retry", job.id, "--accept-changed-mounts")
     job.run_to_end()
-    assert job.read_outputs() == {"first": "v1", "second": "v2"}
+    assert job.read_outputs() == {"first": "v1", "second": "v2" if is_accepted else "v1"}
     fingerprints = hosts.read_fingerprints(job)
-    assert fingerprints["first"] != fingerprints["second"]
+    assert (fingerprints["first"] != fingerprints["second"]) == is_accepted
     assert list_suspected_workers(cluster) == []
