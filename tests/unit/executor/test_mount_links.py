@@ -8,9 +8,12 @@ from msgspec.structs import replace
 
 from forerun.messages.worker import ErrorKind
 from forerun.worker.request import ExecutionError
+from forerun.worker.trees.filesystems import Filesystem, list_aliases
 from tests.unit.executor.harness import create_command
 from tests.unit.executor.test_images import store_image
 from tests.unit.executor.tree_files import install_tool, write_file
+
+IS_ROOT = os.geteuid() == 0
 
 
 @pytest.fixture(params=["host", "image"])
@@ -72,16 +75,47 @@ def test_link_is_refused_once_its_target_appears(worker, tmp_path):
         worker.run(replace(request, job_key=request.job_key + 1))
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root reads files whatever their modes are")
-@pytest.mark.parametrize(("name", "mode"), [("run/d/f", 0o640), ("run/d/f", 0o744), ("run/d", 0o750), ("run", 0o700)])
-def test_file_that_only_the_worker_can_use_is_refused(worker, tmp_path, name, mode):
+def restrict_access(path, mode):
+    """Leave commands only the access that mode gives to other users."""
+    if IS_ROOT:
+        os.chown(path, 4321, 4321)
+    path.chmod(mode if IS_ROOT else (mode & 0o7) << 6)
+
+
+UNREADABLE_ENTRIES = [("run/d/f", 0o640), ("run/d/f", 0o711), ("run/d", 0o750), ("run/d", 0o711), ("run/d", 0o744)]
+
+
+@pytest.mark.parametrize(("name", "mode"), [*UNREADABLE_ENTRIES, ("run", 0o700), *[("run/d/f", 0o744)] * IS_ROOT])
+def test_entry_that_commands_cannot_read_is_refused(worker, tmp_path, options, name, mode):
     write_file(tmp_path / "run/d/f", "reads")
-    (path := tmp_path / name).chmod(mode)
-    os.chown(path, 4321, 4321)
+    restrict_access(path := tmp_path / name, mode)
     command, mounts = f"cat <(cat {tmp_path}/run/d/f) > out", [str(tmp_path / "run")]
-    assert f"permissions of '{path}'" in str(worker.get_error(command, mounts=mounts))
+    error = worker.get_error(command, mounts=mounts, **options)
+    assert worker.report_tree(mounts[0]).is_refused
     path.chmod(0o755)
-    assert worker.read_stdout(command, mounts=mounts) == "reads"
+    assert error.kind == ErrorKind.PERMANENT and f"permissions of '{path}'" in str(error)
+    assert worker.read_stdout(command, mounts=mounts, **options) == "reads"
+
+
+@pytest.mark.parametrize(("name", "mode"), UNREADABLE_ENTRIES)
+def test_entry_that_commands_cannot_read_is_left_out_of_the_system(worker, system_root, name, mode):
+    for each in "run/d/f", "run/other":
+        write_file(system_root / each)
+    restrict_access(path := system_root / name, mode)
+    output = worker.read_stdout(f"cd {system_root}/run; ls other d/f || true")
+    path.chmod(0o755)
+    assert output == "other\n"
+
+
+def test_private_directory_is_found_through_bind_mounts():
+    filesystems = [
+        Filesystem(b"8:1", b"", b"", "ext4"),
+        Filesystem(b"8:2", b"", b"/home", "ext4"),
+        Filesystem(b"8:2", b"/lab", b"/data", "ext4"),
+        Filesystem(b"8:2", b"/lab/cluster/worker.json", b"/opt/key", "ext4"),
+        Filesystem(b"8:1", b"/lab", b"/other", "ext4"),
+    ]
+    assert set(list_aliases(b"/data/cluster", filesystems)) == {b"/data/cluster", b"/home/lab/cluster", b"/opt/key"}
 
 
 @pytest.mark.parametrize("name", ["script", "module.py"])

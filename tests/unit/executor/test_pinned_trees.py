@@ -11,7 +11,7 @@ from forerun.messages.worker import ErrorKind
 from forerun.tools.listings import decode_listing
 from forerun.trees import manifest
 from forerun.trees.versions import SYSTEM
-from forerun.worker.trees import builder, cache, peers, roots, watcher
+from forerun.worker.trees import builder, cache, peers, roots, scanner, watcher
 from tests.unit.executor.harness import JOB_KEY, WAIT_FOR_TEST, create_command
 from tests.unit.executor.test_images import store_image
 from tests.unit.executor.tree_files import (
@@ -373,3 +373,15 @@ def test_listings_of_two_versions_differ_in_the_changed_file(harness, start_host
         listings.append(decode_listing(data))
     indices = (listings[0].entry_keys != listings[1].entry_keys).nonzero()[0]
     assert listings[0].list_paths(indices) == [bytes(tree.root / "bin" / "tool")]
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_query_walks_the_system_only_after_a_change(start_host, system_root, small_parts, monkeypatch, change):
+    monkeypatch.setattr("forerun.worker.command.files.TIMESTAMP_RESOLUTION_S", 0)
+    root, worker = install_tool(system_root / "[t]o\\ol*"), start_host()
+    tree_id = worker.report_tree(SYSTEM).id
+    with monkeypatch.context() as patch:
+        patch.setattr(scanner, "walk_tree", None)
+        assert worker.report_tree(SYSTEM).id == tree_id
+    CHANGES[change](root)
+    assert worker.report_tree(SYSTEM).id.version != tree_id.version

@@ -4,6 +4,7 @@ import os
 import stat
 import time
 from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
@@ -30,6 +31,7 @@ from forerun.trees.versions import SYSTEM, TreeId
 from forerun.worker.command.files import is_recently_changed
 from forerun.worker.trees.cache import TreeCache, read_boot_id
 from forerun.worker.trees.calls import report_progress
+from forerun.worker.trees.change_times import hash_change_times
 from forerun.worker.trees.content import select_large_files
 from forerun.worker.trees.hashing import read_digests
 from forerun.worker.trees.roots import TreeLocation
@@ -66,6 +68,7 @@ class Scan(Struct, frozen=True):
     # By directory of a mount: the mtime, the ignored names, and the mtime without the changes that came with those.
     directory_ages: dict[bytes, tuple[int, list[bytes], int]]
     walk_digest: bytes = b""  # Empty unless equal stat data will imply equal content.
+    times_digest: bytes = b""  # From hash_change_times, before a walk that found walk_digest.
     boot_id: str = ""
     started_at: float = 0  # Monotonic. The scan reflects every earlier change.
     started_ns: int = 0  # The same, as Unix time.
@@ -75,7 +78,8 @@ class Scan(Struct, frozen=True):
         return next(source + path.removeprefix(root) for root, source in self.roots if is_below(path, root))
 
 
-_SCAN_FORMAT = StoredFormat("tree-scan", 2, Scan)
+_SCAN_VERSION = 3  # In the file's name too, because the workers of two releases may share a host.
+_SCAN_FORMAT = StoredFormat("tree-scan", _SCAN_VERSION, Scan)
 
 
 class Scanner:
@@ -88,7 +92,8 @@ class Scanner:
         self._salt = salt
         user = os.geteuid(), os.getegid(), os.getgroups(), Path("/proc/self/uid_map").read_text()
         clock = os.path.realpath("/proc/self/ns/time").rpartition("/")[2]
-        self._file_name = f"scan-{sha256(ascii((name, location, salt, user, clock)).encode()).hexdigest()[:32]}"
+        key = ascii((_SCAN_VERSION, name, location, salt, user, clock))
+        self._file_name = f"scan-{sha256(key.encode()).hexdigest()[:32]}"
 
     def load_scan(self) -> Scan | None:
         """Return the latest scan of any worker, however old."""
@@ -109,7 +114,21 @@ class Scanner:
 
     def _confirm_scan(self, scan: Scan) -> Scan | None:
         scan = _set_start(scan, time.monotonic(), time.time_ns())
-        return scan if scan.walk_digest and scan.walk_digest == _hash_directories(self._walk_roots()) else None
+        if not scan.walk_digest:
+            return None
+        if (times_digest := self._hash_change_times(scan)) and scan.times_digest:
+            return scan if times_digest == scan.times_digest else None
+        is_unchanged = scan.walk_digest == _hash_directories(self._walk_roots())
+        return replace(scan, times_digest=times_digest) if is_unchanged else None
+
+    def _hash_change_times(self, scan: Scan) -> bytes:
+        if self._name != SYSTEM or not self._location.is_local:
+            return b""
+        with suppress(OSError):
+            sources = {root.source for root in self._location.roots}
+            sources.update(scan.get_source(part.path) for part in scan.manifest.parts)
+            return hash_change_times(sorted(sources), self._location.excluded_paths)
+        return b""
 
     def _scan_until_equal(self, saved: Scan | None, suspected_paths: Collection[bytes]) -> Scan:
         """One scan of a tree that is being upgraded may mix two versions."""
