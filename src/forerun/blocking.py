@@ -43,14 +43,24 @@ class ThreadPool:
             self._run_call(*self._calls.get())
 
     def _run_call(self, function: Callable[[], T], future: asyncio.Future[T]) -> None:
-        setter: Callable[[Any], None] = future.set_result
-        try:
-            value: object = function()
-        except BaseException as error:
-            setter, value = future.set_exception, error
+        has_failed, value = _capture_outcome(function)
+        setter: Callable[[Any], None] = future.set_exception if has_failed else future.set_result
         self._idle_tokens.append(None)
         with suppress(RuntimeError):  # The loop is closed.
-            future.get_loop().call_soon_threadsafe(lambda: None if future.done() else setter(value))
+            future.get_loop().call_soon_threadsafe(_resolve_future, future, setter, value)
+        del future, setter, value  # A traceback refers to this frame through that of _capture_outcome.
+
+
+def _capture_outcome(function: Callable[[], object]) -> tuple[bool, object]:
+    try:
+        return False, function()
+    except BaseException as error:
+        return True, error
+
+
+def _resolve_future(future: asyncio.Future[Any], setter: Callable[[Any], None], value: object) -> None:
+    if not future.done():
+        setter(value)
 
 
 # The pool is separate from the loop's, so long hashes never delay serving blobs to peers.
@@ -83,7 +93,10 @@ async def wait_for_completion(future: asyncio.Future[T], on_cancel: Callable[[],
             on_cancel()
     if cancellation is not None:
         raise cancellation from future.exception()
-    return future.result()
+    try:
+        return future.result()
+    finally:
+        del future  # Its exception would form a reference cycle with this frame.
 
 
 def raise_if_cancelled() -> None:

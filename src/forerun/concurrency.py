@@ -60,11 +60,11 @@ async def run_until_first(*coroutines: Coroutine[Any, Any, T]) -> T:
     """Return the outcome of the coroutine that ends first, after the others have been cancelled."""
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     try:
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        return done.pop().result()
+        return (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0].pop().result()
     finally:
         discard_tasks(tasks)
         await asyncio.wait(tasks)
+        tasks.clear()  # A failed task would form a reference cycle with this frame.
 
 
 async def run_until_all(*coroutines: Coroutine[Any, Any, object]) -> None:
@@ -74,6 +74,7 @@ async def run_until_all(*coroutines: Coroutine[Any, Any, object]) -> None:
         await asyncio.gather(*tasks)
     finally:
         discard_tasks(tasks)
+        tasks.clear()  # As in run_until_first.
 
 
 async def run_for_each(function: Callable[[T], Awaitable[object]], items: Iterable[T], concurrency: int) -> None:

@@ -322,27 +322,30 @@ class BlobClient:
         probes: list[asyncio.Task[PeerUnreachableError]] = []  # Most calls end before the first probe is due.
         timeout = asyncio.timeout(None)
 
-        async def probe_until_silent() -> PeerUnreachableError:
+        async def probe_until_silent(call_timeout: asyncio.Timeout) -> PeerUnreachableError:
             try:
                 while True:
                     await client.call(ProbeServer(), None, self._stall_timeout_s * 0.75)
                     await asyncio.sleep(self._stall_timeout_s * 0.25)
             except PeerUnreachableError as error:
-                timeout.reschedule(loop.time())
+                call_timeout.reschedule(loop.time())
                 return error
 
         timer = loop.call_later(
-            self._stall_timeout_s * 0.25, lambda: probes.append(loop.create_task(probe_until_silent()))
+            self._stall_timeout_s * 0.25,
+            lambda each: probes.append(loop.create_task(probe_until_silent(each))),
+            timeout,
         )
         try:
             async with timeout:
                 return await client.call(request, reply_type, timeout_s)
         except TimeoutError:
-            raise probes[0].result() from None
+            raise probes.pop().result() from None
         finally:
             timer.cancel()
             if probes:
                 await cancel_tasks(probes)
+            del timeout  # It refers to this task, whose exception would refer to this frame.
 
 
 async def _pipeline_calls(calls: Iterator[Coroutine[Any, Any, T]]) -> AsyncGenerator[T, None]:

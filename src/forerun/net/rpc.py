@@ -237,6 +237,7 @@ class RpcServer:
             )
         except Exception as error:
             connection.send((request_id, _encode_error(error), None))
+            error.__traceback__ = None  # It would tie the failed handler and its request into a reference cycle.
 
     async def _build_bulk_reply(
         self, session: _Session, build_reply: Callable[[], Any], queue_context: AbstractAsyncContextManager[object]

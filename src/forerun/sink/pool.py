@@ -1,6 +1,7 @@
 """Connections to every store: failure detection, failover to any store, and calls to a majority."""
 
 import asyncio
+import copy
 import logging
 import math
 import random
@@ -161,10 +162,12 @@ class StorePool:
                         attempts[asyncio.create_task(run_operation(link))] = link
                 for task in await _wait_for_first(attempts, STORE_RETRY_INTERVAL_S):
                     link = attempts.pop(task)
-                    error = task.exception()
-                    if not is_transient(error):
-                        return task.result()
-                    failures[link.name] = str(error)
+                    if not is_transient(task.exception()):
+                        try:
+                            return task.result()
+                        finally:
+                            del task  # Its exception would form a reference cycle with this frame.
+                    failures[link.name] = str(task.exception())
                     self._preference.remove(link)
                     self._preference.append(link)
                     retry_times[link] = time.monotonic() + STORE_RETRY_INTERVAL_S / 2
@@ -217,7 +220,7 @@ class StorePool:
         while len(results) < self.majority:
             blob_errors = [error for error in errors.values() if isinstance(error, BlobUnavailableError)]
             if len(blob_errors) >= self.majority and not results:
-                raise blob_errors[0]
+                raise copy.copy(blob_errors[0])  # The original would form a reference cycle with this frame.
             shortages = [f"{name}: {error}" for name, error in errors.items() if isinstance(error, StoreFullError)]
             if len(tasks) - len(shortages) < self.majority:
                 raise StoreFullError(
@@ -228,12 +231,11 @@ class StorePool:
                 raise _create_outage_error(errors.items()) from cause
             for task in await _wait_for_first(pending, None):
                 name = pending.pop(task)
-                try:
-                    results[name] = task.result()
-                except InvalidInputError:
-                    raise
-                except (ForerunError, OSError) as error:
+                error = task.exception()  # Raising it here would tie the operation's buffers into a reference cycle.
+                if isinstance(error, ForerunError | OSError) and not isinstance(error, InvalidInputError):
                     errors[name] = error
+                else:
+                    results[name] = task.result()
         return results
 
 
