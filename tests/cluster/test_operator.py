@@ -173,6 +173,7 @@ def test_faults_raise_notices_and_stay_in_the_history_after_a_restart(start_clus
     with Client(cluster.directory) as client:
         client.wait(client.submit(write_job_file(tmp_path / "load.jsonl", tasks)))
         client.submit(write_gated_job(tmp_path), job_id="night")
+        wait_until(lambda: any(point.committed_count for point in client.get_report("night").timeline[:-1]))
         with open_dashboard(cluster) as page:
             for name in ("worker-4", "scheduler-1", "store-0"):
                 cluster.kill_node(name)
