@@ -11,6 +11,7 @@ from forerun.sandbox import linux
 from forerun.sandbox.process_tree import is_exiting, is_signal_ignored, list_processes, read_field, read_process_id
 from forerun.sandbox.signal_recipients import SentSignal, read_pid_namespace
 
+SHUTDOWN_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)  # A supervisor blocks these.
 SIGINFO = struct.Struct("i4xi4xi108x")  # si_signo, si_code, si_pid.
 
 # These can end no process, apart from the user-defined two, which no part of a system sends unasked.
@@ -30,7 +31,11 @@ _MAX_PEEKED_COUNT = 64
 class ExternalSignals:
     """A signal is external unless it names a sender in the sandbox, or the command has caused it for that process."""
 
-    def __init__(self) -> None:
+    def __init__(self, arguments: list[str]) -> None:
+        """arguments are those with which the supervisor starts the script."""
+        self._command_line = "".join(f"{each}\0" for each in arguments)
+        while signal.sigtimedwait(SHUTDOWN_SIGNALS, 0):  # They are older than this command.
+            pass
         self.signal_number = 0  # Of the first external signal.
         self.noticed_at = 0.0
         self.senders: dict[int, SentSignal] = {}  # By thread, between the entry and the exit of its call.
@@ -50,7 +55,9 @@ class ExternalSignals:
 
     def record_own_signal(self, pids: set[int], signal_number: int) -> None:
         for pid in pids:
-            self._own_signals.setdefault(pid, set()).add(signal_number)
+            with suppress(OSError):
+                if _read_tracee_id(pid):
+                    self._own_signals.setdefault(pid, set()).add(signal_number)
 
     def finish_sending(self, thread_id: int) -> None:
         if (sent := self.senders.pop(thread_id, None)) and sent.signal_number not in _ALLOWED_SIGNALS:
@@ -78,15 +85,22 @@ class ExternalSignals:
         for table in self._own_signals, self._creators, self._parent_death_signals:
             table.pop(thread_id, None)
 
-    def check_delivery(self, thread_id: int, signal_number: int) -> None:
-        """Call this when the thread is stopped before the delivery of signal_number."""
-        if signal_number not in _ALLOWED_SIGNALS:
-            information = array("B", bytes(SIGINFO.size))
-            linux.call_ptrace(_PTRACE_GETSIGINFO, thread_id, 0, information.buffer_info()[0])
-            if self._is_external(thread_id, *SIGINFO.unpack(information)) and not is_signal_ignored(
-                thread_id, signal_number
-            ):
-                self._record_signal(signal_number)
+    def check_delivery(self, thread_id: int, signal_number: int) -> bool:
+        """Call this when the thread is stopped before the delivery of signal_number. With False, discard the signal.
+
+        A shutdown signal that reaches both the supervisor and the script's shell is meant for the worker, which drains.
+        """
+        if signal_number in _ALLOWED_SIGNALS:
+            return True
+        information = array("B", bytes(SIGINFO.size))
+        linux.call_ptrace(_PTRACE_GETSIGINFO, thread_id, 0, information.buffer_info()[0])
+        if not self._is_external(thread_id, *SIGINFO.unpack(information)):
+            return True
+        if signal_number in signal.sigpending() and linux.read_process_file(thread_id, "cmdline") == self._command_line:
+            return False
+        if not is_signal_ignored(thread_id, signal_number):
+            self._record_signal(signal_number)
+        return True
 
     def check_taken_signal(self, thread_id: int, signal_number: int, code: int, sender_id: int) -> None:
         """Call this when the thread has dequeued a signal without its delivery."""
@@ -105,10 +119,8 @@ class ExternalSignals:
         In that stop no other process has seen its end, so a parent or a namespace that is ending is the cause.
         """
         with suppress(OSError):
-            status = linux.read_process_file(thread_id, "status")
-            pid, tracer_id = (int(read_field(status, name)[0]) for name in ("Tgid", "TracerPid"))
-            # The supervisor reaps an orphan twice: as its tracer, and then as its parent.
-            if not tracer_id or (is_zombie and pid != thread_id) or signal.SIGKILL in self._own_signals.get(pid, ()):
+            pid = _read_tracee_id(thread_id)
+            if not pid or (is_zombie and pid != thread_id) or signal.SIGKILL in self._own_signals.get(pid, ()):
                 return
             sent_kills = (each for each in self.senders.values() if each.signal_number == signal.SIGKILL)
             if (
@@ -141,6 +153,12 @@ class ExternalSignals:
     def _record_signal(self, signal_number: int) -> None:
         if not self.signal_number:
             self.signal_number, self.noticed_at = signal_number, time.monotonic()
+
+
+def _read_tracee_id(thread_id: int) -> int:
+    """Return the id of the thread's process, or 0 for a zombie that the tracer has already passed on to its parent."""
+    status = linux.read_process_file(thread_id, "status")
+    return int(read_field(status, "Tgid")[0]) if int(read_field(status, "TracerPid")[0]) else 0
 
 
 def _is_signalfd(thread_id: int, fd: int | str) -> bool:

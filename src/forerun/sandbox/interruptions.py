@@ -43,8 +43,8 @@ class InterruptedCalls:
     def __contains__(self, pid: int) -> bool:
         return pid in self._transfers
 
-    def handle_signal(self, pid: int, signal_number: int | None) -> bool:
-        """Call this before the signal is delivered, or with None after a trap. With True, discard the signal."""
+    def handle_signal(self, pid: int, signal_number: int) -> bool:
+        """Call this before the signal is delivered, or with 0 if there is none. With True, discard the signal."""
         self.cancel_transfer(pid)
         registers = linux.read_registers(pid)
         call, result = read_call(pid, registers), registers[RAX]

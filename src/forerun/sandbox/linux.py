@@ -47,13 +47,10 @@ REGISTER_COUNT = 27
 NATIVE_CODE_SEGMENT = 0x33
 _MAX_PATH_BYTES = 4096
 _VECTOR = struct.Struct("Pn")  # A struct iovec.
-_SYS_PIDFD_OPEN, _SYS_OPENAT2, _SYS_PIDFD_GETFD = 434, 437, 438
-_OPEN_WITHOUT_LINKS = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 4)  # A struct open_how with RESOLVE_NO_SYMLINKS.
-_OPEN_IN_ROOT = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 0x10)
-_OPEN_IN_MOUNT = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC | os.O_NOFOLLOW, 0, 1)  # With RESOLVE_NO_XDEV.
+_SYS_PIDFD_OPEN, _SYS_PIDFD_GETFD = 434, 438
 
 _libc = ctypes.CDLL(None, use_errno=True)
-_libc.process_vm_readv.argtypes = [ctypes.c_long, ctypes.c_char_p] * 2 + [ctypes.c_long] * 2
+_libc.process_vm_readv.argtypes = (*(ctypes.c_long, ctypes.c_char_p) * 2, ctypes.c_long, ctypes.c_long)
 _libc.ptrace.argtypes = [ctypes.c_long] * 4
 
 
@@ -173,27 +170,6 @@ def write_memory(pid: int, address: int, data: bytes) -> None:
     _call_libc("process_vm_writev", pid, local, 1, remote, 1, 0)
 
 
-def has_link(path: str) -> bool:
-    """Return whether the lookup of path meets a symbolic link."""
-    fd = _libc.syscall(
-        _SYS_OPENAT2, _AT_FDCWD, os.fsencode(path), _OPEN_WITHOUT_LINKS, ctypes.c_long(len(_OPEN_WITHOUT_LINKS))
-    )
-    if fd < 0:
-        return ctypes.get_errno() not in (errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.ENAMETOOLONG)
-    os.close(fd)
-    return False
-
-
-def open_in_root(root_fd: int, path: str) -> int:
-    """Return an O_PATH descriptor of what a process with the root directory root_fd finds at path."""
-    return _call_libc("syscall", _SYS_OPENAT2, root_fd, path, _OPEN_IN_ROOT, len(_OPEN_IN_ROOT))
-
-
-def open_in_mount(directory_fd: int, name: str) -> int:
-    """Return an O_PATH descriptor of an entry of a directory, even of a link. A mount point raises EXDEV."""
-    return _call_libc("syscall", _SYS_OPENAT2, directory_fd, name, _OPEN_IN_MOUNT, len(_OPEN_IN_MOUNT))
-
-
 def call_ptrace(request: int, pid: int, address: int, data: int) -> None:
     if _libc.ptrace(request, pid, address, data) < 0:
         raise _build_error("ptrace")
@@ -225,14 +201,6 @@ def read_memory(pid: int, address: int, size: int) -> bytes:
 
 def read_path(pid: int, address: int) -> str:
     return os.fsdecode(read_memory(pid, address, _MAX_PATH_BYTES).partition(b"\0")[0])
-
-
-def read_absolute_path(pid: int, directory_fd: int | None, address: int) -> str:
-    """Return the path argument at address, which may be relative to directory_fd. An empty one stays empty."""
-    if (path := read_path(pid, address))[:1] in ("", "/"):
-        return path
-    fd = _AT_FDCWD if directory_fd is None else ctypes.c_int(directory_fd).value
-    return os.readlink(f"/proc/{pid}/cwd" if fd == _AT_FDCWD else f"/proc/{pid}/fd/{fd}") + f"/{path}"
 
 
 def copy_descriptor(pid: int, fd: int) -> int:

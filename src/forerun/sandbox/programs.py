@@ -33,7 +33,8 @@ def _read_named_path(pid: int) -> str:
     finally:
         os.close(fd)
     entries = dict(struct.iter_unpack("2Q" if linux.is_native_call(linux.read_registers(pid)) else "2I", vector))
-    return linux.read_absolute_path(pid, None, entries[_AT_EXECFN]) if _AT_EXECFN in entries else ""
+    path = linux.read_path(pid, entries[_AT_EXECFN]) if _AT_EXECFN in entries else ""
+    return path if path[:1] in ("", "/") else os.readlink(f"/proc/{pid}/cwd") + f"/{path}"
 
 
 def _is_executable_of(pid: int, path: str) -> bool:

@@ -17,6 +17,7 @@ from forerun.sandbox import linux
 from forerun.sandbox.collection import OutputCollector
 from forerun.sandbox.confinement import Confinement
 from forerun.sandbox.disk_space import DiskMonitor
+from forerun.sandbox.external_signals import SHUTDOWN_SIGNALS
 from forerun.sandbox.protocol import (
     END,
     LENGTH_BYTES,
@@ -48,7 +49,7 @@ def serve_worker(arguments: list[str]) -> None:
     except OSError as error:
         sys.exit(str(error))
     gc.freeze()  # A collection in a supervisor would copy the pages that it shares with the launcher.
-    # The launcher and each supervisor are PID 1, so a signal that they do not handle cannot end them.
+    # The launcher is PID 1, so a signal that it does not handle cannot end it.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     signal.signal(signal.SIGCHLD, _reap_supervisors)
     with socket.socket(fileno=os.dup(sys.stdin.fileno())) as worker_socket, suppress(ConnectionError):
@@ -101,7 +102,7 @@ class _Session:
         self._poller = select.poll()
         self._poller.register(connection, select.POLLRDHUP)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD, *SHUTDOWN_SIGNALS])
         self._wakeup_fd = linux.create_signalfd(signal.SIGCHLD)
         os.setsid()
         for fd in (connection.fileno(), *standard_fds):

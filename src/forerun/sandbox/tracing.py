@@ -36,6 +36,10 @@ _EVENT_FORK, _EVENT_VFORK, _EVENT_CLONE, _EVENT_EXEC, _EVENT_EXIT, _EVENT_SECCOM
 _SYSCALL_STOP = signal.SIGTRAP | 0x80
 _RED_ZONE_BYTES = 128  # A function may keep data this far below its stack pointer.
 _MAX_ERROR_BYTES = 4096
+_REMEDY = (
+    "set the sysctl kernel.yama.ptrace_scope to 0 or 1, run the worker under no debugger, and let its container or "
+    "systemd unit use ptrace, process_vm_readv and seccomp"
+)
 
 
 class CannotSuperviseError(OSError):
@@ -47,7 +51,7 @@ class Tracer:
 
     def __init__(self, launch: Launch, disk: DiskMonitor | None, shared_writes: SharedWriteDetector) -> None:
         """disk is checked before each call that may free space. If it is full, the thread stays stopped."""
-        self.external_signals = ExternalSignals()
+        self.external_signals = ExternalSignals(launch.arguments)
         self.programs: set[str] = set()
         self._launch = launch
         self._pid_namespace = os.readlink("/proc/thread-self/ns/pid")
@@ -84,12 +88,15 @@ class Tracer:
         os.close(status_writer)
         os.close(start_reader)
         with open(status_reader, "rb", 0) as status_file, open(start_writer, "wb", 0) as start_file:
-            if (message := status_file.read(_MAX_ERROR_BYTES)) != b"\0":
-                raise CannotSuperviseError(f"cannot install a seccomp filter: {os.fsdecode(message)}")
+            if not (message := status_file.read(_MAX_ERROR_BYTES)):
+                raise OSError("its process was killed")
+            if message != b"\0":
+                raise CannotSuperviseError(f"cannot install a seccomp filter ({os.fsdecode(message)}); {_REMEDY}")
             try:
                 linux.call_ptrace(_SEIZE, pid, 0, _OPTIONS | _TRACE_EXIT * self._stops_closing)
+                linux.read_memory(pid, id(self), 1)
             except OSError as error:
-                raise CannotSuperviseError(f"cannot trace a child process with {error.strerror}") from error
+                raise CannotSuperviseError(f"cannot trace a child process ({error.strerror}); {_REMEDY}") from error
             self._tracees.add(pid)
             start_file.write(b"\0")
             while (wait_status := os.waitpid(pid, 0)[1]) >> 16 != _EVENT_EXEC and os.WIFSTOPPED(wait_status):
@@ -153,15 +160,16 @@ class Tracer:
                 if self._disk and self._stops_closing:
                     self._disk.check_space()
             elif event == _EVENT_STOP and signal_number == signal.SIGTRAP:
-                request = _SYSCALL if self._interrupted_calls.handle_signal(pid, None) else _CONTINUE
+                request = _SYSCALL if self._interrupted_calls.handle_signal(pid, 0) else _CONTINUE
             elif event == _EVENT_STOP:
                 request = _LISTEN
                 self._interrupted_calls.cancel_transfer(pid)
             else:
                 delivered_signal = signal_number
                 self._ignored_timers.record_signal(pid, signal_number)
-                self.external_signals.check_delivery(pid, signal_number)
-                if self._interrupted_calls.handle_signal(pid, signal_number):
+                if not self.external_signals.check_delivery(pid, signal_number):
+                    delivered_signal = 0
+                if self._interrupted_calls.handle_signal(pid, delivered_signal):
                     request, delivered_signal = _SYSCALL, 0
         self._resume_thread(pid, request, delivered_signal)
 

@@ -145,14 +145,26 @@ def test_own_signal_that_is_taken_without_delivery_leaves_the_result(worker, nam
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGINT, signal.SIGHUP])
-def test_signal_to_the_supervisor_and_the_launcher_leaves_the_result(harness, worker, signal_number):
-    with harness.pause_command(worker, "touch out") as task:
-        processes = [each for each in list_launcher_processes() if each.name().startswith(("bwrap", "python"))]
-        assert len(processes) >= 3
+@pytest.mark.parametrize("names", [("bwrap", "python"), ("bwrap", "python", "bash")], ids=["supervisor", "pkill"])
+def test_signal_to_the_workers_own_processes_leaves_the_result(harness, worker, signal_number, names):
+    """`pkill -f forerun` also selects the script's shell, by the path of the script."""
+    with harness.pause_command(worker, "trap 'rm out' TERM INT HUP; touch out") as task:
+        processes = []
+        for process in sorted(list_launcher_processes(), key=lambda each: each.pid):
+            with suppress(psutil.NoSuchProcess):
+                processes += [process] * process.name().startswith(names)
+        assert len(processes) > len(names)
         for process in processes:
-            process.send_signal(signal_number)
+            with suppress(psutil.NoSuchProcess):
+                process.send_signal(signal_number)
     assert task.exception() is None
     assert worker.read_stdout("echo next") == "next\n"
+
+
+def test_signal_to_the_scripts_shell_alone_yields_no_result(harness):
+    task, sleeper = start_sleep(harness, "trap : TERM; touch out; {} & wait || :")
+    sleeper.parent().terminate()
+    assert wait_for_error_kind(harness, task) == ErrorKind.TERMINATED
 
 
 def test_user_defined_signal_is_left_to_the_script(harness):

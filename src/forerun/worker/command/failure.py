@@ -6,6 +6,7 @@ import re
 import signal
 
 from forerun.messages.worker import ErrorKind
+from forerun.sandbox.external_signals import SHUTDOWN_SIGNALS
 from forerun.sandbox.protocol import Launch, ProcessResult
 from forerun.worker.command.trial import build_unavailable_error
 from forerun.worker.request import ExecutionError
@@ -25,7 +26,6 @@ _find_memory_errors = re.compile(
     r"|(cannot|could not|couldn't|unable to|failed to) allocate|\bkilled\b|SIGKILL|signal 9\b"
 ).finditer
 _FULL_HEAP_MESSAGES = ("OutOfMemoryError: Java heap space", "OutOfMemoryError: GC overhead limit exceeded")
-_SHUTDOWN_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 _SIGNALS_BY_EXIT_STATUS: dict[int | None, signal.Signals] = {128 + number: number for number in signal.Signals}
 # The errors by which a sandbox differs from a plain directory.
 _SANDBOX_HINTS = {
@@ -108,7 +108,7 @@ def _build_signal_error(signal_number: int) -> ExecutionError:
 def _classify_exit_status(result: ProcessResult, launch: Launch) -> ExecutionError:
     fatal_signal = _SIGNALS_BY_EXIT_STATUS.get(result.exit_status)
     text = f"{result.stderr_text}\n{result.stdout_text}"  # A script may redirect either stream to the other.
-    if fatal_signal and fatal_signal in (signal.SIGKILL, *_SHUTDOWN_SIGNALS):
+    if fatal_signal and fatal_signal in (signal.SIGKILL, *SHUTDOWN_SIGNALS):
         return _build_signal_error(fatal_signal)
     if reason := _describe_full_heap(result, launch):
         return ExecutionError(ErrorKind.OUT_OF_MEMORY, reason)
