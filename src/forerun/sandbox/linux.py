@@ -47,7 +47,8 @@ REGISTER_COUNT = 27
 NATIVE_CODE_SEGMENT = 0x33
 _MAX_PATH_BYTES = 4096
 _VECTOR = struct.Struct("Pn")  # A struct iovec.
-_SYS_PIDFD_OPEN, _SYS_PIDFD_GETFD = 434, 438
+_SYS_PIDFD_OPEN, _SYS_OPENAT2, _SYS_PIDFD_GETFD = 434, 437, 438
+_OPEN_WITHOUT_LINKS = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 4)  # A struct open_how with RESOLVE_NO_SYMLINKS.
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.process_vm_readv.argtypes = (*(ctypes.c_long, ctypes.c_char_p) * 2, ctypes.c_long, ctypes.c_long)
@@ -168,6 +169,17 @@ def write_memory(pid: int, address: int, data: bytes) -> None:
     buffer = array("B", data)
     local, remote = (struct.pack("PN", start, len(data)) for start in (buffer.buffer_info()[0], address))
     _call_libc("process_vm_writev", pid, local, 1, remote, 1, 0)
+
+
+def has_link(path: str) -> bool:
+    """Return whether the lookup of path meets a symbolic link."""
+    fd = _libc.syscall(
+        _SYS_OPENAT2, _AT_FDCWD, os.fsencode(path), _OPEN_WITHOUT_LINKS, ctypes.c_long(len(_OPEN_WITHOUT_LINKS))
+    )
+    if fd < 0:
+        return ctypes.get_errno() not in (errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.ENAMETOOLONG)
+    os.close(fd)
+    return False
 
 
 def call_ptrace(request: int, pid: int, address: int, data: int) -> None:

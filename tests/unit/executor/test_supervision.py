@@ -19,9 +19,7 @@ def test_worker_whose_host_refuses_a_call_takes_no_commands_and_names_the_remedy
     patch_launcher(monkeypatch, f"seccomp = tracing.seccomp; linux.install_filter(seccomp._build_filter(({rule},)))")
     worker = harness.start_worker()
     reason = harness.runner.run(worker.executor.check_confinement())
-    assert (
-        re.search(rf"{name}\b[^;]*: Operation not permitted", reason) in reason and "kernel.yama.ptrace_scope" in reason
-    )
+    assert re.search(rf"{name}\b[^;]*: Operation not permitted", reason) and "kernel.yama.ptrace_scope" in reason
     assert "the sandbox is unavailable" in str(worker.get_error("touch out"))
 
 
