@@ -7,8 +7,7 @@ from forerun.placement.donors import ANSWER_TIMEOUT_S
 from forerun.scheduler.introspection import explain_tasks
 from forerun.scheduler.tool_shortages import MIN_REDO_S
 from forerun.trees.versions import SYSTEM
-from tests.simulation.early_start import start_sources
-from tests.simulation.jobs import Behavior, Job, Program, make_command, make_synthetic
+from tests.simulation.jobs import Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import finish_job, make_tasks, make_workers, start_cluster, sum_counter
 from tests.simulation.test_damaged_workers import list_wait_reasons
 from tests.simulation.trees import BROKEN_VERSION, EMPTY_VERSION, MISSING_VERSION, PROGRAM_PATH, REJECTING_VERSION
@@ -108,15 +107,13 @@ def test_job_outlasts_an_upgrade_of_every_host_and_a_failover():
 def replace_workers(cluster):
     """Add two hosts with v2 to a cluster of two."""
     for options in make_workers(4)[2:]:
-        cluster.add_worker(options)
-        cluster.nodes[options.name].executor.trees.system_version = b"v2"
+        cluster.nodes[cluster.add_worker(options)].executor.trees.system_version = b"v2"
 
 
 def test_draining_donors_hand_their_trees_on():
     cluster = start_hosts([b"v1"] * 2, tick_interval_s=0.1)
-    later = make_command("later", ["delay"], Program())
-    job = cluster.submit_job([*make_chains(1), make_synthetic("delay", audit_delay_ms=1000), later])
-    cluster.run_until(lambda: job.trees)
+    job = cluster.submit_job(make_chains(20))
+    cluster.run_for(0.1)
     donors, drained = cluster.list_workers(), []
     replace_workers(cluster)
     for worker in cluster.list_workers()[2:]:  # They are still building the tree.
@@ -162,17 +159,18 @@ def test_task_on_which_the_trees_disagree_fails_names_the_file_and_blames_no_wor
     cohort = make_command("cohort", ["call", "other"], Program(), max_failed_inputs=1)
     job = cluster.submit_job([make_command("call", [], Program()), make_synthetic("other"), cohort])
     cluster.wait_for_jobs()
-    (failure,) = job.list_failures()
+    failure = job.list_failures()[0]
     assert PROGRAM_PATH in failure.message and "--accept-changed-mounts" in failure.message
     assert not failure.is_omissible and not job["cohort"].committed_attempt
     assert_nobody_is_blamed(cluster)
 
 
-@pytest.mark.parametrize(("version", "is_omitted"), [(REJECTING_VERSION + b"2", True), (BROKEN_VERSION, False)])
+@pytest.mark.parametrize(("version", "is_omitted"), [(b"v2", True), (BROKEN_VERSION, False)])
 def test_sample_is_omitted_only_if_both_trees_reject_it(version, is_omitted):
-    cluster = start_hosts([REJECTING_VERSION, version, b"v3"], tick_interval_s=0.1)
+    cluster = start_hosts([b"v1", version, b"v3"], tick_interval_s=0.1)
+    check = make_command("check", [], Program(Behavior.ALWAYS_FAILS, exit_status=65))
     cohort = make_synthetic("cohort", ["check", "other"], max_failed_inputs=1)
-    job = cluster.submit_job([make_command("check", [], Program()), make_synthetic("other"), cohort])
+    job = cluster.submit_job([check, make_synthetic("other"), cohort])
     cluster.wait_for_jobs()
     assert job.list_failures()[0].is_omissible == bool(job["cohort"].committed_attempt) == is_omitted
 
@@ -198,15 +196,6 @@ def test_worker_without_a_sandbox_is_no_donor_and_gets_no_command():
     assert "No command runs on worker-0 and 2 more: enable user namespaces" in list_wait_reasons(cluster)
     finish_job(cluster, job)
     assert list_used_workers(cluster) == ["worker-3", "worker-4"]
-
-
-def test_command_does_not_start_early():
-    cluster, job = start_cluster(), Job([make_command("command", [], Program()), make_synthetic("synthetic")])
-    start_sources(cluster, job, "early", 1)
-    cluster.run_for(0.5)
-    assert cluster.counts["early executions"] == 2
-    cluster.sink.submit_job(job, "early")
-    finish_job(cluster, job)
 
 
 @pytest.mark.parametrize("partitions", [[0, 0, 0], [0, 0, 1]])
@@ -252,8 +241,8 @@ def test_task_waits_for_two_domains_with_its_large_file_and_then_fails_naming_it
     assert_nobody_is_blamed(cluster)
 
 
-@pytest.mark.parametrize("upgrade_at_s", [1.5, 2.5, 20])
-def test_omission_rests_only_on_failures_with_the_pinned_large_file(upgrade_at_s):
+@pytest.mark.parametrize(("upgrade_at_s", "expected"), [(0.5, b"v1"), (1.5, b"v1"), (2.5, b"v0"), (20, b"v0")])
+def test_omission_rests_only_on_failures_with_the_pinned_large_file(upgrade_at_s, expected):
     cluster = start_hosts([b"v0"] * 2, "large_file_version", tick_interval_s=0.1)
     job = cluster.submit_job(
         [
@@ -264,12 +253,12 @@ def test_omission_rests_only_on_failures_with_the_pinned_large_file(upgrade_at_s
         mounts=[MOUNT],
     )
     cluster.run_for(upgrade_at_s)
-    is_omitted, earlier_executions = bool(job.list_failures()), set(cluster.executions)
+    earlier_executions = set(cluster.executions)
     install_versions(cluster, [b"v1"] * 2, "large_file_version")
     cluster.run_until(job.list_failures)
     assert job.list_failures()[0].is_omissible
-    assert list(job.pins.values()) == [b"v0" if is_omitted else b"v1"]
-    assert is_omitted or len(cluster.executions.keys() - earlier_executions) >= 6
+    assert list(job.pins.values()) == [expected]
+    assert expected == b"v0" or len(cluster.executions.keys() - earlier_executions) >= 6
 
 
 def test_history_names_the_executions_that_saw_another_large_file():

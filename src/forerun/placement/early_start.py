@@ -1,9 +1,9 @@
-"""Starts a job's source tasks while its client compiles it, and claims them when the job exists.
+"""Starts a job's synthetic source tasks while its client compiles it, and claims them when the job exists.
 
 Both steps are hints. A claim is an ordinary Dispatch, which the worker runs anew unless it has that very execution.
 """
 
-from forerun.job.format.spec import SourceTask, SyntheticSpec, decode_spec
+from forerun.job.format.spec import SourceTask
 from forerun.messages.early_start import LEASE_S, StartSources
 from forerun.messages.worker import (
     AUDIT,
@@ -63,8 +63,6 @@ class EarlyStarter:
         tables = self._tables
         tables.selector.refresh_pools()
         for task in request.tasks:
-            if not isinstance(decode_spec(task.spec), SyntheticSpec):
-                continue  # A command must see the job's trees, which are not pinned yet.
             first = self._choose_worker(task, "")
             if first and (second := self._choose_worker(task, first.worker.site.domain)):
                 for role, load in (PRIMARY, first), (AUDIT, second):

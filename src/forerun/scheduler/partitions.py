@@ -124,7 +124,7 @@ class OwnedPartitions:
         return Partition(PartitionReactor(claim, stored, replicas, router), replicas)
 
     def add_partition(self, partition: Partition) -> None:
-        claim = partition.reactor.claim
+        claim, registry = partition.reactor.claim, self._tables.registry
         if self.claims.get(claim.key) != claim:
             return
         logger.info("owns partition %d of job %s in epoch %d", claim.partition, claim.job.id, claim.ownership.epoch)
@@ -134,9 +134,11 @@ class OwnedPartitions:
         if claim.ownership.epoch == 1:
             self.active[claim.key] = partition
         else:
-            self.takeovers[claim.key] = Takeover(partition, self._tables.registry)
+            self.takeovers[claim.key] = Takeover(partition, registry)
+        # A worker that holds a job's trees must know one of its partitions, whose owner it awaits when it drains.
+        has_new_trees = partition.reactor.parts.tools.has_commands and claim.job.key not in registry.tools.jobs
         self._update_reactor(partition.reactor)
-        for worker in self._tables.registry.list_connected() if claim.key in self.takeovers else ():
+        for worker in registry.list_connected() if has_new_trees or claim.key in self.takeovers else ():
             self._tables.outbox.define_partition(worker.name, partition.reactor.get_definition())
 
     def request_inventories(self, worker: str) -> None:

@@ -1,30 +1,36 @@
-"""The sink's table of pins of each job."""
+"""The sink's pins of trees and of large mounted files, and those that earlier releases have left."""
 
-from hashlib import sha256
+import zlib
 
 import pytest
 from msgspec.structs import replace
 
-from forerun.sink.records import PinSet
+from forerun.sink.protocol import Pins
+from forerun.sink.records import PinSet, TreePin
 from forerun.store import commands, tool_pins
 from forerun.store.tables import format_job_key
-from forerun.tools.installation import decode_page, name_page
-from forerun.tools.modules import encode_module_names
-from forerun.tools.names import ABSENT, INSTALLATION, compute_pin_key, name_large_file, name_pin, name_proxy
+from forerun.tools.names import ABSENT, compute_pin_key, name_large_file, name_proxy
+from forerun.tools.sets import pack_pins
+from forerun.trees.versions import SYSTEM, TreeId
 from tests.unit.store.job_records import JobRecords
 
-FILE, TOOL, OTHER = name_large_file("/mount", b"/\xff"), "program /usr/bin/tool", "program /usr/bin/other"
+FILE, SECOND, OTHER = (name_large_file("/mount", suffix) for suffix in (b"/\xff", b"/second", b"/other"))
 V1, V2 = b"1" * 8, b"2" * 8
-PINS = {"/mount": b"m" * 32, FILE: V1, TOOL: V1, "program /usr/local/bin/tool": ABSENT}
+PINS = {FILE: V1, SECOND: V1}
+FIRST_TREE, LATER_TREE = (TreePin((TreeId(each, each, each),) * 2, ("a", "b")) for each in (V1, V2))
 
 
-def pin_tools(records, job, *groups):
-    return records.run_command(commands.PinTools(job, list(groups)))
+def pin_files(records, job, *groups):
+    return records.run_command(commands.PinTools(job, {}, list(groups))).files
+
+
+def pin_trees(records, job, trees, has_earlier_pins=False):
+    return records.run_command(commands.PinTools(job, trees, [], has_earlier_pins))
 
 
 def create_pinned_job(records):
     job = records.create_job("first")
-    assert pin_tools(records, job, PINS) == PINS
+    assert records.run_command(commands.PinTools(job, {SYSTEM: FIRST_TREE}, [PINS])) == Pins({SYSTEM: FIRST_TREE}, PINS)
     return job
 
 
@@ -37,123 +43,75 @@ def list_pin_records(records):
     return [name for (name, _), value in records.transaction.changes.items() if value and "pin" in name]
 
 
+def test_first_proposal_for_each_tree_wins():
+    job = create_pinned_job(records := JobRecords())
+    proposal = {SYSTEM: LATER_TREE, "/mount": LATER_TREE}
+    assert pin_trees(records, job, proposal).trees == proposal | {SYSTEM: FIRST_TREE}
+
+
 def test_group_is_pinned_as_a_whole_and_only_if_it_contradicts_no_pin():
     job = create_pinned_job(records := JobRecords())
-    assert pin_tools(records, job, {TOOL: V2, OTHER: V2}, {FILE: None}) == {TOOL: V1, FILE: V1}
-    assert pin_tools(records, job, {OTHER: None}, {TOOL: V1, OTHER: V1}, {OTHER: V2}) == {TOOL: V1, OTHER: V1}
+    assert pin_files(records, job, {SECOND: V2, OTHER: V2}, {FILE: None}) == PINS
+    assert pin_files(records, job, {OTHER: None}, {SECOND: V1, OTHER: V1}, {OTHER: V2}) == {SECOND: V1, OTHER: V1}
     delete_job(records, job)
     assert list_pin_records(records) == []
 
 
-@pytest.mark.parametrize("is_proxy_first", [True, False])
-def test_proxy_shares_the_pin_of_its_target(is_proxy_first):
+@pytest.mark.parametrize("order", [1, -1])
+def test_proxy_shares_the_pin_of_its_target(order):
     job = (records := JobRecords()).create_job("first")
-    targets = {"/mount": PINS["/mount"], FILE: V1}
-    proxies = {name_proxy("/outer", b"/inner", tool): version for tool, version in targets.items()}
-    first, second = (proxies, targets) if is_proxy_first else (targets, proxies)
-    pin_tools(records, job, first, dict.fromkeys(second, V2))
-    assert pin_tools(records, job, dict.fromkeys(targets | proxies)) == targets | proxies
+    first, second = [FILE, name_proxy("/outer", b"/inner", FILE)][::order]
+    assert pin_files(records, job, {first: V1}, {second: V2}) == {first: V1, second: V1}
 
 
 def test_pins_outlast_a_retry_unless_it_accepts_changed_mounts():
+    def propose_changes(job):
+        return records.run_command(commands.PinTools(job, {SYSTEM: LATER_TREE}, [dict.fromkeys(PINS, V2)]))
+
     job = create_pinned_job(records := JobRecords())
     retried = records.run_command(commands.RetryJob(records.run_command(commands.CancelJob(job)), False))
-    assert [pin_tools(records, each, dict.fromkeys(PINS, V2)) for each in (job, retried)] == [{}, PINS]
-    assert pin_tools(records, records.run_command(commands.RetryJob(retried, True)), dict.fromkeys(PINS)) == {}
+    assert [propose_changes(job), propose_changes(retried)] == [Pins(), Pins({SYSTEM: FIRST_TREE}, PINS)]
+    accepted = records.run_command(commands.RetryJob(retried, True))
+    assert propose_changes(retried) == Pins()
+    assert propose_changes(accepted) == Pins({SYSTEM: LATER_TREE}, dict.fromkeys(PINS, V2))
 
 
-@pytest.mark.parametrize("max_count", [3, 2])
+@pytest.mark.parametrize("max_count", [2, 1])
 def test_restored_job_has_its_pins_or_matches_no_version(monkeypatch, max_count):
     monkeypatch.setattr(tool_pins, "MAX_PIN_SET_SIZE", max_count)
     job = create_pinned_job(records := JobRecords())
     restored = (other := JobRecords()).create_job("first", tool_pins.export_pin_sets(records.transaction, job.key))
-    programs = {tool: version for tool, version in PINS.items() if tool.startswith("program")}
-    expected = programs if max_count == 3 else dict.fromkeys(programs, b"lost")
-    assert pin_tools(other, restored, dict.fromkeys(programs, V2)) == expected
-    assert (tool_pins.export_pin_sets(other.transaction, restored.key) == {"": PinSet(None)}) == (max_count == 2)
+    expected = PINS if max_count == 2 else dict.fromkeys(PINS, b"lost")
+    assert pin_files(other, restored, dict.fromkeys(PINS, V2)) == expected
+    assert (tool_pins.export_pin_sets(other.transaction, restored.key) == {"": PinSet(None)}) == (max_count == 1)
 
 
-@pytest.mark.parametrize("worker_count", [7, 30])
-def test_pins_of_workers_do_not_displace_the_other_pins_of_a_backup(monkeypatch, worker_count):
-    monkeypatch.setattr(tool_pins, "MAX_PIN_SET_SIZE", 10)
-    job = create_pinned_job(records := JobRecords())
-    tools = [name_pin("file /var/lib/texmf/ls-R", f"worker-{index}") for index in range(worker_count)]
-    pin_tools(records, job, dict.fromkeys(tools, V1))
-    for _ in range(2):
-        pin_sets = tool_pins.export_pin_sets(records.transaction, job.key)
-        job = (records := JobRecords()).create_job("first", pin_sets)
-        assert pin_tools(records, job, {TOOL: V2}) == {TOOL: V1}
-        assert list(pin_tools(records, job, dict.fromkeys(tools)).values()) == [V1] * worker_count
-        assert pin_tools(records, job, dict.fromkeys(tools, V1)) == dict.fromkeys(tools, V1)
-    delete_job(records, job)
-    assert list_pin_records(records) == []
+def pack_earlier_pins(pins):
+    """Return the pin set in which release 2a12099 kept the pins of a host's tools, with a page of their names."""
+    page = zlib.compress("\n".join(pins).encode())
+    pins = pins | {"page 0 of pinned names": page + bytes(-len(page) % 8)}
+    return {"": PinSet(pack_pins({compute_pin_key(tool): version for tool, version in pins.items()}))}
 
 
-@pytest.mark.parametrize("max_worker_pin_count", [0, 1])
-def test_restored_job_refuses_a_changed_generated_file_whose_pin_did_not_fit(monkeypatch, max_worker_pin_count):
-    monkeypatch.setattr(tool_pins, "MAX_PIN_SET_SIZE", 3)
-    monkeypatch.setattr(tool_pins, "MAX_WORKER_PIN_COUNT", max_worker_pin_count)
-    job = create_pinned_job(records := JobRecords())
-    pin_tools(records, job, {(tool := name_pin("file /var/lib/texmf/ls-R", "worker")): V1})
-    job = (other := JobRecords()).create_job("first", tool_pins.export_pin_sets(records.transaction, job.key))
-    assert pin_tools(other, job, {tool: V2}) != {tool: V2}
-
-
-def test_job_is_not_created_with_the_staged_pins_of_another_restore():
-    records, part = JobRecords(), compute_pin_key(tool := name_pin("file /var/lib/texmf/ls-R", "worker"), {}) + V1
-    records.run_command(commands.StagePins("first", 0, part[:-1] + b"2"))
-    assert records.create_job("first", staged_digests=[sha256(part).digest()]) is None
-    records.run_command(commands.StagePins("first", 0, part))
-    job = records.create_job("first", staged_digests=[sha256(part).digest()])
-    assert pin_tools(records, job, {tool: V2}) == {tool: V1}
-    assert "staged-pins" not in list_pin_records(records)
-    records.run_command(commands.StagePins("first", 0, part))
-    delete_job(records, job)
-    assert list_pin_records(records) == []
-
-
-def test_restored_job_has_the_module_names_of_a_step():
-    pins = PINS | {"modules in /usr/lib": encode_module_names(f"module{index}" for index in range(100))}
-    pin_tools(records := JobRecords(), job := records.create_job("first"), pins)
-    restored = (other := JobRecords()).create_job("first", tool_pins.export_pin_sets(records.transaction, job.key))
-    assert pin_tools(other, restored, {"/mount": pins["/mount"]}, dict.fromkeys(pins)) == pins
-
-
-def test_installation_is_pinned_only_by_a_proposal_that_knows_every_page_of_names():
-    job = (records := JobRecords()).create_job("first")
-    pin_tools(records, job, {"file /usr/a": V1}, {"file /usr/a": V1, "file /usr/b": ABSENT, FILE: V1})
-    job = (other := JobRecords()).create_job("first", tool_pins.export_pin_sets(records.transaction, job.key))
-    for index, tool in enumerate(["file /usr/a", "file /usr/b"]):
-        (page,) = pin_tools(other, job, {INSTALLATION: V1, name_page(index): ABSENT}).values()
-        assert decode_page(page) == [tool]
-    assert pin_tools(other, job, {INSTALLATION: V1, name_page(2): ABSENT})[INSTALLATION] == V1
-
-
-def test_file_is_pinned_only_together_with_the_pinned_installation():
-    pin_tools(records := JobRecords(), job := records.create_job("first"), {INSTALLATION: V1})
-    assert pin_tools(records, job, {"file /usr/a": V2}) == {INSTALLATION: V1}
-    assert pin_tools(records, job, proposal := {"file /usr/a": V1, INSTALLATION: V1}) == proposal
-
-
-def test_backup_without_room_for_the_names_keeps_the_pins_and_matches_no_installation(monkeypatch):
-    monkeypatch.setattr(tool_pins, "MAX_PIN_SET_SIZE", 110)
-    pins = {f"file /usr/{index}": V1 for index in range(100)}
-    pin_tools(records := JobRecords(), job := records.create_job("first"), pins)
-    job = (other := JobRecords()).create_job("first", tool_pins.export_pin_sets(records.transaction, job.key))
-    assert pin_tools(other, job, dict.fromkeys(pins)) == pins
-    (tool,) = decode_page(pin_tools(other, job, {name_page(0): None})[name_page(0)])
-    assert tool not in pins and pin_tools(other, job, {tool: ABSENT}) != {tool: ABSENT}
+def test_donors_must_be_compared_with_the_pins_of_an_earlier_release_also_after_a_backup():
+    files = {"file /usr/bin/tool": V1, "file /usr/local/bin/tool": ABSENT}
+    job = (records := JobRecords()).create_job("first", pack_earlier_pins(files | {"listing of /usr/bin": V1}))
+    job = records.create_job("restored", tool_pins.export_pin_sets(records.transaction, job.key), {"/mount": b"m"})
+    trees = {SYSTEM: FIRST_TREE, "/mount": FIRST_TREE}
+    assert pin_trees(records, job, trees) == Pins(earlier=files | {"/mount": b"m"})
+    assert pin_trees(records, job, trees, has_earlier_pins=True) == Pins(trees)
+    assert pin_trees(records, records.run_command(commands.RetryJob(job, True)), trees) == Pins(trees)
 
 
 def test_shared_pin_set_of_an_earlier_release_applies_and_is_deleted_with_its_last_job():
-    records = JobRecords()
-    first, second = map(records.create_job, ("first", "second"))
-    key, put_record = compute_pin_key(FILE, {"/mount": b"m"}), records.transaction.put_record
+    records, fingerprints = JobRecords(), {"/mount": b"m"}
+    first, second = (records.create_job(job_id, None, fingerprints) for job_id in ("first", "second"))
+    key, put_record = compute_pin_key(FILE, fingerprints), records.transaction.put_record
     put_record(tool_pins._BUCKETS, f"{b'id'.hex()}/{key[0]}", {key: V1, key[:1] * 8: [(["host"], V2)]})
     put_record(tool_pins._REFERENCE_COUNTS, b"id".hex(), 2)
     for job in first, second:
         put_record(tool_pins._JOB_PIN_SETS, format_job_key(job.key), {"/mount": b"id"})
     delete_job(records, first)
-    assert pin_tools(records, second, {"/mount": b"m"}, {FILE: V2})[FILE] == V1
+    assert pin_files(records, second, {FILE: V2}) == {FILE: V1}
     delete_job(records, second)
     assert list_pin_records(records) == []
