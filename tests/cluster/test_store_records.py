@@ -11,10 +11,11 @@ from forerun.errors import FencedError, InvalidInputError
 from forerun.net.tls import Role
 from forerun.sink import protocol
 from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, LogEntry, PinTools
-from forerun.sink.records import Assignment, CommitBatch, Ownership, PartitionSummary, PinSet
+from forerun.sink.records import Assignment, CommitBatch, Ownership, PartitionSummary, PinSet, TreePin
 from forerun.store import commands, tables
 from forerun.store.metadata import MAX_PAGE_BYTES, MAX_PAGE_ENTRIES
 from forerun.store.ordering.files import RecordFile
+from forerun.trees.versions import TreeId
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import compile_job, restore_long_job, run_stores
 
@@ -53,18 +54,22 @@ async def test_pinned_mounts_and_worker_records(tmp_path):
         client, scheduler = cluster.client, cluster.scheduler
 
         async def get_fingerprints():
-            return (await scheduler.watch_assignments(0)).jobs[0].mount_fingerprints
+            return {name: pin.versions[0] for name, pin in (await scheduler.watch_assignments(0)).jobs[0].trees.items()}
+
+        async def pin_mount(job, version):
+            pin = TreePin((TreeId(version, b"", b""),) * 2, ("a", "b"))
+            await scheduler.pin_tools(PinTools(job, {"/tools": pin}, []))
 
         job = await cluster.submit_job("job")
-        await scheduler.pin_tools(PinTools(job, [{"/tools": b"first"}]))
-        await scheduler.pin_tools(PinTools(job, [{"/tools": b"second"}]))
+        await pin_mount(job, b"first")
+        await pin_mount(job, b"second")
         await client.cancel_job("job")
         assert (await scheduler.watch_assignments(0)).resumable_keys == [job.key]
         writer = await cluster.claim_partition(await client.retry_job("job"))
         assert await get_fingerprints() == {"/tools": b"first"}
 
         assert await client.retry_job("job", accept_changed_mounts=True) == replace(job, run=3)
-        await scheduler.pin_tools(PinTools(writer.job, [{"/tools": b"from an earlier run"}]))
+        await pin_mount(writer.job, b"from an earlier run")
         assert await get_fingerprints() == {}
         with pytest.raises(FencedError, match="run 2 has ended"):
             await writer.append_batch()

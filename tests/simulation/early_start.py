@@ -14,7 +14,7 @@ def start_sources(cluster, job, job_id, duration_s, scheduler="scheduler-0"):
     tasks = [
         SourceTask(SpecTable(graph).read_spec(task.index - graph.first_task), task.cpus, task.memory_mb)
         for task in job.tasks
-        if not task.inputs and (graph := job.graphs[task.partition])
+        if not (task.inputs or task.program.is_command) and (graph := job.graphs[task.partition])
     ]
     cluster.early_jobs[job_id] = job
     cluster.nodes[scheduler].start_sources(StartSources(job_id, job.manifest.settings, tasks))

@@ -455,6 +455,7 @@ class LineageChecker:
             self._error_counts[task.index] >= MIN_ERROR_COUNT
             or ((self._error_counts + self._other_error_counts)[task.index] and self._has_whole_step_failed(task))
             or task.command_error_count >= MIN_DISPUTED_ERROR_COUNT
+            or (task.command_error_count and any(pin.has_two_versions for pin in self.job.trees.values()))
             or task.termination_count >= MIN_TERMINATION_COUNT
             or self._mismatch_counts[task.index] >= min_mismatch_count
             or (self._mismatch_counts[task.index] and self._has_step_never_agreed(task))

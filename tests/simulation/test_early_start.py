@@ -5,8 +5,9 @@ from math import inf
 import pytest
 
 from forerun.messages.early_start import LEASE_S
+from forerun.messages.worker import ErrorKind
 from tests.simulation.early_start import start_sources
-from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command, make_synthetic
+from tests.simulation.jobs import BLOB_BYTES, Job, make_synthetic
 from tests.simulation.scenarios import (
     count_attempts,
     count_running_executions,
@@ -21,7 +22,7 @@ from tests.simulation.worker import WorkerOptions
 SOURCE_S = 20
 SOURCES = {
     "synthetic": make_synthetic("source", sleep_ms=1000 * SOURCE_S),
-    "command": make_command("source", [], Program(duration_s=SOURCE_S, output_bytes=BLOB_BYTES)),
+    "blob": make_synthetic("source", sleep_ms=1000 * SOURCE_S, output_bytes=BLOB_BYTES),
 }
 
 
@@ -52,30 +53,32 @@ def test_the_audit_delay_counts_from_the_early_execution_and_a_failed_audit_roll
 
 
 def test_an_early_error_is_reported_once_the_job_exists():
-    cluster, job = start_cluster(), make_job(make_command("source", [], Program(Behavior.ALWAYS_FAILS)))
+    cluster, job = start_cluster(), make_job(SOURCES["blob"])
+    for worker in cluster.list_workers():
+        worker.executor.error_kind = ErrorKind.PERMANENT
     submit_after(cluster, job, 2)
-    finish_job(cluster, job, "failed")
-    assert "exit status 1" in job.get_failures()["source"]
+    cluster.wait_for_jobs()
+    assert "the machine is broken" in job.get_failures()["source"]
 
 
 @pytest.mark.parametrize("compile_s", [2, 30])
 def test_an_abandoned_submission_leaves_nothing(compile_s):
     cluster = start_cluster()
-    start_sources(cluster, make_job(SOURCES["command"]), "night", compile_s)
+    start_sources(cluster, make_job(SOURCES["blob"]), "night", compile_s)
     cluster.run_for(compile_s)
     assert count_running_executions(cluster) + sum(len(each.executor.holds) for each in cluster.list_workers()) == 2
     cluster.run_for(LEASE_S)
     assert not count_running_executions(cluster) and not any(each.executor.blobs for each in cluster.list_workers())
     cluster.finish_jobs()
-    assert not cluster.sink.jobs and not cluster.sink.blobs
+    assert not cluster.sink.jobs and not cluster.sink.storage.sizes
 
 
 @pytest.mark.parametrize(
     ("changes", "options"), [({"cpus": 2}, {}), ({"audit_delay_ms": 1}, {}), ({}, {"environment": {"MODE": "strict"}})]
 )
 def test_another_job_with_the_same_id_runs_its_own_executions(changes, options):
-    cluster, job = start_cluster(), make_job(SOURCES["command"] | changes, **options)
-    start_sources(cluster, make_job(SOURCES["command"]), "night", 10)
+    cluster, job = start_cluster(), make_job(SOURCES["blob"] | changes, **options)
+    start_sources(cluster, make_job(SOURCES["blob"]), "night", 10)
     cluster.run_for(10)
     cluster.sink.submit_job(job, "night")
     assert SOURCE_S <= finish_job(cluster, job) < SOURCE_S + 1
@@ -83,7 +86,7 @@ def test_another_job_with_the_same_id_runs_its_own_executions(changes, options):
 
 @pytest.mark.parametrize("node", ["scheduler-0", "scheduler-1", "worker-0", "worker-1"])
 def test_a_restart_during_the_submission_costs_only_time(node):
-    cluster, job = start_cluster(scheduler_count=2), make_job(SOURCES["command"])
+    cluster, job = start_cluster(scheduler_count=2), make_job(SOURCES["blob"])
     cluster.loop.call_later(1.5, cluster.restart_node, node, True)
     submit_after(cluster, job, 4)
     assert finish_job(cluster, job) < SOURCE_S + 1
@@ -91,8 +94,8 @@ def test_a_restart_during_the_submission_costs_only_time(node):
 
 
 def test_offer_of_a_hung_worker_does_not_prevent_a_later_early_start():
-    cluster, job = start_cluster(), make_job(SOURCES["command"])
-    start_sources(cluster, make_job(SOURCES["command"]), "night", 1)
+    cluster, job = start_cluster(), make_job(SOURCES["blob"])
+    start_sources(cluster, make_job(SOURCES["blob"]), "night", 1)
     cluster.run_for(1)
     busy_worker = next(each for each in cluster.list_workers() if not each.slots.is_idle)
     cluster.kill_node(busy_worker.name, peer_delay_s=inf)
@@ -114,7 +117,7 @@ def test_nothing_starts_early_beside_a_running_job():
     cluster = start_cluster()
     cluster.submit_job([SOURCES["synthetic"]])
     cluster.run_for(1)
-    start_sources(cluster, make_job(SOURCES["command"]), "night", 2)
+    start_sources(cluster, make_job(SOURCES["blob"]), "night", 2)
     cluster.run_for(2)
     assert count_running_executions(cluster) == 2
 

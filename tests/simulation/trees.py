@@ -28,6 +28,7 @@ class HostTrees:
         self.system_version = self.mount_version = REFERENCE_VERSION
         self.large_file_version = None  # If set, every command opens that file in each of its mounts.
         self.copies = set()  # (name, version)
+        self.job_keys = set()  # Those of every HoldTrees so far.
         self.has_space = True  # For copies.
         self._cluster = cluster
         self._worker_name = worker_name
@@ -46,6 +47,7 @@ class HostTrees:
                 path = PROGRAM_PATH if name == SYSTEM else f"{name}/tool"
                 return TreeListing(name, tree_id, encode_listing([(path.encode(), tree_id.version)]))
             case HoldTrees(job_key, trees):
+                self.job_keys.add(job_key)
                 usable = [(name, tree.id.version) for name, tree in trees if self._hold_tree(name, tree)]
                 errors = {name: "no source has it" for name, tree in trees if (name, tree.id.version) not in usable}
                 return HeldTrees(job_key, usable, usable, errors)

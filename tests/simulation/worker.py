@@ -130,7 +130,9 @@ class WorkerProcess(Process):
         while not self.slots.is_idle:
             yield DRAIN_POLL_INTERVAL_S
         self._handover.start_waiting(self.loop.now)
-        while self.executor.holds and not self._handover.has_ended(self.slots.list_partition_keys(), self.loop.now):
+        while (
+            self.executor.holds or self.executor.trees.job_keys & set(self.slots.list_job_keys())
+        ) and not self._handover.has_ended(self.slots.list_partition_keys(), self.loop.now):
             yield DRAIN_POLL_INTERVAL_S
         on_drained()
 

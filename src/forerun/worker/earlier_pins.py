@@ -10,6 +10,7 @@ from collections import Counter, deque
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
 from hashlib import sha256
+from pathlib import Path
 from urllib.parse import unquote_to_bytes
 
 from forerun.concurrency import split_batches
@@ -29,9 +30,9 @@ _MIN_BLOCK_DIGEST_BYTES = 64 << 20
 _Batch = list[tuple[bytes, os.stat_result]]  # Each path is a suffix for the mount's real path.
 
 
-def find_changed_trees(pins: Mapping[str, bytes], private_paths: Collection[bytes]) -> dict[str, str]:
+def find_changed_trees(pins: Mapping[str, bytes], private_paths: list[Path]) -> dict[str, str]:
     """pins is by a mount's path or a host file's name. Return an error for each tree that contradicts one."""
-    errors: dict[str, str] = {}
+    errors, excluded_paths = dict[str, str](), {os.fsencode(os.path.realpath(path)) for path in private_paths}
     for tool, version in sorted(pins.items(), key=lambda item: "bin/" not in item[0]):
         report_progress()
         name, has_version = SYSTEM if not tool.startswith("/") else tool, False
@@ -40,7 +41,7 @@ def find_changed_trees(pins: Mapping[str, bytes], private_paths: Collection[byte
                 path = os.fsdecode(unquote_to_bytes(tool.removeprefix(EARLIER_FILE)))
                 has_version = name in errors or version in _list_file_versions(path)
             elif name != SYSTEM:
-                has_version = version == _compute_fingerprint(os.fsencode(os.path.realpath(tool)), private_paths)
+                has_version = version == _compute_fingerprint(os.fsencode(os.path.realpath(tool)), excluded_paths)
         if not has_version:
             errors.setdefault(
                 name,

@@ -256,7 +256,7 @@ class WorkerServer:
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
         self._handover.start_waiting(time.monotonic())
         holds, request_counts = self._executor.holds, Counter[int]()
-        while holds.list_job_keys():
+        while holds.list_job_keys() or set(self._executor.trees.list_job_keys()) & set(self._slots.list_job_keys()):
             held_keys, now = set(itertools.starmap(PartitionKey, holds.list_partition_keys())), time.monotonic()
             for job_key in self._handover.take_due_jobs(held_keys, self._slots.list_job_keys(), now):
                 self._offer_outputs(job_key, held_keys, request_counts[job_key])

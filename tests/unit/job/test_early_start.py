@@ -6,7 +6,7 @@ from forerun.job.compile.compiler import MIN_EARLY_START_CHUNK_COUNT, Listeners,
 from forerun.job.format.codec import decode_graph
 from forerun.job.format.reader import CHUNK_BYTES, split_blocks
 
-SOURCE = {"id": "source", "command": "true", "cpus": 2, "memory_mb": 100}
+SOURCE = {"id": "source", "synthetic": {}, "cpus": 2, "memory_mb": 100}
 PADDING = (b" " * (CHUNK_BYTES - 1) + b"\n") * MIN_EARLY_START_CHUNK_COUNT
 
 
@@ -16,22 +16,19 @@ def compile_with_sources(lines, base_directory, padding=PADDING):
     return compile_blocks(blocks, base_directory, 1, Listeners(on_sources=lambda *call: calls.append(call))), calls
 
 
-def test_only_tasks_that_read_nothing_are_offered_and_as_the_job_will_have_them(tmp_path):
+def test_only_synthetic_sources_are_offered_and_as_the_job_will_have_them(tmp_path):
     (tmp_path / "reads").touch()
     lines = [
         {"job": {"environment": {"MODE": "strict"}}},
         SOURCE,
-        {"id": "consumer", "command": "true", "inputs": ["source"]},
+        {"id": "consumer", "synthetic": {}, "inputs": ["source"]},
+        {"id": "command", "command": "true"},
         {"id": "download", "command": "true", "network": True},
         {"id": "reader", "command": "true", "files": {"reads": "reads"}},
     ]
     compiled, [(settings, [task])] = compile_with_sources(lines, tmp_path)
     assert (settings, task.cpus, task.memory_mb) == (compiled.manifest.settings, 2, 100)
     assert decode_graph(compiled.blobs[compiled.manifest.graph_digests[0]]).specs.startswith(task.spec)
-
-
-def test_a_job_with_mounts_offers_nothing(tmp_path):
-    assert compile_with_sources([{"job": {"mounts": ["/opt"]}}, SOURCE], tmp_path)[1] == []
 
 
 def test_a_small_job_offers_nothing(tmp_path):

@@ -19,7 +19,8 @@ class JobRecords:
         self.transaction.revision += 1
         return execute_command(self.transaction, msgpack.encode(command))
 
-    def create_job(self, job_id, pin_sets=None, staged_digests=()):
+    def create_job(self, job_id, pin_sets=None, mount_fingerprints=None):
         job = _build_job_record(job_id, compile_tasks([{"id": "task", "synthetic": {}}], 1, 1, {}), True, 0)
-        image = JobImage(Assignment(job, [Ownership()]), [PartitionSummary()], [0], pin_sets=pin_sets or {})
-        return self.run_command(CreateJob(image, [[]], 0, {}, None, list(staged_digests)))
+        assignment = Assignment(job, [Ownership()], mount_fingerprints or {})
+        image = JobImage(assignment, [PartitionSummary()], [0], pin_sets=pin_sets or {})
+        return self.run_command(CreateJob(image, [[]], 0, {}))

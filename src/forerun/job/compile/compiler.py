@@ -130,7 +130,7 @@ def _load_table(blocks: Iterable[bytes], on_sources: SourceListener | None = Non
     executor = ThreadPoolExecutor(1) if is_large else _InlineExecutor()
     with closing(parse_chunks(chain(first_chunks, chunks))) as parsed_chunks, executor:
         first_parsed = list(islice(parsed_chunks, 1))
-        if on_sources and is_large and (sources := list_sources(header, first_parsed[0])):
+        if on_sources and is_large and (sources := list_sources(first_parsed[0])):
             on_sources(_encode_settings(header, [], None), sources)
         return header, build_table(chain(first_parsed, parsed_chunks), executor)
 

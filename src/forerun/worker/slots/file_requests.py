@@ -68,7 +68,8 @@ class FileRequests:
         self._send_reply(scheduler, Replicated(key, replicas))
 
     async def _report_trees(self, scheduler: str, message: GetTrees) -> None:
-        self._send_reply(scheduler, Trees(message.job_key, await self._executor.trees.report_trees(message.names)))
+        reports = await self._executor.trees.report_trees(message.names, message.earlier_pins)
+        self._send_reply(scheduler, Trees(message.job_key, reports))
 
     async def _report_listing(self, scheduler: str, message: GetTreeListing) -> None:
         data = await self._executor.trees.read_listing(message.name, message.id)

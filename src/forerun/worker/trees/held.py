@@ -116,6 +116,8 @@ class HeldTree:
             self.is_copied, self.error = True, ""
             if plan.manifest.parts and not self._copies:
                 logger.warning("there is no space for a copy of %s", describe_tree(self.live.name))
+            else:
+                logger.info("has copied %s", describe_tree(self.live.name))
         except UnavailableTreeError as error:
             self._record_error(error)
             if not await self._host.calls.run_call(self._host.cache.load_manifest, plan.manifest_digest):

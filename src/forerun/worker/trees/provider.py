@@ -5,7 +5,7 @@ import logging
 import os
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from functools import cache, partial
 from pathlib import Path
@@ -24,6 +24,7 @@ from forerun.tools.names import ABSENT, split_large_file
 from forerun.tools.sets import ToolSet, encode_tool_set
 from forerun.trees.manifest import Entry
 from forerun.trees.versions import SYSTEM, TreeId, TreeReport
+from forerun.worker.earlier_pins import find_changed_trees
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.trees.cache import TreeCache
 from forerun.worker.trees.calls import BlockingCalls
@@ -80,7 +81,7 @@ class TreeProvider:
     def register_handlers(self, server: RpcServer) -> None:
         TreeServer(self._cache, self._calls, self._get_scan, self._find_manifest).register_handlers(server)
 
-    async def report_trees(self, names: Iterable[str]) -> dict[str, TreeReport]:
+    async def report_trees(self, names: Iterable[str], earlier_pins: Mapping[str, bytes] = {}) -> dict[str, TreeReport]:
         """Answer GetTrees. The other trees are scanned before and after the last one, so all existed at one time."""
         trees = [self._get_live_tree(name) for name in sorted(set(names), key=SYSTEM.__eq__)]
         earliest_start = time.monotonic()
@@ -96,7 +97,18 @@ class TreeProvider:
             for index, tree in enumerate(trees[:-1]):
                 if _get_version(states[index]) != previous[index]:
                     states[index] = LiveState(error=f"{describe_tree(tree.name)} keeps changing on this worker")
-        return {tree.name: _build_report(state) for tree, state in zip(trees, states, strict=True)}
+        reports = {tree.name: _build_report(state) for tree, state in zip(trees, states, strict=True)}
+        return reports | await self._refuse_changed_trees(reports, earlier_pins) if earlier_pins else reports
+
+    async def _refuse_changed_trees(
+        self, reports: dict[str, TreeReport], pins: Mapping[str, bytes]
+    ) -> dict[str, TreeReport]:
+        try:
+            errors = await self._calls.run_own_call(partial(find_changed_trees, pins, self._host.private_paths))
+        except TimeoutError as error:
+            return dict.fromkeys(reports, TreeReport(error=str(error)))
+        names = (name for name, report in reports.items() if report.id and name in errors)
+        return {name: TreeReport(error=errors[name], is_refused=True) for name in names}
 
     async def hash_system_tree(self) -> None:
         """Spare the first job the wait for that, unless a worker of this host has done it before."""
