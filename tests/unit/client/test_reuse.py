@@ -20,6 +20,7 @@ from forerun.messages.trees import Donors
 from forerun.outputs import FileSet, OutputFile
 from forerun.partition.reuse.candidates import CandidateTable
 from forerun.sink.records import CommandRecord, CommitBatch, TreePin
+from forerun.tools.names import name_large_file, name_proxy
 from forerun.tools.sets import ToolSet, encode_tool_set
 from forerun.trees.versions import SYSTEM, TreeId, TreeReport
 
@@ -161,8 +162,11 @@ def test_result_whose_record_lacks_a_tree_is_not_reused(find_reasons):
     assert find_reasons(tool_sets={"call": {"trees": {SYSTEM: OLD}}}) == {"mounts": {"call"}}
 
 
-def test_results_with_two_versions_of_a_large_file_are_not_both_reused(find_reasons):
-    tool_sets = {name: {"versions": {"genome": name.encode()}} for name in ("call", "count")}
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_results_with_two_versions_of_a_large_file_are_not_both_reused(find_reasons, is_linked):
+    file = name_large_file("/reference", b"/genome")
+    files = {"call": file, "count": name_proxy("/panel", b"/link", file) if is_linked else file}
+    tool_sets = {name: {"versions": {each: name.encode()}} for name, each in files.items()}
     assert find_reasons(tool_sets=tool_sets) == {"pins": {"count"}}
 
 

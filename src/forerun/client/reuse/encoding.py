@@ -22,7 +22,6 @@ from forerun.job.format.manifest import MANIFEST_FORMAT
 from forerun.job.format.reuse import REUSE_PLAN_FORMAT, SHORT_OUTPUT_TYPE, ReusePlan
 from forerun.outputs import FileSet, Output
 from forerun.sink.records import PinSet
-from forerun.tools.names import compute_pin_key
 from forerun.tools.sets import pack_pins
 from forerun.worker.synthetic.outputs import wrap_as_file
 
@@ -37,8 +36,7 @@ def attach_plans(
     """Return compiled with one ReusePlan per partition, or unchanged if every task will run."""
     if selection.preview.run_count == len(job):
         return compiled
-    pins = {compute_pin_key(file): version for file, version in trees.file_versions.items()}
-    compiled = replace_fields(compiled, pin_sets={"": PinSet(pack_pins(pins))})
+    compiled = replace_fields(compiled, pin_sets={"": PinSet(pack_pins(trees.file_pins))})
 
     def encode_plan(partition: int) -> tuple[bytes, bytes]:
         blob = REUSE_PLAN_FORMAT.encode(_build_plan(job, partition, sources, trees, selection))

@@ -11,6 +11,7 @@ from forerun.job.arrays import Array
 from forerun.job.format.spec import SANDBOX_VERSION, JobSettings
 from forerun.messages.trees import Donors
 from forerun.sink.records import MAX_PIN_SET_SIZE, CommandRecord
+from forerun.tools.names import compute_pin_key
 from forerun.tools.sets import decode_tool_set
 from forerun.trees.versions import SYSTEM, TreeId
 
@@ -21,7 +22,7 @@ class TreeComparison:
     def __init__(self, donors: Donors, ignores_system: bool = False) -> None:
         self.donors = donors
         self.reuse_digests: dict[str, set[bytes]] = {}  # As in ReusePlan.
-        self.file_versions: dict[str, bytes] = {}  # Of large mounted files.
+        self.file_pins: dict[bytes, bytes] = {}  # Of large mounted files, by compute_pin_key.
         self.outdated_trees: defaultdict[str, set[TreeId]] = defaultdict(set)  # Those of the refused results, by name.
         self._ignored_names = {SYSTEM} if ignores_system else set()
 
@@ -59,11 +60,11 @@ class TreeComparison:
                 reason = min(reason, Reason.HOST_PROGRAMS if name == SYSTEM else Reason.MOUNTS)
         if reason != Reason.NONE:
             return reason
-        new_count = len(tool_set.versions.keys() - self.file_versions.keys())
-        has_conflict = any(self.file_versions.get(file, each) != each for file, each in tool_set.versions.items())
-        if has_conflict or len(self.file_versions) + new_count > MAX_PIN_SET_SIZE:
+        pins = {compute_pin_key(file): version for file, version in tool_set.versions.items()}
+        pin_count = len(self.file_pins) + sum(key not in self.file_pins for key in pins)
+        if pin_count > MAX_PIN_SET_SIZE or any(self.file_pins.get(key, each) != each for key, each in pins.items()):
             return Reason.PINS
-        self.file_versions |= tool_set.versions
+        self.file_pins |= pins
         for name, digests in valid_digests.items():
             self.reuse_digests[name] = self.reuse_digests.get(name, digests) & digests
         return Reason.NONE
