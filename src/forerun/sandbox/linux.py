@@ -38,7 +38,7 @@ _QUOTA_INFO_BYTES = 24  # A struct if_dqinfo.
 _CAPABILITY_VERSION_3 = 0x2008_0522
 _SIOCSIFFLAGS = 0x8914
 _IFF_UP = 1
-_SYS_SECCOMP, _SECCOMP_SET_MODE_FILTER, _SECCOMP_FILTER_FLAG_SPEC_ALLOW = 317, 1, 0x4
+_SYS_SECCOMP, _SECCOMP_SET_MODE_FILTER, _FILTER_SPEC_ALLOW, _FILTER_NEW_LISTENER = 317, 1, 0x4, 0x8
 
 _PTRACE_GETREGS, _PTRACE_SETREGS = 12, 13
 R10, R8, RAX, RDX, RSI, RDI, ORIG_RAX, RIP, CS, RSP = 7, 9, 10, 12, 13, 14, 15, 16, 17, 19  # Indices on x86-64.
@@ -154,10 +154,12 @@ def enable_loopback() -> None:
         fcntl.ioctl(control_socket, _SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", _IFF_UP))
 
 
-def install_filter(program: bytes) -> None:
+def install_filter(program: bytes, has_listener: bool = False) -> int:
+    """With has_listener, return the descriptor of the filter's notifications."""
     buffer = array("B", program)
     header = struct.pack("HP", len(program) // 8, buffer.buffer_info()[0])
-    _call_libc("syscall", _SYS_SECCOMP, _SECCOMP_SET_MODE_FILTER, _SECCOMP_FILTER_FLAG_SPEC_ALLOW, header)
+    flags = _FILTER_SPEC_ALLOW | _FILTER_NEW_LISTENER * has_listener
+    return _call_libc("syscall", _SYS_SECCOMP, _SECCOMP_SET_MODE_FILTER, flags, header)
 
 
 def create_signalfd(signal_number: int) -> int:

@@ -17,15 +17,17 @@ RENAMEAT, SIGNALFD, FALLOCATE, SIGNALFD4, DUP3, TGSIGQUEUEINFO, RENAMEAT2 = 264,
 EXECVEAT, RSEQ, PIDFD_SEND_SIGNAL, IO_URING_SETUP, CLOSE_RANGE, OPENAT2 = 322, 334, 424, 425, 436, 437
 
 RENAMING_CALLS = (RENAME, RENAMEAT, RENAMEAT2)
+SIZE_CALLS = (SCHED_GETAFFINITY, SYSINFO)
 CLOSING_CALLS = (CLOSE, DUP2, DUP3, CLOSE_RANGE, EXECVE, EXECVEAT)
 TIMER_CALLS = (ALARM, SETITIMER, TIMER_CREATE)
 TIMER_SIGNALS = (signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF)  # By the first argument of setitimer.
 PR_SET_PDEATHSIG = 1
+X86_64 = 0xC000_003E  # The architecture of a native call.
 TMPFILE_FLAG = os.O_TMPFILE & ~os.O_DIRECTORY
 
-_X86_64, _X32_CALL_BIT = 0xC000_003E, 0x4000_0000
+_X32_CALL_BIT = 0x4000_0000
 _LOAD, _JUMP, _IF_EQUAL, _IF_AT_LEAST, _IF_SET, _RETURN = 0x20, 0x05, 0x15, 0x35, 0x45, 0x06
-_ALLOW, _STOP, _SKIP = 0x7FFF_0000, 0x7FF0_0000, 0x0005_0000  # A skipped call returns 0.
+_ALLOW, _STOP, _NOTIFY, _SKIP = 0x7FFF_0000, 0x7FF0_0000, 0x7FC0_0000, 0x0005_0000  # A skipped call returns 0.
 _REFUSE = _SKIP | errno.ENOSYS
 _NUMBER_OFFSET, _ARCHITECTURE_OFFSET, _ARGUMENTS_OFFSET = 0, 4, 16  # In struct seccomp_data.
 
@@ -87,8 +89,15 @@ def _build_filter(rules: tuple[_Rule, ...]) -> bytes:
     native = [each for rule in rules for each in _compile_rule(rule, rule.number)]
     native = [load_number, (_IF_AT_LEAST, 0, 1, _X32_CALL_BIT), (_RETURN, 0, 0, _REFUSE), *native, allow]
     i386 = [each for rule in rules for number in rule.i386_numbers for each in _compile_rule(rule, number)]
-    header = [(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_IF_EQUAL, 1, 0, _X86_64), (_JUMP, 0, 0, len(native))]
+    header = [(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_IF_EQUAL, 1, 0, X86_64), (_JUMP, 0, 0, len(native))]
     return b"".join(struct.pack("HBBI", *each) for each in (*header, *native, load_number, *i386, allow))
+
+
+def build_shell_filter(has_memory_limit: bool) -> bytes:
+    """It notifies a listener of SIZE_CALLS, and needs no tracer."""
+    rules = _RULES + _MEMORY_RULES * has_memory_limit
+    notifying_rules = [rule._replace(action=_NOTIFY) for rule in rules if rule.number in SIZE_CALLS]
+    return _build_filter((*notifying_rules, *(rule for rule in rules if rule.action != _STOP)))
 
 
 # By whether the command has a memory limit, and whether CLOSING_CALLS stop.

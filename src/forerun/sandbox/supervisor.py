@@ -10,6 +10,7 @@ from contextlib import suppress
 
 from forerun.sandbox.disk_space import DiskMonitor
 from forerun.sandbox.idleness import IdlenessDetector
+from forerun.sandbox.interception import Interceptor
 from forerun.sandbox.machine_size import MachineFiles
 from forerun.sandbox.process_tree import ProcessTree
 from forerun.sandbox.protocol import Launch, Outcome, ProcessResult
@@ -32,7 +33,7 @@ class Supervisor:
     """The calling process is PID 1 of a sandbox. wakeup_fd is a signalfd of SIGCHLD.
 
     shell_fds, unless empty, replace an empty stdin and the pipes that keep the end of stdout and stderr. Such a command
-    is interactive, and only its limits end it early.
+    is interactive and untraced, and only its limits end it early.
     """
 
     def __init__(
@@ -53,8 +54,9 @@ class Supervisor:
         self._is_shell = bool(shell_fds)
         self._shared_writes = SharedWriteDetector(launch.shared_paths)
         self._tree = ProcessTree()
-        self._tracer = Tracer(launch, None if self._is_shell else disk, self._shared_writes)
+        self._tracer = Tracer(launch, disk, self._shared_writes)
         self._signals = self._tracer.external_signals
+        self._interceptor: Interceptor | None = None
         self._script_pid = 0
         self._exit_status: int | None = None
         self._started_at = self._exited_at = time.monotonic()
@@ -73,8 +75,9 @@ class Supervisor:
             self._poller.register(fd, select.POLLIN)
         standard_fds = [os.open(os.devnull, os.O_RDONLY), stdout_writer, stderr_writer]
         os.chdir(self._launch.working_directory)
-        self._script_pid = self._tracer.load_program(lambda: self._prepare_process(self._shell_fds or standard_fds))
-        for fd in (*standard_fds, *self._shell_fds):
+        if not self._is_shell:
+            self._script_pid = self._tracer.load_program(lambda: _prepare_process(standard_fds))
+        for fd in standard_fds:
             os.close(fd)
 
     def run_script(self) -> ProcessResult:
@@ -82,10 +85,13 @@ class Supervisor:
         self._started_at = time.monotonic()
         self._disk.restart()
         self._machine_files.update_statistics()
-        self._tracer.start_program(self._script_pid)
+        if self._is_shell:
+            self._start_shell()
+        else:
+            self._tracer.start_program(self._script_pid)
         try:
             outcome = self._wait_for_outcome()
-            signal_number = 0 if self._is_shell else self._signals.signal_number  # Before the supervisor kills any.
+            signal_number = self._signals.signal_number  # Before the supervisor kills any.
             if signal_number and outcome in ("exited", "idle", "timeout"):
                 outcome = "signalled"
             self._disk.deleted_files.collect_closed_files(checks_all=True)
@@ -99,6 +105,8 @@ class Supervisor:
             outcome = "shared-write"
         duration_s = time.monotonic() - self._started_at
         self._handle_events(timeout_s=0)
+        if self._interceptor:
+            os.close(self._interceptor.fd)
         stdout_tail, stderr_tail = self._tails.values()
         return ProcessResult(
             outcome,
@@ -137,14 +145,20 @@ class Supervisor:
             if select.select([self._wakeup_fd], [], [], _SAMPLE_INTERVAL_S)[0]:
                 os.read(self._wakeup_fd, _TAIL_BYTES)
 
-    def _prepare_process(self, standard_fds: list[int]) -> None:
-        for index, fd in enumerate(standard_fds):
-            os.dup2(fd, index)
-        if not self._is_shell:  # A shell must start in the terminal's foreground.
-            os.setpgid(0, 0)
-        for signal_number in _IGNORED_SIGNALS:
-            signal.signal(signal_number, signal.SIG_DFL)
-        signal.pthread_sigmask(signal.SIG_SETMASK, ())
+    def _start_shell(self) -> None:
+        """It stays in this process's group, which is the terminal's foreground."""
+        self._interceptor = Interceptor(self._launch)
+        self._poller.register(self._interceptor.fd, select.POLLIN)
+        self._script_pid = os.posix_spawn(
+            self._launch.arguments[0],
+            self._launch.arguments,
+            self._launch.environment,
+            file_actions=[(os.POSIX_SPAWN_DUP2, fd, index) for index, fd in enumerate(self._shell_fds)],
+            setsigdef=_IGNORED_SIGNALS,
+            setsigmask=(),
+        )
+        for fd in self._shell_fds:
+            os.close(fd)
 
     def _wait_for_outcome(self) -> Outcome:
         launch = self._launch
@@ -159,8 +173,7 @@ class Supervisor:
                 return "disk-full"
             if not self._is_shell and self._shared_writes.has_write():
                 return "shared-write"
-            is_signalled = self._signals.signal_number and not self._is_shell
-            if is_signalled and now - self._signals.noticed_at >= _FAILURE_GRACE_PERIOD_S:
+            if self._signals.signal_number and now - self._signals.noticed_at >= _FAILURE_GRACE_PERIOD_S:
                 return "signalled"
             ends_task = self._exit_status is not None and (self._exit_status != 0 or self._is_shell)
             if ends_task and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
@@ -195,6 +208,8 @@ class Supervisor:
         for fd in ready_fds.keys() - {self._worker_fd}:
             if not ready_fds[fd] & select.POLLIN:
                 self._poller.unregister(fd)
+            elif self._interceptor and fd == self._interceptor.fd:
+                self._interceptor.answer_call()
             elif fd in self._tails:
                 self._tails[fd] = (self._tails[fd] + os.read(fd, _MAX_PIPE_BYTES))[-_TAIL_BYTES:]
             else:
@@ -228,6 +243,15 @@ class Supervisor:
             os.kill(os.getpid(), signal.SIGCHLD)  # The next poll must return at once.
             return True
         return False
+
+
+def _prepare_process(standard_fds: list[int]) -> None:
+    for index, fd in enumerate(standard_fds):
+        os.dup2(fd, index)
+    os.setpgid(0, 0)
+    for signal_number in _IGNORED_SIGNALS:
+        signal.signal(signal_number, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_SETMASK, ())
 
 
 def _signal_descendants() -> None:

@@ -49,7 +49,7 @@ class CannotSuperviseError(OSError):
 class Tracer:
     """One thread must make all calls, and pass each stop and exit of its tracees on."""
 
-    def __init__(self, launch: Launch, disk: DiskMonitor | None, shared_writes: SharedWriteDetector) -> None:
+    def __init__(self, launch: Launch, disk: DiskMonitor, shared_writes: SharedWriteDetector) -> None:
         """disk is checked before each call that may free space. If it is full, the thread stays stopped."""
         self.external_signals = ExternalSignals(launch.arguments)
         self.programs: set[str] = set()
@@ -58,7 +58,7 @@ class Tracer:
         self._tracees: set[int] = set()  # The threads that have had their first stop.
         self._has_threads = False
         self._disk = disk
-        self._stops_closing = disk is not None and not disk.deleted_files.is_supported
+        self._stops_closing = not disk.deleted_files.is_supported
         self._shared_writes = shared_writes
         self._interrupted_calls = InterruptedCalls()
         self._ignored_timers = IgnoredTimers()
@@ -157,7 +157,7 @@ class Tracer:
             elif event == _EVENT_EXIT:
                 if _read_event_message(pid) == signal.SIGKILL:
                     self.external_signals.check_kill(pid, is_zombie=False)
-                if self._disk and self._stops_closing:
+                if self._stops_closing:
                     self._disk.check_space()
             elif event == _EVENT_STOP and signal_number == signal.SIGTRAP:
                 request = _SYSCALL if self._interrupted_calls.handle_signal(pid, 0) else _CONTINUE
@@ -178,10 +178,9 @@ class Tracer:
         call = read_call(pid, registers := linux.read_registers(pid))
         handler = None
         if call.number in SPACE_CALLS:
-            if self._disk:
-                handler = start_space_call(pid, call, self._disk)
-                if self._disk.is_full:
-                    return False
+            handler = start_space_call(pid, call, self._disk)
+            if self._disk.is_full:
+                return False
             if self._launch.shared_paths and call.number in seccomp.RENAMING_CALLS:
                 self._shared_writes.record_rename(pid, call)
         elif call.number in SIGNAL_INDICES:
@@ -195,7 +194,7 @@ class Tracer:
         elif call.number == seccomp.PRCTL:
             _trace_exit(pid)
             self.external_signals.record_parent_death_signal(pid, call.arguments[1] & 0xFFFF_FFFF)
-        elif call.number in (seccomp.SCHED_GETAFFINITY, seccomp.SYSINFO):
+        elif call.number in seccomp.SIZE_CALLS:
             registers[ORIG_RAX], registers[RAX] = -1, machine_size.answer_call(pid, call, self._launch)
             linux.write_registers(pid, registers)
         elif call.number in (seccomp.SIGACTION, *seccomp.TIMER_CALLS):

@@ -5,8 +5,10 @@ import shlex
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from tests.images import create_base_layer, create_image
+from tests.unit.executor.harness import create_command
 from tests.unit.executor.test_ignored_signals import I386_PROGRAM
 
 PRINT_PROCESSOR_COUNTS = """
@@ -53,6 +55,15 @@ def test_image_sees_the_same_size(harness, worker):
     command = "head -qn 1 /proc/meminfo /sys/devices/system/cpu/possible /sys/fs/cgroup/memory.max"
     expected = ["MemTotal:", "307200", "kB", "0-1", str(300 << 20)]
     assert worker.read_stdout(command, cpus=2, memory_mb=300, image=image).split() == expected
+
+
+def test_debugging_shell_sees_the_same_size_and_can_trace(worker, tmp_path):
+    trace_child = "perl -e 'fork or print(syscall(101, 0, 0, 0, 0), q( )), exit; wait'"  # PTRACE_TRACEME.
+    (tmp_path / "stdin").write_text(trace_child + PRINT_PROCESSOR_COUNTS + PRINT_MEMORY_SIZES_MB)
+    with open(tmp_path / "stdin") as stdin, open(tmp_path / "stdout", "w") as stdout:
+        shell_fds = [stdin.fileno(), stdout.fileno(), stdout.fileno()]
+        worker.run(replace(create_command("false", cpus=3, memory_mb=300), shell_fds=shell_fds))
+    assert (tmp_path / "stdout").read_text().split() == ["0", *["3"] * 18, *["300"] * 4]
 
 
 def test_sysinfo_has_the_uptime(worker):
