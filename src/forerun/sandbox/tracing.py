@@ -185,6 +185,8 @@ class Tracer:
                 self._shared_writes.record_rename(pid, call)
         elif call.number in SIGNAL_INDICES:
             if 0 < (sent := read_sent_signal(pid, call)).signal_number <= signal.SIGRTMAX:
+                if self._stops_closing:  # A thread that is killed in another stop may skip its exit stop.
+                    self._disk.check_space()
                 trap_recipients(sent)
                 self.external_signals.senders[pid] = sent
         elif call.number == seccomp.SIGTIMEDWAIT:

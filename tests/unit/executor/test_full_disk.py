@@ -171,7 +171,7 @@ def test_share_of_a_disk_blocks_others_only_while_its_holder_runs(tmp_path, monk
 
 
 def patch_launcher(monkeypatch, code):
-    imports = "from forerun.sandbox import confinement, deleted_files, disk_space, linux, tracing"
+    imports = "from forerun.sandbox import confinement, deleted_files, disk_space, linux, process_tree, tracing"
     launcher_code = sys.modules["forerun.sandbox.launcher"]._LAUNCHER_CODE
     launcher_code = launcher_code.replace("serve_worker(sys", f"{imports}\n{code}\nserve_worker(sys")
     monkeypatch.setattr("forerun.sandbox.launcher._LAUNCHER_CODE", launcher_code)
@@ -292,14 +292,14 @@ os.close(fd)"""
 @use_small_disk
 @pytest.mark.parametrize("killer", ["process", "thread"])
 def test_quota_is_checked_if_a_process_is_killed_in_a_stop(harness, monkeypatch, killer):
-    """The tracer then mistakes the exit stop of a thread for the earlier stop, and ends it unexamined."""
+    """The tracer then mistakes the exit stop of the main thread for the earlier stop, and ends it unexamined."""
     code = """
 def resume_tracee(self, pid, status, resume=tracing.Tracer.resume_tracee):
-    if status >> 16 == tracing._EVENT_EXIT:
+    if status >> 16 == tracing._EVENT_EXIT and process_tree.read_process_id(pid) == pid:
         return self._resume_thread(pid, tracing._CONTINUE, 0)
     resume(self, pid, status)
 tracing.Tracer.resume_tracee = resume_tracee"""
-    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; {DISABLE_SAMPLING}{code}")
+    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; {DISABLE_SAMPLING}; {DISABLE_HOLDING}{code}")
     ending = {"process": "os.kill(os.getpid(), 9)", "thread": "threading.Thread(target=os._exit, args=[0]).start()"}
     code = "import os, threading, time; os.write(os.open('.', os.O_TMPFILE | os.O_RDWR), bytes(70 << 20))"
     check_no_result(harness, f'python3 -c "{code}; {ending[killer]}; time.sleep(600)" || :; : > out')
@@ -316,7 +316,7 @@ def test_closing_of_every_possible_descriptor_causes_few_stops(harness):
     "command",
     [
         "mkdir parts; seq 1000 | split -l 1 -a 3 - parts/; rm -r parts",
-        "python3 -c 'import tempfile\nfor _ in range(1000):\n with tempfile.TemporaryFile() as file: file.write(bytes(1))'",
+        "python3 -c 'import tempfile\nfor _ in range(1000):\n with tempfile.TemporaryFile() as file: file.write(b\"x\")'",
         "perl -e 'for (1..1000) { open F, q(>new); print F $_; close F; rename q(new), q(old) }'",
     ],
     ids=["unlink", "close", "rename"],
@@ -378,8 +378,9 @@ def call_ptrace(request, pid, *arguments, call=linux.call_ptrace, os=tracing.os)
         os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
     return call(request, pid, *arguments)
 linux.call_ptrace = call_ptrace
-tracing.ExternalSignals.check_kill = lambda *_: None  # That SIGKILL stands for one of the command."""
-    patch_launcher(monkeypatch, code)
+tracing.ExternalSignals.check_kill = lambda *_, **__: None  # That SIGKILL stands for one of the command.
+"""
+    patch_launcher(monkeypatch, code + DISABLE_HOLDING)
     command = "perl -e 'fork or kill STOP => $$; wait; print $?'"
     assert start_worker(harness).read_stdout(command) == "9"
 

@@ -4,6 +4,7 @@ import os
 import shlex
 import time
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -73,8 +74,9 @@ def test_sysinfo_has_the_uptime(worker):
 
 
 def test_times_of_the_processors_grow(worker):
-    command = "first=$(head -n 1 /proc/stat); while [[ $(head -n 1 /proc/stat) == $first ]]; do sleep 0.01; done; ps -o lstart= 1"
-    assert abs(time.mktime(time.strptime(worker.read_stdout(command, timeout_s=60).strip())) - time.time()) < 86400
+    command = "first=$(head -n 1 /proc/stat); while [[ $(head -n 1 /proc/stat) == $first ]]; do sleep 0.01; done"
+    boot_time = int(worker.read_stdout(f"{command}; grep ^btime /proc/stat", timeout_s=60).split()[1])
+    assert boot_time == pytest.approx(psutil.boot_time(), abs=2)
 
 
 def test_32_bit_program_sees_the_same_size(worker):
