@@ -316,7 +316,7 @@ def test_closing_of_every_possible_descriptor_causes_few_stops(harness):
     "command",
     [
         "mkdir parts; seq 1000 | split -l 1 -a 3 - parts/; rm -r parts",
-        "python3 -c 'import tempfile\nfor _ in range(1000):\n with tempfile.TemporaryFile() as file: file.write(b\"x\")'",
+        'python3 -c \'import tempfile\nfor _ in range(1000):\n with tempfile.TemporaryFile("w") as f: f.write("x")\'',
         "perl -e 'for (1..1000) { open F, q(>new); print F $_; close F; rename q(new), q(old) }'",
     ],
     ids=["unlink", "close", "rename"],
