@@ -50,7 +50,6 @@ class Cluster:
         self.early_jobs = {}  # By job id: those whose sources were started early, submitted or not.
         self.workers_with_lost_blobs = set()
         self.workers_with_full_disks = set()
-        self.allows_lost_commits = False  # Set if a scenario damages the stores beyond the fault model.
         self.cached_blobs = set()  # (worker name, digest) of the blobs that ended jobs have left.
         self._blob_servers = {}  # The latest worker at each blob address.
         for name in *self.scheduler_names, *self.worker_options:

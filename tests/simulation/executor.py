@@ -36,7 +36,6 @@ class Executor:
         self.is_disk_full = False
         self.is_unreachable = False  # Its blob port.
         self.shortage_at = -inf
-        self.first_shortage_at = inf
         self.preallocated_counts = {}  # By task id: the space that it allocates at once, in blobs.
         self.reaches_stores = True  # Otherwise it cannot read checkpoints.
         self.error_kind = None  # If set, every execution ends with it.
@@ -141,8 +140,7 @@ class Executor:
         held_blobs = set().union(*self.holds.values()) if task.id in self.preallocated_counts else ()
         disk_blob_count = self._cluster.worker_options[self._worker_name].disk_blob_count
         if len(held_blobs) + self.preallocated_counts.get(task.id, 0) > disk_blob_count:
-            self._record_shortage()
-            task.space_error_count += 1
+            self.shortage_at = self._cluster.loop.now
             raise ExecutionError(ErrorKind.OUT_OF_SPACE, "No space left on device")
         hangs = has_corrupt_input and task.program.behavior is Behavior.HANGS_ON_CORRUPT_INPUT
         yield HANG_DURATION_S if hangs else task.program.duration_s * slowdown
@@ -196,14 +194,10 @@ class Executor:
 
     def _write_blobs(self, digests):
         if self.is_disk_full or len(self.blobs) >= self._cluster.worker_options[self._worker_name].disk_blob_count:
-            self._record_shortage()
+            self.shortage_at = self._cluster.loop.now
             raise ExecutionError(ErrorKind.WORKER_FAULT, "the disk is full")
         self._durable_times |= dict.fromkeys(set(digests) - self.blobs, self._cluster.loop.now + WRITEBACK_DELAY_S)
         self.blobs.update(digests)
-
-    def _record_shortage(self):
-        self.shortage_at = self._cluster.loop.now
-        self.first_shortage_at = min(self.first_shortage_at, self.shortage_at)
 
     def _apply_behavior(self, job, task, request, role, has_corrupt_input):
         """Raise the task's error, or return bytes that make its output differ, or return None."""

@@ -112,7 +112,6 @@ class Task:
         self.omissions = defaultdict(dict)  # Run -> input's index -> the log index of its omission.
         self.is_omitted_by_commit = False
         self.termination_count = 0
-        self.space_error_count = 0
         self.command_error_count = 0
         self.attempts = []
         self.logged_attempt = None  # Of its revocable or committed row.

@@ -14,11 +14,10 @@ from forerun.scheduler.introspection import explain_tasks
 from forerun.tools.sets import decode_tool_set
 from tests.simulation import internals
 from tests.simulation.internals import PartitionProbe
-from tests.simulation.jobs import BLOB_BYTES, list_blobs, make_stamp
+from tests.simulation.jobs import list_blobs, make_stamp
 from tests.simulation.violations import require
 
 MAX_TAG_BYTES = 64
-MIN_SHORTAGE_S = 55.0
 # A task may fail only after this many errors or mismatches on verified inputs.
 MIN_ERROR_COUNT = 3
 MIN_TERMINATION_COUNT = 16  # These retries can stay within one attempt.
@@ -422,15 +421,6 @@ class LineageChecker:
         is_audit_blocked = PRIMARY in progress.digests and list_blobs(attempt.expected_output) and has_blob_inputs
         return is_lost and (progress.is_audited or is_audit_blocked)
 
-    def _is_blocked_by_outputs(self, task, worker):
-        """Return whether worker has lacked space for MIN_SHORTAGE_S beside outputs that the stores cannot take."""
-        cluster, executor = self._scheduler.cluster, worker.executor
-        if executor.shortage_at - executor.first_shortage_at < MIN_SHORTAGE_S:
-            return False
-        if len(executor.blobs) < worker.options.disk_blob_count and task.space_error_count < MIN_ERROR_COUNT:
-            return False
-        return bool(executor.blobs) and not any(store.free_bytes >= BLOB_BYTES for store in cluster.checkpoint_stores)
-
     def _is_preempted(self, attempt):
         self._counts["preemptions"] += 1
         is_speculative = not self.get_progress(attempt).digests and not self.has_released_inputs(attempt)
@@ -446,9 +436,9 @@ class LineageChecker:
 
     def _check_failure(self, task):
         """A task fails only through its own errors or mismatches on verified inputs."""
-        if task.program.is_command and self._scheduler.lacks_tools(self.job):
+        if self._scheduler.cluster.sink.allows_lost_commits:
             return
-        if any(self._is_blocked_by_outputs(task, worker) for worker in self._scheduler.cluster.list_workers()):
+        if task.program.is_command and self._scheduler.lacks_tools(self.job):
             return
         min_mismatch_count = MIN_COMMAND_MISMATCH_COUNT if task.program.is_command else MIN_SYNTHETIC_MISMATCH_COUNT
         is_justified = (

@@ -209,7 +209,9 @@ class SchedulerProcess(Process):
         attempts = self.checker.check_publication(claim, blobs)
         self._start_operation(claim, self._publish_blobs(claim, batch_id, attempts, blobs, *options))
 
-    def _publish_blobs(self, claim, batch_id, attempts, *request):
+    def _publish_blobs(self, claim, batch_id, attempts, blobs, *options):
+        yield self._sink.storage.compute_copy_duration_s(blobs)
+        request = blobs, *options
         while not (outcome := (yield from self._repeat_request(self._sink.publish_blobs, claim.job.key, *request))):
             yield RETRY_INTERVAL_S
         unavailable, refused, errors = outcome

@@ -124,7 +124,7 @@ class SchedulerChecker:
             require(attempt.is_verified, "dispatch", "the unverified {} is recomputed", attempt)
             is_committed = attempt.task.committed_attempt is attempt and lineage.knows_commit(attempt)
             require(
-                not is_committed or self.cluster.allows_lost_commits,
+                not is_committed or self.cluster.sink.allows_lost_commits,
                 "dead end",
                 "the committed {} is recomputed",
                 attempt,

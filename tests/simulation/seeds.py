@@ -32,8 +32,7 @@ def run_seed(seed, is_tracing=False):
     with internals.reduce_limits(limit_names):
         cluster = Cluster(options, rng.getrandbits(64), is_tracing)
         cluster.loop.trace_event(options, "with reduced", limit_names)
-        if Random(f"stores {seed}").random() < 0.3:
-            _limit_stores(cluster.sink)
+        _draw_stores(Random(f"stores {seed}"), cluster.sink)
         feature_rng = Random(f"features {seed}")
         has_faults = _run_with_faults(
             cluster, rng, turnover_rng, partial(_submit_new_jobs, feature_rng, Random(f"early {seed}"))
@@ -50,15 +49,17 @@ def run_seed(seed, is_tracing=False):
     return cluster
 
 
-def _limit_stores(sink):
-    """Give the stores space for each output once. They then refuse cuts, but every job can finish."""
+def _draw_stores(rng, sink):
+    """Some stores copy slowly. Some have space for each output once: they refuse cuts, but every job can finish."""
 
     def submit_job(job, *arguments, submit_job=sink.submit_job):
         outputs = (task.program.compute_output(task.id, []) for task in job.tasks)
         sink.storage.capacity_bytes += BLOB_BYTES * sum(len(list_blobs(output)) for output in outputs) + len(job.tasks)
         submit_job(job, *arguments)
 
-    sink.storage.capacity_bytes, sink.submit_job = 0, submit_job
+    sink.storage.bytes_per_s = rng.choice([inf, 50, 4]) * BLOB_BYTES
+    if rng.random() < 0.3:
+        sink.storage.capacity_bytes, sink.submit_job = 0, submit_job
 
 
 def _run_long_night(cluster, rng, had_faults):

@@ -24,6 +24,7 @@ class Sink:
         # While set, schedulers keep the partitions of jobs that have succeeded, so that their state can be checked.
         self.hides_successes = False
         self.hidden_successes = {}  # The last running JobRecord, by job key.
+        self.allows_lost_commits = False  # For an earlier release's log, or damage beyond the fault model.
         self.watchers = {}  # Callbacks by scheduler name.
         self.counts = Counter()
         self.storage = BlobStorage(loop, self.counts, can_fetch_blob)
@@ -195,7 +196,8 @@ class Sink:
         self.counts["freed outputs"] += len(append.batch.freed)
         self.storage.apply_entry(claim.job.key, claim.partition, append)
         check_append(job, claim.partition)
-        check_durable_frontier(job, partial(self.storage.is_listed, claim.job.key))
+        if not self.allows_lost_commits:
+            check_durable_frontier(job, partial(self.storage.is_listed, claim.job.key))
         if job.is_running and all(summary.settled for summary in job.summaries):
             check_outcome(job)
             is_complete = sum(summary.committed_count for summary in job.summaries) == len(job.tasks)

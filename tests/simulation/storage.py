@@ -18,6 +18,7 @@ class BlobStorage:
         self.capacity_bytes = 1 << 50
         self.foreign_bytes = 0  # Taken by other programs.
         self.max_blob_bytes = inf  # No deletion could make room for a larger one.
+        self.bytes_per_s = inf
         self.sizes = {}
         self._loop = loop
         self._counts = counts
@@ -37,6 +38,9 @@ class BlobStorage:
 
     def has_blob(self, digest):
         return any(each == digest for _, each in self.sizes)
+
+    def compute_copy_duration_s(self, blobs):
+        return self._count_missing_bytes(blobs) / self.bytes_per_s
 
     def count_cut_bytes(self, job_key):
         return sum(size for blob, size in self.sizes.items() if blob[0] == job_key and blob in self._cut_blobs)

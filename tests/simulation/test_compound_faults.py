@@ -45,10 +45,10 @@ def hang_next_execution(cluster, is_selected):
     hanging = []
     for worker in cluster.list_workers():
 
-        def run_request(request, role, slowdown, name=worker.name, original=worker.executor.run_request):
+        def run_request(request, role, attempt_id, slowdown, name=worker.name, original=worker.executor.run_request):
             if not hanging and is_selected(role):
                 hanging.append(name)
-            return original(request, role, 1e9 if name in hanging else slowdown)
+            return original(request, role, attempt_id, 1e9 if name in hanging else slowdown)
 
         worker.executor.run_request = run_request
     return hanging

@@ -2,20 +2,33 @@
 
 import pytest
 
-from forerun.partition.checkpoints.policy import SECONDS_PER_DAY
 from tests.simulation.jobs import BLOB_BYTES, Program, make_command, make_synthetic
-from tests.simulation.scenarios import finish_job, make_workers, start_cluster
+from tests.simulation.scenarios import (
+    WIDE_CPUS,
+    add_wide_workers,
+    finish_job,
+    finish_on_new_workers,
+    list_recomputed,
+    list_replaced,
+    lose_all_checkpoints,
+    make_stamped,
+    make_wide_consumer,
+    make_workers,
+    start_cluster,
+    wait_for_rows,
+)
 from tests.simulation.worker import WorkerOptions
 
 SMALL_DISK = {"max_blob_count": 12, "disk_blob_count": 16, "memory_mb": 4000}
 STORE_CAPACITIES = pytest.mark.parametrize("capacity_bytes", [0, 1 << 40], ids=["full stores", "empty stores"])
 
 
-def make_cohort(sample_count, duration_s=0.3, chain_length=1):
+def make_cohort(sample_count, duration_s=0.3, chain_length=1, is_stamped=False):
     """Each sample has a blob that is read before and after the cohort step. No task reads two blobs."""
 
     def make_step(task_id, inputs, output_bytes=32):
-        return make_command(task_id, inputs, Program(duration_s=duration_s, output_bytes=output_bytes), memory_mb=1000)
+        program = Program(duration_s=duration_s, output_bytes=output_bytes, is_stamped=is_stamped and output_bytes > 32)
+        return make_command(task_id, inputs, program, memory_mb=1000)
 
     samples, steps = range(sample_count), ["trim", "sort", "align"][-chain_length:]
     return [
@@ -32,8 +45,7 @@ def make_cohort(sample_count, duration_s=0.3, chain_length=1):
 
 def start_small_cluster(workers, capacity_bytes=1 << 40, **options):
     cluster = start_cluster(workers, tick_interval_s=0.1, checkpoint_capacities=(capacity_bytes,) * 3, **options)
-    for store in cluster.checkpoint_stores:
-        store.available_bytes = capacity_bytes
+    cluster.sink.storage.capacity_bytes = capacity_bytes
     return cluster
 
 
@@ -103,16 +115,19 @@ def test_audits_run_on_a_disk_that_their_inputs_have_filled_beside_full_stores()
     assert job.record.state == "succeeded"
 
 
-def test_mismatched_recomputations_do_not_fill_the_disks():
+@pytest.mark.parametrize("sample_count", [12, 36])
+def test_output_that_an_eviction_has_replaced_is_not_evicted_again(sample_count):
+    """It would be evicted, recomputed and replaced for ever. The job ends, and a retry finishes it with more space."""
     cluster = start_small_cluster(make_workers(3, **SMALL_DISK | {"max_blob_count": 6, "disk_blob_count": 8}), 0)
-    cluster.dated_task_ids.update(f"align-{index}" for index in range(36))
-    job = cluster.submit_job(make_cohort(36))
-    cluster.run_until(lambda: len(cluster.written_days) == 36)
-    cluster.command_clock_offset_s += SECONDS_PER_DAY
+    job = cluster.submit_job(make_cohort(sample_count, is_stamped=True))
 
-    cluster.run_for(300)
+    cluster.run_until(lambda: not job.is_running, timeout_s=600)
 
-    assert job.record.state == "succeeded"
+    assert max(sum(each.is_verified for each in job[f"align-{n}"].attempts) for n in range(sample_count)) <= 2
+    assert all("Add disk space" in message for message in job.get_failures().values())
+    cluster.sink.storage.capacity_bytes = 1 << 40
+    cluster.sink.retry_job(job)
+    finish_job(cluster, job)
 
 
 @pytest.mark.parametrize("task_id", ["committed", "waiting"])
@@ -164,3 +179,105 @@ def test_recomputation_does_not_fail_for_space_while_another_schedulers_partitio
 def test_evictions_roll_back_no_attempt(max_blob_count, slot_counts):
     cluster = start_unequal_cluster(max_blob_count, slot_counts, 0, 1)
     run_cohort(cluster, 24, [0] * 24 + [1] * 73, timeout_s=3000, chain_length=2)
+
+
+def submit_waiting_outputs(cluster, count, group="all"):
+    """Return a job with count stamped outputs. They are revocable if group is "all", and otherwise in a cut."""
+    lines = [make_stamped(f"qc-{index}", group="all") for index in range(count)]
+    job = cluster.submit_job([*lines, make_wide_consumer(*(line["id"] for line in lines), group=group)])
+    wait_for_rows(cluster, job["consumer"].inputs)
+    return job
+
+
+def test_full_workers_keep_the_last_copies_that_the_stores_cannot_take_while_a_task_runs():
+    cluster = start_small_cluster(make_workers(2, max_blob_count=4), 0)
+    cluster.submit_job([make_command("long", [], Program(duration_s=60))])
+    submit_waiting_outputs(cluster, 4)
+
+    cluster.run_for(30)
+
+    assert len(set().union(*(worker.executor.blobs for worker in cluster.list_workers()))) == 4
+
+
+@pytest.mark.parametrize("group", ["all", "other"], ids=["revocable", "committed"])
+@pytest.mark.parametrize("loses_checkpoints", [False, True])
+def test_stamped_outputs_leave_full_workers_for_the_stores(loses_checkpoints, group):
+    cluster = start_small_cluster(make_workers(2, max_blob_count=6, disk_blob_count=8))
+    job = submit_waiting_outputs(cluster, 30, group)
+    cluster.run_for(5)
+    if loses_checkpoints:
+        lose_all_checkpoints(cluster)
+    add_wide_workers(cluster)
+
+    finish_job(cluster, job)
+
+    assert bool(list_recomputed(job)) == bool(list_replaced(job)) == (loses_checkpoints and group == "all")
+
+
+def submit_excess_of_cuts(cluster, *other_lines):
+    lines = [make_stamped(f"s{index}/qc", group=f"s{index}") for index in range(40)]
+    lines += [make_command(f"wide-{each['id']}", [each["id"]], Program(), cpus=WIDE_CPUS) for each in lines]
+    return cluster.submit_job([*other_lines, *lines])
+
+
+def test_job_whose_cuts_fit_nowhere_fails_soon_and_loses_none():
+    cluster = start_small_cluster(make_workers(2, max_blob_count=6, disk_blob_count=8), 4 * BLOB_BYTES)
+    job = submit_excess_of_cuts(cluster)
+
+    cluster.run_for(200)
+
+    assert job.record.state == "failed"
+    cluster.sink.storage.capacity_bytes = 1 << 40
+    add_wide_workers(cluster)
+    cluster.sink.retry_job(job)
+    finish_job(cluster, job)
+    assert not cluster.counts["recomputations"]
+
+
+def test_running_retry_outlasts_the_failure_of_tasks_that_do_not_fit():
+    cluster = start_small_cluster(make_workers(2, slots=3, max_blob_count=6, disk_blob_count=8), 0)
+    job = submit_excess_of_cuts(cluster, make_command("long", [], Program(duration_s=200, differing_attempt_count=1)))
+
+    cluster.run_for(600)
+
+    assert job.record.state == "failed"
+    assert job["long"].committed_attempt
+
+
+def submit_preallocating_task(cluster, blob_count):
+    for worker in cluster.list_workers():
+        worker.executor.preallocated_counts["sort"] = blob_count
+    return cluster.submit_job([make_command("sort", [], Program())])
+
+
+def make_unequal_disks(larger_count=30):
+    return [WorkerOptions(f"host-{count}", max_blob_count=15, disk_blob_count=count) for count in (20, larger_count)]
+
+
+@pytest.mark.parametrize("larger_count", [21, 30])
+def test_held_outputs_move_to_the_stores_for_a_task_that_preallocates(larger_count):
+    waiting = submit_waiting_outputs(cluster := start_small_cluster(make_unequal_disks(larger_count)), 6)
+    job = submit_preallocating_task(cluster, 18)
+
+    cluster.run_for(30)
+
+    assert job.record.state == "succeeded"
+    add_wide_workers(cluster)
+    finish_job(cluster, waiting)
+    assert not cluster.counts["recomputations"]
+
+
+def test_preallocating_task_fails_until_a_retry_if_the_stores_cannot_take_the_held_outputs():
+    waiting = submit_waiting_outputs(cluster := start_small_cluster(make_unequal_disks(21), 0), 8, group="other")
+    job = submit_preallocating_task(cluster, 18)
+
+    cluster.run_for(120)
+
+    assert job.record.state == "failed"
+    assert "Add disk space" in job.get_failures()["sort"]
+    cluster.sink.storage.capacity_bytes = 1 << 40
+    cluster.sink.retry_job(job)
+    cluster.run_until(lambda: not job.is_running)
+    assert job.record.state == "succeeded"
+    finish_on_new_workers(cluster, waiting)
+    assert not cluster.counts["recomputations"]

@@ -23,12 +23,12 @@ def script_executions(cluster, outcomes):
     """outcomes has, by role, the slowdown or the ErrorKind of each of the next executions."""
     for worker in cluster.list_workers():
 
-        def run_request(request, role, slowdown, original=worker.executor.run_request):
+        def run_request(request, role, attempt_id, slowdown, original=worker.executor.run_request):
             outcome = outcomes[role].pop(0) if outcomes.get(role) else slowdown
             if isinstance(outcome, ErrorKind):
                 yield 0.1
                 raise ExecutionError(outcome, "scripted error")
-            return (yield from original(request, role, outcome))
+            return (yield from original(request, role, attempt_id, outcome))
 
         worker.executor.run_request = run_request
 
@@ -97,7 +97,9 @@ def test_hang_on_the_only_healthy_host_ends_in_a_failure_that_is_not_omitted(mon
     cluster, job = submit_beside_broken_hosts(monkeypatch, 3, 2, duration_s)
     executor, slowdowns = cluster.list_workers()[-1].executor, [HANG] * hang_count
     run_request = executor.run_request
-    executor.run_request = lambda request, role, _: run_request(request, role, slowdowns.pop() if slowdowns else 1)
+    executor.run_request = lambda request, role, attempt_id, _: run_request(
+        request, role, attempt_id, slowdowns.pop() if slowdowns else 1
+    )
 
     cluster.run_until(lambda: not job.is_running, timeout_s=900)
 

@@ -1,28 +1,37 @@
 """Checkpoints, drains, absent holders and eviction: what a job keeps when its workers leave."""
 
+from functools import partial
+from unittest.mock import Mock
+
 import pytest
 
+from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
 from tests.simulation.jobs import BLOB_BYTES, Job, make_synthetic
 from tests.simulation.reuse import submit_with_reuse
 from tests.simulation.scenarios import (
+    WIDE_CPUS,
+    add_wide_workers,
     count_attempts,
+    drain_all,
     finish_job,
     get_owner_name,
+    list_checkpoints,
+    list_recomputed,
+    list_replaced,
+    make_stamped,
+    make_wide_consumer,
     make_workers,
     start_cluster,
     sum_counter,
-    wait_for_commit,
     wait_for_dispatch,
     wait_for_output,
+    wait_for_rows,
 )
 from tests.simulation.turnover import TURNOVER_MODES, Turnover, drain_workers, replace_workers
 from tests.simulation.worker import WorkerOptions
 
-WIDE_CPUS = 8  # Such a task waits until add_wide_workers.
-
 
 def make_step(task_id, inputs=(), duration_s=0.1, output_bytes=BLOB_BYTES, **fields):
-    """A command would get its checkpoint before any worker leaves."""
     return make_synthetic(task_id, inputs, round(1000 * duration_s), output_bytes=output_bytes, **fields)
 
 
@@ -34,29 +43,17 @@ def make_chains(count, length, **fields):
     ]
 
 
-def add_wide_workers(cluster):
-    for host in "wide-0", "wide-1":
-        cluster.add_worker(WorkerOptions(host, WIDE_CPUS))
-
-
 def submit_waiting_join(cluster, count=6, duration_s=0.1, is_split=False):
-    """Return a job whose chains are committed, and whose join waits for wide workers."""
-    lines = make_chains(count, 2, duration_s=duration_s)
-    lines.append(make_step("join", [f"s{sample}/1" for sample in range(count)], cpus=WIDE_CPUS))
+    """Return a job whose chains are logged, and whose join waits for wide workers.
+
+    They are revocable, unless is_split puts the join in another partition, and so their last outputs in a cut.
+    """
+    lines = [line | {"group": "all"} for line in make_chains(count, 2, duration_s=duration_s)]
+    lines.append(make_step("join", [f"s{sample}/1" for sample in range(count)], cpus=WIDE_CPUS, group="all"))
     job = cluster.submit_job(lines, partitions=[0] * 2 * count + [1] if is_split else None)
-    cluster.run_until(lambda: all(task.committed_attempt for task in job["join"].inputs), 100 + 10 * duration_s)
-    cluster.run_for(0.1)
+    wait_for_rows(cluster, job["join"].inputs, 100 + 10 * duration_s)
+    cluster.run_for(0.3)
     return job
-
-
-def drain_all(cluster):
-    workers = cluster.list_workers()
-    drain_workers(cluster, workers, timeout_s=1000)
-    cluster.run_until(lambda: not any(worker.is_alive for worker in workers), timeout_s=30)
-
-
-def list_checkpoints(cluster, job):
-    return sorted(job.tasks[task].id for store in cluster.checkpoint_stores for _, task in store.entries)
 
 
 @pytest.mark.parametrize("mode", TURNOVER_MODES)
@@ -168,7 +165,7 @@ def test_drain_does_not_wait_for_the_commits_of_other_workers():
     lines = [make_step("reference"), make_step("start", ["reference"], output_bytes=32)]
     lines += [make_step(f"s{index}", ["start"], 0.2, 32, cpus=WIDE_CPUS) for index in range(400)]
     job = cluster.submit_job([*lines, make_step("last", [line["id"] for line in lines])])
-    wait_for_commit(cluster, job["start"])
+    wait_for_rows(cluster, [job["start"]])
     workers = cluster.list_workers()
     add_wide_workers(cluster)
     for worker in cluster.list_workers():
@@ -196,7 +193,7 @@ def test_output_that_a_drain_left_unverified_is_not_committed():
     job = cluster.submit_job([*lines, make_step("consumer", ["quick"], cpus=WIDE_CPUS)])
     wait_for_output(cluster, job["quick"])
     drain_workers(cluster, cluster.list_workers(), timeout_s=1)
-    wait_for_commit(cluster, job["quick"])
+    wait_for_rows(cluster, [job["quick"]])
     add_wide_workers(cluster)
     finish_job(cluster, job)
     assert cluster.counts["recomputations"] == 0
@@ -213,7 +210,7 @@ def test_output_that_a_drain_left_unverified_is_not_committed_after_its_workers_
     for worker in cluster.list_workers():
         cluster.lose_blobs(worker)
         cluster.restart_node(worker.name)
-    wait_for_commit(cluster, job["quick"])
+    wait_for_rows(cluster, [job["quick"]])
     add_wide_workers(cluster)
     finish_job(cluster, job)
     assert cluster.counts["recomputations"] == 0
@@ -227,21 +224,21 @@ def test_checkpoint_stays_until_no_task_could_need_it(restarts_scheduler, partit
     lines = [make_step("first"), make_step("large", ["first"], output_bytes=1 << 30, cpus=WIDE_CPUS)]
     lines += [make_step("small", ["large"], cpus=2 * WIDE_CPUS), make_step("last", ["small"], duration_s=10)]
     job = cluster.submit_job(lines, partitions=partitions)
-    wait_for_commit(cluster, job["first"])
+    wait_for_rows(cluster, [job["first"]])
     drain_all(cluster)
     add_wide_workers(cluster)
-    wait_for_commit(cluster, job["large"])
+    wait_for_rows(cluster, [job["large"]])
     if restarts_scheduler:
         cluster.restart_node("scheduler-0")
     cluster.run_for(5)
     replace_workers(cluster, cluster.list_workers())
     for host in "huge-0", "huge-1":
         cluster.add_worker(WorkerOptions(host, 2 * WIDE_CPUS))
-    wait_for_commit(cluster, job["small"])
+    wait_for_rows(cluster, [job["small"]])
     cluster.run_for(3)
     assert list_checkpoints(cluster, job) == ["small"]
     finish_job(cluster, job)
-    assert [task.id for task in job.tasks if task.recomputation_counts["dispatched"]] == ["large"]
+    assert [task.id for task in job.tasks if task.recomputation_count] == ["large"]
 
 
 @pytest.mark.parametrize("is_split", [False, True])
@@ -265,7 +262,7 @@ def test_checkpoints_of_one_store_are_unavailable(fault, recomputed_count, is_sp
 def test_absent_holders_are_awaited_for_as_long_as_their_output_took(absence_s, recomputed_count):
     cluster = start_cluster(make_workers(2), tick_interval_s=0.25)
     job = cluster.submit_job([make_step("long", duration_s=500), make_step("consumer", ["long"], cpus=WIDE_CPUS)])
-    cluster.run_until(lambda: job["long"].committed_attempt, timeout_s=600)
+    cluster.run_until(lambda: job["long"].logged_attempt, timeout_s=600)
     for worker in cluster.list_workers():
         cluster.kill_node(worker.name)
         cluster.loop.call_later(absence_s, cluster.start_node, worker.name, True, True)
@@ -301,7 +298,7 @@ def test_chain_without_verdicts_is_redone_at_once_when_its_holders_are_lost():
 def test_crash_of_every_node_recomputes_nothing_while_workers_return():
     cluster = start_cluster(make_workers(20, slots=1), scheduler_count=2, tick_interval_s=0.1)
     job = cluster.submit_job(make_chains(100, 8, duration_s=0.5))
-    cluster.run_until(lambda: cluster.counts["commits"] > 400)
+    cluster.run_until(lambda: sum(bool(task.logged_attempt) for task in job.tasks) > 400)
     for index, name in enumerate(list(cluster.nodes)):
         cluster.kill_node(name)
         cluster.loop.call_later(5 + 1.5 * index, cluster.start_node, name, True, True)
@@ -314,7 +311,7 @@ def count_recomputations_after_power_cut(flush_duration_s, **fields):
     for worker in cluster.list_workers():
         worker.executor.flush_duration_s = flush_duration_s
     job = cluster.submit_job(make_chains(100, 8, duration_s=0.5, **fields))
-    cluster.run_until(lambda: cluster.counts["commits"] > 400)
+    cluster.run_until(lambda: sum(bool(task.logged_attempt) for task in job.tasks) > 400)
     for index, name in enumerate(list(cluster.nodes)):
         cluster.cut_power(name)
         cluster.loop.call_later(5 + 1.5 * index, cluster.start_node, name, True, True)
@@ -396,7 +393,7 @@ def test_checkpoint_is_given_up_only_after_its_failed_reads_have_cost_as_much(ou
     lines = [make_step("reference", duration_s=4), make_step("a", ["reference"], cpus=4)]
     job = cluster.submit_job([*lines, make_step("b", ["reference", "a"], cpus=8)], partitions=partitions)
     for task_id, slots in ("reference", 4), ("a", 8):
-        wait_for_commit(cluster, job[task_id])
+        wait_for_rows(cluster, [job[task_id]])
         drain_all(cluster)
         cluster.run_for(20)
         for host in "wide-0", "wide-1":
@@ -438,3 +435,117 @@ def test_failover_on_full_disks_releases_no_last_copy(audit_delay_ms):
     finish_job(cluster, job)
     assert set(count_attempts(job).values()) == {1}
     assert cluster.counts["recomputations"] == 0
+
+
+@pytest.mark.parametrize("cause", [None, "full disks", "lost worker", "failover"])
+def test_stores_learn_that_checkpoints_may_be_only_copies(cause):
+    cluster = start_cluster(make_workers(2, max_blob_count=4 if cause == "full disks" else 100))
+    store = cluster.checkpoint_stores[0]
+    store.sync_checkpoints = Mock(wraps=store.sync_checkpoints)
+    submit_waiting_join(cluster, count=12)
+    if cause == "lost worker":
+        cluster.kill_node("worker-0")
+    if cause == "failover":
+        cluster.restart_node("scheduler-0")
+
+    cluster.run_for(10)
+
+    assert any(not call.args[0].is_redundant for call in store.sync_checkpoints.call_args_list) == (cause is not None)
+
+
+def test_drain_hands_an_output_over_only_once():
+    submit_waiting_join(cluster := start_cluster(make_workers(2), tick_interval_s=0.1), count=12)
+    cluster.submit_job([make_synthetic("long", sleep_ms=60_000)])
+    cluster.run_for(2)
+    holders = cluster.list_workers()
+    cluster.add_worker(WorkerOptions("small", max_blob_count=4))
+    cluster.run_for(2)
+
+    drain_workers(cluster, holders, timeout_s=1000)
+    cluster.run_for(30)
+
+    assert 0 < cluster.counts["replicated outputs"] <= 12 * len(holders)
+
+
+@pytest.mark.parametrize("stores", ["slow", "full", "hanging"])
+def test_drain_ends_and_keeps_a_cut_that_the_stores_do_not_take(stores):
+    cluster = start_cluster(make_workers(2), tick_interval_s=0.1)
+    storage = cluster.sink.storage
+    storage.capacity_bytes *= stores != "full"
+    storage.bytes_per_s = BLOB_BYTES / {"slow": 5, "full": 0.1, "hanging": 100}[stores]
+    job = cluster.submit_job([make_stamped("a", group="s0"), make_wide_consumer("a")])
+    wait_for_rows(cluster, [job["a"]])
+
+    drain_all(cluster)
+
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    assert list_recomputed(job) == []
+
+
+def checkpoint_stamped_output(cluster, duration_s):
+    """Return a job whose consumer needs the only checkpoint, and the store that has it."""
+    job = cluster.submit_job([make_stamped("a", duration_s=duration_s), make_wide_consumer("a")])
+    wait_for_rows(cluster, [job["a"]], timeout_s=1000)
+    drain_all(cluster)
+    return job, next(store for store in cluster.checkpoint_stores if store.entries)
+
+
+@pytest.mark.parametrize(("absence_s", "expected_replaced"), [(100, []), (1e6, ["a"])])
+@pytest.mark.parametrize("restarts_scheduler", [False, True])
+def test_absent_store_with_the_only_copy_is_awaited_for_as_long_as_that_took(
+    restarts_scheduler, absence_s, expected_replaced
+):
+    job, store = checkpoint_stamped_output(cluster := start_cluster(tick_interval_s=0.25), duration_s=110)
+    store.is_available = False
+    cluster.loop.call_later(absence_s, setattr, store, "is_available", True)
+    if restarts_scheduler:
+        cluster.restart_node("scheduler-0")
+    add_wide_workers(cluster)
+
+    finish_job(cluster, job)
+
+    assert list_replaced(job) == expected_replaced
+
+
+def test_failed_reads_delete_no_checkpoint():
+    job, _ = checkpoint_stamped_output(cluster := start_cluster(tick_interval_s=0.25), duration_s=100)
+    add_wide_workers(cluster)
+    for worker in cluster.list_workers():
+        worker.executor.reaches_stores = False
+        cluster.loop.call_later(60, setattr, worker.executor, "reaches_stores", True)
+
+    finish_job(cluster, job)
+
+    assert list_recomputed(job) == []
+
+
+def test_bypassed_checkpoint_is_read_again_if_no_worker_can_recompute_it():
+    cluster = start_cluster(make_workers(2, slots=2 * WIDE_CPUS, memory_mb=100), tick_interval_s=0.1)
+    job = cluster.submit_job([make_step("align", cpus=2 * WIDE_CPUS), make_wide_consumer("align", memory_mb=500)])
+    wait_for_rows(cluster, [job["align"]])
+    for worker in cluster.list_workers():
+        worker.start_routine(worker.drain_executions(partial(cluster.kill_node, worker.name)))
+    cluster.run_until(lambda: not cluster.list_workers())
+    add_wide_workers(cluster)
+    for worker in cluster.list_workers():
+        worker.executor.reaches_stores = False
+        cluster.loop.call_later(30, setattr, worker.executor, "reaches_stores", True)
+
+    cluster.run_until(lambda: job.record.state == "succeeded", timeout_s=90)
+
+
+def test_late_drop_of_a_second_checkpoint_leaves_the_first():
+    job, first = checkpoint_stamped_output(cluster := start_cluster(tick_interval_s=0.1), duration_s=1)
+    (((job_key, attempt_id), sizes),) = first.entries.items()
+    second = next(store for store in cluster.checkpoint_stores if store is not first)
+    second.keys_by_digest |= {digest: set() for digest in sizes}
+    second.sync_checkpoints(SyncCheckpoints(job_key, [Checkpoint(attempt_id, sizes, [])], []))
+    cluster.run_for(5)
+
+    second.sync_checkpoints(SyncCheckpoints(job_key, [], [attempt_id]))
+
+    assert list_checkpoints(cluster, job) == ["a"]
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    assert list_recomputed(job) == []
