@@ -385,7 +385,7 @@ class LineageChecker:
                 is_root = is_root or has_other_version(self.get_progress(attempt).tool_versions, self.job.pins)
                 is_affected = is_root or not self._has_current_inputs(attempt)
                 require(
-                    is_affected or self._is_preempted(attempt),
+                    is_affected or self._is_rolled_back_for_space(attempt) or self._is_preempted(attempt),
                     "needless rollback",
                     "{} is rolled back without a cause",
                     attempt,
@@ -420,6 +420,10 @@ class LineageChecker:
         has_blob_inputs = any(list_blobs(parent.expected_output) for parent in attempt.parents)
         is_audit_blocked = PRIMARY in progress.digests and list_blobs(attempt.expected_output) and has_blob_inputs
         return is_lost and (progress.is_audited or is_audit_blocked)
+
+    def _is_rolled_back_for_space(self, attempt):
+        workers = [self._scheduler.cluster.nodes[name] for name in self._scheduler.cluster.workers_with_full_disks]
+        return not self.has_released_inputs(attempt) and any(each.executor.shortage_at > -inf for each in workers)
 
     def _is_preempted(self, attempt):
         self._counts["preemptions"] += 1

@@ -176,7 +176,6 @@ def _run_to_completion(cluster, has_faults):
         redone["takeovers"] -= cluster.counts["spread partitions"]
         if min(each.max_blob_count for each in cluster.options.workers) < inf:
             del redone["checkpoints"]
-            redone["recomputations"] *= max(cluster.options.checkpoint_capacities) > 2 * BLOB_BYTES  # Else evicted.
         require(not any(redone.values()), "needless recovery", "a run without faults has {}", redone)
 
 

@@ -1,9 +1,11 @@
 """Outputs that no recomputation reproduces, when workers and checkpoints are lost. See invariant 17."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
-from forerun.partition.commit.planner import MAX_ROOT_WAIT_S, MAX_SETTLEMENT_WAIT_S
+from forerun.partition.commit.planner import MAX_PLACEMENT_WAIT_S, MAX_ROOT_WAIT_S, MAX_SETTLEMENT_WAIT_S
 from tests.simulation import internals
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
@@ -31,14 +33,15 @@ from tests.simulation.turnover import drain_workers, replace_workers
 SAMPLE_STEPS = {"trim": ["reference"], "align": ["{}/trim"], "sort": ["{}/align"], "call": ["{}/sort"]}
 
 
-def make_cohort(sample_count=3, **joint_fields):
+def make_cohort(step_s=0.1, **joint_fields):
     """Every step writes the time. The report of a sample reads its `sort` again after the cohort step."""
-    groups, lines = [f"s{index}" for index in range(sample_count)], [make_stamped("reference")]
+    make_step, groups = partial(make_stamped, duration_s=step_s), ["s0", "s1", "s2"]
+    lines = [make_step("reference")]
     for group in groups:
         for step, inputs in SAMPLE_STEPS.items():
-            lines.append(make_stamped(f"{group}/{step}", [each.format(group) for each in inputs], group=group))
-    lines.append(make_stamped("joint", [f"{group}/call" for group in groups], **joint_fields))
-    return lines + [make_stamped(f"{group}/report", [f"{group}/sort", "joint"], group=group) for group in groups]
+            lines.append(make_step(f"{group}/{step}", [each.format(group) for each in inputs], group=group))
+    lines.append(make_step("joint", [f"{group}/call" for group in groups], **joint_fields))
+    return lines + [make_step(f"{group}/report", [f"{group}/sort", "joint"], group=group) for group in groups]
 
 
 def restart_schedulers(cluster, _job=None):
@@ -166,8 +169,9 @@ def test_night_of_stamps_survives_the_loss_of_every_disk_at_any_time(restarts_sc
 @pytest.mark.parametrize("partition_count", [1, 3])
 def test_undisturbed_night_copies_only_its_cuts_and_frees_them_at_their_consumers_commits(partition_count):
     cluster = start_cluster(scheduler_count=2)
-    late = make_synthetic("late", sleep_ms=10_000)
-    job = cluster.submit_job([*make_cohort(duration_s=1), late], partition_count=partition_count)
+    lines = [*make_cohort(step_s=0.5), make_synthetic("late", sleep_ms=10_000)]
+    partitions = [int(line.get("group", "s0")[1]) % partition_count for line in lines]
+    job = cluster.submit_job(lines, partitions=partitions)
 
     cluster.run_for(8)
 
@@ -241,6 +245,15 @@ def test_root_commits_after_a_bounded_wait_for_the_rest_of_its_segment(is_publis
 
     finish_on_new_workers(cluster, job)
     assert (list_stored(job), list_replaced(job)) == (["a"], [])
+
+
+def test_input_of_a_task_that_fits_no_worker_commits_after_a_bounded_wait():
+    job = submit_waiting_consumer(cluster := start_cluster(tick_interval_s=0.1), is_in_cut=False)
+
+    cluster.run_until(lambda: job["b"].committed_attempt, timeout_s=MAX_PLACEMENT_WAIT_S + 1)
+
+    finish_on_new_workers(cluster, job)
+    assert (list_stored(job), list_recomputed(job)) == (["b"], [])
 
 
 @pytest.mark.parametrize("kind", ["hub", "crossing edge"])

@@ -18,6 +18,7 @@ from tests.simulation.scenarios import (
     list_checkpoints,
     list_recomputed,
     list_replaced,
+    list_stored,
     make_stamped,
     make_wide_consumer,
     make_workers,
@@ -29,6 +30,8 @@ from tests.simulation.scenarios import (
 )
 from tests.simulation.turnover import TURNOVER_MODES, Turnover, drain_workers, replace_workers
 from tests.simulation.worker import WorkerOptions
+
+pytestmark = pytest.mark.usefixtures("keep_unplaced_inputs_revocable")
 
 
 def make_step(task_id, inputs=(), duration_s=0.1, output_bytes=BLOB_BYTES, **fields):
@@ -92,14 +95,14 @@ def test_drain_of_every_worker_loses_nothing(is_split, restarts_schedulers):
     cluster = start_cluster(scheduler_count=2)
     job = submit_waiting_join(cluster, is_split=is_split)
     drain_all(cluster)
-    assert list_checkpoints(cluster, job) == [f"s{sample}/1" for sample in range(6)]
-    assert all(store.entries for store in cluster.checkpoint_stores)
+    assert (list_stored(job) if is_split else list_checkpoints(cluster, job)) == [f"s{n}/1" for n in range(6)]
+    assert all(store.entries for store in cluster.checkpoint_stores) != is_split
     for name in cluster.scheduler_names if restarts_schedulers else ():
         cluster.restart_node(name)
     add_wide_workers(cluster)
     finish_job(cluster, job)
     assert cluster.counts["recomputations"] == 0
-    assert sum_counter(job, "checkpointed_bytes") == 6 * BLOB_BYTES
+    assert sum_counter(job, "cut_bytes" if is_split else "checkpointed_bytes") == 6 * BLOB_BYTES
 
 
 @pytest.mark.parametrize("fault", ["stores", "owner", "schedulers"])
@@ -162,10 +165,10 @@ def test_drain_does_not_wait_for_the_commits_of_other_workers():
         return []
 
     cluster = start_cluster(make_workers(2), sink_delay_s=0.2)
-    lines = [make_step("reference"), make_step("start", ["reference"], output_bytes=32)]
+    lines = [make_step("kept", group="s"), make_step("start", output_bytes=32)]
     lines += [make_step(f"s{index}", ["start"], 0.2, 32, cpus=WIDE_CPUS) for index in range(400)]
-    job = cluster.submit_job([*lines, make_step("last", [line["id"] for line in lines])])
-    wait_for_rows(cluster, [job["start"]])
+    job = cluster.submit_job([*lines, make_step("last", [line["id"] for line in lines], group="s")])
+    wait_for_rows(cluster, [job["kept"], job["start"]])
     workers = cluster.list_workers()
     add_wide_workers(cluster)
     for worker in cluster.list_workers():
@@ -175,7 +178,7 @@ def test_drain_does_not_wait_for_the_commits_of_other_workers():
     drain_workers(cluster, workers, timeout_s=1000)
 
     cluster.run_until(lambda: not any(worker.is_alive for worker in workers), timeout_s=20)
-    assert job.is_running and list_checkpoints(cluster, job) == ["reference"]
+    assert job.is_running and list_checkpoints(cluster, job) == ["kept"]
 
 
 def test_drain_ends_if_the_stores_have_no_space():
@@ -216,14 +219,13 @@ def test_output_that_a_drain_left_unverified_is_not_committed_after_its_workers_
     assert cluster.counts["recomputations"] == 0
 
 
-@pytest.mark.parametrize("partitions", [None, [0, 1, 1, 1], [0, 1, 2, 0]])
 @pytest.mark.parametrize("restarts_scheduler", [False, True])
-def test_checkpoint_stays_until_no_task_could_need_it(restarts_scheduler, partitions):
+def test_checkpoint_stays_until_no_task_could_need_it(restarts_scheduler):
     """The output of `large` fits no store, so it is recomputed from that of `first`."""
     cluster = start_cluster(checkpoint_capacities=(4 * BLOB_BYTES,) * 3)
     lines = [make_step("first"), make_step("large", ["first"], output_bytes=1 << 30, cpus=WIDE_CPUS)]
     lines += [make_step("small", ["large"], cpus=2 * WIDE_CPUS), make_step("last", ["small"], duration_s=10)]
-    job = cluster.submit_job(lines, partitions=partitions)
+    job = cluster.submit_job(lines)
     wait_for_rows(cluster, [job["first"]])
     drain_all(cluster)
     add_wide_workers(cluster)
@@ -255,7 +257,7 @@ def test_checkpoints_of_one_store_are_unavailable(fault, recomputed_count, is_sp
         cluster.loop.call_later(20, setattr, store, "is_available", fault == "restart")
     add_wide_workers(cluster)
     finish_job(cluster, job)
-    assert sum_counter(job, "recomputed_count") == recomputed_count
+    assert sum_counter(job, "recomputed_count") == (0 if is_split else recomputed_count)
 
 
 @pytest.mark.parametrize(("absence_s", "recomputed_count"), [(300, 0), (2000, 1)])
@@ -339,29 +341,30 @@ def test_reuse_waits_for_holders_that_restart(keeps_cache):
     job = Job([lines[0], make_step("other", ["long"])])
     submit_with_reuse(cluster, job, [source], cached_fraction=keeps_cache)
     assert finish_job(cluster, job) < (45 if keeps_cache else 145)
-    assert bool(job["long"].committed_attempt.origin) == keeps_cache
+    assert list_recomputed(job) == ([] if keeps_cache else ["long"])
 
 
 @pytest.mark.parametrize("capacity_bytes", [0, 1 << 40])
 def test_idle_scheduler_keeps_the_outputs_that_another_needs(capacity_bytes):
     workers = make_workers(2, max_blob_count=4)
     cluster = start_cluster(workers, scheduler_count=2, checkpoint_capacities=(capacity_bytes,) * 3)
+    cluster.sink.storage.capacity_bytes = capacity_bytes
     job = submit_waiting_join(cluster, count=12, is_split=True)
-    recomputed_count = cluster.counts["recomputations"]
     cluster.run_for(30)
     assert all(worker.get_disk_usage() <= 0.8 for worker in cluster.list_workers()) == bool(capacity_bytes)
+    cluster.sink.storage.capacity_bytes = 1 << 40
     add_wide_workers(cluster)
     finish_job(cluster, job)
-    assert cluster.counts["recomputations"] == recomputed_count
+    assert not cluster.counts["recomputations"]
 
 
-def test_recomputations_of_a_settled_partition_are_counted():
-    cluster = start_cluster(scheduler_count=2)
-    job = submit_waiting_join(cluster, is_split=True)
+@pytest.mark.parametrize(("is_split", "recomputed_count"), [(False, 12), (True, 0)])
+def test_replaced_workers_cost_the_recomputation_of_revocable_outputs_only(is_split, recomputed_count):
+    job = submit_waiting_join(cluster := start_cluster(scheduler_count=2), is_split=is_split)
     replace_workers(cluster, cluster.list_workers())
     add_wide_workers(cluster)
     finish_job(cluster, job)
-    assert sum_counter(job, "recomputed_count") == 12
+    assert sum_counter(job, "recomputed_count") == recomputed_count
 
 
 @pytest.mark.parametrize("capacity_bytes", [0, 1 << 40])

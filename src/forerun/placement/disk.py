@@ -1,38 +1,38 @@
-"""Responds to workers' disks filling up, in steps that each cost more than the previous (journal/disk-pressure.md)."""
+"""Responds to workers' disks filling up, in steps that each cost more than the previous (journal/disk-pressure.md).
+
+OutputTable.may_drop_copy decides which copies can go. A last copy goes to the stores first, or else stays.
+"""
 
 from collections.abc import Iterable, Mapping
 
 import numpy as np
 
-from forerun.lineage.tasks import COMMITTED, VERIFIED
-from forerun.messages.worker import AUDIT, PartitionKey
+from forerun.lineage.tasks import COMMITTED
+from forerun.messages.worker import PartitionKey
 from forerun.partition.state.attempts import AWAITS_AUDIT, AWAITS_PRIMARY
 from forerun.partition.state.durability import Need
 from forerun.partition.state.outputs import BlobOutput
 from forerun.placement.batches import Subqueue
 from forerun.placement.loads import WorkerLoad
-from forerun.placement.registry import REPEATED_FAULT_WINDOW_S
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.placement.waiting import SubqueueKey
 
 # Shares of a worker's disk budget. loads.FULL_DISK_USAGE, above both, stops launches.
 DEPTH_FIRST_USAGE = 0.4  # On average. Tasks that finish a sample, and so free its files, launch first.
-SURPLUS_USAGE = 0.6  # Third and later copies are released; on a full disk, those that the stores retain too.
-EVICTION_FRACTION = 0.2  # Of a full worker's outputs, at a time.
-EVICTION_INTERVAL_S = 1.0  # Lets the workers report their usage again.
+SURPLUS_USAGE = 0.6  # Third and later copies are released, and second ones on a full disk.
+SPILL_FRACTION = 0.2  # Of a full worker's outputs, at a time.
+CHECK_INTERVAL_S = 1.0  # Lets the workers report their usage again.
+
+_Holds = list[tuple[int, bytes]]  # Task indices and output digests.
 
 
 class DiskPressure:
-    """A move to the stores waits for nothing. An eviction loses work, so it waits until nothing else can free space."""
-
     def __init__(self, tables: PlacementTables, partitions: Mapping[PartitionKey, Partition]) -> None:
         self._tables = tables
         self._partitions = partitions
-        self._next_eviction_at = 0.0
-        self._committed_count = 0
-        self._result_counts: dict[WorkerLoad, int] = {}  # At the last check. They include other schedulers' results.
-        self._constrained: dict[SubqueueKey, Subqueue] = {}  # Those that have met a full worker.
-        self._irreducible: set[WorkerLoad] = set()  # Full workers with no output to release, move or evict.
+        self._next_check_at = 0.0
+        self._constrained: dict[SubqueueKey, Subqueue] = {}  # Those that have met a full worker since the last check.
+        self._irreducible: set[WorkerLoad] = set()  # Those from which no output could leave at the last check.
 
     def record_constraint(self, subqueue: Subqueue) -> None:
         self._constrained[subqueue.key] = subqueue
@@ -42,7 +42,7 @@ class DiskPressure:
         if not (full := [load for load in self._tables.loads.full if load in subqueue.candidates.pool.loads]):
             return []
         self.record_constraint(subqueue)
-        if self._irreducible.isdisjoint(full) or not self._is_subqueue_quiescent(subqueue):
+        if self._irreducible.isdisjoint(full) or not self._is_quiescent(subqueue):
             return full
         return [load for load in full if load not in self._irreducible]
 
@@ -60,62 +60,46 @@ class DiskPressure:
         if sum([load.disk_usage for load in loads]) > DEPTH_FIRST_USAGE * len(loads):
             for reactor, _ in self._partitions.values():
                 reactor.parts.queue.prefer_depth()
-        if now < self._next_eviction_at:
+        if now < self._next_check_at:
             return
-        self._next_eviction_at = now + EVICTION_INTERVAL_S
-        stalled, self._irreducible = self._find_stalled(loads), set()
-        committed_count = sum(reactor.parts.commits.committed_count for reactor, _ in self._partitions.values())
-        has_commits, self._committed_count = committed_count != self._committed_count, committed_count
-        previous_counts = self._result_counts
-        self._result_counts = {load: load.worker.first_result_count for load in loads}
+        self._next_check_at = now + CHECK_INTERVAL_S
+        constrained, self._constrained, self._irreducible = self._constrained, {}, set()
+        for subqueue in constrained.values():  # Workers that it does not fit may keep the average low.
+            if _count_domains_with_space(subqueue.candidates.list_loads()) < 2:
+                subqueue.partition.reactor.parts.queue.prefer_depth()
         for load in loads:
-            is_freeing_space, blocked_count = False, 0
-            if load.disk_usage > SURPLUS_USAGE or load.has_disk_shortage:
-                holds = [(each, self._find_unused_outputs(each, load)) for each in self._partitions.values()]
-                outcomes = [_free_space(*each, load) for each in holds]
-                if load.is_disk_full or load.has_disk_shortage:
-                    outcomes += [self._release_unusable_outputs(each, load) for each in self._partitions.values()]
-                is_freeing_space = any(outcomes)
-                if load.has_disk_shortage and any(_list_verified(*each) for each in holds):
-                    has_progress = has_commits or previous_counts.get(load) != self._result_counts[load]
-                    blocked_count = 0 if has_progress else load.blocked_check_count
-                    blocked_count += not is_freeing_space and self._is_quiescent(loads, self._partitions)
-                if load.is_disk_full and not any(outcomes):
-                    outcomes = [_evict_outputs(*each, load, load in stalled, now) for each in holds]
-                if load.is_disk_full and not any(outcomes):
-                    self._irreducible.add(load)
-            self._tables.loads.record_disk_check(load, is_freeing_space, blocked_count)
+            if load.is_disk_full or load.has_disk_shortage:
+                self._free_space(load)
+                continue
+            for partition in self._partitions.values() if load.disk_usage > SURPLUS_USAGE else ():
+                _drop_copies(partition, load, _list_holds(self._find_unused_outputs(partition, load)), Need.SURPLUS)
+            load.record_disk_check(is_freeing_space=False, awaits_store_space=False)
 
-    def _find_stalled(self, loads: list[WorkerLoad]) -> set[WorkerLoad]:
-        """Return the workers on which some work needs space that no execution or commit in progress could free."""
-        stalled: set[WorkerLoad] = set()
-        if _count_domains_with_space(loads) < 2 and self._is_quiescent(loads, self._partitions):
-            stalled.update(loads)  # The work may be another scheduler's.
-        constrained, self._constrained = self._constrained, {}
-        for key, subqueue in constrained.items():
-            candidates = [load for load in subqueue.candidates.list_loads() if load.worker.is_responsive]
-            required_count = 2 if key.role <= AUDIT and not key.excluded_domain else 1
-            is_short = _count_domains_with_space(candidates) < required_count
-            if is_short and key.partition_key in self._partitions and any(load.is_disk_full for load in candidates):
-                subqueue.partition.reactor.parts.queue.prefer_depth()  # Other workers may keep the average low.
-                if is_quiescent := self._is_subqueue_quiescent(subqueue):
-                    stalled.update(candidates)
-                # An execution that fails for space puts its worker in a backoff, during which nothing is recorded.
-                if not is_quiescent or self._tables.executions.waiting.get_subqueue(key):
-                    self.record_constraint(subqueue)
-        return stalled
+    def _free_space(self, load: WorkerLoad) -> None:
+        is_freeing_space = has_last_copies = False
+        for partition in self._partitions.values():
+            unused = self._find_unused_outputs(partition, load)
+            verified = _select_verified(partition, unused)
+            is_freeing_space |= self._release_unusable_outputs(partition, load)
+            is_freeing_space |= _drop_copies(partition, load, _list_holds(unused), Need.SPACE) or _spill_outputs(
+                partition, load, verified
+            )
+            has_last_copies |= bool(verified)
+        for partition in self._partitions.values() if load.has_disk_shortage and not is_freeing_space else ():
+            is_freeing_space |= _drop_copies(partition, load, _list_unaudited_holds(partition, load), Need.LAST)
+        if load.has_disk_shortage and load.is_disk_full and not (is_freeing_space or has_last_copies):
+            is_freeing_space = any(_stop_speculation(each, load) for each in self._partitions.values())
+        if not is_freeing_space:
+            self._irreducible.add(load)
+        load.record_disk_check(is_freeing_space, awaits_store_space=has_last_copies and not is_freeing_space)
 
-    def _is_subqueue_quiescent(self, subqueue: Subqueue) -> bool:
-        job_key = subqueue.key.partition_key.job_key
-        keys = (key for key in self._partitions if key.job_key == job_key)
-        return self._is_quiescent(subqueue.candidates.pool.loads, keys)
-
-    def _is_quiescent(self, loads: Iterable[WorkerLoad], keys: Iterable[PartitionKey]) -> bool:
-        """Return whether loads have no execution, and keys no commit. Retries do not count: they may lack space."""
-        by_worker = self._tables.executions.by_worker
+    def _is_quiescent(self, subqueue: Subqueue) -> bool:
+        """Return whether its workers have no execution, and its job no commit. Retries may lack space: none counts."""
+        by_worker, job_key = self._tables.executions.by_worker, subqueue.key.partition_key.job_key
+        loads = subqueue.candidates.pool.loads
         executions = (each for load in loads for each in by_worker.get(load.worker.name, {}).values())
         return all(each.attempt.requirements.avoided for each in executions) and not any(
-            self._partitions[key].reactor.parts.planner.is_busy for key in keys
+            reactor.parts.planner.is_busy for key, (reactor, _) in self._partitions.items() if key.job_key == job_key
         )
 
     def _release_unusable_outputs(self, partition: Partition, load: WorkerLoad) -> bool:
@@ -131,7 +115,7 @@ class DiskPressure:
                 return not blob or blob.digest == digest or parts.tasks.states[vertex] != COMMITTED
             return (
                 vertex in running
-                or digest in (blob and blob.digest, parts.outputs.get_digest(vertex))
+                or (partition.reactor.is_verified(task) and digest == parts.outputs.get_digest(vertex))
                 or (attempt is not None and digest in (attempt.digest, attempt.audit_digest))
             )
 
@@ -160,70 +144,59 @@ class DiskPressure:
         return unused
 
 
-def _free_space(partition: Partition, unused: dict[int, BlobOutput], load: WorkerLoad) -> bool:
-    """Take the cheapest step that risks no output. Returns whether one applies, or is in progress."""
-    parts, name = partition.reactor.parts, load.worker.name
-    needs_space = load.is_disk_full or load.has_disk_shortage
-
-    need = Need.SPACE if needs_space else Need.SURPLUS
-    released = [blob for blob in unused.values() if _may_drop_copy(partition, blob, load, need)]
-    if released and (needs_space or partition.replicas.has_seen_drain):
+def _drop_copies(partition: Partition, load: WorkerLoad, holds: _Holds, need: Need) -> bool:
+    """Release those of the worker's holds that can go. Returns whether any could."""
+    parts, replicas, name = partition.reactor.parts, partition.replicas, load.worker.name
+    dropped = [
+        (task, digest)
+        for task, digest in holds
+        if parts.outputs.may_drop_copy(
+            parts.tasks.get_vertex(task), replicas.count_remaining_holders(task, digest, name), need
+        )
+    ]
+    if dropped and need is not Need.SURPLUS:
         parts.checkpoints.table.record_lost_replicas()
-    if needs_space and not released:
-        own = _list_verified(partition, unused)
-        # The size of a refused allocation is unknown.
-        moved = own if load.has_disk_shortage else _select_needed_last(partition, own)
-        return parts.checkpoints.rescue_outputs(np.array(moved, np.int32))
-    partition.replicas.release_worker_holds(name, [(blob.task, blob.digest) for blob in released])
-    return bool(released)
+    replicas.release_worker_holds(name, dropped)
+    return bool(dropped)
 
 
-def _evict_outputs(
-    partition: Partition, unused: dict[int, BlobOutput], load: WorkerLoad, is_stalled: bool, now: float
-) -> bool:
-    """Give up copies that the stores cannot retain, if is_stalled. Returns whether the worker has any to give up."""
+def _spill_outputs(partition: Partition, load: WorkerLoad, vertices: list[int]) -> bool:
+    """Request checkpoints of the outputs whose consumers launch last. Returns whether one is due."""
     parts = partition.reactor.parts
-    own = [vertex for vertex, blob in unused.items() if _may_drop_copy(partition, blob, load, Need.LAST)]
-    unaudited = _list_unaudited_holds(partition, load)
-    evictable = [each for each in own if not _is_awaited(partition, each)]
-    # Another partition may be about to read an exported output, so that stays until an execution has failed.
-    if now >= load.worker.backoff_until + REPEATED_FAULT_WINDOW_S:
-        evictable = [each for each in evictable if not parts.exports.is_exported[each]]
-    if load.has_disk_shortage and not (evictable or unaudited):
-        evictable = own  # The launched tasks' inputs together leave no space for any of them to run.
-    evicted = [unused[vertex] for vertex in _select_needed_last(partition, evictable)]
-    holds = unaudited or [(blob.task, blob.digest) for blob in evicted]
-    if holds and is_stalled:
-        parts.checkpoints.table.record_lost_replicas()
-        partition.replicas.release_worker_holds(load.worker.name, holds)
-    return bool(holds)
+
+    def is_awaited(vertex: int) -> bool:
+        consumers = parts.tasks.get_consumers(vertex)
+        return any(parts.tasks.is_live(each) or each in parts.attempts.auxiliary for each in consumers)
+
+    ranked = sorted(vertices, key=lambda vertex: (is_awaited(vertex), parts.levels[vertex], -vertex))
+    # The size of a refused allocation is unknown.
+    spilled = ranked if load.has_disk_shortage else ranked[: int(SPILL_FRACTION * len(ranked)) + 1]
+    return parts.checkpoints.rescue_outputs(np.array(spilled, np.int32))
 
 
-def _may_drop_copy(partition: Partition, blob: BlobOutput, load: WorkerLoad, need: Need) -> bool:
-    parts = partition.reactor.parts
-    holder_count = partition.replicas.count_remaining_holders(blob.task, blob.digest, load.worker.name)
-    return parts.outputs.may_drop_copy(parts.tasks.get_vertex(blob.task), holder_count, need)
+def _stop_speculation(partition: Partition, load: WorkerLoad) -> bool:
+    """Roll back the last speculative attempt with an output on the worker. Returns whether there is one.
 
-
-def _list_verified(partition: Partition, vertices: Iterable[int]) -> list[int]:
-    tasks = partition.reactor.parts.tasks
-    return [each for each in vertices if each < tasks.task_count and tasks.states[each] in (VERIFIED, COMMITTED)]
-
-
-def has_recomputation_backlog(subqueue: Subqueue) -> bool:
-    """Return whether launches must wait for the outputs that are being restored.
-
-    A task whose input was evicted takes no slot at its launch. Unless the stores can take those inputs, launching all
-    such tasks would fill the disks with outputs that no consumer has the space to read.
+    No store may take such outputs, and they can leave no space for the audits that would verify them.
     """
-    parts = subqueue.partition.reactor.parts
-    if len(parts.recovery.lost_sizes) < subqueue.candidates.pool.slot_count:
-        return False
-    stores = parts.checkpoints.table  # A partition that only reads large outputs has not asked them yet.
-    return stores.query_available_bytes() is None or parts.recovery.lost_bytes > stores.max_free_bytes
+    reactor, parts = partition.reactor, partition.reactor.parts
+    vertices = (parts.tasks.get_vertex(task) for task, _ in partition.replicas.list_holds(load.worker.name))
+    speculative = list(filter(reactor.is_speculative, filter(None, map(parts.attempts.live.get, vertices))))
+    if attempt := max(speculative, key=lambda each: parts.levels[each.vertex], default=None):
+        parts.failures.stop_speculation(attempt, load.worker.site, "was rolled back for its disk space")
+    return attempt is not None
 
 
-def _list_unaudited_holds(partition: Partition, load: WorkerLoad) -> list[tuple[int, bytes]]:
+def _list_holds(outputs: dict[int, BlobOutput]) -> _Holds:
+    return [(blob.task, blob.digest) for blob in outputs.values()]
+
+
+def _select_verified(partition: Partition, outputs: dict[int, BlobOutput]) -> list[int]:
+    reactor, task_count = partition.reactor, partition.reactor.parts.tasks.task_count
+    return [vertex for vertex, blob in outputs.items() if vertex < task_count and reactor.is_verified(blob.task)]
+
+
+def _list_unaudited_holds(partition: Partition, load: WorkerLoad) -> _Holds:
     """Return the worker's outputs of attempts that await their other execution, which will supply another copy.
 
     Of a chain of such attempts, only the last is listed, because its other execution needs the preceding output.
@@ -241,19 +214,5 @@ def _list_unaudited_holds(partition: Partition, load: WorkerLoad) -> list[tuple[
     ]
 
 
-def _count_domains_with_space(loads: list[WorkerLoad]) -> int:
-    return len({load.worker.site.domain for load in loads if not load.is_disk_full})
-
-
-def _is_awaited(partition: Partition, vertex: int) -> bool:
-    parts = partition.reactor.parts
-    return parts.exports.is_requested(vertex) or any(
-        parts.tasks.is_live(each) or each in parts.attempts.auxiliary for each in parts.tasks.get_consumers(vertex)
-    )
-
-
-def _select_needed_last(partition: Partition, vertices: list[int]) -> list[int]:
-    """Return the part of vertices whose consumers launch last."""
-    levels = partition.reactor.parts.levels
-    ranked = sorted(vertices, key=lambda vertex: (_is_awaited(partition, vertex), levels[vertex], -vertex))
-    return ranked[: int(EVICTION_FRACTION * len(ranked)) + 1]
+def _count_domains_with_space(loads: Iterable[WorkerLoad]) -> int:
+    return len({load.worker.site.domain for load in loads if load.worker.is_responsive and not load.is_disk_full})

@@ -71,9 +71,6 @@ class ExecutionTable:
     def find_latest(self, attempt: Attempt, role: int) -> Execution | None:
         return self._latest[role == AUDIT].get(attempt)
 
-    def has_execution(self, attempt: Attempt) -> bool:
-        return any(attempt in latest for latest in self._latest)
-
     def find_site(self, attempt: Attempt, is_audit: bool) -> Site | None:
         """Return where the attempt's audit, or else its primary, has run or runs."""
         site = attempt.auditor if is_audit else attempt.worker

@@ -18,7 +18,6 @@ MAX_PREFETCH_PER_SLOT = 24
 # A full queue of *instant* executions ends before a busy scheduler has answered a grant, so they need none.
 MAX_INSTANT_S = 0.0002
 FULL_DISK_USAGE = 0.8  # Above this share of its disk budget, a worker takes no new attempt and is chosen last.
-MAX_BLOCKED_CHECKS = 60  # One each second. A task that still does not fit then fails.
 
 
 class WorkerLoad:
@@ -32,14 +31,16 @@ class WorkerLoad:
         self.disk_usage = 0.0
         self.has_disk_shortage = False  # As in Pong.
         self.is_freeing_space = False
-        # Since the last new result: the checks at which nothing ran, and it lacked the space of immovable outputs.
-        self.blocked_check_count = 0
+        self.awaits_store_space = False  # It lacks space, and holds last copies that the stores have no space for.
         self.execution_count = 0
         self.use_number = 0  # Higher for a worker that was used later.
 
     @property
     def is_disk_full(self) -> bool:
         return self.disk_usage > FULL_DISK_USAGE
+
+    def record_disk_check(self, is_freeing_space: bool, awaits_store_space: bool) -> None:
+        self.is_freeing_space, self.awaits_store_space = is_freeing_space, awaits_store_space
 
 
 class LoadTable:
@@ -168,9 +169,6 @@ class LoadTable:
             self.with_shortage[load] = None
         else:
             self.with_shortage.pop(load, None)
-
-    def record_disk_check(self, load: WorkerLoad, is_freeing_space: bool, blocked_check_count: int) -> None:
-        load.is_freeing_space, load.blocked_check_count = is_freeing_space, blocked_check_count
 
     def record_occupancy(self, load: WorkerLoad, occupancy: Occupancy) -> None:
         load.long_running, load.blocked = occupancy.elapsed_s, occupancy.blocked

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Mapping
-from itertools import count
+from itertools import count, filterfalse
 from typing import NamedTuple
 
 import numpy as np
@@ -52,7 +52,6 @@ class Replicator:
         self._sent_tasks.pop(name, None)
 
     def end_request(self, target: str, reply: Replicated) -> None:
-        """reply may also answer a partition's HoldRequests."""
         request, tasks = self._requests.get(target), [task for task, _, _ in reply.replicas]
         if request and (request.partition_key, request.tasks) == (reply.partition_key, tasks):
             del self._requests[target]
@@ -152,8 +151,14 @@ class Replicator:
 
 
 def _copy_to_stores(partition: Partition, worker: str) -> bool:
-    """Returns whether an output of the worker awaits its checkpoint, or may do so after the next commit."""
+    """Returns whether an output of the worker awaits its copy on a store, or may do so after the next commit."""
     parts = partition.reactor.parts
     vertices = np.array(partition.replicas.list_held_tasks(worker), np.int32) - np.int32(parts.tasks.first_task)
     vertices = vertices[(vertices >= 0) & (vertices < parts.tasks.task_count)]
-    return parts.checkpoints.rescue_outputs(vertices) or (parts.planner.is_busy and len(vertices) > 0)
+    if parts.checkpoints.rescue_outputs(vertices):
+        return True
+    unstored = filterfalse(parts.outputs.is_checkpointed, vertices.tolist())
+    return parts.planner.is_busy and any(
+        parts.tasks.is_live(vertex) or vertex in parts.publisher.requested or parts.outputs.is_stored(vertex)
+        for vertex in unstored
+    )
