@@ -180,6 +180,7 @@ class LineageChecker:
         self._hubs_verified_at_launch = {}  # By attempt id: what list_newly_verified_hubs returned at its launch.
         self._live = {}
         self._released = {}
+        self._left_by_drain = set()
         self._audited = {}  # A subset of _live.
         self._reported = []  # Attempts with a result or an error since the last check.
         self._held_attempts = []  # Those with both results whose verdicts await pins.
@@ -421,6 +422,14 @@ class LineageChecker:
         is_audit_blocked = PRIMARY in progress.digests and list_blobs(attempt.expected_output) and has_blob_inputs
         return is_lost and (progress.is_audited or is_audit_blocked)
 
+    def _is_left_by_drain(self, attempt):
+        """Such an attempt is not released until its output is back."""
+        workers = [each.worker.name for each in self._list_executions(attempt)]
+        has_drained = not self._scheduler.cluster.drained_workers.isdisjoint(workers)
+        if list_blobs(attempt.expected_output) and has_drained and self._is_lost(attempt):
+            self._left_by_drain.add(attempt)
+        return attempt in self._left_by_drain
+
     def _is_rolled_back_for_space(self, attempt):
         workers = [self._scheduler.cluster.nodes[name] for name in self._scheduler.cluster.workers_with_full_disks]
         return not self.has_released_inputs(attempt) and any(each.executor.shortage_at > -inf for each in workers)
@@ -492,7 +501,8 @@ class LineageChecker:
             if not self.is_live(attempt):
                 del self._audited[index]
             elif not self._awaits_pins(attempt):
-                require(not self.has_released_inputs(attempt), "release missed", "{} has an empty tag", attempt)
+                is_due = self.has_released_inputs(attempt) and not self._is_left_by_drain(attempt)
+                require(not is_due, "release missed", "{} has an empty tag", attempt)
 
     def _check_launch(self, task, attempt_id, original=None):
         epoch = self.epoch

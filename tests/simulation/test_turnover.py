@@ -190,7 +190,7 @@ def test_drain_ends_if_the_stores_have_no_space():
     assert (cluster.counts["checkpoint reads"], sum_counter(job, "recomputed_count")) == (2 * 4, 2 * 2)
 
 
-def test_output_that_a_drain_left_unverified_is_not_committed():
+def test_output_that_a_drain_left_unverified_is_not_logged():
     cluster = start_cluster()
     lines = [make_step("slow", audit_delay_ms=5000, output_bytes=32), make_step("quick", ["slow"])]
     job = cluster.submit_job([*lines, make_step("consumer", ["quick"], cpus=WIDE_CPUS)])
@@ -202,7 +202,7 @@ def test_output_that_a_drain_left_unverified_is_not_committed():
     assert cluster.counts["recomputations"] == 0
 
 
-def test_output_that_a_drain_left_unverified_is_not_committed_after_its_workers_return_empty():
+def test_output_that_a_drain_left_unverified_is_not_logged_after_its_workers_return_empty():
     cluster = start_cluster()
     lines = [make_step("slow", audit_delay_ms=5000, output_bytes=32), make_step("quick", ["slow"])]
     job = cluster.submit_job([*lines, make_step("consumer", ["quick"], cpus=WIDE_CPUS)])

@@ -125,6 +125,7 @@ class WorkerProcess(Process):
         """A routine that takes no more executions, and calls on_drained when the present ones are reported."""
         self.is_draining = True
         self._counts["drains"] += 1
+        self._cluster.drained_workers.add(self.name)
         for endpoint in self._endpoints.values():
             endpoint.send_frame([Draining()])
         while not self.slots.is_idle:
