@@ -35,11 +35,6 @@ def get_attempt_epoch(attempt_id: int) -> int:
     return (attempt_id >> TASK_BITS) // ATTEMPTS_PER_EPOCH + 1
 
 
-def is_first_attempt(attempt_id: int) -> bool:
-    """Return whether the attempt is its task's first in its epoch."""
-    return (attempt_id >> TASK_BITS) % ATTEMPTS_PER_EPOCH == 1
-
-
 def encode_hub(attempt_id: int) -> bytes:
     return attempt_id.to_bytes(HUB_BYTES, "big")
 

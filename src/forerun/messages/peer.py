@@ -40,12 +40,6 @@ class Missing(Message):
     has_store_read_failed: bool = False
 
 
-class RequestsEnded(Message):
-    """Consumer to producer: the attempts for which it has sent Missing have ended, so these outputs may be evicted."""
-
-    tasks: list[int]
-
-
 class NotLoaded(Message):
     """Answers a Subscribe that arrived before the partition was loaded."""
 
@@ -103,18 +97,7 @@ class StepReport(Message):
 
 
 StepMessage = StepQuery | StepReport
-EdgeMessage = (
-    Subscribe
-    | Consumed
-    | Missing
-    | RequestsEnded
-    | NotLoaded
-    | Snapshot
-    | Outputs
-    | Superseded
-    | Blocked
-    | Unrecoverable
-)
+EdgeMessage = Subscribe | Consumed | Missing | NotLoaded | Snapshot | Outputs | Superseded | Blocked | Unrecoverable
 
 
 class Envelope(Message):

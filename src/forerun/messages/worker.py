@@ -475,7 +475,6 @@ class Pong(Message):
     disk_usage: float = 0  # As in Report.
     speeds: TransferSpeeds | None = None
     has_disk_shortage: bool = False  # An execution has recently not fit. A refused allocation adds no usage.
-    first_result_count: int = 0  # Its primaries and audits of first attempts that have succeeded, except small ones.
     awaits_disk_share: bool = False  # An execution in a slot waits for disk space, which other workers may hold.
 
 

@@ -134,7 +134,17 @@ class Components:
             instructions,
         )
         self.frontier = Frontier(
-            claim.job.id, steps, tasks, attempts, outputs, planner, rollbacks, failures, statistics
+            claim.job.id,
+            steps,
+            tasks,
+            attempts,
+            outputs,
+            planner,
+            rollbacks,
+            failures,
+            self.recovery,
+            statistics,
+            replicas,
         )
         self.restoration = Restoration(claim, log.verified_rows, tasks, attempts, outputs, rollbacks, self.frontier)
         definition = DefinePartition(

@@ -261,14 +261,6 @@ class PartitionReactor:
         if any(self.parts.tools.remove_void_executions(site, [execution], [failure])):
             self.parts.failures.handle_error(execution.attempt, execution.role, site, failure)
 
-    def fail_remaining_tasks(self, full_site: Site, is_running: Callable[[Attempt], bool], now: float) -> None:
-        """End a partition that a full disk has stalled. Each task would otherwise fail only after its own retries."""
-        self.parts.failures.fail_waiting_attempts(full_site, is_running)
-        counts = self.count_launchable_by_size()
-        launched = [attempt for size, count in counts.items() for attempt in self.launch_attempts(count, now, size)]
-        self._instructions.request_executions(launched, PRIMARY)
-        self.parts.failures.fail_waiting_attempts(full_site, is_running)
-
     def count_executions(self, started_count: int, stale_count: int) -> None:
         self.parts.statistics.add_counts(execution_count=started_count, stale_result_count=stale_count)
 
@@ -427,6 +419,7 @@ class PartitionReactor:
         parts.queue.update_ranks()
         parts.queue.recheck_throttled(now)
         parts.recovery.check_missing(now)
+        parts.frontier.release_withheld()
         parts.checkpoints.run_tick(now)
         parts.planner.run_tick(now)
         parts.failures.request_due_retries(now)

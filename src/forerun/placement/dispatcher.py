@@ -7,7 +7,7 @@ from math import ceil, inf, log2
 from forerun.messages.worker import AUDIT, MIN_HORIZON_S, PRIMARY, DemandKey, PartitionKey, Rank
 from forerun.placement.batches import Batcher, Subqueue
 from forerun.placement.demands import Backlog, Backlogs
-from forerun.placement.disk import DiskPressure, has_recomputation_backlog
+from forerun.placement.disk import DiskPressure
 from forerun.placement.selection import Candidates, Request
 from forerun.placement.shortlist import Shortlist
 from forerun.placement.tables import Partition, PlacementTables
@@ -154,7 +154,7 @@ class Dispatcher:
     def _launch_subqueue(self, subqueue: Subqueue, ready_count: int, now: float) -> int:
         """Launch ready tasks while a grant admits them. Returns how many remain."""
         cpus, memory_mb = subqueue.demand.cpus, subqueue.demand.memory_mb
-        while ready_count and not (self._waiting.get_subqueue(subqueue.key) or has_recomputation_backlog(subqueue)):
+        while ready_count and not self._waiting.get_subqueue(subqueue.key):
             request = Request(cpus, memory_mb, 0.0, max_delay_s=inf, needs_grant=self._batcher.needs_grant(subqueue))
             load = self._selector.choose_worker(subqueue.demand, self._exclude_congested(subqueue), request)
             if not load:

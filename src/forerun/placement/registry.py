@@ -70,8 +70,7 @@ class Worker:
         self.fault = ""  # Why it gets no executions until backoff_until.
         self.backoff_s = 0.0
         self.backoff_until = -inf
-        self.first_result_count = 0  # This and the next are as in Pong.
-        self.awaits_disk_share = False
+        self.awaits_disk_share = False  # As in Pong.
         self.clock = RemoteClock()
 
 
@@ -270,7 +269,6 @@ class WorkerRegistry:
         return True
 
     def record_pong(self, worker: Worker, pong: Pong) -> None:
-        worker.first_result_count = pong.first_result_count
         worker.awaits_disk_share = pong.awaits_disk_share
         worker.clock.record_round_trip(pong.sent_at, pong.worker_time, self._get_time())
         worker.timeout_checks = max(worker.timeout_checks - 1, TIMEOUT_CHECKS)

@@ -9,7 +9,6 @@ from forerun.partition.failures.retries import ATTEMPT_LIMITS, Site
 from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import Attempt
 from forerun.placement.executions import Execution
-from forerun.placement.loads import MAX_BLOCKED_CHECKS
 from forerun.placement.registry import LIVENESS_INTERVAL_S, Worker
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.scheduler.takeover import Takeover
@@ -45,13 +44,11 @@ def apply_report(
         (execution,) = executions.end_executions(name, reactor.key, [failure])
         if execution is None:
             stale_count += 1
+        elif load.awaits_store_space and reactor.parts.failures.await_store_space(execution, worker.site, failure):
+            continue
         elif not (report.disk_usage and reactor.parts.failures.await_space(execution, failure, load.is_freeing_space)):
             _record_worker_fault(tables, worker, execution.attempt, failure)
             reactor.accept_error(worker.site, execution, failure)
-            is_blocked = load.blocked_check_count >= MAX_BLOCKED_CHECKS
-            has_failed = is_blocked and reactor.parts.failures.fail_for_space(execution.attempt, worker.site, failure)
-            if has_failed and load.is_disk_full:
-                reactor.fail_remaining_tasks(worker.site, executions.has_execution, now)
     reactor.count_executions(report.started_count, stale_count)
     reactor.short_executions.record_executions(report.ended_count, report.busy_s, now)
     if report.transferred_bytes:

@@ -6,7 +6,9 @@ from forerun.lineage.tasks import TaskTable
 from forerun.outputs import DIGEST_BYTES, combine_input_digests
 from forerun.partition.commit.planner import CommitPlanner
 from forerun.partition.failures.handler import FailureHandler
+from forerun.partition.failures.recovery import Recovery
 from forerun.partition.failures.rollbacks import Rollbacks
+from forerun.partition.interfaces import Replicas
 from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
@@ -26,7 +28,9 @@ class Frontier:
         planner: CommitPlanner,
         rollbacks: Rollbacks,
         failures: FailureHandler,
+        recovery: Recovery,
         statistics: Statistics,
+        replicas: Replicas,
     ) -> None:
         self._job_id = job_id
         self._steps = steps
@@ -37,7 +41,10 @@ class Frontier:
         self._rollbacks = rollbacks
         self._failures = failures
         self._statistics = statistics
+        self._recovery = recovery
+        self._replicas = replicas
         self._rejected: list[Attempt] = []
+        self._withheld: list[Attempt] = []  # Their outputs have left with drained workers.
 
     def release_attempts(self, candidates: list[int]) -> None:
         """Advance the frontier from audited tasks and committed remote inputs."""
@@ -52,10 +59,24 @@ class Frontier:
             if attempt.phase != CLOSED:
                 self._rollbacks.supersede_attempt(attempt)
 
+    def release_withheld(self) -> None:
+        """Verify the withheld attempts whose output is back. Recovery supersedes the others."""
+        live, missing = [each for each in self._withheld if each.phase != CLOSED], self._recovery.missing
+        self._withheld = [each for each in live if each.vertex in missing]
+        self.release_attempts([each.vertex for each in live if each.vertex not in missing])
+
+    def _withhold_if_drained(self, attempt: Attempt) -> bool:
+        """No store could take an output that was unverified in a drain. Its verification would only log a loss."""
+        blob = None if attempt.is_logged or attempt.reused_from else self._outputs.find_blob(attempt.vertex)
+        if is_withheld := bool(blob and self._replicas.has_left_in_drain(blob.task, blob.digest)):
+            self._recovery.request_output(attempt.vertex)
+            self._withheld.append(attempt)
+        return is_withheld
+
     def _select_released(self, vertices: list[int]) -> list[int]:
         live, histories = self._attempts.live, self._attempts.histories
         edges, offsets = self._tasks.inputs, self._tasks.input_offsets
-        digests = self._outputs.digests
+        digests, has_seen_drain = self._outputs.digests, self._outputs.has_blobs and self._replicas.has_seen_drain
         released, released_digests = [], []
         previous_digests, input_digest = None, b""
         for vertex in vertices:
@@ -70,6 +91,8 @@ class Frontier:
                 self._rejected.append(attempt)
                 continue
             assert attempt.worker and attempt.auditor and attempt.worker.domain != attempt.auditor.domain
+            if has_seen_drain and self._withhold_if_drained(attempt):
+                continue
             if vertex in histories:
                 self._failures.check_reproducibility(attempt)
             released.append(vertex)

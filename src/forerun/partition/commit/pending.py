@@ -65,7 +65,7 @@ class PendingCommits:
             (consumed if is_internal else commit.cut).append(vertex)
         outputs.mark_consumed(consumed)
         self._publisher.cancel_copies(consumed)
-        outputs.mark_in_cut(commit.cut)
+        outputs.unmark_consumed(commit.cut)
         commit.uncopied = {vertex for vertex in commit.cut if vertex not in self._copy_times}
         self._publisher.request_copies(sorted(commit.uncopied))
         self._unchecked.append(commit)

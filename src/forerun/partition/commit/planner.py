@@ -207,7 +207,6 @@ class CommitPlanner:
             if not self._segments[number].open_outputs:
                 self._end_segment(number)
         self._statistics.add_counts(revoked_count=len(vertices))
-        self._outputs.mark_replaced(vertices)
         self._checkpoints.remove_verified(vertices)
         self._recovery.supersede_revoked(attempts)
 

@@ -53,7 +53,6 @@ class Exports:
         partitions = np.unique(graph.export_partitions).tolist()
         self._vertices = {partition: producers[graph.export_partitions == partition] for partition in partitions}
         self._needed = {partition: np.ones(len(vertices), np.bool_) for partition, vertices in self._vertices.items()}
-        self._requested: dict[int, set[int]] = {}  # By partition: the tasks with a Missing and no RequestsEnded.
 
     def is_subscriber(self, partition: int, epoch: int) -> bool:
         return partition in self._subscribers and self._subscribers[partition].epoch == epoch
@@ -62,7 +61,6 @@ class Exports:
         if owner.epoch < self._subscribers.get(partition, owner).epoch:
             return
         self._subscribers[partition] = owner
-        self._requested[partition] = set()
         self.set_needed(partition, tasks, True)
         first_task = self._tasks.first_task
         vertices = [task - first_task for task in tasks]
@@ -84,17 +82,6 @@ class Exports:
         changed = vertices[self._needed[partition][edges] != needed]
         self._needed[partition][edges] = needed
         self._outputs.change_references(changed, 1 if needed else -1)
-
-    def record_request(self, partition: int, task: int) -> None:
-        self.set_needed(partition, [task], True)
-        self._requested[partition].add(task)
-
-    def end_requests(self, partition: int, tasks: list[int]) -> None:
-        self._requested[partition].difference_update(tasks)
-
-    def is_requested(self, vertex: int) -> bool:
-        """Return whether a launched task of another partition has asked for the output, and may not have read it."""
-        return any(self._tasks.get_task(vertex) in tasks for tasks in self._requested.values())
 
     def announce_outputs(self, vertices: Iterable[int]) -> None:
         descriptions = self._describe_outputs(filter(self.is_exported.__getitem__, vertices))

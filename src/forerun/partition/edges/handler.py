@@ -10,7 +10,6 @@ from forerun.messages.peer import (
     NotLoaded,
     Outputs,
     RemoteOutput,
-    RequestsEnded,
     Snapshot,
     Subscribe,
     Superseded,
@@ -50,15 +49,13 @@ def apply_envelope(parts: Components, scheduler: str, envelope: Envelope) -> boo
             parts.exports.set_needed(envelope.sender, consumed_tasks, False)
         case Missing() as missing:
             parts.recovery.answer_request(envelope.sender, missing)
-        case RequestsEnded(requested_tasks):
-            parts.exports.end_requests(envelope.sender, requested_tasks)
     return True
 
 
 def _is_sender_current(parts: Components, envelope: Envelope) -> bool:
     if isinstance(envelope.body, Subscribe):
         return True
-    if isinstance(envelope.body, Consumed | Missing | RequestsEnded):
+    if isinstance(envelope.body, Consumed | Missing):
         return parts.exports.is_subscriber(envelope.sender, envelope.sender_epoch)
     subscription = parts.imports.subscriptions[envelope.sender]
     is_in_sequence = subscription.state is SubscriptionState.SYNCHRONIZED or isinstance(

@@ -14,7 +14,6 @@ from forerun.messages.peer import (
     EdgeMessage,
     Missing,
     RemoteOutput,
-    RequestsEnded,
     Snapshot,
     Subscribe,
 )
@@ -94,14 +93,11 @@ class Imports:
 
         No entry may be in flight: the reference counts already reflect its commits, and producers free their copies.
         """
-        self.send_to_producers(Consumed, self._outputs.take_released_remote_vertices())
-
-    def send_to_producers(self, message_type: type[Consumed | RequestsEnded], vertices: list[int]) -> None:
         tasks_by_partition: dict[int, list[int]] = {}
-        for task in map(self._tasks.get_task, vertices):
+        for task in map(self._tasks.get_task, self._outputs.take_released_remote_vertices()):
             tasks_by_partition.setdefault(self._find_partition(task), []).append(task)
         for partition, tasks in tasks_by_partition.items():
-            self._send_if_synchronized(partition, message_type(tasks))
+            self._send_if_synchronized(partition, Consumed(tasks))
 
     def send_missing(self, vertex: int, failed_holders: list[str], has_store_read_failed: bool = False) -> None:
         task = self._tasks.get_task(vertex)

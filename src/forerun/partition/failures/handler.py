@@ -1,6 +1,6 @@
 """Responds to failed audits and to executions that end without an output."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from hashlib import sha256
 from heapq import heappop, heappush
 from itertools import count
@@ -29,7 +29,7 @@ from forerun.partition.failures.retries import (
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions
 from forerun.partition.launch.policy import ReadyQueue
-from forerun.partition.state.attempts import AWAITS_BOTH, CLOSED, REPORTED, Attempt, AttemptTable, EndedExecution
+from forerun.partition.state.attempts import AWAITS_BOTH, CLOSED, Attempt, AttemptTable, EndedExecution
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.specs import SpecTable
 from forerun.partition.state.steps import StepTable
@@ -297,6 +297,15 @@ class FailureHandler:
             heappush(self._deferred, (now + SPACE_RETRY_DELAY_S, next(self._sequence), attempt, execution.role))
         return is_repeated
 
+    def await_store_space(self, execution: EndedExecution, site: Site, failure: Failure) -> bool:
+        """Like await_space, without a timeout: site's outputs can leave only once the stores have space."""
+        attempt, is_space_error = execution.attempt, failure.kind in (ErrorKind.OUT_OF_SPACE, ErrorKind.WORKER_FAULT)
+        if not is_space_error or attempt.phase == CLOSED or self._is_speculative(attempt):
+            return False
+        self._attempts.get_history(attempt.vertex).record_full_stores(attempt.id, site)
+        self._reissue_execution(attempt, execution.role)
+        return True
+
     def request_due_retries(self, now: float) -> None:
         self.apply_held_errors(self.held.take_verified_attempts())
         while self._deferred and self._deferred[0][0] <= now:
@@ -319,21 +328,6 @@ class FailureHandler:
             self._abandon_recomputation(attempt.vertex, message)
         else:
             self._fail_task(attempt, _build_failure(attempt, "", message, None))
-
-    def fail_for_space(self, attempt: Attempt, site: Site, failure: Failure) -> bool:
-        """Give up a stalled attempt that did not fit on a worker from which no output can leave, and return True."""
-        history = self._attempts.histories.get(attempt.vertex)
-        is_stalled = attempt.phase != CLOSED and history and history.stall_count and not self._is_speculative(attempt)
-        if not (is_stalled and failure.kind in (ErrorKind.OUT_OF_SPACE, ErrorKind.WORKER_FAULT)):
-            return False
-        self.fail_attempt(attempt, f"{_describe_space_failure(site)}\n{failure.message}")
-        return True
-
-    def fail_waiting_attempts(self, site: Site, is_running: Callable[[Attempt], bool]) -> None:
-        """Give up every attempt on verified inputs that waits for a worker, because site's disk is full."""
-        for attempt in list(self._attempts.live.values()):
-            if attempt.phase not in (REPORTED, CLOSED) and not (self._is_speculative(attempt) or is_running(attempt)):
-                self.fail_attempt(attempt, _describe_space_failure(site))
 
     def _abandon_recomputation(self, vertex: int, cause: str) -> None:
         """A revocable task runs again instead, and fails as any other would."""
@@ -359,13 +353,6 @@ class FailureHandler:
     def _stop_task(self, attempt: Attempt) -> None:
         self._rollbacks.supersede_attempt(attempt)
         self._tasks.mark_failed([attempt.vertex])
-
-
-def _describe_space_failure(site: Site) -> str:
-    return (
-        f"The task does not fit on the disk of {site.worker} beside verified outputs that the stores have no "
-        "space for. Add disk space to the workers or the stores, then run `retry`."
-    )
 
 
 def _build_failure(attempt: Attempt, worker: str, message: str, command: CommandRecord | None) -> TaskFailure:

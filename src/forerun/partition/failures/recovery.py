@@ -4,7 +4,7 @@ from typing import Protocol
 
 from forerun.lineage.tags import TASK_MASK
 from forerun.lineage.tasks import AUDITED, COMMITTED, VERIFIED, TaskTable
-from forerun.messages.peer import Missing, RequestsEnded
+from forerun.messages.peer import Missing
 from forerun.messages.worker import AUDIT, RECOMPUTE, Failure
 from forerun.partition.edges.exports import Exports
 from forerun.partition.edges.imports import Imports
@@ -13,7 +13,7 @@ from forerun.partition.failures.retries import Site
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.failures.sink_checks import SinkChecks
 from forerun.partition.interfaces import Instructions, Replicas
-from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable
+from forerun.partition.state.attempts import Attempt, AttemptTable
 from forerun.partition.state.durability import Durability
 from forerun.partition.state.outputs import OutputTable
 
@@ -48,8 +48,6 @@ class Recovery:
         instructions: Instructions,
     ) -> None:
         self.missing: dict[int, list[tuple[Attempt, int]]] = {}  # Vertex -> the (attempt, role) that wait for it.
-        self.lost_sizes: dict[int, int] = {}  # By vertex, of those that are verified.
-        self.lost_bytes = 0  # Their sum.
         self.absent = absent
         self.sink_checks = SinkChecks(tasks, outputs, instructions)
         self._tasks = tasks
@@ -62,7 +60,6 @@ class Recovery:
         self._instructions = instructions
         self._unchecked: list[int] = []
         self._suspended_audits: set[Attempt] = set()
-        self._requesters: dict[int, list[Attempt]] = {}  # By remote input: the attempts that have waited for it.
         self._next_check_at = 0.0
         self._reuse: ReuseHooks | None = None
 
@@ -76,16 +73,11 @@ class Recovery:
         if vertex not in self.missing:
             self.missing[vertex] = []
             self._unchecked.append(vertex)
-            if self._tasks.states[vertex] in (VERIFIED, COMMITTED):
-                self.lost_sizes[vertex] = int(self._outputs.unpublished_bytes[vertex])
-                self.lost_bytes += self.lost_sizes[vertex]
 
     def suspend_execution(self, attempt: Attempt, role: int, unavailable_vertices: list[int]) -> None:
         """Start restoring the unavailable inputs of an execution, and request it again when the last one is back."""
         for vertex in unavailable_vertices:
             self.request_output(vertex)
-            if vertex >= self._tasks.task_count:
-                self._requesters.setdefault(vertex, []).append(attempt)
         self.missing[unavailable_vertices[-1]].append((attempt, role))
         # A new attempt would wait for a verified input as well, so only an unverified one justifies a rollback.
         # A remote one does not: its partition cannot see this audit, and evicts the input as the last of a chain.
@@ -123,7 +115,7 @@ class Recovery:
         vertex = task - self._tasks.first_task
         is_current = self._tasks.is_live(vertex) and self._tasks.get_attempt_id(vertex) == missing.attempt_id
         if is_current or self._tasks.states[vertex] in (VERIFIED, COMMITTED):  # Otherwise a Superseded is in flight.
-            self._exports.record_request(partition, task)
+            self._exports.set_needed(partition, [task], True)
             if blob := self._outputs.find_blob(vertex):
                 self._replicas.remove_holders(task, blob.digest, missing.failed_holders)
             if missing.has_store_read_failed:
@@ -133,7 +125,6 @@ class Recovery:
     def check_missing(self, now: float) -> None:
         vertices, self._unchecked = self._unchecked, []
         if now >= self._next_check_at:
-            self._end_remote_requests()
             self.absent.end_expired_bypasses(now)
             vertices = list(self.missing)
             self._next_check_at = now + max(CHECK_INTERVAL_S, len(vertices) * MIN_CHECK_INTERVAL_PER_OUTPUT_S)
@@ -153,15 +144,6 @@ class Recovery:
         for vertex in self.absent.select_lost(absent, blocking, now) if absent else ():
             if tasks.has_output(vertex):  # Otherwise it descends from an attempt that this loop has superseded.
                 self._restore_output(vertex)
-
-    def _end_remote_requests(self) -> None:
-        for attempts in self._requesters.values():
-            while attempts and attempts[-1].phase == CLOSED:
-                attempts.pop()
-        ended = [vertex for vertex, attempts in self._requesters.items() if not (attempts or vertex in self.missing)]
-        for vertex in ended:
-            del self._requesters[vertex]
-        self._imports.send_to_producers(RequestsEnded, ended)
 
     def resume_if_available(self, vertex: int) -> bool:
         """End the wait for a missing output if it is back, or no longer needed. Returns whether it has ended."""
@@ -197,7 +179,6 @@ class Recovery:
     def _end_wait(self, vertex: int, has_returned: bool) -> list[tuple[Attempt, int]]:
         """Returns the (attempt, role) that waited."""
         waiting = self.missing.pop(vertex, [])
-        self.lost_bytes -= self.lost_sizes.pop(vertex, 0)
         self._suspended_audits.difference_update([attempt for attempt, role in waiting if role == AUDIT])
         self.absent.end_wait(vertex, has_returned)
         return waiting

@@ -203,6 +203,15 @@ class TaskHistory:
         self._first_space_error_at = min(self._first_space_error_at, now)
         return self._first_space_error_at
 
+    def record_full_stores(self, attempt_id: int, site: Site) -> None:
+        """The wait for site's outputs to leave starts anew once the stores have space."""
+        self._first_space_error_at = inf
+        self.add_note(attempt_id, [site], "lacked disk space")
+        self.record_stall(
+            f"it does not fit on the disk of {site.worker} beside verified outputs that the stores have no space for. "
+            "Add disk space to the workers or the stores"
+        )
+
     def record_stall(self, reason: str) -> None:
         self.stall_count += 1
         self.stall_reason = reason

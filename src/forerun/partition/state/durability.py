@@ -23,4 +23,4 @@ class Need(Enum):
 
     SURPLUS = auto()  # Two other copies must remain.
     SPACE = auto()  # One other copy must remain.
-    LAST = auto()  # Work may be lost.
+    LAST = auto()  # The last copy may go if the attempt's other execution will supply one.

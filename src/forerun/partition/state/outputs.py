@@ -10,7 +10,7 @@ from msgspec import Struct, msgpack
 from numpy.typing import NDArray
 
 from forerun.job.format.graph import PartitionGraph
-from forerun.lineage.tasks import VERIFIED, TaskTable
+from forerun.lineage.tasks import PRODUCED, RUNNING, TaskTable
 from forerun.outputs import (
     DIGEST_BYTES,
     MAX_INLINE_BYTES,
@@ -94,7 +94,6 @@ class OutputTable:
         self._is_dispensable = b""
         self._durabilities: dict[int, Durability] = {}  # Without the volatile ones.
         self._is_consumed = np.zeros(len(log.committed), np.bool_)
-        self._protected: set[int] = set()  # The last copy of these revocable outputs is never dropped.
         self._read_counts = Counter[int]()  # The references of recomputations.
         self._unprotected: set[int] = set()
         self._released_remote_vertices: list[int] = []
@@ -225,21 +224,14 @@ class OutputTable:
     def may_drop_copy(self, vertex: int, other_holder_count: int, need: Need) -> bool:
         """Return whether a worker may give up its copy. Every drop of an output that is needed is decided here.
 
-        An output that was replaced once keeps its last copy, or it could be evicted and replaced for ever.
+        An audited output keeps its last copy, or it could be evicted, recomputed and replaced for ever.
         """
         copy_count = other_holder_count + (self.get_durability(vertex) >= Durability.CHECKPOINTED)
         if copy_count >= _REMAINING_COPY_COUNTS[need] or not self.is_needed(vertex):
             return True
         if vertex >= self._tasks.task_count:  # Its own partition keeps a copy.
             return need is not Need.SURPLUS
-        return need is Need.LAST and self._tasks.states[vertex] == VERIFIED and vertex not in self._protected
-
-    def mark_in_cut(self, vertices: list[int]) -> None:
-        self._protected.update(vertices)
-        self.unmark_consumed(vertices)
-
-    def mark_replaced(self, vertices: list[int]) -> None:
-        self._protected.update(vertices)
+        return need is Need.LAST and self._tasks.states[vertex] in (RUNNING, PRODUCED)
 
     def mark_consumed(self, vertices: list[int]) -> None:
         self._is_consumed[vertices] = True
@@ -306,8 +298,6 @@ class OutputTable:
             self._released_remote_vertices += released[released >= self._tasks.task_count].tolist()
             if self._durabilities:
                 self._released_durable_vertices += filter(self.is_durable, listed)
-            if self._protected:
-                self._protected.difference_update(listed)
             self.discard_outputs(listed)
             candidates = self._remove_unprotected(listed) if self._unprotected else released[:0]
 

@@ -14,9 +14,8 @@ from typing import Any
 from msgspec import msgpack
 
 from forerun.job.format.spec import SyntheticSpec, TaskSpec
-from forerun.lineage.tags import create_hub_matcher, encode_hub, is_first_attempt
+from forerun.lineage.tags import create_hub_matcher, encode_hub
 from forerun.messages.worker import (
-    AUDIT,
     COMPARE,
     LONG_RUNNING_S,
     WIDE_INPUT_COUNT,
@@ -101,7 +100,6 @@ class WorkerSlots:
         self._results = ResultTable(effects, self._grants.add_grants)
         self._early = EarlyExecutions(effects, self._results)
         self._sequence = count()
-        self._first_result_count = 0  # Later attempts and recomputations can repeat without progress.
         self._occupancy_at = inf
         self._result_scan_at = inf
         self._step_hashing_s = 0.0
@@ -187,7 +185,6 @@ class WorkerSlots:
             effects.get_disk_usage(),
             effects.get_transfer_speeds(),
             effects.has_disk_shortage(),
-            self._first_result_count,
             any(each in self._running for each in self._blocked),
         )
         self._results.add_message(scheduler, pong)
@@ -505,8 +502,6 @@ class WorkerSlots:
     ) -> None:
         if not execution.is_dropped:
             execution.set_result(output, input_digest, command)
-            if execution.dispatch.role <= AUDIT and is_first_attempt(execution.entry.attempt_id):
-                self._first_result_count += 1
             self._end_execution(execution, self._effects.get_time())
 
     def fail_execution(self, execution: AcceptedExecution, error: ExecutionError) -> None:
