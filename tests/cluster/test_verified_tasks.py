@@ -42,6 +42,7 @@ def test_verified_task_is_explained_but_is_no_result(client, shared_cluster, job
     assert (report.steps, report.released_group_count, report.timeline[-1].verified_count) == ([], 0, 1)
     assert "verified: 1 more tasks" in run_status(job_id)
     assert json.loads(run_status(job_id, "--find", "s1/align", "--json"))["task"]["task"]["state"] == "verified"
+    assert [task.id for task in client.get_group_status(job_id, "s1").waiting_for] == ["s1/call"]
     explanation = client.explain_task(job_id, "s1/align")
     assert (explanation.task.state, explanation.task.digest, explanation.files) == ("verified", None, None)
     assert explanation.tools.host_programs and "seq" in explanation.tools.programs
@@ -55,8 +56,7 @@ def test_verified_task_is_explained_but_is_no_result(client, shared_cluster, job
     assert not list(client.iterate_results(job_id, follow=False, published_only=False))
 
 
-def test_group_waits_for_its_first_unverified_task(client, shared_cluster, job_id):
-    assert [task.id for task in client.get_group_status(job_id, "s1").waiting_for] == ["s1/call"]
+def test_progress_line_counts_verified_tasks(shared_cluster, job_id):
     with start_forerun("wait", job_id, "--cluster", shared_cluster.directory) as process:
         assert "unverified 0  verified 1  committed 0/2" in process.stderr.readline()
 

@@ -107,7 +107,11 @@ def retry_job(
     job_id: JobIdArgument,
     cluster: ClusterOption,
     accept_changed_mounts: Annotated[
-        bool, typer.Option("--accept-changed-mounts", help="Continue with the mounts as they are now, also if running.")
+        bool,
+        typer.Option(
+            "--accept-changed-mounts",
+            help="Continue with the mounts and the hosts' programs as they are now, also if running.",
+        ),
     ] = False,
 ) -> None:
     """Resume a failed or cancelled job from its committed results."""

@@ -380,7 +380,8 @@ class Client:
     def retry(self, job_id: str, *, accept_changed_mounts: bool = False) -> bool:
         """Resume a failed or cancelled job from its committed results. Returns False if nothing was done.
 
-        With accept_changed_mounts, the uncommitted tasks use the mounts as they are now, also in a running job.
+        With accept_changed_mounts, the uncommitted tasks use the mounts and the hosts' programs as they are now, also
+        in a running job.
         """
         job = self._get_job(job_id)
         return self._loop.run(self._sink.retry_job(job_id, accept_changed_mounts)).run != job.run

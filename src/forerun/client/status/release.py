@@ -67,13 +67,17 @@ def _decode_bitmap(bitmap: bytes, task_count: int) -> Array:
     return np.unpackbits(np.frombuffer(zlib.decompress(bitmap), np.uint8), count=task_count).view(np.bool_)
 
 
-async def _query_verified_tasks(monitor: ClusterMonitor, index: JobIndex, job: JobRecord) -> Array:
-    """Return a mask of the tasks that the schedulers which answer have verified or committed."""
+async def _find_verified_tasks(monitor: ClusterMonitor, index: JobIndex, job: JobRecord, tasks: Array) -> Array:
+    """Return a mask that is true at the verified ones of tasks. A running job is polled, so its log is not read."""
     mask, request = np.zeros(job.task_count, np.bool_), GetCommittedTasks(job.key, includes_verified=True)
-    for reply in await monitor.call_schedulers(request, dict[int, bytes]) if job.state == "running" else ():
+    if job.state != "running":
+        async for batch in index.read_verified_rows(tasks.tolist()):
+            mask[batch.tasks] = True
+        return mask
+    for reply in await monitor.call_schedulers(request, dict[int, bytes]):
         for partition, bitmap in reply.items():
-            tasks = index.catalog.get_task_range(partition)
-            mask[tasks.start : tasks.stop] |= _decode_bitmap(bitmap, len(tasks))
+            own_tasks = index.catalog.get_task_range(partition)
+            mask[own_tasks.start : own_tasks.stop] |= _decode_bitmap(bitmap, len(own_tasks))
     return mask
 
 
@@ -97,7 +101,8 @@ async def read_release_state(
     relevant = [summary if each in partitions else PartitionSummary() for each, summary in enumerate(summaries)]
     failures = await index.read_failures(job.run, relevant)
     is_failed[list(failures)] = True
-    is_pending = is_uncommitted & ~is_failed & ~await _query_verified_tasks(monitor, index, job)
+    is_pending = is_uncommitted & ~is_failed
+    is_pending &= ~await _find_verified_tasks(monitor, index, job, np.flatnonzero(is_pending))
     for consumers, inputs in edges:
         has_awaited_input[consumers[is_pending[inputs]]] = True
     roots = np.flatnonzero(is_uncommitted & is_failed | is_pending & ~has_awaited_input)
