@@ -8,7 +8,14 @@ from math import inf
 from forerun.messages.trees import GetTreeListing, GetTrees, TreeListing
 from forerun.sink.records import TreePin
 from forerun.text import join_names
-from forerun.tools.listings import Listing, compare_versions, count_outvoted_files, decode_listing, describe_difference
+from forerun.tools.listings import (
+    Listing,
+    compare_versions,
+    count_conflicts,
+    count_outvoted_files,
+    decode_listing,
+    describe_difference,
+)
 from forerun.tools.names import describe_tree
 from forerun.trees.versions import SYSTEM, TreeDifference, TreeId, TreeReport
 
@@ -154,7 +161,8 @@ class Election:
         votes[indices[first]] += 0.5 / len(ids)  # It decides the ties, so that the second differs from it least.
         counts = count_outvoted_files(rows, votes)
         others = [each for each in indices if domains[each] != domains[first]]
-        second = min(others, key=lambda each: counts[indices[each]])
+        conflict_counts = count_conflicts(rows, indices[first])
+        second = min(others, key=lambda each: (counts[indices[each]], conflict_counts[indices[each]]))
         pair = {indices[first], indices[second]}
         difference = describe_difference(*map(listings.__getitem__, pair)) if len(pair) > 1 else TreeDifference()
         return TreePin((ids[first], ids[second]), (first, second), difference, len(weights) > len(pair))

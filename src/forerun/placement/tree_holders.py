@@ -74,7 +74,7 @@ class TreeHolders:
                 trees = [
                     (name, PinnedTree(each, _select_sources(sources[name, each.version], index)))
                     for name, pin in pins.items()
-                    for each in pin.ids[: 1 + pin.has_two_versions]
+                    for each in dict.fromkeys(pin.ids)  # Equal trees may differ in their times and caches.
                 ]
                 self._send_message(worker, HoldTrees(self._job_key, trees, copied_names))
 

@@ -59,6 +59,11 @@ def count_outvoted_files(rows: NDArray[np.uint64], weights: Sequence[float]) -> 
     return list(map(int, np.count_nonzero(votes < votes.max(axis=0) * (1 - _TOLERANCE), axis=1)))
 
 
+def count_conflicts(rows: NDArray[np.uint64], index: int) -> list[int]:
+    """Count the paths that each of rows has in another version than the row at index. Absence is none."""
+    return list(map(int, np.count_nonzero((rows != rows[index]) & (rows > 0) & (rows[index] > 0), axis=1)))
+
+
 def describe_difference(first: Listing, second: Listing) -> TreeDifference:
     paths = set[bytes]()
     for listing, other in (first, second), (second, first):
