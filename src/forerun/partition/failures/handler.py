@@ -225,7 +225,7 @@ class FailureHandler:
         if is_speculative and kind in _INPUT_DEPENDENT and attempt.phase == AWAITS_BOTH:
             return self.stop_speculation(attempt, site, "failed on unverified inputs")
         had_sources = self._recovery.record_failed_fetches(vertex, site, failure)
-        if kind is ErrorKind.MOUNT_CHANGED or (had_sources and not failure.unreachable_sources):
+        if had_sources and not failure.unreachable_sources:
             return self._instructions.request_executions([attempt], role)
 
         history = self._attempts.get_history(vertex)
