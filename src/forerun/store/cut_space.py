@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from forerun.blobs.protocol import compute_copy_timeout_s
 from forerun.sink.blob_protocol import ReleaseCutSpace, ReserveCutSpace, get_bucket_job_key
+from forerun.store.disk.index import BLOB_OVERHEAD_BYTES
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.maintenance.unlogged import UNLOGGED_TIMEOUT_S
 from forerun.store.space import REFUSAL_LIFETIME_S
@@ -47,7 +48,7 @@ class CutSpace:
 
     async def reserve_space(self, request: ReserveCutSpace) -> bool:
         async with self._lock:
-            key, sizes = request.job_key, request.sizes
+            key, sizes = request.job_key, {each: size + BLOB_OVERHEAD_BYTES for each, size in request.sizes.items()}
             is_current = time.monotonic() - self._measured_at < _MEASUREMENT_LIFETIME_S
             if not (is_current and self._is_allowed(key, sum(sizes.values()), request.is_required)):
                 self._release_blobs(key, list(sizes))

@@ -20,7 +20,10 @@ from forerun.store.disk.packs import Extent
 T = TypeVar("T")
 P = ParamSpec("P")
 
+BLOB_OVERHEAD_BYTES = 160  # About what a blob takes in the index, and for its header in a pack.
 _ROWS_PER_STATEMENT = 1024
+_MAX_LOG_BYTES = 32 << 20
+_PAGE_BYTES = 4096
 # With a write-ahead log, a power loss drops only the latest transactions. The exclusive mode needs no shared memory.
 # The table named groups has the buckets.
 _SCHEMA = """
@@ -28,7 +31,6 @@ PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 PRAGMA cache_size = -32768;
-PRAGMA wal_autocheckpoint = 8192;
 CREATE TABLE IF NOT EXISTS groups (
     id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT UNIQUE, mtime_ns INTEGER DEFAULT 0, fingerprint BLOB DEFAULT x''
 );
@@ -63,7 +65,8 @@ class BlobIndex:
     While its file cannot be written, as on a full disk, the database is in memory. The file is then merely old.
     """
 
-    def __init__(self, path: Path, damage: BlobDamageLog) -> None:
+    def __init__(self, path: Path, damage: BlobDamageLog, get_reserve_bytes: Callable[[], int]) -> None:
+        self._get_reserve_bytes = get_reserve_bytes
         self.reset_count = 0
         self._path = path
         self._damage = damage
@@ -142,9 +145,10 @@ class BlobIndex:
         return self._select_rows(list[Location], query, bucket, bucket, pack)
 
     def count_retained_bytes(self) -> dict[str, int]:
-        """Return the size of the blobs of each retained bucket."""
-        query = "SELECT name, (SELECT coalesce(sum(size), 0) FROM blobs WHERE group_id = groups.id) FROM groups"
-        return dict(self._select_rows(list[tuple[str, int]], f"{query} WHERE name LIKE ?", get_retained_bucket("%")))
+        """Return the space that the blobs of each retained bucket take."""
+        total = f"SELECT coalesce(sum(size + {BLOB_OVERHEAD_BYTES}), 0) FROM blobs WHERE group_id = groups.id"
+        query = f"SELECT name, ({total}) FROM groups WHERE name LIKE ?"
+        return dict(self._select_rows(list[tuple[str, int]], query, get_retained_bucket("%")))
 
     def count_blobs(self, bucket: str) -> int:
         return self._select_rows(list[tuple[int]], f"SELECT count(*) FROM blobs WHERE {_IN_BUCKET}", bucket)[0][0]
@@ -281,7 +285,7 @@ class BlobIndex:
         with self._lock, self._reset_if_damaged():
             self._check_directory()
             try:
-                self._connection = self._connection or _open_database(self._path)
+                self._connection = self._connection or _open_database(self._path, self._get_reserve_bytes())
                 with self._connection:
                     yield self._connection
             except sqlite3.Error as error:
@@ -304,10 +308,14 @@ def _get_error_code(error: Exception) -> int | None:
     return getattr(error, "sqlite_errorcode", None)
 
 
-def _open_database(path: Path) -> sqlite3.Connection:
+def _open_database(path: Path, reserve_bytes: int) -> sqlite3.Connection:
+    """The write-ahead log keeps its size when it is reused, so it may take only a quarter of the disk's reserve."""
+    log_bytes = max(min(reserve_bytes // 4, _MAX_LOG_BYTES), _PAGE_BYTES)
     connection = sqlite3.connect(path, check_same_thread=False, cached_statements=32)
     try:
         connection.executescript(_SCHEMA)
+        connection.execute(f"PRAGMA wal_autocheckpoint = {log_bytes // _PAGE_BYTES}")
+        connection.execute(f"PRAGMA journal_size_limit = {log_bytes}")
     except BaseException:
         connection.close()
         raise

@@ -46,7 +46,7 @@ class BlobStorage:
         self.damage = BlobDamageLog()
         self._layout = Layout(root)
         self.temporary_directory = self._layout.temporary_directory
-        self._index = BlobIndex(self._layout.index_path, self.damage)
+        self._index = BlobIndex(self._layout.index_path, self.damage, lambda: self.space.get_reserve_bytes())
         self._indexer = Indexer(self._layout, self._index, self.damage)
         self._reader = BlobReader(self._layout, self._index, self.damage)
         self._writer = BlobWriter(self._layout, self._index)
@@ -61,7 +61,7 @@ class BlobStorage:
             self._writer.delete_temporary_files()
             if not self._layout.index_path.exists() and self._layout.list_buckets():
                 self.damage.report_damage(ROOT_BUCKET, f"{self._layout.index_path} is missing")
-        self.space = DiskSpace(root.parent)
+        self.space: DiskSpace = DiskSpace(root.parent)
         self._writes = WriteQueue(self.space)
         self.window = self._writes.window
 
