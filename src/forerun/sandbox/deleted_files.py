@@ -63,22 +63,21 @@ class DeletedFiles:
         self._closed_bytes += os.fstat(fd).st_blocks * BLOCK_BYTES
 
 
-def _reopen_file(fd: int) -> int:
-    return os.open(f"/proc/thread-self/fd/{fd}", os.O_RDONLY | os.O_NONBLOCK)
-
-
 def _is_open(fd: int) -> bool:
-    """Linux grants a write lease only to the sole opener of a file. An O_PATH descriptor does not count."""
+    """Linux grants a write lease only to the sole opener of a file. An O_PATH descriptor does not count.
+
+    A file that the supervisor may not read or lease counts as open.
+    """
     if not stat.S_ISREG(os.fstat(fd).st_mode):
         return False
     try:
-        reader = _reopen_file(fd)
+        reader = os.open(f"/proc/thread-self/fd/{fd}", os.O_RDONLY | os.O_NONBLOCK)
         try:
             fcntl.fcntl(reader, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         finally:
             os.close(reader)
-    except OSError as error:
-        return isinstance(error, BlockingIOError)
+    except OSError:
+        return True
     return False
 
 
@@ -89,7 +88,6 @@ def _keeps_deleted_file(directory_fd: int) -> bool:
     is_kept = False
     with suppress(OSError):
         os.unlink(_TRIAL_NAME, dir_fd=directory_fd)
-        os.close(_reopen_file(fd))
         is_kept = not os.fstat(fd).st_nlink and not _is_open(fd)
     os.close(fd)
     return is_kept

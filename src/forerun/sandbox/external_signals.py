@@ -1,6 +1,7 @@
 """Notices signals from outside a command, which it may hide. See journal/supervision.md."""
 
 import os
+import resource
 import signal
 import struct
 import time
@@ -12,6 +13,7 @@ from forerun.sandbox.process_tree import is_exiting, is_signal_ignored, list_pro
 from forerun.sandbox.signal_recipients import SentSignal, read_pid_namespace
 
 SHUTDOWN_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)  # A supervisor blocks these.
+LIMIT_SIGNALS = (signal.SIGXCPU, signal.SIGXFSZ)
 SIGINFO = struct.Struct("i4xi4xi108x")  # si_signo, si_code, si_pid.
 
 # These can end no process, apart from the user-defined two, which no part of a system sends unasked.
@@ -98,7 +100,7 @@ class ExternalSignals:
             return True
         if signal_number in signal.sigpending() and linux.read_process_file(thread_id, "cmdline") == self._command_line:
             return False
-        if not is_signal_ignored(thread_id, signal_number):
+        if signal_number == signal.SIGXFSZ or not is_signal_ignored(thread_id, signal_number):  # Its write has failed.
             self._record_signal(signal_number)
         return True
 
@@ -136,6 +138,8 @@ class ExternalSignals:
 
     def _is_external(self, thread_id: int, signal_number: int, code: int, sender_id: int) -> bool:
         """sender_id is 0 for a sender outside the recipient's PID namespace, which the command may have created."""
+        if signal_number in LIMIT_SIGNALS and _has_reached_inherited_limit(read_process_id(thread_id), signal_number):
+            return True
         if code not in _SENDER_CODES:
             return False
         if signal_number in (own_signals := self._own_signals.get(pid := read_process_id(thread_id), set())):
@@ -170,14 +174,22 @@ def _is_signalfd(thread_id: int, fd: int | str) -> bool:
     return False
 
 
+def _read_cpu_s(pid: int) -> float:
+    """Read the profiling clock, with which Linux compares RLIMIT_CPU."""
+    return time.clock_gettime(~pid << 3)
+
+
 def _has_reached_own_cpu_limit(pid: int) -> bool:
-    """A limit that the command has inherited is the host's."""
-    limit_s, inherited_limit_s = (
-        linux.read_process_file(each, "limits").partition("\nMax cpu time")[2].split()[1:2]
-        for each in (pid, os.getpid())
-    )
-    profiling_clock = ~pid << 3  # Linux compares the limit with this clock.
-    return limit_s not in (inherited_limit_s, []) and time.clock_gettime(profiling_clock) >= int(limit_s[0])
+    """A hard limit that the command has inherited is the host's."""
+    limit_s = resource.prlimit(pid, resource.RLIMIT_CPU)[1]
+    return limit_s != resource.getrlimit(resource.RLIMIT_CPU)[1] and _read_cpu_s(pid) >= limit_s
+
+
+def _has_reached_inherited_limit(pid: int, signal_number: int) -> bool:
+    """signal_number is one of LIMIT_SIGNALS, which a soft limit causes."""
+    if signal_number == signal.SIGXCPU:
+        return 0 <= resource.getrlimit(resource.RLIMIT_CPU)[0] <= _read_cpu_s(pid)
+    return 0 <= resource.getrlimit(resource.RLIMIT_FSIZE)[0] == resource.prlimit(pid, resource.RLIMIT_FSIZE)[0]
 
 
 def _is_namespace_ending(pid: int) -> bool:

@@ -187,6 +187,18 @@ def test_cpu_limit_of_the_worker_hides_no_kill(harness, monkeypatch):
     assert run_with_signal(harness, "touch out; {} || :", signal.SIGKILL) == ErrorKind.OUT_OF_MEMORY
 
 
+@pytest.mark.parametrize(
+    ("limit", "command", "name"),
+    [("CPU, (2, -1)", "(while :; do :; done)", "SIGXCPU"), ("FSIZE, (1 << 24, -1)", "cat /dev/zero > a", "SIGXFSZ")],
+)
+def test_hidden_signal_of_a_limit_of_the_worker_yields_no_result(harness, monkeypatch, limit, command, name):
+    patch_launcher(monkeypatch, f"import resource; resource.setrlimit(resource.RLIMIT_{limit})")
+    worker = harness.start_worker()
+    error = worker.get_error(f"touch out; {command} || :")
+    assert (error.kind, f"{name} from a resource limit of the worker" in str(error)) == (ErrorKind.TASK_FAILED, True)
+    worker.run_command(f"touch out; ulimit -S -t 1 -f 1; {command} || :")
+
+
 def test_signals_that_a_command_causes_leave_its_result(harness):
     parent_death = "import ctypes, os, time; reader, writer = os.pipe()\nif os.fork(): os.read(reader, 1)\n"
     parent_death += "else: ctypes.CDLL(None).prctl(1, {}); os.write(writer, b'x'); time.sleep(600)"

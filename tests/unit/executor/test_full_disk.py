@@ -354,6 +354,7 @@ def test_every_way_to_free_space_is_preceded_by_a_check(harness, monkeypatch, co
         f"exec 3> filler; {FILL_BLOCKS}; : > /dev/fd/3",
         f"{{ {FILL_BLOCKS}; : > /dev/stdout; }} > filler",
         "exec 3> filler; rm filler; cat /dev/zero >&3 || :; exec 3>&-",
+        "exec 3> filler; chmod 0 filler; rm filler; seq 9 > a; : > a; cat /dev/zero >&3 || :; exec 3>&-",
         f"touch filler; python3 -c {shlex.quote(i386_program)}; test ! -e filler; {FILL_BLOCKS}; ./program || :",
     ]
     for command in commands:

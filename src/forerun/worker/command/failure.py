@@ -6,7 +6,7 @@ import re
 import signal
 
 from forerun.messages.worker import ErrorKind
-from forerun.sandbox.external_signals import SHUTDOWN_SIGNALS
+from forerun.sandbox.external_signals import LIMIT_SIGNALS, SHUTDOWN_SIGNALS
 from forerun.sandbox.protocol import Launch, ProcessResult
 from forerun.worker.command.trial import build_unavailable_error
 from forerun.worker.request import ExecutionError
@@ -99,6 +99,9 @@ def _mentions_lack_of_memory(text: str, task_id: str) -> bool:
 
 def _build_signal_error(signal_number: int) -> ExecutionError:
     name = next((each.name for each in signal.Signals if each == signal_number), f"signal {signal_number}")
+    if signal_number in LIMIT_SIGNALS:
+        reason = f"the command got a {name} from a resource limit of the worker; see `ulimit -t` and `ulimit -f`"
+        return ExecutionError(ErrorKind.TASK_FAILED, reason, is_inconclusive=True)
     reason = f"the command got a {name} that the worker did not send"
     if signal_number == signal.SIGKILL:
         return ExecutionError(ErrorKind.OUT_OF_MEMORY, f"probably out of memory: {reason}")
