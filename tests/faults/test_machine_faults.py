@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 from tests.faults.cluster import NAMESPACE_PREFIX, SLOT_COUNT
-from tests.faults.jobs import BARRIER, SubmittedJob, create_command, list_descendants
+from tests.faults.jobs import BARRIER, SubmittedJob, create_command, list_descendants, release_executions
 from tests.faults.load import create_task
 from tests.harness.support import wait_until
 
@@ -68,6 +68,23 @@ def test_sigterm_from_a_batch_system_uses_no_retry(open_cluster, target):
             job.check_keeps_running(0.5)
         job.run_to_end()
         assert job.read_outputs() == {"task": "ACGT"}
+
+
+def test_sigterm_to_every_process_of_forerun_drains_the_worker(open_cluster):
+    """They are selected as by `pkill -f forerun`."""
+    with open_cluster() as cluster:
+        job = SubmittedJob(cluster, [create_command("task", BARRIER, "printf ACGT > output")])
+        executions = job.wait_for_blocked_executions(2)
+        worker_process = cluster.processes[executions[0].worker]
+        descendants = sorted(list_descendants(worker_process), key=lambda each: each.pid)
+        terminate_processes([worker_process, *(each for each in descendants if "forerun" in str(each.cmdline()))])
+        job.check_keeps_running(1)
+        assert all(execution.is_running() for execution in executions)
+        release_executions(executions)
+        cluster.wait_for_exits(executions[0].worker)
+        job.run_to_end()
+        record = job.read_ledger()["task"]
+        assert {record["worker"], record["auditor"]} == {execution.worker for execution in executions}
 
 
 def terminate_processes(processes):

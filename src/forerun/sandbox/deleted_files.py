@@ -7,13 +7,17 @@ import stat
 from contextlib import suppress
 
 from forerun.sandbox.process_tree import BLOCK_BYTES
+from forerun.sandbox.trees import write_file
 
 _MAX_CLOSED_BYTES, _MAX_CLOSED_COUNT = 1 << 20, 256
-_TRIAL_NAME = "deleted"
+_TRIAL_NAME, _PLACEHOLDER_PREFIX = "deleted", "placeholder-"
 
 
 class DeletedFiles:
-    """Holds an O_PATH descriptor of each file, which frees nothing until it is released."""
+    """Holds an O_PATH descriptor of each file, which frees nothing until it is released.
+
+    Without is_supported, it instead writes a placeholder of each small file's size, and closing calls must stop too.
+    """
 
     def __init__(self, directory_fd: int) -> None:
         self.is_supported = _keeps_deleted_file(directory_fd)
@@ -21,18 +25,24 @@ class DeletedFiles:
         self._open_fds: list[int] = []  # Of the files that the command has open, and may still write.
         self._closed_fds: list[int] = []
         self._closed_bytes = 0
+        self._directory_fd = directory_fd
+        self._placeholder_count = 0
 
     @property
     def has_closed_files(self) -> bool:
-        return bool(self._closed_fds)
+        return bool(self._closed_fds or self._placeholder_count)
 
     @property
     def needs_release(self) -> bool:
         """Whether the command would miss the space of the closed files, or the supervisor their descriptors."""
-        return self._closed_bytes >= _MAX_CLOSED_BYTES or len(self._closed_fds) >= _MAX_CLOSED_COUNT
+        closed_count = len(self._closed_fds) + self._placeholder_count
+        return self._closed_bytes >= _MAX_CLOSED_BYTES or closed_count >= _MAX_CLOSED_COUNT
 
-    def add_file(self, fd: int) -> None:
-        """Takes ownership of fd."""
+    def add_file(self, path: str, follows_link: bool) -> None:
+        """Raises OSError."""
+        if not self.is_supported:
+            return self._add_placeholder(os.stat(path, follow_symlinks=follows_link))
+        fd = os.open(path, os.O_PATH | os.O_NOFOLLOW * (not follows_link))
         if len(self._open_fds) < self._max_open_count and _is_open(fd):
             self._open_fds.append(fd)
         else:
@@ -51,12 +61,22 @@ class DeletedFiles:
     def release_closed_files(self) -> None:
         while self._closed_fds:
             os.close(self._closed_fds.pop())
-        self._closed_bytes = 0
+        for index in range(self._placeholder_count):
+            with suppress(OSError):
+                os.unlink(f"{_PLACEHOLDER_PREFIX}{index}", dir_fd=self._directory_fd)
+        self._closed_bytes = self._placeholder_count = 0
 
     def measure_bytes(self) -> int:
         """Return the space that only these descriptors keep allocated."""
         statuses = map(os.fstat, self._open_fds + self._closed_fds)
         return sum({each.st_ino: each.st_blocks * BLOCK_BYTES for each in statuses if not each.st_nlink}.values())
+
+    def _add_placeholder(self, status: os.stat_result) -> None:
+        size = max(status.st_size, status.st_blocks * BLOCK_BYTES)  # A server may not have got the blocks yet.
+        self._closed_bytes += size
+        if not self.needs_release:
+            self._placeholder_count += 1
+            write_file(f"{_PLACEHOLDER_PREFIX}{self._placeholder_count - 1}", bytes(size), dir_fd=self._directory_fd)
 
     def _add_closed_file(self, fd: int) -> None:
         self._closed_fds.append(fd)

@@ -108,13 +108,9 @@ class DiskMonitor:
         return self.is_full
 
     def hold_file(self, path: str, follows_link: bool) -> None:
-        """Call this before path loses its name, or when it is created without one. Raises OSError."""
-        if not self.deleted_files.is_supported:
-            self.check_space()
-            return
-        fd = os.open(path, os.O_PATH | os.O_NOFOLLOW * (not follows_link))
+        """Call this before path loses its name, and when a file without one is created or closed. Raises OSError."""
         self.deleted_files.collect_closed_files(checks_all=False)
-        self.deleted_files.add_file(fd)
+        self.deleted_files.add_file(path, follows_link)
         self.check_space(skips_probe=not self.deleted_files.needs_release)
 
     def check_truncation(self, path: str) -> None:
@@ -142,13 +138,13 @@ class DiskMonitor:
         """Allocate and delete a file, because statvfs shows neither most quotas nor exhausted Btrfs metadata."""
         if not self._may_have_quota:
             return False
-        size = min(int(self._disk_gauge.free_space[0] * _MAX_PROBE_FRACTION), _MAX_PROBE_BYTES)
+        size = max(min(int(self._disk_gauge.free_space[0] * _MAX_PROBE_FRACTION), _MAX_PROBE_BYTES), _MIN_PROBE_BYTES)
         try:
-            fd = os.open(_PROBE_NAME, os.O_CREAT | os.O_RDWR, 0o600, dir_fd=self._directory_fd)
-            try:
-                os.posix_fallocate(fd, 0, max(size, _MIN_PROBE_BYTES))
-            finally:
-                os.close(fd)
+            with open(os.open(_PROBE_NAME, os.O_CREAT | os.O_RDWR, 0o600, dir_fd=self._directory_fd), "wb") as file:
+                if self.deleted_files.is_supported:
+                    os.posix_fallocate(file.fileno(), 0, size)
+                else:  # On most network filesystems, the C library would make a request for each block.
+                    file.write(bytes(size))
         except OSError as error:
             return error.errno in SPACE_ERRORS
         finally:

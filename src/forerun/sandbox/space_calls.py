@@ -3,6 +3,7 @@
 import ctypes
 import os
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from forerun.sandbox import linux, seccomp
@@ -46,13 +47,30 @@ def start_space_call(pid: int, call: Call, disk: DiskMonitor) -> Callable[[int],
         return None
 
 
+def prepare_closing(pid: int, disk: DiskMonitor, fd: int | None = None) -> None:
+    """Where deleted files cannot be held, call this before pid closes fd or, by default, any descriptor."""
+    with suppress(FileNotFoundError):
+        for each in map(int, os.listdir(f"/proc/{pid}/fd")) if fd is None else [fd]:
+            with suppress(FileNotFoundError):
+                target = os.readlink(path := _get_fd_path(pid, each))
+                if any(part in target for part in _DELETED_NAME_PARTS) and not target.startswith("/memfd:"):
+                    _hold_or_check(path, disk)
+
+
+def _hold_or_check(path: str, disk: DiskMonitor) -> None:
+    try:
+        disk.hold_file(path, follows_link=True)
+    except OSError:
+        disk.check_space()
+
+
 def _start_call(pid: int, call: Call, disk: DiskMonitor) -> Callable[[int], None] | None:
     number, arguments = call.number, call.arguments
     if number in _DELETING_CALLS:
         disk.hold_file(read_path_argument(pid, call, *_DELETING_CALLS[number]), follows_link=False)
     elif number in _TRUNCATING_CALLS:
         if (flags := _read_open_flags(pid, call)) & seccomp.TMPFILE_FLAG:
-            return lambda fd: disk.hold_file(_get_fd_path(pid, fd), follows_link=True) if fd >= 0 else None
+            return lambda fd: _hold_or_check(_get_fd_path(pid, fd), disk) if fd >= 0 else None
         if flags & os.O_TRUNC:
             disk.check_truncation(read_path_argument(pid, call, *_TRUNCATING_CALLS[number]))
     elif number == seccomp.FTRUNCATE:
@@ -61,8 +79,9 @@ def _start_call(pid: int, call: Call, disk: DiskMonitor) -> Callable[[int], None
         if arguments[1] & 0xFFFF_FFFF & ~_FALLOC_FL_KEEP_SIZE:  # The mode may punch a hole.
             disk.check_space()
         return partial(_finish_allocation, _get_fd_path(pid, arguments[0]), arguments[3], disk)
-    elif number not in _CLOSED_FD_INDICES or _is_deleted(_get_fd_path(pid, arguments[_CLOSED_FD_INDICES[number]])):
-        disk.check_space()
+    else:
+        index = _CLOSED_FD_INDICES.get(number)
+        prepare_closing(pid, disk, None if index is None else arguments[index])
     return None
 
 
@@ -93,8 +112,3 @@ def read_path_argument(pid: int, call: Call, fd_index: int | None, path_index: i
 
 def _get_fd_path(pid: int, fd: int) -> str:
     return f"/proc/{pid}/fd/{fd & 0xFFFF_FFFF}"
-
-
-def _is_deleted(fd_path: str) -> bool:
-    target = os.readlink(fd_path)
-    return any(part in target for part in _DELETED_NAME_PARTS)

@@ -26,7 +26,7 @@ from forerun.sandbox.programs import record_program
 from forerun.sandbox.protocol import Launch
 from forerun.sandbox.shared_writes import SharedWriteDetector
 from forerun.sandbox.signal_recipients import SIGNAL_INDICES, read_sent_signal
-from forerun.sandbox.space_calls import SPACE_CALLS, start_space_call
+from forerun.sandbox.space_calls import SPACE_CALLS, prepare_closing, start_space_call
 from forerun.sandbox.transfers import Call
 
 _CONTINUE, _SYSCALL, _SET_OPTIONS, _GET_EVENT_MESSAGE, _SEIZE, _LISTEN = 7, 24, 0x4200, 0x4201, 0x4206, 0x4208
@@ -158,7 +158,7 @@ class Tracer:
                 if _read_event_message(pid) == signal.SIGKILL:
                     self.external_signals.check_kill(pid, is_zombie=False)
                 if self._stops_closing:
-                    self._disk.check_space()
+                    prepare_closing(pid, self._disk)
             elif event == _EVENT_STOP and signal_number == signal.SIGTRAP:
                 request = _SYSCALL if self._interrupted_calls.handle_signal(pid, 0) else _CONTINUE
             elif event == _EVENT_STOP:
@@ -185,8 +185,8 @@ class Tracer:
                 self._shared_writes.record_rename(pid, call)
         elif call.number in SIGNAL_INDICES:
             if 0 < (sent := read_sent_signal(pid, call)).signal_number <= signal.SIGRTMAX:
-                if self._stops_closing:  # A thread that is killed in another stop may skip its exit stop.
-                    self._disk.check_space()
+                for recipient in sent.list_recipients() if self._stops_closing else ():
+                    prepare_closing(recipient, self._disk)  # If killed in another stop, it may skip its exit stop.
                 trap_recipients(sent)
                 self.external_signals.senders[pid] = sent
         elif call.number == seccomp.SIGTIMEDWAIT:

@@ -198,10 +198,14 @@ linux.mount_filesystem = mount_filesystem
 
 
 @use_small_disk
-@pytest.mark.parametrize("fill", [FILL_BLOCKS, FILL_INODES], ids=["blocks", "inodes"])
-def test_command_that_hides_an_exceeded_quota_yields_no_result(harness, monkeypatch, fill):
+@pytest.mark.parametrize(
+    ("fill", "holding"),
+    [(FILL_BLOCKS, ""), (FILL_INODES, ""), (FILL_INODES, DISABLE_HOLDING)],
+    ids=["blocks", "inodes", "unheld"],
+)
+def test_command_that_hides_an_exceeded_quota_yields_no_result(harness, monkeypatch, fill, holding):
     """A real quota needs root. As under one, statvfs reports far more space than the command can use."""
-    patch_launcher(monkeypatch, HIDE_DISK_SIZE)
+    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; {DISABLE_SAMPLING}; {holding}")
     monkeypatch.setattr("forerun.worker.command.disk_shares.measure_free_space", lambda _: (1 << 50, 1 << 40))
     worker = start_worker(harness)
     error = worker.get_error(f": > out; {fill}; rm filler*")
@@ -236,9 +240,10 @@ def check_no_result(harness, command, **options):
 
 
 @use_small_disk
-def test_refused_large_write_among_many_deletions_yields_no_result(harness, monkeypatch):
+@pytest.mark.parametrize("holding", ["", DISABLE_HOLDING], ids=["held", "unheld"])
+def test_refused_large_write_among_many_deletions_yields_no_result(harness, monkeypatch, holding):
     """The disk is as a refusal of 3 MiB leaves it."""
-    patch_launcher(monkeypatch, HIDE_DISK_SIZE)
+    patch_launcher(monkeypatch, f"{HIDE_DISK_SIZE}; {holding}")
     code = "open F, q(>>filler); unlink 1..1000; syswrite F, q(x) x (3 << 20); close F; unlink q(filler)"
     check_no_result(harness, f"touch {{1..1000}}; {ALLOCATE.format(59)}; perl -e '{code}'")
 
@@ -321,9 +326,10 @@ def test_closing_of_every_possible_descriptor_causes_few_stops(harness):
     ],
     ids=["unlink", "close", "rename"],
 )
-def test_deletions_share_their_probes(harness, monkeypatch, command):
+@pytest.mark.parametrize("holding", ["", DISABLE_HOLDING], ids=["held", "unheld"])
+def test_deletions_share_their_probes(harness, monkeypatch, command, holding):
     """The 20th probe fails."""
-    code = """
+    code = f"""{holding}
 probes = iter(range(20))
 disk_space.DiskMonitor._is_write_refused = lambda _: next(probes, None) is None
 """
