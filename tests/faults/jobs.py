@@ -1,5 +1,6 @@
 """Jobs of command tasks whose executions wait at a barrier, so that a test decides when each one ends."""
 
+import asyncio
 import signal
 import time
 from contextlib import suppress
@@ -8,7 +9,9 @@ from typing import NamedTuple
 import psutil
 
 from forerun.client.api import PreparedJob
+from forerun.config import load_cluster_config
 from forerun.job.compile.compiler import compile_tasks
+from forerun.sink.client import SinkClient
 from tests.harness.support import read_ledger, run_forerun, wait_until, write_job_file
 
 _BARRIER_ARGUMENTS = ["sleep", "86400"]
@@ -99,6 +102,20 @@ class SubmittedJob:
     def wait_for_commits(self, count):
         """Wait until count tasks are committed. No task may fail before."""
         self.wait_while_running(lambda report: report.committed_count >= count or report.failed_count)
+        assert self.get_report().failures == []
+
+    def wait_for_logged_rows(self, count):
+        """Wait until the logs have count committed or revocable rows. No task may fail before."""
+
+        async def count_rows():
+            async with SinkClient(load_cluster_config(self._cluster.config_directory)) as sink:
+                return sum(each.committed_count + each.verified_count for each in (await sink.get_job(self.id))[1])
+
+        def has_rows(report):
+            with self._cluster.network.enter_host("observer"):
+                return report.committed_count + report.verified_count >= count and asyncio.run(count_rows()) >= count
+
+        self.wait_while_running(lambda report: report.failed_count or has_rows(report))
         assert self.get_report().failures == []
 
     def wait_for_blocked_executions(self, count, excluded=()):

@@ -1,4 +1,4 @@
-"""An interruption discards no execution on a surviving worker, and no committed output."""
+"""An interruption discards no execution on a surviving worker, and no verified output."""
 
 import time
 from hashlib import sha256
@@ -25,10 +25,10 @@ def create_step(sample, step, is_blocked, **fields):
 
 
 def submit_chains(cluster, step_count=2):
-    """Submit a chain for each sample. Return when each first step is committed and each second step is blocked."""
+    """Submit a chain for each sample. Return when each first step is logged and each second step is blocked."""
     tasks = [create_step(sample, step, step > 0) for sample in range(SAMPLE_COUNT) for step in range(step_count)]
     job = SubmittedJob(cluster, tasks, partition_count=2)
-    job.wait_for_commits(SAMPLE_COUNT)
+    job.wait_for_logged_rows(SAMPLE_COUNT)
     return job, job.wait_for_blocked_executions(2 * SAMPLE_COUNT)
 
 
@@ -180,7 +180,7 @@ def test_draining_workers_hand_over_the_outputs_that_only_they_hold(open_cluster
         tasks[-1]["inputs"].append("large")  # So no consumer fetches its input before the drain has ended.
     with open_cluster(worker_count=2) as cluster:
         job = SubmittedJob(cluster, tasks)
-        job.wait_for_commits(SAMPLE_COUNT)
+        job.wait_for_logged_rows(SAMPLE_COUNT)
         old_workers = cluster.workers
         cluster.add_workers(2, slot_count=2 * SLOT_COUNT)
         cluster.wait_until_ready()

@@ -102,7 +102,7 @@ def test_revocable_output_outlives_a_drain_and_a_cancellation(open_cluster, is_c
         job = SubmittedJob(cluster, tasks)
         wait_for_counts(job, 0, 2)
         if is_cancelled:
-            time.sleep(2)  # An entry follows a verification within 1 s.
+            job.wait_for_logged_rows(2)
             job.run_command("cancel", job.id)
             time.sleep(COLLECTION_DELAY_S)
         if stops_workers:
