@@ -1,5 +1,7 @@
 # One table of pins per job
 
+Superseded by [two donors for each tree](donors.md). The code is at 2a12099.
+
 The sections on words, absence, hidden programs and the ledger are superseded by [tracing](bugs/tools-job-mixes-two-versions.md).
 
 With samtools upgraded on two of four workers, one job released 28 BAMs of each version, and failed four good samples as not

@@ -1,5 +1,7 @@
 # A command missed a new file, but its execution reported the file as present
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 **Found by** a model-run check of commands.
 
 **How it showed.** A job that was submitted just after a file was created in `/etc` committed results with and without it. So did a job during which a share was mounted on `/usr/local`.

@@ -1,5 +1,7 @@
 # One job used two versions of bash
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 A model-run check of leads gave two of four hosts a `/bin/bash` with another version string, and one job committed both values of
 `$BASH_VERSION`. Real versions differ in results too. Only the words of a script were pinned, and the shell that runs it is none of them.
 

@@ -1,5 +1,7 @@
 # One job loaded two versions of a mounted library through ld.so.cache
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 **Found by** a model-run check of commands.
 
 **How it showed.** All hosts had `/opt/caller-1` and `/opt/caller-2`, and the job mounted `/opt`. `ld.so.conf` named the first on two hosts and the second on two others. The job committed results of both.

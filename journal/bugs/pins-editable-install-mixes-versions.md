@@ -1,5 +1,7 @@
 # An editable installation shadowed a pinned Python module
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 **Found by** a model-run check of commands.
 
 **How it showed.** One step imported the distribution's `labtools`. Then `pip install -e` added a `.pth` file, and the next step imported another version. The job committed both.

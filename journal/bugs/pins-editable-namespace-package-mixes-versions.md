@@ -1,5 +1,7 @@
 # An editable namespace package mixed two versions
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 A model-run check of the pins replaced a mounted editable package without `__init__.py` by an installed one between two steps. The job committed both versions.
 
 **Cause.** No trace shows which modules of a mount a command uses, so every name that a `.pth` file adds from a mount is pinned. The fix for log files in a checkout had narrowed

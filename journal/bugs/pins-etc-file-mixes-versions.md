@@ -1,5 +1,7 @@
 # One job used two versions of a file in /etc
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 A model-run check of leads gave two of four hosts another `/etc/profile.d/caller.sh`, which the script sourced by its absolute path. The job
 committed both versions. Paths were pinned only below `/usr`, although each command sees a copy of its host's `/etc`.
 

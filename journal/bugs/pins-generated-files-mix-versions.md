@@ -1,5 +1,7 @@
 # One job used two versions of a file in /var/lib/texmf
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 A model-run reading of the tracer suspected it, and a test committed two paper sizes. The sandbox showed five directories in `/var`, but pins
 came from another list, with only `/usr` and `/etc`. They had been left out because each host generates them, so that no two would agree.
 

@@ -1,5 +1,7 @@
 # A glob beside a Python script selected two versions
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 A model-run check of [tracing](tools-job-mixes-two-versions.md) ran a Python script from `/usr/local/bin`, and then the last match of
 `caller_v*` there. One job committed both versions. Three tests of the directory in bash had the same effect without Python.
 

@@ -1,5 +1,7 @@
 # A build in glibc-hwcaps replaced a pinned library
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 **Found by** a model-run check of commands.
 
 **How it showed.** During a job, a newer build of a library was installed in `/usr/local/lib/glibc-hwcaps/x86-64-v2`. One step committed 10 results of the old version and 22 of the new one.

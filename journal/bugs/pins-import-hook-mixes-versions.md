@@ -1,5 +1,7 @@
 # An editable installation with an import hook mixed two versions of a module
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 **Found by** a model-run check of [the fix for editable installations](pins-editable-install-mixes-versions.md).
 
 **How it showed.** One step imported a mounted project after `pip install -e`. Then `pip install` replaced it, and the job committed the next step with version 2.

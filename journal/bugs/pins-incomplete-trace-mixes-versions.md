@@ -1,5 +1,7 @@
 # Files that an incomplete trace missed could differ from those of other steps
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 It was found by reading the design of [tracing](tools-job-mixes-two-versions.md). A trace ended at 20,000 paths, and missed the calls of 32-bit programs and of
 processes with other mounts. The job then pinned the host's fingerprint, which has no key in common with the files that other steps pin, so an upgrade between
 two steps went unnoticed. Reading the tracer again showed a fourth case: a process that makes itself non-dumpable, as `gpg-agent` does, hides its memory.

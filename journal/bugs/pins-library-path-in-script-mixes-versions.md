@@ -1,5 +1,7 @@
 # One job used two versions of a library on a script's own library path
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 A model-run check of commands ran `export LD_LIBRARY_PATH=/usr/local/varcall/lib; varcall` on hosts with two versions of the library, and the
 job committed both. The worker listed a program's libraries with `ld.so --list` under the `environment` of the job. The loader did not find this
 one, printed nothing, and so none of the program's libraries was pinned.

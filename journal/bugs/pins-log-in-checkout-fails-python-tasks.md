@@ -1,5 +1,7 @@
 # A log file in an editable checkout failed Python tasks
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 **Found by** a model-run check of [the fix for editable installations](pins-editable-install-mixes-versions.md), which caused it.
 
 **How it showed.** `warnings.log` appeared in a checkout that the job neither mounted nor imported. Every later task that imported `warnings` failed.

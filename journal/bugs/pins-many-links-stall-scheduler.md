@@ -1,5 +1,7 @@
 # Many links to one mounted directory kept a job from starting
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 **Found by** a model-run check of [the fix for links between mounts](pins-nested-mounts-mix-versions.md), which caused it.
 
 **How it showed.** 1,000 tasks each mounted their own link to one directory. Nothing was committed after 185 s; before that fix, the job took 82 s.

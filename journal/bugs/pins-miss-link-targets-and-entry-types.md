@@ -1,5 +1,7 @@
 # A job mixed hosts that differed in an entry's type or a dangling link
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 **Found by** a model-run check of the clients.
 
 **How it showed.** Two of four hosts had another `/usr/local`. One step committed two results of each of `find -type f`, `readlink` of a dangling link, and `cat /proc/self/cwd/model`.

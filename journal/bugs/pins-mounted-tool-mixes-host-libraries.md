@@ -1,5 +1,7 @@
 # One job used two versions of a mounted program's host library
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 A model-run check of commands started a mounted program as `"$VARCALL"`, with its path in `environment`. The job committed results of two
 versions of the host library that it is linked against. A mounted path that did not start a command was taken for data, so its libraries were not listed.
 

@@ -1,5 +1,7 @@
 # Two steps used two versions of a large file through nested mounts
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 **Found by** a model-run check of commands.
 
 **How it showed.** One step mounted `/opt/reference`, and a later one `/opt/reference/GRCh38`. In between, a genome of 3 GB was replaced by one of equal size. The job committed results of both.

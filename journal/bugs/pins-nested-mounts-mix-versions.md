@@ -1,5 +1,7 @@
 # Two steps used different versions of one directory through nested mounts
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 **Found by** a model-run reading of the ballots, and then shown on a cluster.
 
 **How it showed.** One task mounted a directory, and another its subdirectory. Two hosts had version 1 of the subdirectory. Three had version 2, and differed from each other beside it. The job committed both versions.

@@ -1,5 +1,7 @@
 # A search of PATH bound a task to another task's mount
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 **Found by** a model-run check of [the fix for the mounts of tasks with an image](mounted-and-traced-tool-has-two-pins.md), which caused it.
 
 **How it showed.** A task with an image mounted `/usr/local/bin`. A task that ran only `/usr/bin/cat` failed, because the hosts that were large enough for it had an unrelated file there.

@@ -1,5 +1,7 @@
 # A glob in Python was taken for an import
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 A model-run check of commands printed the newest name that `Path(directory).resolve().glob(...)` found, on hosts of which half had a newer file. One step committed
 both names. The tracer recognized Python's importer by four calls in a row on a directory, which `resolve` and `glob` make too, and so did not pin the listing.
 

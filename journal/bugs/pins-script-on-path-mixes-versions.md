@@ -1,5 +1,7 @@
 # One job used two versions of a program that a script on PATH starts
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 A model-run check of commands put a Perl script on `PATH` that calls `system("varcall")`. The job committed results of two versions of `varcall`.
 A script that was found through `PATH` counted as an installed wrapper, of which only shell commands and absolute paths were read, so that its
 other words would not be pinned.

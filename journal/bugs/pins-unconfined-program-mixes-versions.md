@@ -1,5 +1,7 @@
 # An unconfined job mixed versions of a program in /opt
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 A model-run check of [tracing](tools-job-mixes-two-versions.md) found this regression. The deleted parser had pinned programs that a script names by their
 paths. The tracer that replaced it left unconfined commands out, because a tracee can use neither `sudo` nor ptrace.
 

@@ -1,5 +1,7 @@
 # A mount's version omitted what the worker may use but not read
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 **Found by** a model-run check of commands.
 
 **How it showed.** Workers ran as `nobody`, and a directory in a mount had mode 711. A file in it was updated, and one job committed both versions; `--reuse` took the old results. So it went with a program of mode 711.

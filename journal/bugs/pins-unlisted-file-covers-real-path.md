@@ -1,5 +1,7 @@
 # Equal mounts disagreed on a file in a directory of mode 711
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 **Found by** a model-run check of [the fix for such directories](pins-unlistable-mount-directory.md), which caused it.
 
 **How it showed.** A mount was a link to another disk on each of two hosts. A command that read a file in such a directory failed, although the copies were equal.

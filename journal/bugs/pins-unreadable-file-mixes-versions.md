@@ -1,5 +1,7 @@
 # One job ran with and without a file that two hosts could not read
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 A model-run check of [tracing](tools-job-mixes-two-versions.md) gave an optional configuration file mode 600 on two of four hosts. One job
 committed results with and without it.
 

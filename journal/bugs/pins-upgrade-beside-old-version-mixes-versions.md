@@ -1,5 +1,7 @@
 # An upgrade beside the old version went unnoticed while a command ran
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 A model-run check of commands switched a link to a tool's directory, installed a library in an earlier directory of `ld.so.conf`, and installed a Python module
 earlier on the search path, each while both executions of a task ran. Each job succeeded with results of two versions.
 

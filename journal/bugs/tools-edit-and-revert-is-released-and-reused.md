@@ -1,5 +1,7 @@
 # A result from the time of an undone edit was reused
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 A model-run check replaced a module deep in `/usr/local` on both hosts, ran a job and put the module back. `--reuse` then took over the wrong
 result. The host's fingerprint is rescanned only once a minute there, so the result carried the old one. A history of ctimes had once covered
 this. 2ad15dd deleted it with its tests, because it also ended all reuse after a hard link or a temporary file.

@@ -1,5 +1,7 @@
 # One job released results of two versions of a tool
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 The documents admitted this as an assumption, and a model-run check reproduced it. Two hosts with another `/usr/local` joined three
 running jobs, which used a program inside `bash -c`, a Python module and a program with a computed name. Each job released both versions.
 

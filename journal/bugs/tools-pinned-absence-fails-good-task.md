@@ -1,5 +1,7 @@
 # A program on an untaken branch was pinned as absent
 
+Superseded by [two donors for each tree](../donors.md). The code and the tests named here are at 2a12099.
+
 The documents admitted this, and a model-run check reproduced it. A task with `if [ -e cohort.txt ]; then jointcall; fi` ran on three small hosts
 without `jointcall`. A later task that needed the program failed, although two large hosts had it. Each word that started a command was pinned,
 whether or not its line ran.

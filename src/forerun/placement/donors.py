@@ -5,6 +5,9 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import accumulate
 from math import inf
 
+from msgspec.structs import replace
+
+from forerun.lru import LruCache
 from forerun.messages.trees import GetTreeListing, GetTrees, TreeListing
 from forerun.sink.records import TreePin
 from forerun.text import join_names
@@ -23,16 +26,20 @@ MAX_COMPARED_COUNT = 16  # The answers of this many failure domains suffice, and
 ANSWER_TIMEOUT_S = 30.0  # For a listing, and for the other workers once two failure domains have answered.
 
 Domains = Mapping[str, str]  # The failure domain of each worker.
+Choices = LruCache[tuple[object, ...], TreePin]  # By the offers. Most jobs get the same as the one before.
 
 
 class Election:
     """Each failure domain has one vote on each file, which its workers share."""
 
-    def __init__(self, job_key: int, send_message: Callable[[str, GetTrees | GetTreeListing], object]) -> None:
+    def __init__(
+        self, job_key: int, send_message: Callable[[str, GetTrees | GetTreeListing], object], past_choices: Choices
+    ) -> None:
         self.reports: dict[str, dict[str, TreeReport]] = {}  # By worker and name.
         self.earlier_pins: dict[str, bytes] = {}
         self._job_key = job_key
         self._send_message = send_message
+        self._past_choices = past_choices
         self._awaited_workers: set[str] = set()
         self._outdated_workers: set[str] = set()  # Their answers precede a restart.
         self._quorum_at = inf
@@ -148,6 +155,14 @@ class Election:
             first = majority[0]
             second = next(each for each in majority if domains[each] != domains[first])
             return TreePin((ids[first], ids[second]), (first, second), has_outvoted_hosts=len(weights) > 1)
+        key = name, *((worker, domains[worker], each.version) for worker, each in ids.items())
+        if pin := self._past_choices.get(key) or self._compare_offers(name, ids, domains, weights, now):
+            self._past_choices[key] = pin
+        return pin and replace(pin, ids=(ids[pin.donors[0]], ids[pin.donors[1]]))
+
+    def _compare_offers(
+        self, name: str, ids: dict[str, TreeId], domains: Domains, weights: dict[bytes, float], now: float
+    ) -> TreePin | None:
         ranked = sorted(ids, key=lambda each: -weights[ids[each].version])
         ranked.insert(1, next(each for each in ranked if domains[each] != domains[ranked[0]]))
         versions = list(dict.fromkeys(ids[each].version for each in ranked))[:MAX_COMPARED_COUNT]

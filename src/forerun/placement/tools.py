@@ -9,7 +9,7 @@ from forerun.messages.worker import GetToolVersions, ToolVersions
 from forerun.partition.failures.retries import Site
 from forerun.partition.tools.checks import ToolChecks
 from forerun.partition.tools.pins import JobPins
-from forerun.placement.donors import Domains, Election
+from forerun.placement.donors import Choices, Domains, Election
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.tree_holders import Peer, TreeHolders
 from forerun.sink.protocol import Pins, PinTools
@@ -18,12 +18,13 @@ from forerun.trees.versions import SYSTEM
 
 QUERY_INTERVAL_S = 2.0  # For whatever a worker lacks, or has in another version.
 MIN_INTERVAL_PER_WORKER_S = 0.0001  # Each exchange visits every worker, so it handles many answers at once.
+MAX_CHOICE_COUNT = 64
 
 Peers = Mapping[str, Peer]
 
 
 class JobTools:
-    def __init__(self, job: JobRecord, checks: ToolChecks, outbox: WorkerOutbox) -> None:
+    def __init__(self, job: JobRecord, checks: ToolChecks, outbox: WorkerOutbox, past_choices: Choices) -> None:
         self.job = job
         self.pins = JobPins()
         self.holders = TreeHolders(job.key, outbox.queue_message)
@@ -32,7 +33,7 @@ class JobTools:
         self._common_names = list(checks.settings.mounts)  # The trees of all commands.
         self._task_mounts = checks.settings.task_mounts
         self._outbox = outbox
-        self._election = Election(job.key, outbox.queue_message)
+        self._election = Election(job.key, outbox.queue_message, past_choices)
         self._request: PinTools | None = None  # In flight.
         self._asked_files: dict[str, set[str]] = {}  # By worker, since the last interval began.
         self._awaited_workers: set[str] = set()  # They have yet to answer a GetToolVersions.
@@ -153,6 +154,7 @@ class JobTools:
 class ToolRegistry:
     def __init__(self, outbox: WorkerOutbox) -> None:
         self.jobs: dict[int | None, JobTools] = {}  # By key. Only those with commands in this scheduler's partitions.
+        self.past_choices = Choices(MAX_CHOICE_COUNT)
         self._outbox = outbox
         self._removed_version = 0
 
@@ -165,7 +167,7 @@ class ToolRegistry:
         job = assignment.job
         if job.key not in self.jobs or self.jobs[job.key].job.run != job.run:
             self.forget_job(job.key)
-            self.jobs[job.key] = JobTools(job, checks, self._outbox)
+            self.jobs[job.key] = JobTools(job, checks, self._outbox, self.past_choices)
         tools = self.jobs[job.key]
         if checks.needs_system:
             tools.require_system()

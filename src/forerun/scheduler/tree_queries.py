@@ -26,7 +26,9 @@ class TreeQueries:
 
     async def choose_donors(self, request: GetDonors) -> Donors:
         key, registry, get_time = next(self._keys), self._registry, asyncio.get_running_loop().time
-        election = self._elections[key] = Election(key, lambda worker, each: self._send_to_worker(worker, [each]))
+        election = self._elections[key] = Election(
+            key, lambda worker, each: self._send_to_worker(worker, [each]), registry.tools.past_choices
+        )
         asked: dict[str, Hello] = {}  # A worker that reconnects has a new Hello, and is asked again.
         try:
             while True:

@@ -1,1 +1,1 @@
-"""The names and versions of what commands use besides their files. See journal/tool-pins.md."""
+"""The names and versions of what commands use besides their files. See journal/donors.md."""

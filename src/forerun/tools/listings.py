@@ -55,7 +55,9 @@ def compare_versions(listings: Sequence[Listing]) -> NDArray[np.uint64]:
 
 def count_outvoted_files(rows: NDArray[np.uint64], weights: Sequence[float]) -> list[int]:
     """Count the paths for which another version outweighs that of each of rows, which are from compare_versions."""
-    votes = np.stack([np.array(weights, np.float32) @ (rows == row) for row in rows])
+    votes = np.zeros(rows.shape, np.float32)
+    for row, weight in zip(rows, weights, strict=True):
+        votes += (rows == row) * np.float32(weight)
     return list(map(int, np.count_nonzero(votes < votes.max(axis=0) * (1 - _TOLERANCE), axis=1)))
 
 

@@ -3,7 +3,7 @@
 from msgspec import msgpack
 
 from forerun.messages.trees import GetTreeListing, TreeListing
-from forerun.placement.donors import ANSWER_TIMEOUT_S, MAX_COMPARED_COUNT, Election
+from forerun.placement.donors import ANSWER_TIMEOUT_S, MAX_COMPARED_COUNT, Choices, Election
 from forerun.tools.listings import encode_listing
 from forerun.trees.versions import SYSTEM, TreeDifference, TreeId, TreeReport
 
@@ -15,10 +15,10 @@ def report_files(files, **fields):
     return TreeReport(TreeId(msgpack.encode(files), b"", b""), **fields)
 
 
-def choose_pins(reports, domains=None, silent_workers=()):
+def choose_pins(reports, domains=None, silent_workers=(), past_choices=None):
     """reports is by worker and name. Each worker is its own failure domain unless domains says otherwise."""
     requests, names = [], list(next(iter(reports.values())))
-    election = Election(1, lambda *request: requests.append(request))
+    election = Election(1, lambda *request: requests.append(request), past_choices or Choices(1))
     election.request_reports(names, reports, False)
     for worker, each in reports.items():
         election.record_reports(worker, each)
@@ -82,6 +82,13 @@ def test_difference_names_programs_first_and_escapes_their_names():
 
 def test_worker_that_withholds_its_listing_is_no_donor():
     assert choose_system_pin({host: {TOOL: host} for host in "abc"}, silent_workers="a").donors == ("b", "c")
+
+
+def test_next_job_needs_no_listings_until_a_host_changes():
+    hosts, choices = {host: {TOOL: host} for host in "abc"}, Choices(1)
+    pin = choose_system_pin(hosts, past_choices=choices)
+    assert choose_system_pin(hosts, silent_workers="abc", past_choices=choices) == pin
+    assert choose_system_pin(hosts | {"a": {TOOL: "c", "/a": ""}}, past_choices=choices).donors == ("c", "a")
 
 
 def test_donors_have_one_architecture():

@@ -6,7 +6,6 @@ task of its step is verified or none can run. That bounds the cost of a typo. So
 verified inputs, unless it is one of the first two of its step. That bounds the cost of a timestamp.
 """
 
-import re
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -28,8 +27,6 @@ from forerun.tools.names import describe_tree
 from forerun.trees.versions import SYSTEM
 
 MAX_REASON_LENGTH = 300
-_EXIT_STATUS = re.compile(r"^exit status: (\d+)", re.MULTILINE)
-_NOT_FOUND_STATUS = "127"  # Of bash and of the dynamic loader.
 
 
 class FailureAttribution:
@@ -226,13 +223,17 @@ class FailureAttribution:
         return failure
 
     def _fail_task(self, vertex: int, failure: TaskFailure) -> bool:
-        status = None if failure.is_omissible else _EXIT_STATUS.search(failure.message)
-        pin = self._tools.get_task_pins(vertex).get(SYSTEM)
-        if status and pin and (status[1] == _NOT_FOUND_STATUS or pin.has_outvoted_hosts):
+        history, pin = self._attempts.histories[vertex], self._tools.get_task_pins(vertex).get(SYSTEM)
+        if (
+            pin
+            and pin.has_outvoted_hosts
+            and history.error_sites
+            and not (history.has_succeeded or history.has_data_error)
+        ):
             failure = _insert_hint(
                 failure,
-                f"every worker shows commands the system's files of {' and '.join(pin.donors)}. A program or library "
-                "that only a minority of hosts has needs a mount or an image",
+                f"the hosts differ, and commands see the system's files of {' and '.join(pin.donors)}. Whatever only a "
+                "minority of hosts has needs a mount or an image",
             )
         self._tasks.mark_failed([vertex])
         self._commits.add_failure(failure)

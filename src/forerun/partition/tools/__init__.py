@@ -1,1 +1,1 @@
-"""Keeps a job to one version of each tool. See journal/tool-pins.md."""
+"""Keeps a job to one version of each tool. See journal/donors.md."""
