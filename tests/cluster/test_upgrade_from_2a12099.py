@@ -11,8 +11,9 @@ from tests.cluster.upgrade_harness import (
     open_stores,
     start_schedulers_and_workers,
     verify_export,
+    wait_for_job,
 )
-from tests.harness.support import TIMEOUT_S, run_forerun
+from tests.harness.support import run_forerun
 
 # The archive has no worker's directory, so the only copies of the dated output are gone.
 FAILURE_CAUSES = {"unconfined-running": UNCONFINED_REMEDY, "dated": "'first' was lost and cannot be recomputed"}
@@ -41,7 +42,7 @@ def test_jobs_export_the_same_bytes_and_continue(tmp_path, monkeypatch, source):
         for job_id in STORED_JOBS.keys() - FAILURE_CAUSES.keys():
             check_finished_job(client, job_id, tmp_path)
         for job_id, cause in FAILURE_CAUSES.items():
-            (failure,) = client.wait(job_id, timeout_s=TIMEOUT_S).failures
+            (failure,) = wait_for_job(client, job_id).failures
             assert failure.id == "last" and cause in failure.message
             export_job(client, job_id, tmp_path / "finished" / job_id)
         for job_id in STORED_JOBS:

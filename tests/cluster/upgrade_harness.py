@@ -1,6 +1,7 @@
 """Opens an archive of an earlier release's stores, and compares its jobs with that release's exports."""
 
 import json
+import re
 import shutil
 import tarfile
 from contextlib import closing, contextmanager
@@ -10,7 +11,7 @@ from forerun import Client
 from tests.cluster.fixtures.write_903259a_stores import WIDE_TASK_CPUS, create_tool_directory, export_job
 from tests.harness.cluster import ProcessCluster
 from tests.harness.network import LoopbackNetwork
-from tests.harness.support import read_ledger, run_forerun, wait_until
+from tests.harness.support import TIMEOUT_S, read_ledger, run_forerun, wait_until
 
 SOURCES = ["data directories", "backup"]
 REPORT_FIELDS = ["name", "state", "priority", "submitted_at", "failures"]
@@ -53,8 +54,17 @@ def check_stored_job(client, job_id, state_and_count, directory):
         assert project_fields(actual_part, expected_part) == expected_part
 
 
+def wait_for_job(client, job_id):
+    """A stored job has pinned the programs of the machine that wrote it, which this one need not have."""
+    report = client.wait(job_id, timeout_s=TIMEOUT_S)
+    if any(re.match(r"The file /.* under an earlier release", each.message) for each in report.failures):
+        client.retry(job_id, accept_changed_mounts=True)
+        return client.wait(job_id, timeout_s=TIMEOUT_S)
+    return report
+
+
 def check_finished_job(client, job_id, directory):
-    report = client.wait(job_id, timeout_s=120)
+    report = wait_for_job(client, job_id)
     expected_report, expected_ledger, expected_files = read_export(directory / "final" / job_id)
     assert report.state == expected_report["state"], (job_id, report.wait_reasons, report.failures)
     export_job(client, job_id, directory / "finished" / job_id)
