@@ -106,7 +106,7 @@ class ObservedAttempt:
         # The partition may not have heard yet that another partition's hub is verified.
         self.required_hubs = own_hub | {hub.id for hub in hubs if not hub.is_verified}
         self.allowed_hubs = self.required_hubs | {
-            hub.id for hub in hubs if hub.task.partition != task.partition or epoch not in hub.verified_epochs
+            hub.id for hub in hubs if hub.task.partition != task.partition or epoch != min(hub.verified_epochs or [0])
         }
         self.tag_hubs = set()
         self.executions = {}  # The latest dispatched ObservedExecution of each role.
@@ -546,6 +546,7 @@ class LineageChecker:
                 if each.task.index in self._released and self._is_own(each.task):
                     expected -= each.ancestors.keys() - tag
             expected.add(attempt.id)
-            if attempt.logged_epoch < self.epoch:  # Only the ancestors that this owner has yet to hear of remain.
-                expected &= tag
+            for each in attempt.local_ancestors.values():  # A restored row is live before its remote inputs are known.
+                if each.task.committed_attempt is each and self._find_current(each.task) is None:
+                    expected.discard(each.id)
             require(tag == expected, "record", "the tag of {} is {}; expected {}", attempt, tag, expected)
