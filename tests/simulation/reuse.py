@@ -35,7 +35,7 @@ def submit_with_reuse(cluster, job, sources, cached_fraction=1.0):
     succeeded_keys = {source.record.key for source in sources if source.record.state == "succeeded"}
     for store in cluster.checkpoint_stores:  # As CheckpointService.collect_continuously has done by now.
         store.drop_entries([key for key in store.entries if key[0] in succeeded_keys])
-    for batch in (batch for source in sources for batch in _list_rows(source)):
+    for batch in (batch for source in sources for batch, _ in _list_rows(source)):
         for output, *workers in zip(batch.outputs, batch.workers, batch.auditors, strict=True):
             if cluster.loop.rng.random() < cached_fraction:
                 cluster.cached_blobs.update((name, digest) for name in workers for digest in list_blobs(output))
@@ -44,7 +44,9 @@ def submit_with_reuse(cluster, job, sources, cached_fraction=1.0):
 
 
 def _list_rows(job):
-    return [batch for log in job.logs for batch in [*log, *collect_verified_rows(log)]]
+    """Return (batch, whether its rows are committed) for the rows that apply."""
+    revocable = [(batch, False) for log in job.logs for batch in collect_verified_rows(log)]
+    return [(batch, True) for log in job.logs for batch in log] + revocable
 
 
 def _list_tree_ids(job, graph):
@@ -58,7 +60,7 @@ def _load_source(job):
     tool_set = encode_tool_set(ToolSet(trees=_list_tree_ids(job, graph)))
     record = CommandRecord(0, 0, 0, b"", b"", job.tools, SANDBOX_VERSION)
     columns = LogColumns(job.record.id)
-    for batch in _list_rows(job):
+    for batch, is_committed in _list_rows(job):
         columns.add_batch(
             replace(
                 batch,
@@ -68,7 +70,8 @@ def _load_source(job):
                     for task in batch.tasks
                     if job.tasks[task].program.is_command
                 },
-            )
+            ),
+            is_committed,
         )
     return SourceJob(graph, [columns])
 

@@ -142,7 +142,7 @@ def test_recomputation_of_a_discarded_output_must_report_the_verified_sizes():
         worker.executor._misreport_files = lambda output: structs.replace(
             output, files=[structs.replace(file, size=1) for file in output.files]
         )
-    cluster.run_until(lambda: job["a"].recomputation_counts["dispatched"] > 1, timeout_s=30)
+    cluster.run_until(lambda: cluster.counts["revoked attempts"], timeout_s=30)
     for worker in cluster.list_workers():
         worker.executor.misreports_files = False
     finish_job(cluster, job)

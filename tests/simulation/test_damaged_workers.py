@@ -140,7 +140,7 @@ def test_workers_that_alone_can_run_a_job_with_many_failed_audits_stay_healthy()
 def test_recomputation_reads_a_published_ancestor_from_the_sink():
     cluster = start_cluster(scheduler_count=2)
     lines = [
-        make_command("clock", [], Program(Behavior.DIFFERS_WHEN_RECOMPUTED, output_bytes=BLOB_BYTES), publish=True),
+        make_command("clock", [], Program(output_bytes=BLOB_BYTES, is_stamped=True), publish=True),
         make_synthetic("lost", ["clock"], output_bytes=BLOB_BYTES),
         make_synthetic("slow", sleep_ms=3000),
         make_synthetic("last", ["lost", "slow"]),
@@ -151,7 +151,7 @@ def test_recomputation_reads_a_published_ancestor_from_the_sink():
 
     finish_job(cluster, job)
 
-    assert [task.id for task in job.tasks if task.recomputation_counts] == ["lost"]
+    assert [task.id for task in job.tasks if task.recomputation_count] == ["lost"]
 
 
 def test_failed_job_keeps_its_committed_outputs_for_the_retry():

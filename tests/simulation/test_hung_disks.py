@@ -7,7 +7,7 @@ from tests.simulation.jobs import Program, make_command
 from tests.simulation.scenarios import count_attempts, finish_job, make_workers, start_cluster
 
 
-def hang_after_command(request, role, slowdown):
+def hang_after_command(request, *_arguments):
     yield 0.1
     request.slot.release()
     yield HANG_DURATION_S

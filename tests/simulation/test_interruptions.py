@@ -15,9 +15,9 @@ from tests.simulation.scenarios import (
     make_workers,
     start_cluster,
     sum_counter,
-    wait_for_commit,
     wait_for_dispatch,
     wait_for_output,
+    wait_for_rows,
 )
 
 
@@ -150,17 +150,16 @@ def test_returned_scheduler_gets_a_partition_back():
 
 
 def submit_waiting_consumers(cluster):
-    """Return a job whose producers have committed large outputs that their consumers read after 100 s."""
+    """Return a job whose producers have verified large outputs that their consumers read after 100 s."""
     producers = make_tasks("producer", 8, sleep_ms=1000, output_bytes=BLOB_BYTES)
     delay = make_chains(1, 100, sleep_ms=1000)
     consumers = [make_synthetic(f"consumer-{n}", [f"producer-{n}", delay[-1]["id"]]) for n in range(8)]
     job = cluster.submit_job(producers + delay + consumers)
-    for line in producers:
-        wait_for_commit(cluster, job[line["id"]])
+    wait_for_rows(cluster, [job[line["id"]] for line in producers])
     return job
 
 
-def test_restart_of_every_node_recomputes_no_committed_output():
+def test_restart_of_every_node_recomputes_no_verified_output():
     cluster = start_cluster(tick_interval_s=0.1)
     job = submit_waiting_consumers(cluster)
     for name in list(cluster.nodes):

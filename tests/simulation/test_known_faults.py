@@ -15,8 +15,8 @@ from tests.simulation.scenarios import (
     make_workers,
     start_cluster,
     sum_counter,
-    wait_for_commit,
     wait_for_dispatch,
+    wait_for_rows,
 )
 
 
@@ -38,7 +38,7 @@ def test_task_commits_once_in_any_order_of_two_attempts(append_delay_s, committe
     finish_job(cluster, job)
     cluster.run_for(append_delay_s)
 
-    assert job["a"].committed_epoch == committed_epoch
+    assert job["a"].committed_attempt.logged_epoch == committed_epoch
     assert cluster.counts["fenced appends"] == committed_epoch - 1
     assert [task for batch in job.logs[0] for task in batch.tasks] == [job["a"].index, job["b"].index]
 
@@ -152,16 +152,16 @@ def test_known_bad_worker_does_not_use_up_retries_while_a_healthy_one_is_down():
     assert job.record.state == "succeeded"
 
 
-def lose_committed_outputs(cluster, behavior):
+def lose_verified_outputs(cluster, is_stamped):
     """Submit the chain a, b, c, and lose every copy of the outputs of a and b before c starts."""
     lines = [
         make_synthetic("a", output_bytes=BLOB_BYTES),
-        make_command("b", ["a"], Program(behavior, output_bytes=BLOB_BYTES)),
+        make_command("b", ["a"], Program(output_bytes=BLOB_BYTES, is_stamped=is_stamped)),
         make_synthetic("slow", sleep_ms=2000),
         make_synthetic("c", ["b", "slow"]),
     ]
-    job = cluster.submit_job(lines, partitions=[0, 1, 2, 2])
-    wait_for_commit(cluster, job["b"])
+    job = cluster.submit_job(lines)
+    wait_for_rows(cluster, [job["b"]])
     lose_all_blobs(cluster)
     return job
 
@@ -169,21 +169,19 @@ def lose_committed_outputs(cluster, behavior):
 def test_lost_outputs_are_recomputed_without_a_second_commit():
     """https://github.com/ray-project/ray/issues/46425"""
     cluster = start_cluster(scheduler_count=2)
-    job = lose_committed_outputs(cluster, Behavior.SUCCEEDS)
+    job = lose_verified_outputs(cluster, is_stamped=False)
 
     finish_job(cluster, job)
 
-    assert [job[task_id].recomputation_counts["dispatched"] for task_id in "ab"] == [1, 1]
+    assert [job[task_id].recomputation_count for task_id in "ab"] == [1, 1]
     assert set(count_attempts(job).values()) == {1}
 
 
-def test_recomputation_with_another_digest_fails_the_consumer_clearly():
+def test_recomputation_with_another_digest_replaces_the_output():
     """https://github.com/ray-project/ray/issues/46425"""
     cluster = start_cluster(scheduler_count=2)
-    job = lose_committed_outputs(cluster, Behavior.DIFFERS_WHEN_RECOMPUTED)
+    job = lose_verified_outputs(cluster, is_stamped=True)
 
-    finish_job(cluster, job, "failed")
+    finish_job(cluster, job)
 
-    assert list(job.get_failures()) == ["c"]
-    assert "'b'" in job.get_failures()["c"]
-    assert "its digest differs from the committed digest" in job.get_failures()["c"]
+    assert count_attempts(job) == {"a": 1, "b": 2, "slow": 1, "c": 2}

@@ -319,21 +319,21 @@ def test_errors_do_not_omit_a_task_while_one_of_its_executions_runs():
     assert not job.get_failures()
 
 
-def test_task_that_fails_for_a_lost_input_is_not_omitted():
+def test_task_with_a_lost_input_is_not_omitted():
     cluster = start_cluster()
     lines = [
-        make_command("lost", [], Program(Behavior.DIFFERS_WHEN_RECOMPUTED, output_bytes=BLOB_BYTES)),
+        make_command("lost", [], Program(output_bytes=BLOB_BYTES, is_stamped=True)),
         make_synthetic("slow", sleep_ms=2000),
         make_synthetic("sample", ["lost", "slow"]),
         make_synthetic("cohort", ["sample"], max_failed_inputs=1),
     ]
     job = cluster.submit_job(lines)
-    wait_for_commit(cluster, job["lost"])
+    cluster.run_until(lambda: job["lost"].logged_attempt)
     lose_all_blobs(cluster)
 
-    finish_job(cluster, job, "failed")
+    finish_job(cluster, job)
 
-    assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
+    assert len(job["lost"].attempts) == 2 and not job["cohort"].committed_attempt.list_omitted_tasks()
 
 
 @LAYOUTS
@@ -346,7 +346,7 @@ def test_attempt_that_omits_inputs_survives_a_failover(partitions):
     finish_job(cluster, job, "failed")
 
     assert len(job["cohort"].attempts) == 1
-    assert job["cohort"].committed_epoch > 1
+    assert job["cohort"].committed_attempt.logged_epoch > 1
 
 
 @LAYOUTS

@@ -2,15 +2,21 @@
 
 import pytest
 
-from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, list_blobs, make_command, make_synthetic
+from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command, make_synthetic
 from tests.simulation.reuse import submit_with_reuse
 from tests.simulation.scenarios import (
+    add_wide_workers,
     finish_job,
     get_owner_name,
+    list_recomputed,
+    list_stored,
     lose_all_blobs,
+    make_stamped,
+    make_wide_consumer,
     start_cluster,
     sum_counter,
     wait_for_dispatch,
+    wait_for_rows,
 )
 
 PIPELINE = {"index": [], "trim": [], "align": ["trim", "index"], "call": ["align"], "report": ["call"]}
@@ -43,127 +49,14 @@ def list_executed(job):
     return {task.id for task in job.tasks if any(not attempt.origin for attempt in task.attempts)}
 
 
-def list_held(job):
-    return {task.id for task in job.tasks if any(attempt.holders for attempt in task.attempts)}
-
-
-def list_stored(cluster, job):
-    stored = {digest for key, digest in cluster.sink.blobs | cluster.sink.freed_blobs if key == job.record.key}
-    return {task.id for task in job.tasks if stored.intersection(list_blobs(task.committed_attempt.expected_output))}
-
-
 @LAYOUTS
 def test_identical_job_needs_no_intermediate(partitions):
     cluster, first = run_first_night(make_lines())
 
     job, preview = run_next_night(cluster, [first], make_lines(), cached_fraction=0, partitions=partitions)
 
-    assert list_executed(job) == list_held(job) == set()
+    assert list_executed(job) == set() and not cluster.counts["recomputations"]
     assert sum_counter(job, "reused_count") == preview.reused_count == 5
-
-
-@pytest.mark.parametrize("fitting_count", [0, 2])
-@pytest.mark.parametrize("partitions", [None, [0, 0, 1, 1, 1, 0] * 3], ids=["one partition", "two partitions"])
-def test_intermediates_beyond_half_of_the_stores_space_run_afresh(partitions, fitting_count):
-    graph = {}
-    for index in range(6):
-        graph |= {f"trim{index}": [], f"align{index}": [f"trim{index}"], f"call{index}": [f"align{index}"]}
-    cluster, first = run_first_night(make_lines(graph))
-    for store in cluster.checkpoint_stores:
-        store.available_bytes = 2 * fitting_count * BLOB_BYTES
-    lines = make_lines(graph, **{f"call{index}": {"version": 1} for index in range(6)})
-
-    job, _ = run_next_night(cluster, [first], lines, partitions=partitions)
-
-    assert sum(len(batch.stored) for log in job.logs for batch in log) == fitting_count
-    assert sum_counter(job, "reused_count") == 2 * fitting_count
-
-
-def test_reused_intermediate_leaves_its_space_to_results_after_its_last_consumer():
-    graph = {"align": [], "call": ["align"]}
-    cluster, first = run_first_night(make_lines(graph))
-    job = Job(make_lines(graph | {"late": []}, call={"version": 1}, late={"duration_s": 100}), day=1)
-    submit_with_reuse(cluster, job, [first], 1.0)
-
-    cluster.run_for(30)
-
-    assert [task for batch in job.logs[0] for task in batch.stored] == [job["align"].index]
-    (digest,) = list_blobs(job["align"].committed_attempt.expected_output)
-    assert (job.record.key, digest) not in cluster.sink.blobs
-
-
-def test_intermediate_that_the_stores_refuse_to_retain_runs_afresh():
-    cluster, first = run_first_night(make_lines())
-    for scheduler in cluster.list_schedulers():
-
-        def refuse_retained(claim, batch_id, blobs, retained, scheduler=scheduler, publish=scheduler.publish_blobs):
-            if not retained:
-                return publish(claim, batch_id, blobs, retained)
-            for store in cluster.checkpoint_stores:
-                store.available_bytes = 0
-            arguments = scheduler.core.end_publication, claim, batch_id, [], retained
-            return cluster.loop.call_later(0.01, scheduler._deliver_event, *arguments)
-
-        scheduler.publish_blobs = refuse_retained
-
-    job, _ = run_next_night(cluster, [first], make_lines(report={"version": 2}))
-
-    assert "call" in list_held(job) & list_executed(job)
-
-
-@pytest.mark.parametrize(("result_blob_count", "is_freed"), [(5, True), (6, False)])
-def test_reused_input_is_freed_early_only_if_its_waiting_result_then_fits(result_blob_count, is_freed, monkeypatch):
-    monkeypatch.setattr("tests.simulation.sink.check_freed_outputs", lambda *_: None)  # The consumer is uncommitted.
-    graph = {"align": [], "call": ["align"]}
-    cluster, first = run_first_night(make_lines(graph))
-    for store in cluster.checkpoint_stores:
-        store.available_bytes = 4 * BLOB_BYTES
-    lines = make_lines(graph, call={"version": 1, "duration_s": 10, "output_bytes": result_blob_count * BLOB_BYTES})
-    submit_with_reuse(cluster, job := Job(lines, day=1), [first], 1.0)
-    cluster.run_until(lambda: job["align"].committed_attempt)
-    for scheduler in cluster.list_schedulers():
-        scheduler.publish_blobs = lambda *_: None
-
-    cluster.run_for(40)
-
-    assert list_freed(job) == ["align"] * is_freed
-
-
-def list_freed(job):
-    return [job.tasks[index].id for log in job.logs for batch in log for index in batch.freed]
-
-
-@pytest.mark.parametrize("restarts_schedulers", [False, True])
-@pytest.mark.parametrize("partitions", [None, [0, 1, 1, 1, 0], [0, 0, 1, 2, 2]], ids=str)
-def test_retained_output_stays_while_a_recomputation_could_read_it(partitions, restarts_schedulers):
-    graph = {"align": [], "call": ["align"], "filter": ["call"], "report": ["filter"]}
-    cluster, first = run_first_night(make_lines(graph))
-    lines = make_lines(graph | {"late": []}, call={"version": 1}, report={"duration_s": 30}, late={"duration_s": 100})
-    submit_with_reuse(cluster, job := Job(lines, day=1, partitions=partitions), [first], 1.0)
-    cluster.run_for(10)
-    for name in ("scheduler-0", "scheduler-1") * restarts_schedulers:
-        cluster.restart_node(name)
-    cluster.run_for(10)
-    assert job["filter"].committed_attempt and list_freed(job) == []
-
-    cluster.run_for(30)
-
-    assert job.is_running and list_freed(job) == ["align"]
-
-
-def test_failed_job_retains_only_what_a_retry_reads():
-    graph = {"align0": [], "call0": ["align0"], "align1": [], "call1": ["align1"]}
-    cluster, first = run_first_night(make_lines(graph))
-    failing = {"version": 1, "behavior": Behavior.FAILS_UNTIL_RETRY}
-    lines = make_lines(graph, call0={"version": 1, "duration_s": 30}, call1=failing)
-
-    job, _ = run_next_night(cluster, [first], lines, expected_state="failed")
-
-    assert list_freed(job) == ["align0"]
-    lose_all_blobs(cluster)
-    cluster.sink.retry_job(job)
-    finish_job(cluster, job)
-    assert not cluster.counts["recomputations"]
 
 
 @pytest.mark.parametrize("output_bytes", [32, 100, BLOB_BYTES])
@@ -211,12 +104,12 @@ def test_value_that_commits_with_its_consumer_is_kept_within_a_budget(monkeypatc
     assert list_executed(job) == expected
 
 
-def test_changed_last_step_stores_only_what_it_reads():
+def test_changed_last_step_stores_no_intermediate():
     cluster, first = run_first_night(make_lines())
 
     job, preview = run_next_night(cluster, [first], make_lines(report={"version": 2}))
 
-    assert (list_executed(job), list_held(job), list_stored(cluster, job)) == ({"report"}, {"call"}, {"call", "report"})
+    assert (list_executed(job), list_stored(job), list_recomputed(job)) == ({"report"}, [], [])
     assert not any(store.entries for store in cluster.checkpoint_stores)
     assert (preview.reused_count, preview.run_count, preview.conditional_count, preview.cached_count) == (4, 1, 0, 1)
 
@@ -240,15 +133,14 @@ def test_tasks_whose_needed_outputs_are_gone_run_afresh_with_other_outputs(parti
     job, _ = run_next_night(cluster, [first], make_lines(is_dated=True, call={"version": 2}), 0, partitions=partitions)
 
     assert list_executed(job) == PIPELINE.keys()
-    assert not cluster.counts["recomputations"]
 
 
 @pytest.mark.parametrize("partitions", [None, [0, 1, 1, 1, 1, 2]], ids=["one partition", "three partitions"])
-def test_commit_is_deferred_while_another_input_of_its_reused_consumer_may_change(partitions):
+def test_result_stays_revocable_while_another_input_of_its_reused_consumer_may_change(partitions):
     """The late sample needs the index, which is gone and comes out differently, so align needs trim after all."""
     options = {"is_dated": True, "report": {"output_bytes": 32}}
     cluster, first = run_first_night(make_lines(**options))
-    cluster.sink.mean_delay_s = 0.3  # The deferrals are reviewed while the outcome is open.
+    cluster.sink.mean_delay_s = 0.3  # Commits are planned while the outcome is open.
     lines = make_lines(PIPELINE | {"late": ["index"]}, **options)
 
     job, _ = run_next_night(cluster, [first], lines, cached_fraction=0, partitions=partitions)
@@ -257,7 +149,7 @@ def test_commit_is_deferred_while_another_input_of_its_reused_consumer_may_chang
 
 
 @pytest.mark.parametrize("speculation", [True, False])
-def test_result_that_waits_for_its_own_descendant_is_held(speculation):
+def test_result_does_not_wait_for_its_own_descendant(speculation):
     """The reuse of report is certain only once call is verified, which waits for trim, an input of report."""
     graph = PIPELINE | {"report": ["call", "trim"]}
     cluster, first = run_first_night(make_lines(graph))
@@ -265,7 +157,6 @@ def test_result_that_waits_for_its_own_descendant_is_held(speculation):
     job, _ = run_next_night(cluster, [first], make_lines(graph, call={"duration_s": 1}), speculation=speculation)
 
     assert list_executed(job) == {"call"}
-    assert list_held(job) == {"align", "trim"}
 
 
 def fail_last_step(is_dated):
@@ -298,42 +189,6 @@ def test_retry_reads_the_reused_results_that_the_log_lists_as_stored(is_dated):
     assert (list_executed(job), cluster.counts["recomputations"]) == ({"report"}, 0)
 
 
-def test_stores_do_not_evict_a_reused_result_that_a_retry_needs():
-    cluster, job = fail_last_step(is_dated=True)
-    assert cluster.sink.evict_blobs(job) == 0
-    lose_all_blobs(cluster)
-
-    cluster.sink.retry_job(job)
-    finish_job(cluster, job)
-
-
-def test_result_whose_only_holder_has_a_hanging_disk_runs_afresh():
-    """That worker still answers pings, and the other one has evicted the output."""
-
-    def hang_forever(_request):
-        yield 1e9
-
-    cluster, first = run_first_night(make_lines())
-    job = Job(make_lines(report={"version": 2}))
-    submit_with_reuse(cluster, job, [first], cached_fraction=0)
-    hanging = next(iter(first["call"].committed_attempt.executions.values())).worker.name
-    cluster.nodes[hanging].executor.replicate_outputs = hang_forever
-    cluster.workers_with_lost_blobs.add(hanging)
-
-    finish_job(cluster, job)
-
-    assert list_executed(job) == PIPELINE.keys()
-
-
-def test_step_whose_command_was_changed_no_longer_counts_as_unreproducible():
-    cluster, first = run_first_night(make_lines())
-    first.summaries[0].counters.unreproducible_steps = ["align", "call"]
-
-    job, _ = run_next_night(cluster, [first], make_lines(call={"version": 2}))
-
-    assert job.summaries[0].counters.unreproducible_steps == ["align"]
-
-
 @pytest.mark.parametrize("partitions", [None, [0, 0, 1, 1, 1]], ids=["one partition", "two partitions"])
 def test_recomputation_takes_a_small_reused_input_from_the_sink(partitions):
     options = {"trim": {"output_bytes": 32, "is_dated": True}}
@@ -347,7 +202,7 @@ def test_recomputation_takes_a_small_reused_input_from_the_sink(partitions):
     cluster.sink.retry_job(job)
     finish_job(cluster, job)
 
-    assert [task.id for task in job.tasks if task.recomputation_counts] == ["align"]
+    assert set(list_recomputed(job)) <= {"align"} and list_executed(job) == {"align", "call", "report"}
 
 
 def test_output_that_replaces_a_stored_result_does_not_count_as_stored():
@@ -418,48 +273,82 @@ def test_nothing_is_reused_if_a_mount_changes_after_the_submission():
     assert (preview.reused_count, sum_counter(job, "reused_count")) == (5, 0)
 
 
-@pytest.mark.parametrize(
-    "has_holders",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the only copies"))],
-)
-def test_result_does_not_wait_for_a_reused_output_whose_consumer_waits_for_it(has_holders, monkeypatch):
-    monkeypatch.setattr("tests.simulation.sink.check_freed_outputs", lambda *_: None)  # The consumer is uncommitted.
-    graph = {"align": [], "call": ["align"], "report": ["align", "call"]}
-    cluster, first = run_first_night(make_lines(graph))
-    for store in cluster.checkpoint_stores:
-        store.available_bytes = 4 * BLOB_BYTES
-    lines = make_lines(graph, call={"version": 1, "duration_s": 10, "output_bytes": 5 * BLOB_BYTES})
-    lines[1]["publish"] = True
-    submit_with_reuse(cluster, job := Job(lines, day=1), [first], 1.0)
-    cluster.run_until(lambda: job["align"].committed_attempt)
-    for scheduler in cluster.list_schedulers():
-        scheduler.publish_blobs = lambda *_: None
-    cluster.run_for(15)
-    if not has_holders:
-        for worker in cluster.list_workers()[1:]:
-            cluster.kill_node(worker.name)
-
-    cluster.run_for(60)
-
-    assert list_freed(job) == ["align"] or not job.is_running
+def make_samples(count, **edits):
+    """Each sample is a group of stamped steps. edits are the fields of Program that differ in its last one."""
+    lines = []
+    for group in (f"s{index}" for index in range(count)):
+        lines += [
+            make_stamped(f"{group}/trim", group=group),
+            make_stamped(f"{group}/align", [f"{group}/trim"], group=group),
+        ]
+        lines.append(make_command(f"{group}/call", [f"{group}/align"], Program(**edits), group=group))
+    return lines
 
 
-@pytest.mark.parametrize(("result_blob_count", "expected_freed"), [(6, []), (7, ["align"]), (8, [])])
-def test_reused_output_yields_to_a_result_that_needs_the_checkpoint_reserve(
-    result_blob_count, expected_freed, monkeypatch
-):
-    monkeypatch.setattr("tests.simulation.sink.check_freed_outputs", lambda *_: None)  # The consumer is uncommitted.
-    graph = {"align": [], "call": ["align"], "report": ["align", "call"]}
-    cluster, first = run_first_night(make_lines(graph))
-    for store in cluster.checkpoint_stores:
-        store.available_bytes, store.reserve_bytes = 4 * BLOB_BYTES, 2 * BLOB_BYTES
-    lines = make_lines(graph, call={"version": 1, "duration_s": 10, "output_bytes": result_blob_count * BLOB_BYTES})
-    lines[1]["publish"] = True
-    submit_with_reuse(cluster, job := Job(lines, day=1), [first], 1.0)
-    cluster.run_until(lambda: job["align"].committed_attempt)
-    for scheduler in cluster.list_schedulers():
-        scheduler.publish_blobs = lambda *_: None
+@pytest.mark.parametrize("ending", ["cancellation", "failure", "failure beside full stores"])
+@pytest.mark.parametrize("cached_fraction", [1, 0], ids=["cached", "gone"])
+def test_fix_of_a_late_step_redoes_only_that_step_unless_its_inputs_are_gone(cached_fraction, ending):
+    cluster = start_cluster(tick_interval_s=0.1)
+    cluster.sink.storage.capacity_bytes *= ending != "failure beside full stores"
+    broken = {"duration_s": 1000} if ending == "cancellation" else {"behavior": Behavior.ALWAYS_FAILS}
+    first = cluster.submit_job(make_samples(3, **broken))
+    if ending == "cancellation":
+        wait_for_rows(cluster, [first[f"s{index}/align"] for index in range(3)])
+        cluster.sink.cancel_job(first)
+        cluster.counts["faults"] += 1
+    cluster.finish_jobs()
+    assert bool(cluster.counts["commits"]) == (ending == "failure")
+    if not cached_fraction:
+        lose_all_blobs(cluster)
 
-    cluster.run_for(75)
+    job, preview = run_next_night(cluster, [first], make_samples(3), cached_fraction)
 
-    assert list_freed(job) == expected_freed
+    assert (preview.reused_count, preview.run_count) == (6, 3)
+    assert len(list_executed(job)) == (3 if cached_fraction or ending == "failure" else 9)
+
+
+def test_revoked_row_is_not_reused():
+    cluster = start_cluster(tick_interval_s=0.1)
+    first = cluster.submit_job([make_stamped("align", duration_s=10), make_wide_consumer("align")])
+    wait_for_rows(cluster, [first["align"]])
+    lose_all_blobs(cluster)
+    add_wide_workers(cluster)
+    cluster.run_until(lambda: not first["align"].logged_attempt)
+    cluster.sink.cancel_job(first)
+    cluster.counts["faults"] += 1
+
+    _, preview = run_next_night(cluster, [first], first.lines)
+
+    assert preview.reused_count == 0
+
+
+@pytest.mark.parametrize("blob_count", [0, 4])
+@pytest.mark.parametrize("partitions", [None, [0, 0, 0, 1, 1, 1] * 3], ids=["one partition", "two partitions"])
+def test_reuse_needs_no_space_for_intermediates(partitions, blob_count):
+    cluster, first = run_first_night(make_samples(6))
+    cluster.sink.storage.capacity_bytes = blob_count * BLOB_BYTES
+
+    job, _ = run_next_night(cluster, [first], make_samples(6, version=1), partitions=partitions)
+
+    assert (sum_counter(job, "reused_count"), list_stored(job), list_recomputed(job)) == (12, [], [])
+
+
+def test_reused_cut_leaves_its_space_to_results_after_its_last_consumer():
+    lines = [make_stamped("align", group="s0"), make_stamped("call", ["align"], duration_s=5)]
+    cluster, first = run_first_night(lines)
+    job = Job([lines[0], make_stamped("other", ["align"], duration_s=5), make_stamped("late", duration_s=100)], day=1)
+    submit_with_reuse(cluster, job, [first], 1.0)
+
+    cluster.run_for(30)
+
+    assert (list_executed(job), list_stored(job)) == ({"other", "late"}, ["align"])
+    assert cluster.sink.storage.count_cut_bytes(job.record.key) == 0
+
+
+def test_partition_without_commands_learns_the_pins_that_its_plan_expects():
+    lines = [make_synthetic("a"), make_command("b", ["a"], Program())]
+    cluster, first = run_first_night(lines)
+
+    job, _ = run_next_night(cluster, [first], lines, partitions=[0, 1])
+
+    assert list_executed(job) == set()

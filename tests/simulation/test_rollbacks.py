@@ -111,7 +111,7 @@ def test_rollback_completes_when_an_owner_dies_before_its_messages_arrive(task_i
 
     finish_job(cluster, job)
 
-    assert {task.id for task in job.tasks if task.committed_epoch == 2} == {task_id}
+    assert {task.id for task in job.tasks if task.committed_attempt.logged_epoch == 2} == {task_id}
     assert not any(task.committed_attempt is task.attempts[0] for task in job.tasks)
 
 

@@ -13,8 +13,8 @@ from tests.simulation.scenarios import (
     make_tasks,
     make_workers,
     start_cluster,
-    wait_for_commit,
     wait_for_dispatch,
+    wait_for_rows,
 )
 
 
@@ -36,9 +36,8 @@ def test_running_count_leaves_out_the_tasks_that_workers_have_queued(task_count,
     assert max(report.running_count for report in reports) <= 12
     assert fmean(report.running_count for report in reports) >= 4  # Audits occupy half of the 12 slots.
     for report in reports:
-        assert (
-            report.ready_count + report.running_count + report.unverified_count + report.committed_count == task_count
-        )
+        open_count = report.ready_count + report.running_count + report.unverified_count
+        assert open_count + report.verified_count + report.committed_count == task_count
 
 
 def test_failure_is_final_before_the_other_tasks_of_its_step_have_run():
@@ -59,7 +58,7 @@ def test_report_names_the_absent_workers_that_hold_a_needed_output():
     delay = make_synthetic("delay", sleep_ms=24_000)
     job = cluster.submit_job([source, delay, make_synthetic("consumer", ["source", "delay"])])
     holders = wait_for_dispatch(cluster, job["source"])
-    wait_for_commit(cluster, job["source"])
+    wait_for_rows(cluster, [job["source"]])
     assert read_report(cluster, job).awaited_workers == []
 
     cluster.isolate_nodes(holders, 12)
