@@ -166,7 +166,7 @@ class OwnedPartitions:
     def _update_reactor(self, reactor: PartitionReactor) -> None:
         assignment, tools = self._by_job[reactor.key.job_key], reactor.parts.tools
         reactor.apply_assignment(assignment, self._peers.reachable if self.mark_changed(reactor.key) else ())
-        if tools.has_commands:
+        if tools.has_commands or assignment.trees:  # The reuse plan of any partition depends on the pins.
             self._tables.registry.tools.track_partition(assignment, tools)
 
     def _drop_partition(self, claim: Claim) -> None:
