@@ -1,5 +1,7 @@
 # Confining and killing commands
 
+[One sandbox](one-sandbox.md) has replaced unconfined commands, the masks and the launcher's copy of `/etc`. 2a12099 has their code.
+
 A speculative command may read garbage, so it must have no side effect, and a rollback must end its whole process tree.
 All figures come from a shared 32-core VM whose load average varied between 1 and 150. Compare them only within a table.
 

@@ -1,5 +1,7 @@
 # A renewal showed the worker's key to running commands
 
+[One sandbox](../one-sandbox.md) has replaced the masks. 2a12099 has their code.
+
 Found by a model-run check of commands. The key file lay under `/usr/local/etc` and was masked with a bind mount. When the host renames another file over a mount
 point, the kernel detaches that mount in every other namespace, so a running command could read the new key. Two variants turned up in writing the test: a
 renamed parent directory takes the mask with it, and the path's links were resolved only once, so after a link was redirected every later command saw the key.

@@ -1,5 +1,7 @@
 # Replacing a key's directory inside a mount shows the key to running commands
 
+[One sandbox](../one-sandbox.md) has replaced the masks. 2a12099 has their code.
+
 **Fixed, except on hosts without tracing.** There a running command may read the key until the next sample, but its outputs and its report are discarded.
 
 [The fix for renewed keys](confinement-renewal-unmasks-worker-key.md) left this case out. The worker's key lies in a directory below one of a job's `mounts`. The host renames that directory

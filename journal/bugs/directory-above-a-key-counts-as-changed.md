@@ -1,5 +1,7 @@
 # A directory above a key counted as changed
 
+[One sandbox](../one-sandbox.md) has replaced the masks. 2a12099 has their code.
+
 `test_renamed_key_in_a_system_directory_is_masked_after_a_restart` failed once beside other test runs, which created entries in a temporary directory above its stand-in for `/usr/local`.
 
 **Cause.** The sandbox rebuilds each directory above a key, so the trace had another inode than the host. The worker then fell back on the ctimes of the whole path, which any new entry changes.

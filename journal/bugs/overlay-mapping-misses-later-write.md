@@ -1,5 +1,7 @@
 # A mapping of a shared input missed a later write
 
+[Shared inputs](../shared-inputs.md) have replaced the copies of all large files. 2a12099 has that code.
+
 A documented difference, which [a model-run check](sandbox-differs-from-plain-bash.md) counted as a wrong result. A program maps an input of 4 MiB or more, that file is then written, and the mapping keeps the old bytes in both executions.
 
 **Cause.** The first write copies the file into the overlay's upper layer. A mapping, and any later one made from an older descriptor, stays with the lower file.

@@ -1,5 +1,7 @@
 # The masks of renamed keys hid data and missed a key
 
+[One sandbox](../one-sandbox.md) has replaced the masks. 2a12099 has their code.
+
 A model-run check of [the fix for renamed keys](confinement-replaced-key-directory-in-mount.md) found both.
 
 | Symptom | Cause | Fix |

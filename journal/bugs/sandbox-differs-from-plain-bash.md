@@ -1,5 +1,7 @@
 # Results depended on the size of an input and on the script's text
 
+[Shared inputs](../shared-inputs.md) have replaced the rebuilding of renamed directories. 2a12099 has that code.
+
 Both differences were documented, and a model-run check showed that each commits a wrong output.
 
 ## Renaming a directory

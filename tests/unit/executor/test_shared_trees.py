@@ -134,12 +134,14 @@ def test_step_remembers_a_change_and_still_shares_its_other_files(harness, worke
         assert count_starts(worker, command, step=step, files=files) == expected_count
 
 
-@pytest.mark.parametrize("change", ["echo >> d/a", "touch d/a", "ln d/a b", "mv d/a b", "mv d e"])
+@pytest.mark.parametrize("change", ["echo >> d/a", "chmod +x d/a", "ln d/a b", "mv d/a b", "mv d e"])
 def test_script_is_repeated_before_it_goes_on_after_a_change(harness, worker, change):
-    read_outputs(worker, directory := store_directory(harness, [harness.store_file("a", LARGE_DATA)]), "true")
-    inode = next(worker.data_dir.glob("executor/executions/tree-*/forerun/work/d/a")).stat().st_ino
-    command = f"inode=$(stat -c %i d/a); {change}; [[ $inode != {inode} ]] || sleep 600"
-    assert read_outputs(worker, directory, command, timeout_s=30) == {"out": b""}
+    files = [harness.store_file("d/a", LARGE_DATA)]
+    shared_inode = int(worker.read_stdout("stat -c %i d/a", files=files))
+    command = f"inode=$(stat -c %i d/a); {change}; [[ $inode != {shared_inode} ]] || sleep 600; touch out"
+    task = harness.start_task(worker.executor.run_request(create_command(command, files=files)))
+    harness.wait_until(task.done)
+    assert task.exception() is None
 
 
 def test_script_that_changes_each_file_in_turn_starts_three_times(harness, worker):
@@ -163,5 +165,7 @@ def test_file_with_another_name_is_not_copied_once_its_earlier_tree_is_unused(ha
 
 @use_small_disk
 def test_tar_removes_a_shared_file_on_a_filesystem_whose_directories_grow_with_each_entry(harness):
-    worker, files = harness.start_worker(mount_disk(harness)), [harness.store_file("d/a", LARGE_DATA)]
-    assert worker.read_stdout("tar -c --remove-files d | tar -t", files=files).split() == ["d/", "d/a"]
+    worker = harness.start_worker(mount_disk(harness))
+    files = [harness.store_file(f"d/{name}", LARGE_DATA + name.encode()) for name in "ab"]
+    command = "tar -c --sort=name --remove-files d | tar -t"
+    assert worker.read_stdout(command, files=files).split() == ["d/", "d/a", "d/b"]
