@@ -59,7 +59,9 @@ places where the manual promised less than the README.
 
 ## Commands
 
+- [One sandbox, with a root that it is given](one-sandbox.md)
 - [A real directory for each command](real-directory.md)
+- [Large inputs are shared, and copied on demand](shared-inputs.md)
 - [Times as in a plain run](input-times.md)
 - [One table of pins per job](tool-pins.md)
 - [Two donors for each tree](donors.md)

@@ -30,7 +30,7 @@ _SIGNALS_BY_EXIT_STATUS: dict[int | None, signal.Signals] = {128 + number: numbe
 # The errors by which a sandbox differs from a plain directory.
 _SANDBOX_HINTS = {
     errno.EROFS: "`mounts` and system directories are read-only; write to the working directory or to /tmp",
-    errno.EXDEV: "use `cp` or `ln -s` for a file of a mount, and `mv` to rename a directory of large inputs",
+    errno.EXDEV: "use `cp` or `ln -s` for a file of a mount, and `mv` to rename a directory of an image",
     errno.ELOOP: "if the path is an automounted directory, list that directory itself in `mounts`",
 }
 
