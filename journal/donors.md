@@ -38,6 +38,7 @@ No listing is fetched if one version has a majority, at most 16 versions are com
 - With two hosts on each of two versions, nobody is outvoted, and the two best hosts may have different versions. So the first donor gets a
   fraction of a vote more before the second is chosen. A unit test then found a tie between a host with the other version and one with an
   additional file. Fewer conflicting contents decide that.
+- A tie between a file and its absence went to the hosts with the first names, so a program of half of the hosts was hidden or not by chance. The file now wins.
 - One vote per domain made a rack with one broken host in three a tie. A domain's workers now share its vote.
 - Waiting 2 s for the other workers, as the table did, would let two warm hosts decide although a third that is still hashing could settle their
   difference. The election ends with all answers, a majority, 16 domains, or 30 s after two.

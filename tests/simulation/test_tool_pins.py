@@ -151,6 +151,20 @@ def test_job_waits_for_a_lost_tree_and_then_fails_with_that_cause(is_restored):
     )
 
 
+def test_tree_is_not_lost_while_a_worker_that_may_have_it_is_still_hashing():
+    cluster = start_hosts([b"v1"] * 2, tick_interval_s=0.1)
+    job = cluster.submit_job(make_chains(10, 1))
+    cluster.run_until(lambda: job.trees)
+    for name in "worker-0", "worker-1":
+        cluster.kill_node(name)
+    replace_workers(cluster)
+    (worker := cluster.nodes["worker-3"]).executor.trees.system_version = b"v1"
+    worker.handle_cache_message = lambda *_: None
+    cluster.run_for(3 * MIN_REDO_S)
+    del worker.handle_cache_message
+    finish_job(cluster, job)
+
+
 @pytest.mark.parametrize("others", [[], [b"v3"]], ids=["two hosts", "three hosts"])
 @pytest.mark.parametrize("version", [b"v2", BROKEN_VERSION, REJECTING_VERSION])
 @pytest.mark.parametrize("order", [1, -1])

@@ -1,6 +1,7 @@
 """Pins the trees of each job with commands, and knows which workers may run them."""
 
 from collections.abc import Callable, Collection, Iterator, Mapping
+from itertools import islice
 from math import inf
 
 from forerun.job.format.schema import UNCONFINED_REMEDY
@@ -19,6 +20,7 @@ from forerun.trees.versions import SYSTEM
 QUERY_INTERVAL_S = 2.0  # For whatever a worker lacks, or has in another version.
 MIN_INTERVAL_PER_WORKER_S = 0.0001  # Each exchange visits every worker, so it handles many answers at once.
 MAX_CHOICE_COUNT = 64
+MAX_PROPOSED_TREE_COUNT = 256  # In one request. The next ones are chosen from the same answers.
 
 Peers = Mapping[str, Peer]
 
@@ -116,7 +118,8 @@ class JobTools:
                 if not trees:
                     self._election.request_reports(names, domains, is_due and trees is not None)
         if self._request is None and ((proposals := pins.take_proposals()) or trees):
-            self._request = PinTools(self.job, trees or {}, proposals, bool(self._election.earlier_pins))
+            trees = dict(islice((trees or {}).items(), MAX_PROPOSED_TREE_COUNT))
+            self._request = PinTools(self.job, trees, proposals, bool(self._election.earlier_pins))
             return self._request
         return None
 

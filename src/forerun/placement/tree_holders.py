@@ -40,15 +40,19 @@ class TreeHolders:
         self._send_message = send_message
         self._holdings: dict[str, _Holdings] = {}  # By worker.
         self._requests: dict[str, set[tuple[str, _Tree]]] = {}  # By worker: what its last HoldTrees asked or offered.
+        self._settled_state: object = None  # The pins and peers for which no worker had anything left to do.
 
     def record_holdings(self, worker: str, message: HeldTrees) -> None:
         holdings = _Holdings(frozenset(message.usable), frozenset(message.copied), message.errors)
         self.version += holdings.usable != self._get_holdings(worker).usable
-        self._holdings[worker] = holdings
+        if holdings.errors.keys() - self._get_holdings(worker).errors.keys():
+            self._requests.pop(worker, None)  # Its sources may have arrived during the try that has failed.
+        self._holdings[worker], self._settled_state = holdings, None
 
     def forget_worker(self, worker: str) -> None:
         self.version += self._holdings.pop(worker, None) is not None
         self._requests.pop(worker, None)
+        self._settled_state = None
 
     def has_tree(self, worker: str, name: str, pin: TreePin) -> bool:
         """A worker may get either role, so it needs both versions."""
@@ -58,7 +62,9 @@ class TreeHolders:
         return "" if self.has_tree(worker, name, pin) else self._get_holdings(worker).errors.get(name, "")
 
     def send_requests(self, pins: Mapping[str, TreePin], peers: Mapping[str, Peer], asks_again: bool) -> None:
-        sources = defaultdict[_Tree, list[str]](list)
+        if self._settled_state == (pins, peers):
+            return
+        self._settled_state, sources = (pins, peers), defaultdict[_Tree, list[str]](list)
         for worker, peer in peers.items():
             for tree in self._get_holdings(worker).usable:
                 sources[tree].append(peer.blob_address)
@@ -69,6 +75,7 @@ class TreeHolders:
             missing = ids.keys() - holdings.usable
             requests = {("copy", tree) for tree in ids.keys() - holdings.copied if tree[0] in copied_names}
             requests |= {("fetch" if sources[tree] else "bind", tree) for tree in missing}
+            self._settled_state = None if requests else self._settled_state
             if requests and (asks_again or not requests <= self._requests.get(worker, set())):
                 self._requests[worker] = requests
                 trees = [

@@ -68,7 +68,10 @@ class ToolShortages:
         ]
         if len({peers[each].domain for each in fitting}) < 2:
             return 2
-        return min(len({peers[each].domain for each in fitting if not tools.is_unable(each, size.mounts)}), 2)
+        able = {each for each in peers if not tools.is_unable(each, size.mounts)}
+        if any(not tools.is_usable(each, size.mounts) for each in able):
+            return 2  # It is still hashing or building, and may then supply the others.
+        return min(len({peers[each].domain for each in able.intersection(fitting)}), 2)
 
     def _has_waited(self, reactor: PartitionReactor, elapsed_s: float) -> bool:
         """To give up a version is to redo the verified results, if they are to come from one version."""

@@ -54,11 +54,16 @@ def compare_versions(listings: Sequence[Listing]) -> NDArray[np.uint64]:
 
 
 def count_outvoted_files(rows: NDArray[np.uint64], weights: Sequence[float]) -> list[int]:
-    """Count the paths for which another version outweighs that of each of rows, which are from compare_versions."""
+    """Count the paths for which another version outweighs that of each of rows, which are from compare_versions.
+
+    A file's absence loses a tie, so that a program of half of the hosts is pinned.
+    """
     votes = np.zeros(rows.shape, np.float32)
     for row, weight in zip(rows, weights, strict=True):
         votes += (rows == row) * np.float32(weight)
-    return list(map(int, np.count_nonzero(votes < votes.max(axis=0) * (1 - _TOLERANCE), axis=1)))
+    is_winner = votes >= votes.max(axis=0) * (1 - _TOLERANCE)
+    is_winner &= (rows > 0) | ~(is_winner & (rows > 0)).any(axis=0)
+    return list(map(int, np.count_nonzero(~is_winner, axis=1)))
 
 
 def count_conflicts(rows: NDArray[np.uint64], index: int) -> list[int]:

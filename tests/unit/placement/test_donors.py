@@ -55,6 +55,10 @@ def test_tie_between_two_versions_gives_donors_with_the_same_one():
     assert (pin.donors, pin.difference) == (("a", "c"), TreeDifference(["/c"], 1))
 
 
+def test_program_of_half_of_the_hosts_is_pinned():
+    assert choose_system_pin({"a": {}, "b": {}, "c": {TOOL: "v1"}, "d": {TOOL: "v1"}}).donors == ("c", "d")
+
+
 def test_workers_of_one_domain_share_its_vote():
     hosts = {f"a{index}": {TOOL: "v2"} for index in range(5)} | {"b": {TOOL: "v1"}, "c": {TOOL: "v1"}}
     assert choose_system_pin(hosts, domains={each: each[0] for each in hosts}).donors == ("b", "c")
