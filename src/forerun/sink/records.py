@@ -148,7 +148,7 @@ class CommitBatch(Struct):
     failures: list[TaskFailure] = []
     domains: dict[str, str] = {}  # Name in workers or auditors -> its failure domain. Empty in version 1.
     superseded: list[int] = []  # Attempt ids that can never commit, including those of earlier revocable rows.
-    trees: dict[str, TreePin] = {}  # The job's pins, by name, on which the commands of this batch ran.
+    trees: dict[str, TreePin] = {}  # Those of the job's pins, by name, on which the commands of this batch ran.
     mount_fingerprints: dict[str, bytes] = {}  # Up to version 7, instead of trees. By the mount's path.
     # (task index, input digest) of a command's result that is not committed yet. No failure on those is omissible.
     successes: list[tuple[int, bytes]] = []

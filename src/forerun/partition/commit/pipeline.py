@@ -33,6 +33,7 @@ from forerun.partition.takeover.replay import ReplayedLog
 from forerun.sink.command_logs import has_inline_logs, split_logs
 from forerun.sink.log_index import LogIndexer
 from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure, TreePin
+from forerun.tools.sets import decode_tool_set
 
 MAX_BITMAP_BYTES = 16_384  # Of PartitionSummary.committed_tasks.
 MAX_REUSABLE_VALUE_BYTES = 128 << 20  # Per job: inline values that are logged only so that a later job can reuse them.
@@ -281,7 +282,8 @@ class CommitPipeline:
 
     def _encode_rows(self, attempts: list[Attempt]) -> CommitBatch:
         batch = encode_rows(self._claim.job.run, attempts, self._outputs, self._omissions)
-        return replace(batch, trees=self._trees) if batch.commands else batch
+        names = {name for data in batch.tool_sets for name in decode_tool_set(data).trees}
+        return replace(batch, trees={name: self._trees[name] for name in sorted(names & self._trees.keys())})
 
     def _build_batch(
         self, attempts: list[Attempt], vertices: NDArray[np.int32], revocable: list[Attempt]

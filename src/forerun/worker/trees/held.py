@@ -35,6 +35,7 @@ class HeldTree:
         self.live = live
         self.id = tree_id
         self._sources: tuple[str, ...] = ()
+        self._tried_sources: set[str] = set()
         self.plan: TreePlan | None = None
         self.is_copied = False  # The copy has ended, even if for lack of space.
         self.error = ""
@@ -85,6 +86,11 @@ class HeldTree:
 
     def _start_planning(self) -> asyncio.Task[TreePlan]:
         if not self._planning or self._planning.done():
+            if not self._tried_sources.issuperset(self._sources):
+                self.error = (
+                    ""  # A scheduler fails the tasks if errors last, and a build from a new source may be long.
+                )
+            self._tried_sources.update(self._sources)
             self._planning = self._tasks.start_task(self._update_plan())
         return self._planning
 
