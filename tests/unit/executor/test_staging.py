@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import time
@@ -20,6 +21,7 @@ from tests.harness.programs import require_programs
 from tests.images import create_base_layer, create_image
 from tests.unit.executor.harness import SUBMITTED_AT, create_command, create_inline_input
 from tests.unit.executor.start_counter import count_starts
+from tests.unit.executor.test_full_disk import patch_launcher
 from tests.unit.executor.test_processes import list_launcher_processes
 
 LARGE_DATA = b"ACGT\n" * 900_000  # Above MIN_LAYER_BYTES.
@@ -325,31 +327,31 @@ assert ctypes.CDLL(None).syscall(431, fd, 7, None, None, 0) == 0  # fsconfig wit
     ("before", "after"), [("", ""), ("rm a", ""), ("", "rm a b"), ("touch -r a t", "touch -cr t b; rm b")]
 )
 @pytest.mark.parametrize("method", ["overlay"], indirect=True)
-def test_mapping_shows_a_write_through_a_link_with_an_evicted_dentry(
-    harness, worker, share_large_files, tmp_path, before, after
-):
+def test_mapping_shows_a_write_through_a_link_with_an_evicted_dentry(harness, monkeypatch, before, after):
+    """The link goes unnoticed at first, as it does if the file has lost its name before the next sample."""
     require_programs("python3")
-    (tmp_path / "mount").mkdir()
-    os.mkfifo(fifo := tmp_path / "mount" / "resume")
-    code = f"""import mmap, os
+    patch_launcher(
+        monkeypatch, "from forerun.sandbox import shared_writes; shared_writes._has_watch = lambda *_: False"
+    )
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.setblocking(False)
+        code = f"""import mmap, os, socket
 view = mmap.mmap(0, 0, prot=1); os.system("ln a b; {before}")
-open("{fifo}").read()
+socket.create_connection(("127.0.0.1", {server.getsockname()[1]})).recv(1)
 open("b", "r+b", 0).write(b"x"); os.system("{after}"); print(view[:1])"""
-    options = {"files": [harness.store_file("a", bytes(5_000_000))], "mounts": [str(fifo.parent)]}
-    task = harness.start_task(worker.executor.run_request(create_command(f"python3 -c '{code}' < a > out", **options)))
-    resumed_pids = set()
+        request = create_command(f"python3 -c '{code}' < a > out", files=[harness.store_file("a", bytes(5_000_000))])
+        request.spec.network = True
+        task = harness.start_task(harness.start_worker().executor.run_request(request))
 
-    def resume_execution():
-        for process in list_launcher_processes():
-            with suppress(psutil.NoSuchProcess, OSError):  # The FIFO has no reader yet.
-                is_script = process.cmdline()[-1:] == [code] and process.pid not in resumed_pids
-                if is_script and process.parent().cmdline()[-1:] != [code]:  # Not a child of os.system.
-                    with open(os.open(fifo, os.O_WRONLY | os.O_NONBLOCK), "wb"):
-                        evict_dentries(process.pid)
-                        resumed_pids.add(process.pid)
-        return task.done()
+        def resume_execution():
+            with suppress(BlockingIOError), server.accept()[0]:
+                for process in list_launcher_processes():
+                    with suppress(psutil.NoSuchProcess):
+                        if process.cmdline()[-1:] == [code]:
+                            evict_dentries(process.pid)
+            return task.done()
 
-    harness.wait_until(resume_execution)
+        harness.wait_until(resume_execution)
     assert task.result().output.files[0].data == b"b'x'\n"
 
 
