@@ -29,11 +29,6 @@ MUTATIONS = {
     ),
     "tag-keeps-verified-hubs": edit_source("lineage/tasks", "self.hub_table.mark_verified(hubs)", "pass"),
     "export-omits-hubs": edit_source("partition/edges/exports", 'tasks.hubs.get(vertex, b"")', 'b""'),
-    "republish-any-unavailable-output": edit_source(
-        "partition/failures/recovery",
-        "if not self._outputs.is_published(vertex):\n            return\n        if vertex <",
-        "if vertex <",
-    ),
     "unbounded-tag": edit_source("lineage/tags", "if len(unverified) > MAX_HUBS:", "if False:"),
     "alias-omits-a-hub": edit_source("lineage/tags", "sorted(unverified[MAX_HUBS - 1 :])", "unverified[MAX_HUBS:]"),
     "pass-every-audit": edit_source("partition/reactor", "attempt.digest == attempt.audit_digest and ", ""),
@@ -85,9 +80,7 @@ MUTATIONS = {
         "partition/reactor", "self.parts.imports.reset_subscriptions(scheduler)", "pass"
     ),
     "never-report-consumed": edit_source(
-        "partition/edges/imports",
-        "self.send_to_producers(Consumed, self._outputs.take_released_remote_vertices())",
-        "pass",
+        "partition/edges/imports", "self._send_if_synchronized(partition, Consumed(tasks))", "pass"
     ),
     "ignore-memory": edit_source(
         "worker/slots/machine",
@@ -103,13 +96,13 @@ MUTATIONS = {
         "partition/takeover/adoption", "if get_attempt_epoch(attempt_id) < self._adoption_epoch and", "if False and"
     ),
     "adopt-without-inputs": edit_source(
-        "partition/takeover/adoption", "tasks.states[each] in (RUNNING, COMMITTED) for", "True for"
+        "partition/takeover/adoption", "RUNNING <= tasks.states[each] <= COMMITTED for", "True for"
     ),
     "adopt-any-remote-input": edit_source(
         "partition/launch/builder", "[numbers[each] for each in input_vertices if", "[1 for each in input_vertices if"
     ),
     "launch-before-adoption-is-logged": edit_source(
-        "partition/commit/pipeline", "self._is_adoption_logged and self", "self"
+        "partition/commit/pipeline", "self._is_adoption_logged and unlogged", "unlogged"
     ),
     "replace-before-supersession-is-logged": edit_source(
         "partition/commit/pipeline",
@@ -147,7 +140,7 @@ MUTATIONS = {
         "tasks.confirm_omissions([each for each, _ in edges]); [",
     ),
     "omission-outside-input-digest": edit_source(
-        "partition/commit/pipeline", "input_digests[row] = omissions", "omissions"
+        "partition/commit/rows", "input_digests[row] = omissions", "omissions"
     ),
     "retry-runs-omitted-input": edit_source("partition/failures/omissions", "if not self._kept_failures:", "if True:"),
     "retry-keeps-uncommitted-omissions": edit_source(
@@ -167,28 +160,66 @@ MUTATIONS = {
     "reuse-ignores-resources": edit_source(
         "client/reuse/identity", "add_reason(has_other_resources, Reason.RESOURCES)", "pass"
     ),
-    "reuse-ignores-host-programs": edit_source("client/reuse/tools", "(has_same_programs or", "(True or"),
+    "reuse-ignores-host-programs": edit_source(
+        "client/reuse/trees", "{SYSTEM} if ignores_system else set()", "{SYSTEM}"
+    ),
     "reuse-ignores-pinned-mounts": edit_source(
-        "partition/reuse/handler", "not expected.items() <= pinned.items()", "False"
+        "partition/reuse/handler", "each.reuse_digest not in expected[name] for", "False for"
     ),
     "reuse-names-the-latest-job": edit_source("client/reuse/sources", "= len(self.job_ids)", "= 0"),
-    "commit-reused-result-at-once": edit_source("partition/commit/frontier", "if vertex in deferred or", "if"),
-    "deferral-ignores-other-inputs": edit_source(
-        "partition/reuse/deferrals", "found = reused.intersection(tasks.get_consumers(vertex)) | (", "found = ("
+    "commit-reused-result-at-once": edit_source(
+        "partition/state/outputs", " and self._is_dispensable[attempt.vertex]", ""
     ),
     "plan-ignores-other-inputs": edit_source(
         "client/reuse/planner", "concatenate([job.list_consumers(tasks), ", "concatenate(["
     ),
-    "recompute-small-reused-result": edit_source(
-        "partition/failures/recovery", "elif self._reuse and", "elif False and"
+    "recompute-reused-result-that-a-worker-has": edit_source(
+        "partition/reuse/handler", "if self._is_offered[vertex] or (attempt", "if True or (attempt"
     ),
-    "defer-for-ever": edit_source("partition/reuse/handler", "if not may_wait or self", "if self"),
     "rollback-keeps-stored-mark": edit_source(
-        "partition/failures/rollbacks", "self._outputs.unmark_published(superseded)", "pass"
+        "partition/state/outputs", "self._durabilities.pop(vertex, None)", "pass"
     ),
-    "commit-reused-result-that-is-gone": edit_source(
-        "partition/commit/publication",
-        "if unavailable.isdisjoint(",
-        "if attempt.reused_from or unavailable.isdisjoint(",
+    # The durable frontier
+    "commit-output-that-is-gone": edit_source(
+        "partition/commit/publication", "if unavailable.isdisjoint(", "if True or unavailable.isdisjoint("
+    ),
+    "exempt-synthetic-output-from-cut": edit_source(
+        "partition/state/outputs",
+        "return not (is_inline or (attempt",
+        "return (attempt.command or self._tasks.flags[attempt.vertex] & PUBLISH_FLAG) and not (is_inline or (attempt",
+    ),
+    "split-commit-across-entries": edit_source("partition/commit/pipeline", "attempts[:-1] if is_atomic else ()", "()"),
+    "plan-cut-for-whole-segment": edit_source(
+        "partition/commit/pending",
+        "members.issuperset(tasks.get_consumers(vertex))",
+        "not self._segments.is_boundary[vertex]",
+    ),
+    "free-cut-when-consumers-are-verified": edit_source(
+        "partition/commit/cuts",
+        "        vertices = sorted(self.blobs.keys()",
+        "        for each in self.blobs:\n"
+        "            if set(map(self._tasks.states.__getitem__, self._tasks.get_consumers(each))) == {4}:  # VERIFIED\n"
+        "                self._unneeded.append(each)\n"
+        "        vertices = sorted(self.blobs.keys()",
+    ),
+    "only-published-tasks-are-roots": edit_source(
+        "partition/commit/planner", " & PUBLISH_FLAG or not tasks.count_consumers(vertex):", " & PUBLISH_FLAG:"
+    ),
+    "evict-revocable-output-without-copy": edit_source(
+        "partition/state/outputs",
+        "return need is Need.LAST and self._tasks.states[vertex] in (RUNNING, PRODUCED)",
+        "return need is not Need.SURPLUS",
+    ),
+    "commit-only-with-published-results": edit_source(
+        "partition/commit/segments", "units.astype(np.int64) << 32 | stages + 1", "0 * stages"
+    ),
+    "revoke-without-descendants": edit_source("lineage/tasks", "if states[consumer] == VERIFIED:", "if False:"),
+    "restore-row-with-old-omissions": edit_source(
+        "partition/takeover/restoration", "task in batch.omitted_inputs or ", ""
+    ),
+    "report-consumed-before-commit": edit_source(
+        "partition/reactor",
+        "        if not self.is_appending:\n            parts.imports",
+        "        if True:\n            parts.imports",
     ),
 }

@@ -21,7 +21,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 COPIED_DIRECTORIES = "src", "tests/simulation"
 
 
-def find_first_failure(edit: Edit, seed_count: int) -> tuple[str, ...] | None:
+def find_first_failure(edit: Edit, seed_count: int, scenario_paths: list[str]) -> tuple[str, ...] | None:
     """Return (seed, check) of the first seed that fails with edit applied, or None if all pass."""
     with TemporaryDirectory() as directory:
         root = Path(directory)
@@ -48,7 +48,7 @@ def find_first_failure(edit: Edit, seed_count: int) -> tuple[str, ...] | None:
             "-m",
             "pytest",
             "-qx",
-            "tests/simulation",
+            *scenario_paths,
             "-k",
             "not test_seeds",
             "--ignore",
@@ -63,6 +63,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", metavar="NAME", default=list(MUTATIONS), help="default: every mutation")
     parser.add_argument("--seeds", type=int, default=1000, help="seeds to try for each mutation")
+    parser.add_argument("--scenarios", nargs="+", default=["tests/simulation"], help="paths of the scripted tests")
     parser.add_argument("--processes", type=int, default=2)
     arguments = parser.parse_args()
     if unknown := [name for name in arguments.names if name not in MUTATIONS]:
@@ -76,7 +77,8 @@ def main() -> None:
     print("| Mutation | First failing seed | Check |\n| --- | --- | --- |")
     survivors = []
     with ThreadPoolExecutor(arguments.processes) as executor:
-        failures = executor.map(partial(find_first_failure, seed_count=arguments.seeds), edits.values())
+        find_failure = partial(find_first_failure, seed_count=arguments.seeds, scenario_paths=arguments.scenarios)
+        failures = executor.map(find_failure, edits.values())
         for name, failure in zip(edits, failures, strict=True):
             print(f"| `{name}` | {' | '.join(failure or ('none', 'not caught'))} |", flush=True)
             if not failure:

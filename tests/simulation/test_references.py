@@ -72,7 +72,7 @@ def test_reference_is_built_on_the_workers_that_will_read_it():
 
 
 def test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait(monkeypatch):
-    """Each worker receives one reference at a time, in 4 s."""
+    """Each worker receives one reference at a time, in 4 s. No store has one, so attempts wait for recomputations."""
     hold_inputs, arrival_times = Executor.hold_inputs, defaultdict(dict)
 
     def hold_inputs_slowly(executor, request):
@@ -85,6 +85,7 @@ def test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait(monke
     monkeypatch.setattr(Executor, "hold_inputs", hold_inputs_slowly)
     monkeypatch.setattr(WorkerProcess, "take_transferred_bytes", lambda *_: 1)
     cluster = start_cluster(make_workers(16, slots=1), scheduler_count=4, tick_interval_s=0.1)
+    cluster.sink.storage.capacity_bytes = 0
     panels = [make_panel(name, 500, 200) for name in "abcdefgh"]
     lines = [line for pair in zip(*panels, strict=True) for line in pair]
 
