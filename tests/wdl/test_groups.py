@@ -3,7 +3,6 @@
 import json
 import math
 import re
-from dataclasses import replace
 from unittest.mock import Mock
 
 import pytest
@@ -11,6 +10,8 @@ from WDL import Value
 
 from forerun import ForerunError
 from forerun.client.reuse import submission
+from forerun.sink.records import TreePin
+from forerun.trees.versions import SYSTEM, TreeId
 from forerun.wdl import evaluation
 from tests.wdl.test_workflows import read_ledger
 
@@ -442,16 +443,17 @@ def list_releases_after_upgrades(list_releases, client, monkeypatch):
 
     It returns, for each job, the released samples and whether the call `echo` was executed.
     """
-    query_tools = submission.query_tools
+    query_donors, upgraded = submission.query_donors, TreeId(b"upgraded", b"upgraded", b"upgraded")
     monkeypatch.setattr(client, "wait", wait := Mock(wraps=client.wait))
 
     def run_workflow(upgrade_count, last_input="read_string(echo.f)"):
-        async def query_upgraded_tools(*arguments):
-            tools = await query_tools(*arguments)
-            is_upgraded = 1 <= wait.call_count <= upgrade_count
-            return replace(tools, host_fingerprints=frozenset([b"upgraded"])) if is_upgraded else tools
+        async def query_upgraded_donors(*arguments):
+            donors = await query_donors(*arguments)
+            if 1 <= wait.call_count <= upgrade_count:
+                donors.pins[SYSTEM] = TreePin((upgraded, upgraded), ("a", "b"))
+            return donors
 
-        monkeypatch.setattr(submission, "query_tools", query_upgraded_tools)
+        monkeypatch.setattr(submission, "query_donors", query_upgraded_donors)
         releases = list_releases(f"""workflow w {{ call echo {{ s = "1" }}
           scatter (s in ["a", "b"]) {{ call echo as last {{ s = {last_input} }} }} }}""")
         explanations = [client.explain_task(each.args[0], "echo") for each in wait.call_args_list]
