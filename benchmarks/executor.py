@@ -2,7 +2,7 @@
 
 python -m benchmarks.executor inputs    # per execution: a 100 MB input, and chains of 16 KiB outputs
 python -m benchmarks.executor restart   # a restart with 50,000 held outputs
-python -m benchmarks.executor mounts    # fingerprints of 100,000 small files and of a sparse terabyte
+python -m benchmarks.executor trees     # scans and copies of the system, 100,000 small files and a sparse terabyte
 python -m benchmarks.executor slot      # commands like those of `lab` back to back, on one slot and one core
 """
 
@@ -16,12 +16,12 @@ import time
 from collections.abc import Callable
 from itertools import chain
 from pathlib import Path
-from unittest.mock import patch
 
 import psutil
 import uvloop
 
 from forerun.job.format.spec import SyntheticSpec
+from forerun.trees.versions import SYSTEM
 from forerun.worker.request import Slot
 from tests.unit.executor.harness import JOB_KEY, Harness, Worker, create_command, create_request
 
@@ -118,41 +118,40 @@ def measure_restart(harness: Harness) -> None:
     assert sum(is_complete for _, _, is_complete in executor.holds.list_replicas(JOB_KEY, 0)) == 50_000
 
 
-def measure_mount(harness: Harness, root: Path) -> None:
-    fingerprints = set()
-
-    def read_fingerprint() -> None:
-        fingerprints.update(
-            harness.runner.run(harness.workers[-1].executor.read_tool_versions([str(root)], repeat_count=1)).values()
-        )
-
-    time.sleep(1)  # Digests of newer files are not saved.
-    harness.start_worker()
-    measure_calls(f"{root.name}, first", read_fingerprint)
-    measure_calls(f"{root.name}, watched", read_fingerprint, 1000)
-    os.utime(next(root.glob("*/*")), (1, 1))
-    time.sleep(1)
-    measure_calls(f"{root.name}, one file touched", read_fingerprint)
-    restart_worker(harness)
-    with patch("forerun.worker.mounts.scanner.LOCAL_FILESYSTEMS", frozenset()):
-        measure_calls(f"{root.name}, restarted", read_fingerprint)
-        measure_calls(f"{root.name}, unwatched", read_fingerprint, 5)
-    assert len(fingerprints) == 1 and all(fingerprints)
+def measure_tree(harness: Harness, worker: Worker, name: str) -> None:
+    """Harness has already hashed and copied the system tree."""
+    label, mounts = Path(name).name or "system", [name] * (name != SYSTEM)
+    measure_calls(f"{label}, first scan", lambda: worker.report_tree(name))
+    measure_calls(f"{label}, next scan", lambda: worker.report_tree(name), 5)
+    trees = worker.pin_trees(name)
+    request = create_command("touch out", mounts=mounts, trees=trees)
+    measure_calls(f"{label}, first command", lambda: worker.run(request))
+    measure_calls(f"{label}, next command", lambda: worker.run(request), 200)
+    measure_calls(f"{label}, copy", lambda: worker.hold_trees(trees, is_copied=True))
+    if mounts:
+        Path(name, "0", "version").write_text("2")
+        measure_calls(f"{label}, command after a change", lambda: worker.run(request))
+        measure_calls(f"{label}, next command", lambda: worker.run(request), 200)
+        trees = worker.pin_trees(name)
+        measure_calls(f"{label}, copy of the new version", lambda: worker.hold_trees(trees, is_copied=True))
 
 
-def measure_mounts(harness: Harness) -> None:
-    for name, file_count, size in (("environment", 100_000, 20_000), ("terabyte", 1000, 10**9)):
+def measure_trees(harness: Harness) -> None:
+    measure_tree(harness, worker := harness.start_worker(), SYSTEM)
+    for name, file_count, size in (("environment", 100_000, 2000), ("terabyte", 1000, 10**9)):
         root = harness.directory / name
         for index in range(file_count):
             path = root / str(index // 10) / f"{index}.data"
             path.parent.mkdir(parents=True, exist_ok=True)
             with open(path, "wb") as file:
                 file.truncate(size)
-        measure_mount(harness, root)
+        (root / "0" / "version").write_text("1")
+        time.sleep(1)  # Digests of newer files are not saved.
+        measure_tree(harness, worker, str(root))
 
 
 def main() -> None:
-    scenarios = {"inputs": measure_inputs, "restart": measure_restart, "mounts": measure_mounts, "slot": measure_slot}
+    scenarios = {"inputs": measure_inputs, "restart": measure_restart, "trees": measure_trees, "slot": measure_slot}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario", choices=scenarios)
     scenario = scenarios[parser.parse_args().scenario]

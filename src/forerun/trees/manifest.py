@@ -20,7 +20,7 @@ PART_ROOT = b"part"  # The digest of a directory whose entries belong to another
 
 _MIN_PART_SHARE = 8  # A part has at least MAX_PART_WEIGHT divided by this, which bounds the number of binds.
 _ENTRY_WEIGHT = 32 << 10  # Creating an entry takes about as long as copying this many bytes.
-_LARGE_FILE_WEIGHT = 2 << 20
+_LARGE_FILE_WEIGHT = 256 << 10  # The copy of a part needs a bind for each, so a part has about 2,000 at most.
 
 # Unrelated activity changes these, and hardly any result depends on them.
 _UNCOMPARED_SYSTEM_PATH = re.compile(

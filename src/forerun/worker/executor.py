@@ -115,7 +115,7 @@ class Executor:
         return await self._execute_task(request, plan, self._command_runner.run_task(request, layouts, method))
 
     async def check_confinement(self) -> str:
-        """Return why this worker cannot run confined commands, or an empty string if it can."""
+        """Return why this worker cannot run commands, or an empty string if it can."""
         try:
             async with self._convert_errors():
                 await self._command_runner.choose_method()

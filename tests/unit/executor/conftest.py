@@ -1,14 +1,12 @@
 import asyncio
-import os
 
 import pytest
 import uvloop
 
 from forerun import host_cache
-from forerun.sandbox import launcher as process
 from forerun.sandbox.root import Root
 from forerun.trees.versions import SYSTEM
-from forerun.worker.command import runner, staging
+from forerun.worker.command import staging
 from forerun.worker.command.staging import StagingMethod
 from forerun.worker.command.trial import METHOD_VARIABLE, build_trial_root
 from forerun.worker.trees import roots
@@ -37,18 +35,6 @@ def peer(harness):
 @pytest.fixture(params=[True, False], ids=["confined", "unconfined"])
 def confined(request):
     return request.param
-
-
-@pytest.fixture
-def restrict_launcher(monkeypatch):
-    """Returns a function that decides whether unconfined commands may get a seccomp filter, for any user."""
-
-    def set_privileges(allows_filter):
-        root_options = ["--bounding-set=-sys_admin"] * (os.geteuid() == 0)
-        prefix = ["setpriv", *(["--no-new-privs"] * (not root_options) if allows_filter else root_options)]
-        monkeypatch.setattr(runner, "build_launcher_command", lambda: prefix + process.build_launcher_command(False))
-
-    return set_privileges
 
 
 @pytest.fixture(params=list(StagingMethod))

@@ -8,9 +8,9 @@ import subprocess
 import pytest
 
 from forerun.messages.worker import ErrorKind
-from forerun.tools.listings import decode_listing
+from forerun.tools.listings import decode_listing, describe_difference
 from forerun.trees import manifest
-from forerun.trees.versions import SYSTEM
+from forerun.trees.versions import SYSTEM, TreeDifference
 from forerun.worker.trees import builder, cache, peers, roots, scanner, watcher
 from tests.unit.executor.harness import JOB_KEY, WAIT_FOR_TEST, create_command
 from tests.unit.executor.test_images import store_image
@@ -314,6 +314,19 @@ def test_host_without_space_for_a_copy_runs_commands_and_serves_its_files(start_
     assert tree.read_stdout(worker, "{}/bin/tool") == "v1\n"
 
 
+def test_background_copies_together_leave_half_of_the_space(start_host, tmp_path, monkeypatch):
+    for index in range(8):
+        write_file(tmp_path / f"sample-{index}" / "reads", str(index) * (1 << 20))
+    trees = (donor := start_host()).pin_trees(*tmp_path.glob("sample-*"))
+
+    def count_copies():
+        return sum("reads" in names for _, _, names in os.walk(donor.cache_directory))
+
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: shutil._ntuple_diskusage(0, 0, (9 - count_copies()) << 20))
+    assert donor.hold_trees(trees, is_copied=True).errors == {}
+    assert count_copies() == 4
+
+
 def test_cache_that_cannot_be_used_is_replaced_by_the_data_directory(harness, tree, tmp_path, monkeypatch):
     write_file(tmp_path / "file")
     monkeypatch.setattr("forerun.host_cache.user_cache_path", lambda _: tmp_path / "file")
@@ -371,8 +384,7 @@ def test_listings_of_two_versions_differ_in_the_changed_file(harness, start_host
         change(tree.root)
         data = harness.runner.run(worker.executor.trees.read_listing(tree.name, worker.report_tree(tree.name).id))
         listings.append(decode_listing(data))
-    indices = (listings[0].entry_keys != listings[1].entry_keys).nonzero()[0]
-    assert listings[0].list_paths(indices) == [bytes(tree.root / "bin" / "tool")]
+    assert describe_difference(*listings) == TreeDifference([f"{tree.root}/bin/tool"], 1)
 
 
 @pytest.mark.parametrize("change", CHANGES)

@@ -8,6 +8,7 @@ import fcntl
 import logging
 import os
 import shutil
+import threading
 import time
 import weakref
 import zlib
@@ -32,7 +33,7 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 # These bound what no worker uses. The least recently used goes first.
-MAX_UNUSED_COPY_BYTES = 16 << 30
+MAX_UNUSED_COPY_BYTES = 16 << 30  # And no more than the disk has free.
 MAX_UNUSED_COPY_COUNT = 1000
 MAX_UNUSED_AGE_S = 14 * 86400
 MAX_SMALL_FILE_BYTES = 256 << 20
@@ -90,6 +91,7 @@ class TreeCache:
         if not _is_suitable(self._root):
             self._root = fallback_directory
         self._copies = weakref.WeakValueDictionary[Path, PartCopy]()
+        self._lock = threading.Lock()
 
     def get_device(self) -> int:
         return self._create_directory("parts").stat().st_dev
@@ -111,6 +113,7 @@ class TreeCache:
 
     def save_value(self, name: str, stored_format: StoredFormat[T], value: T) -> None:
         with suppress(OSError):
+            (self._root / "files" / name).unlink(missing_ok=True)  # ext4 flushes a file that replaces another.
             self._write_file(name, zlib.compress(stored_format.encode(value), 0))  # For its checksum.
 
     def load_object(self, digest: bytes) -> bytes | None:
@@ -145,7 +148,8 @@ class TreeCache:
         """Yield the copies of every version of the part, the likeliest source first, and whether each is valid."""
         own_name = self._get_copy_path(name, part).name
         paths = []
-        for path in (self._root / "parts").glob(own_name.partition("-")[0] + "-*"):
+        directory, prefix = self._create_directory("parts"), own_name.partition("-")[0]
+        for path in (directory / each for each in os.listdir(directory) if each.startswith(prefix)):
             with suppress(OSError):
                 paths.append((part.listing.hex()[:32] in path.name, path.stat().st_mtime, path))
         for _, _, path in sorted(paths, reverse=True):
@@ -172,6 +176,10 @@ class TreeCache:
         finally:
             remove_tree(partial_path)
 
+    def count_held_bytes(self) -> int:
+        with self._lock:
+            return sum(map(_get_copy_bytes, self._copies))
+
     def make_space(self, byte_count: int) -> bool:
         """Return whether byte_count is free, after deleting unused copies if that is enough."""
         directory = self._create_directory("parts")
@@ -190,9 +198,9 @@ class TreeCache:
                 return
             marker.touch()
         copies, min_time = self._list_unused_copies(), time.time() - MAX_UNUSED_AGE_S
-        byte_count = 0
+        byte_count, max_bytes = 0, min(MAX_UNUSED_COPY_BYTES, shutil.disk_usage(self._root).free if copies else 0)
         for index, copy in enumerate(reversed(copies)):
-            is_excess = (byte_count := byte_count + copy.byte_count) > MAX_UNUSED_COPY_BYTES
+            is_excess = (byte_count := byte_count + copy.byte_count) > max_bytes
             if is_excess or index >= MAX_UNUSED_COPY_COUNT or copy.used_at < min_time:
                 self._remove_copy(copy.path)
         files = []
@@ -212,7 +220,7 @@ class TreeCache:
             with suppress(OSError, ValueError, IndexError), _lock_directory(path):
                 used_at = path.stat().st_mtime
                 if not path.name.startswith(_PARTIAL_PREFIX):
-                    copies.append(_UnusedCopy(used_at, int(path.name.split("-")[2]), path))
+                    copies.append(_UnusedCopy(used_at, _get_copy_bytes(path), path))
                 elif used_at < time.time() - LOCK_TIMEOUT_S:  # Otherwise its creator may be about to lock it.
                     copies.append(_UnusedCopy(0, 0, path))
         return sorted(copies)
@@ -225,7 +233,9 @@ class TreeCache:
     def _open_copy(self, path: Path) -> PartCopy | None:
         with suppress(OSError):
             if not ((copy := self._copies.get(path)) and copy.is_intact()):
-                copy = self._copies[path] = PartCopy(path)
+                copy = PartCopy(path)
+                with self._lock:
+                    self._copies[path] = copy
             return copy if copy.is_intact() else None
         return None
 
@@ -257,6 +267,10 @@ class TreeCache:
 @cache
 def read_boot_id() -> str:
     return Path("/proc/sys/kernel/random/boot_id").read_text().strip().replace("-", "")[:16]
+
+
+def _get_copy_bytes(path: Path) -> int:
+    return int(path.name.split("-")[2])
 
 
 def _is_suitable(directory: Path) -> bool:

@@ -17,6 +17,9 @@ STALL_TIMEOUT_S = 30.0
 
 _OBSERVER_INTERVAL_S = 0.5
 _CLOSE_TIMEOUT_S = 2.0
+# A job may have thousands of mounts, and as many threads would mostly contend for the GIL. A slow call delays no other.
+_MAX_NEW_CALL_COUNT = 2
+_NEW_CALL_AGE_S = 0.05
 _THREAD_POOL = ThreadPool("tree-reader")
 _thread_state = threading.local()
 
@@ -81,6 +84,7 @@ class BlockingCalls:
 
     def __init__(self) -> None:
         self._calls: dict[Hashable, _Call] = {}  # By function and arguments. A call stays until its callbacks run.
+        self._new_calls = asyncio.Semaphore(_MAX_NEW_CALL_COUNT)
 
     async def run_call(self, function: Callable[..., T], *arguments: Hashable) -> T:
         """Return the result of a call that starts from now on. Raises TimeoutError while one reports no progress."""
@@ -88,8 +92,11 @@ class BlockingCalls:
             await earlier_call.wait_until_done()
             await asyncio.sleep(0)
         if (call := self._calls.get(key)) is None:
-            call = self._calls[key] = _Call(function, *arguments)
-            call.future.add_done_callback(lambda _: self._calls.pop(key).future.exception())
+            async with self._new_calls:
+                if (call := self._calls.get(key)) is None:
+                    call = self._calls[key] = _Call(function, *arguments)
+                    call.future.add_done_callback(lambda _: self._calls.pop(key).future.exception())
+                    await asyncio.wait([call.future], timeout=_NEW_CALL_AGE_S)
         await call.wait_until_done()
         return cast(T, call.future.result())
 

@@ -118,7 +118,8 @@ class HeldTree:
         plan = self.plan or await asyncio.shield(self._start_planning())
         try:
             copy_tree = partial(TreePlanner.copy_tree, manifest=plan.manifest)
-            self._copies = await self._run_planner(self.live.state, copy_tree)
+            async with self._host.copy_locks[self.live.name == SYSTEM]:
+                self._copies = await self._run_planner(self.live.state, copy_tree)
             self.is_copied, self.error = True, ""
             if plan.manifest.parts and not self._copies:
                 logger.warning("there is no space for a copy of %s", describe_tree(self.live.name))

@@ -1,5 +1,6 @@
 """Follows what this host has under one name, scanning it only on request or if inotify cannot rule out a change."""
 
+import asyncio
 import logging
 import os
 import time
@@ -35,6 +36,8 @@ class Host(NamedTuple):
     cache: TreeCache
     calls: BlockingCalls
     mount_table: MountTable
+    # Background copies take turns, so that each knows the space that the others need. The system's has its own lock.
+    copy_locks: dict[bool, asyncio.Lock]
     get_watcher: Callable[[], Watcher]
     get_large_file_watcher: Callable[[], Watcher]  # It has a queue of its own, which other events cannot overflow.
 

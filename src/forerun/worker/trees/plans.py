@@ -17,7 +17,7 @@ from forerun.worker.trees.peers import Peers
 from forerun.worker.trees.roots import is_device_mount
 from forerun.worker.trees.sources import LocalFiles
 
-MAX_BIND_COUNT = 2000  # Of one tree. Each is a mount of every execution.
+MAX_BIND_COUNT = 4000  # Of one tree. Each is a mount of every execution.
 
 
 class UnavailableTreeError(Exception):
@@ -206,9 +206,9 @@ class TreePlanner:
         return copy
 
     def _has_space_for_copy(self, manifest: Manifest) -> bool:
-        """A copy that commands can do without leaves at least as much space as it takes."""
-        missing_parts = (part for part in manifest.parts if not self._cache.find_copy(self._name, part))
-        return self._cache.make_space(2 * sum(part.copy_bytes for part in missing_parts))
+        """A copy that commands can do without leaves at least as much space as all of this worker's copies take."""
+        byte_count = sum(part.copy_bytes for part in manifest.parts if not self._cache.find_copy(self._name, part))
+        return not byte_count or self._cache.make_space(2 * byte_count + self._cache.count_held_bytes())
 
     def _build_bind_error(self) -> UnavailableTreeError:
         return UnavailableTreeError(

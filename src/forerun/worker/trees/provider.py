@@ -46,6 +46,7 @@ IDLE_TIMEOUT_S = 600.0  # For the watches of a tree that no job binds.
 _SCAN_DELAY_S = 0.02  # The workers of a host get a query within about this time, and can then share one scan.
 _MAX_SNAPSHOT_ROUND_COUNT = 3
 _MAX_ROOT_COUNT = 256
+_REPORT_DELAY_S_PER_TREE = 0.0002
 _REHASH_REPEAT_COUNTS = frozenset(2 * 8**power for power in range(8))  # A lasting difference may be a misread, or real.
 
 # Raises ExecutionError unless a command, which has ended, saw only the pinned trees. Adds those to its record.
@@ -65,11 +66,13 @@ class TreeProvider:
         mount_table = self._resources.enter_context(closing(MountTable()))
         get_watchers = [cache(lambda: self._resources.enter_context(closing(Watcher(mount_table)))) for _ in range(2)]
         private_paths = [*private_paths, get_cache_root()]
-        self._host = Host(config.cluster_id, private_paths, self._cache, self._calls, mount_table, *get_watchers)
+        locks = {is_system: asyncio.Lock() for is_system in (False, True)}
+        self._host = Host(config.cluster_id, private_paths, self._cache, self._calls, mount_table, locks, *get_watchers)
         self._live_trees: dict[str, LiveTree] = {}
         self._held_trees: dict[_TreeKey, HeldTree] = {}
         self._job_trees: dict[int, set[_TreeKey]] = {}  # By job key.
         self._reports: dict[int, HeldTrees] = {}  # By job key, the last for each job that has had a HoldTrees.
+        self._report_timer: asyncio.TimerHandle | None = None
         self._execution_counts = Counter[_TreeKey]()
         self._roots = LruCache[tuple[object, ...], SharedRoot](_MAX_ROOT_COUNT)
         self._entries = LruCache[tuple[bytes, bytes], Entry](MAX_OPENED_FILE_COUNT)  # By version and path.
@@ -258,7 +261,7 @@ class TreeProvider:
     def _get_held_tree(self, name: str, tree_id: TreeId) -> HeldTree:
         if (key := (name, tree_id)) not in self._held_trees:
             live = self._get_live_tree(name)
-            self._held_trees[key] = HeldTree(live, tree_id, self._host, self._credentials, self._report_changes)
+            self._held_trees[key] = HeldTree(live, tree_id, self._host, self._credentials, self._schedule_report)
         return self._held_trees[key]
 
     def _get_scan(self, name: str) -> Scan | None:
@@ -281,7 +284,14 @@ class TreeProvider:
             elif name not in held_names and time.monotonic() > tree.used_at + IDLE_TIMEOUT_S and not tree.is_scanning:
                 self._live_trees.pop(name).stop_watching()
 
+    def _schedule_report(self) -> None:
+        """A report names every tree of its job, so the changes of a job with thousands must share reports."""
+        if not self._report_timer:
+            delay_s = _REPORT_DELAY_S_PER_TREE * len(self._held_trees)
+            self._report_timer = asyncio.get_running_loop().call_later(delay_s, self._report_changes)
+
     def _report_changes(self) -> None:
+        self._report_timer = None
         for job_key, previous in self._reports.items():
             if (report := self._build_held_trees(job_key)) != previous:
                 self._reports[job_key] = report

@@ -63,6 +63,7 @@ class Watcher:
         self._mount_table = mount_table
         self._mount_token = mount_table.read_token()
         self._watch_sets: dict[int, set[WatchSet]] = {}  # By descriptor, which is equal for equal inodes.
+        self._released_descriptors: set[int] = set()
         self._addition_count = 0  # Of the calls of set_watches in progress.
         self._position = 0  # Counts the events and the added watches.
         self._loop = asyncio.get_running_loop()
@@ -147,14 +148,16 @@ class Watcher:
         with self._lock:
             for descriptor in watch_set.paths.keys() - paths.keys():
                 self._watch_sets[descriptor].remove(watch_set)
+                self._released_descriptors.add(descriptor)
             watch_set.paths = {each: paths[each] for each in paths.keys() & watch_set.paths.keys()}
             self._remove_unused_watches()
 
     def _remove_unused_watches(self) -> None:
         """During set_watches, the kernel may just have returned the descriptor of one for another set."""
-        for descriptor in () if self._addition_count else [key for key, sets in self._watch_sets.items() if not sets]:
-            del self._watch_sets[descriptor]
-            _LIBC.inotify_rm_watch(self._fd, descriptor)
+        while self._released_descriptors and not self._addition_count:
+            if not self._watch_sets[descriptor := self._released_descriptors.pop()]:
+                del self._watch_sets[descriptor]
+                _LIBC.inotify_rm_watch(self._fd, descriptor)
 
     def _resume_reading(self) -> None:
         """Read events in batches as they arrive. The kernel queues 16,384, and a scan causes two for each directory."""
