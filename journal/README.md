@@ -46,6 +46,7 @@ places where the manual promised less than the README.
 
 ## Files on workers
 
+- [A durable frontier: committing only what can be recovered](durable-frontier.md)
 - [Keeping progress when workers leave](checkpoints.md)
 - [How long to wait for absent holders](absent-holders.md)
 - [A worker cache that survives restarts](worker-cache.md)
