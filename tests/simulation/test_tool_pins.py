@@ -133,7 +133,7 @@ def test_draining_donors_hand_their_trees_on():
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_job_waits_for_a_lost_tree_and_then_fails_with_that_cause(is_restored):
     cluster = start_hosts([b"v1"] * 2, tick_interval_s=0.1)
-    job = cluster.submit_job(make_chains(10, 1))
+    job = cluster.submit_job(make_chains(100, 1))
     cluster.run_until(lambda: job.trees)
     for name in "worker-0", "worker-1":
         cluster.kill_node(name)
@@ -144,7 +144,8 @@ def test_job_waits_for_a_lost_tree_and_then_fails_with_that_cause(is_restored):
     )
     if is_restored:
         cluster.nodes["worker-3"].executor.trees.system_version = b"v1"
-    cluster.wait_for_jobs()
+        cluster.wait_for_jobs()
+    cluster.run_for(10)
     assert job.record.state == ("succeeded" if is_restored else "failed")
     assert all(
         "no connected worker has a copy" in each.message and not each.is_omissible for each in job.list_failures()

@@ -55,7 +55,10 @@ class Dispatcher:
         subqueues = self._find_subqueues(dict.fromkeys([*waiting.list_keys(), *ready]))
         subqueues.sort(key=self._rank_subqueue)
         for key in ready:
-            if self._subqueues[key] is None and (count := self._get_unfit_limit() - len(waiting.get_subqueue(key))) > 0:
+            if (
+                self._subqueues[key] is None
+                and (count := self._get_unfit_limit(key) - len(waiting.get_subqueue(key))) > 0
+            ):
                 self._launch_attempts(key, count, now)
         count = sum(
             [len(waiting.get_subqueue(subqueue.key)) + 2 * ready.get(subqueue.key, 0) for subqueue in subqueues]
@@ -165,9 +168,16 @@ class Dispatcher:
             ready_count = self._waiting.count_ready(subqueue.partition.reactor).get(subqueue.key, 0)
         return ready_count
 
-    def _get_unfit_limit(self) -> int:
-        """A backoff ends by itself. It may be due to a full disk, from which no launched task's input is evicted."""
-        return 1 if any(worker.fault for worker in self._tables.registry.workers.values()) else MAX_UNFIT_COUNT
+    def _get_unfit_limit(self, key: SubqueueKey) -> int:
+        """A backoff and a wait for trees end by themselves, and the tasks must then launch in their order.
+
+        A backoff may be due to a full disk, from which no launched task's input is evicted.
+        """
+        registry = self._tables.registry
+        may_end = key.partition_key.job_key in registry.tools.jobs or any(
+            each.fault for each in registry.workers.values()
+        )
+        return 1 if may_end else MAX_UNFIT_COUNT
 
     def _launch_attempts(self, key: SubqueueKey, count: int, now: float) -> dict[SubqueueKey, None]:
         attempts = self._partitions[key.partition_key].reactor.launch_attempts(count, now, key)

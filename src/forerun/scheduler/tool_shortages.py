@@ -10,6 +10,7 @@ from forerun.lineage.tasks import COMMITTED, VERIFIED
 from forerun.messages.worker import AUDIT, PartitionKey
 from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import CLOSED, Attempt
+from forerun.placement.dispatcher import MAX_UNFIT_COUNT
 from forerun.placement.registry import Size
 from forerun.placement.tables import PlacementTables
 from forerun.placement.tools import JobTools, Peers
@@ -51,6 +52,9 @@ class ToolShortages:
                     _fail_attempts(
                         reactor, [each for each in waiting.get_subqueue(key) if each.awaits_result(key.role)], message
                     )
+            for key in waiting.count_ready(reactor) if message else ():
+                if key.size == size:
+                    _fail_attempts(reactor, reactor.launch_attempts(MAX_UNFIT_COUNT, now, key), message)
         for file in tools.pins.disputes if len({each.domain for each in peers.values()}) > 1 else ():
             start_times[file] = earlier.get(file, now)
             if self._has_waited(reactor, now - start_times[file]):
