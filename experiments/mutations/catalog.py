@@ -184,9 +184,7 @@ MUTATIONS = {
         "partition/commit/publication", "if unavailable.isdisjoint(", "if True or unavailable.isdisjoint("
     ),
     "exempt-synthetic-output-from-cut": edit_source(
-        "partition/state/outputs",
-        "return not (is_inline or (attempt",
-        "return (attempt.command or self._tasks.flags[attempt.vertex] & PUBLISH_FLAG) and not (is_inline or (attempt",
+        "partition/commit/cuts", "if outputs.needs_copy(each)]", "if outputs.needs_copy(each) and each.command]"
     ),
     "split-commit-across-entries": edit_source("partition/commit/pipeline", "attempts[:-1] if is_atomic else ()", "()"),
     "plan-cut-for-whole-segment": edit_source(

@@ -25,6 +25,8 @@ class NullChecker:
 def disable_checks():
     with (
         patch.object(scheduler, "SchedulerChecker", NullChecker),
-        patch.multiple(sink, check_append=lambda *_: None, check_outcome=lambda *_: None),
+        patch.multiple(
+            sink, check_append=lambda *_: None, check_durable_frontier=lambda *_: None, check_outcome=lambda *_: None
+        ),
     ):
         yield

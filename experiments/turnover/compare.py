@@ -91,13 +91,13 @@ class Links:
         return run_delayed
 
 
-def add_third_copies(cluster, committed):
-    """Have one more worker fetch each newly committed output that is needed and has fewer than three holders."""
+def add_third_copies(cluster, verified):
+    """Have one more worker fetch each newly verified output that is needed and has fewer than three holders."""
     byte_count = 0
     for core in (each.core for each in cluster.list_schedulers()):
         targets = [worker.name for worker in core.tables.registry.list_healthy()]
         for key, (reactor, replicas) in core.partitions.active.items():
-            for vertex in committed.pop(reactor.parts.redo_costs, ()):
+            for vertex in verified.pop(reactor.parts.redo_costs, ()):
                 blob = reactor.find_unique_output(reactor.parts.tasks.get_task(vertex))
                 holders = replicas.list_holders(blob.task, blob.digest) if blob else []
                 if 0 < len(holders) < 3 and (others := [name for name in targets if name not in holders]):
@@ -127,12 +127,12 @@ def create_night(name, seed):
 
 def run_night(arguments, variant, mode, seed):
     logging.disable()
-    committed, copied_bytes, links = {}, 0, Links()
-    record_commits = RedoCosts.record_commits
+    verified, copied_bytes, links = {}, 0, Links()
+    add_verified = RedoCosts.add_verified
 
-    def observe_commits(costs, vertices):
-        committed.setdefault(costs, []).extend(vertices.tolist())
-        record_commits(costs, vertices)
+    def observe_verified(costs, vertices):
+        verified.setdefault(costs, []).extend(vertices.tolist())
+        add_verified(costs, vertices)
 
     with ExitStack() as stack:
         for target, name, value in [
@@ -140,13 +140,13 @@ def run_night(arguments, variant, mode, seed):
             (scheduler, "check_sent_batch", skip_call),
             (scheduler, "check_checkpoints", skip_call),
             (sink, "check_append", skip_call),
-            (sink, "check_retained_blobs", skip_call),
+            (sink, "check_durable_frontier", skip_call),
             (sink, "check_outcome", skip_call),
             (jobs, "Task", TaskWithoutAncestors),
             (Executor, "release_holds", release_holds),
             (Executor, "hold_inputs", links.delay_routine(Executor.hold_inputs, lambda each: each.inputs)),
             (Executor, "replicate_outputs", links.delay_routine(Executor.replicate_outputs, lambda each: each.outputs)),
-            (RedoCosts, "record_commits", observe_commits),
+            (RedoCosts, "add_verified", observe_verified),
         ]:
             stack.enter_context(patch.object(target, name, value))
         lines, workers = create_night(arguments.workload, seed)
@@ -154,7 +154,7 @@ def run_night(arguments, variant, mode, seed):
         capacities = ((1 << 50) * ("checkpoints" in variant),) * 3
         cluster = start_cluster(workers, scheduler_count=4, step_delay_s=0.005, checkpoint_capacities=capacities)
         for store in cluster.checkpoint_stores:
-            store.bytes_per_s = STORE_BYTES_PER_S
+            store.bytes_per_s = cluster.sink.storage.bytes_per_s = STORE_BYTES_PER_S
         job = cluster.submit_job(lines, audit_failure_rate=0.005, injection_seed=seed, partition_count=4)
         if mode == "power-cut":
             cluster.loop.call_later(POWER_CUT_AT_S, cut_power, cluster)
@@ -166,7 +166,7 @@ def run_night(arguments, variant, mode, seed):
             for reactor, _ in partitions if "window" in variant else ():
                 reactor.parts.queue.prefer_depth()
             if "third-copy" in variant:
-                copied_bytes += add_third_copies(cluster, committed)
+                copied_bytes += add_third_copies(cluster, verified)
             if arguments.verbose and cluster.loop.now % 2 < STEP_S:
                 print_progress(cluster, job, [each.reactor.parts for each in partitions])
     outcome = (
@@ -175,6 +175,7 @@ def run_night(arguments, variant, mode, seed):
     return (
         f"{variant} {mode} seed={seed}: {outcome}, recomputed_count={sum_counter(job, 'recomputed_count')}, "
         f"extra_attempts={sum_counter(job, 'attempt_count') - len(lines)}, "
+        f"cut_mb={sum_counter(job, 'cut_bytes') / 1e6:.0f}, "
         f"checkpointed_mb={sum_counter(job, 'checkpointed_bytes') / 1e6:.0f}, copied_mb={copied_bytes / 1e6:.0f}, "
         f"fetched_gb={links.byte_counts.total() / 1e9:.1f}, reference_gb={links.byte_counts[True] / 1e9:.1f}"
     )

@@ -464,8 +464,9 @@ class LineageChecker:
             or (self._mismatch_counts[task.index] and self._has_step_never_agreed(task))
         )
         require(is_justified, "needless failure", "{} fails before its retries are exhausted", task)
-        hosts = task.failing_hosts
-        require(len(hosts) > 1, "needless failure", "{} fails on the reports of {} alone", task, hosts)
+        hosts = task.failing_hosts  # Beside a corrupting host, a stamped task is like one that never agrees.
+        has_two_hosts = len(hosts) > 1 or (task.program.is_stamped and self._mismatch_counts[task.index])
+        require(has_two_hosts, "needless failure", "{} fails on the reports of {} alone", task, hosts)
         self._counts["failed tasks"] += 1
 
     def _has_run_on_released_inputs(self, task):

@@ -2,7 +2,7 @@
 
 import asyncio
 from array import array
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -104,24 +104,24 @@ class EndedJobHandover:
                 self._send_to_worker(worker, [HandoverProgress(job_key, is_complete)])
 
     async def _checkpoint_outputs(self, job_key: int, requests: _Requests) -> None:
-        """Offer each output to one store after another until a majority has it, and otherwise to a worker too."""
+        """Offer each output to one store after another until one has it, and otherwise to a worker."""
         job = next((each for each in await self._sink.list_jobs() if each.key == job_key), None)
         if job is None or job.state == "succeeded":
             return
         remaining = await self._list_held_outputs(job, requests)
         listings = await self._send_checkpoints(job, {name: [] for name in self._store_names})
 
-        def select_underreplicated() -> list[_HeldOutput]:
-            counts = Counter(array("q", b"".join(listings.values())))
-            return [each for each in remaining if 2 * counts[each.checkpoint.attempt_id] <= len(self._store_names)]
+        def select_unstored() -> list[_HeldOutput]:
+            stored_ids = set(array("q", b"".join(listings.values())))
+            return [each for each in remaining if each.checkpoint.attempt_id not in stored_ids]
 
         for shift in range(len(listings)):
             names = sorted(listings)
             shares: dict[str, list[Checkpoint]] = {name: [] for name in names}
-            for _, _, checkpoint in select_underreplicated():
+            for _, _, checkpoint in select_unstored():
                 shares[names[(checkpoint.attempt_id + shift) % len(names)]].append(checkpoint)
             listings = await self._send_checkpoints(job, shares)
-        remaining = select_underreplicated()
+        remaining = select_unstored()
         for partition in sorted({each.partition for each in remaining}):
             outputs = [each for each in remaining if each.partition == partition]
             await self._copy_to_workers(PartitionKey(job.key, partition), outputs)
