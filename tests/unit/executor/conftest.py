@@ -32,11 +32,6 @@ def peer(harness):
     return harness.start_worker()
 
 
-@pytest.fixture(params=[True, False], ids=["confined", "unconfined"])
-def confined(request):
-    return request.param
-
-
 @pytest.fixture(params=list(StagingMethod))
 def method(request, monkeypatch):
     """Where the filesystem has no reflinks, that method copies."""

@@ -8,15 +8,15 @@ from forerun.messages.worker import ErrorKind
 from forerun.worker.transfer import in_place
 
 
-def test_changed_file_is_detected_unless_the_cache_has_the_submitted_bytes(harness, peer, confined):
+def test_changed_file_is_detected_unless_the_cache_has_the_submitted_bytes(harness, peer):
     worker = harness.start_worker(disk_mb=None)
     file = harness.share_file("genome.fa", b"ACGT")
-    assert worker.read_stdout("cat genome.fa", files=[file], confined=confined) == "ACGT"
+    assert worker.read_stdout("cat genome.fa", files=[file]) == "ACGT"
     status = os.stat(file.shared_path)
     Path(file.shared_path).write_bytes(b"TTTT")
     os.utime(file.shared_path, ns=(status.st_atime_ns, status.st_mtime_ns))
-    assert worker.read_stdout("cat genome.fa", files=[file], confined=confined) == "ACGT"
-    error = peer.get_error("cat genome.fa > out", files=[file], confined=confined)
+    assert worker.read_stdout("cat genome.fa", files=[file]) == "ACGT"
+    error = peer.get_error("cat genome.fa > out", files=[file])
     assert error.kind == ErrorKind.BAD_IN_PLACE_FILE
     assert f"{file.shared_path!r} changed after submission" in str(error)
 

@@ -101,9 +101,9 @@ def test_every_input_without_an_intact_copy_is_reported(harness, worker, peer):
     assert (error.kind, error.input_indices) == (ErrorKind.INPUT_UNAVAILABLE, [1, 2, 3, 4])
 
 
-def test_unconfined_command_cannot_alter_a_cached_input(worker):
+def test_command_cannot_alter_a_cached_input(worker):
     output = worker.run_command(PRODUCER)
-    worker.run_command("echo changed > inputs/task/out; touch out", inputs=[output], confined=False)
+    worker.run_command("echo changed > inputs/task/out; touch out", inputs=[output])
     assert worker.read_stdout(CONSUMER, inputs=[output]) == "400000\n"
 
 
@@ -152,15 +152,15 @@ def test_blob_is_deleted_with_its_last_hold(harness, worker, peer):
     harness.wait_until(lambda: worker.list_files() == peer.list_files() == [])
 
 
-def test_external_file_is_cached_until_it_is_evicted(harness, confined):
+def test_external_file_is_cached_until_it_is_evicted(harness):
     worker = harness.start_worker(disk_mb=None)
     tool = harness.store_file("bin/tool", b"#!/bin/sh\necho ran\n", executable=True)
-    assert worker.read_stdout("bin/tool", files=[tool], confined=confined) == "ran\n"
+    assert worker.read_stdout("bin/tool", files=[tool]) == "ran\n"
     harness.store_blobs.delete_blob(tool.digest)
-    assert worker.read_stdout("bin/tool", files=[tool], confined=confined) == "ran\n"
+    assert worker.read_stdout("bin/tool", files=[tool]) == "ran\n"
 
     harness.runner.run(worker.executor._cache.evict_all())
-    error = worker.get_error("bin/tool > out", files=[tool], confined=confined)
+    error = worker.get_error("bin/tool > out", files=[tool])
     assert (error.kind, error.input_indices) == (ErrorKind.INPUT_UNAVAILABLE, [])
     harness.call(worker.executor.release_job, JOB_KEY)  # The failed execution has logged a new hold.
     harness.wait_until(lambda: worker.list_files() == [])

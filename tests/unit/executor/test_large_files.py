@@ -141,6 +141,22 @@ def test_large_file_is_bound_into_the_copy_of_its_mount(harness, worker, root, u
     assert task.exception().kind == ErrorKind.TERMINATED and f"{root}/data/unread" in str(task.exception())
 
 
+def test_open_of_a_bound_file_is_reported_although_its_watch_ends(harness, worker, root, upgraded_request, monkeypatch):
+    def make_files_small():
+        monkeypatch.setattr(content, "DATA_BUDGET_BYTES", 100)
+        write_file(root / "new")
+        worker.report_tree(root)
+
+    result = run_during_change(harness, worker, upgraded_request, make_files_small).result()
+    assert list(decode_tool_set(result.command.tool_set).versions) == [name_large_file(str(root), b"/data/unread")]
+
+
+def test_large_file_that_is_added_after_the_pin_is_not_reported(harness, worker, root, upgraded_request):
+    write_file(root / "data/new", "#!/bin/sh\necho v3\n")
+    result = run_during_change(harness, worker, replace(upgraded_request, submitted_at=0), lambda: None).result()
+    assert list(decode_tool_set(result.command.tool_set).versions) == [name_large_file(str(root), b"/data/unread")]
+
+
 @pytest.mark.parametrize("fault", ["size", "missing", "count"])
 def test_copy_that_cannot_have_its_large_files_is_refused(worker, root, upgraded_request, monkeypatch, fault):
     if fault == "count":

@@ -179,14 +179,15 @@ def test_python_keeps_its_modules_and_their_bytecode(start_host, tree):
 
 
 def test_cache_that_has_changed_since_the_pin_does_not_prevent_a_copy(start_host, tree):
-    for name in "__pycache__/gone.pyc", ".git/index":
+    for name in "__pycache__/gone.pyc", "__pycache__/recompiled.pyc", ".git/index":
         write_file(tree.root / name, "old")
     tree.trees = (donor := start_host()).pin_trees(*{SYSTEM, tree.name})
     (tree.root / "__pycache__/gone.pyc").unlink()
-    write_file(tree.root / ".git/index", "new")
+    for name in "__pycache__/recompiled.pyc", ".git/index":
+        write_file(tree.root / name, "new")
     assert donor.hold_trees(tree.trees, is_copied=True).errors == {}
     shutil.rmtree(tree.root)
-    assert tree.read_stdout(donor, "cat {}/.git/index") == "new"
+    assert tree.read_stdout(donor, "cd {}; ls __pycache__; cat .git/index") == "new"
 
 
 def test_overlapping_mounts_show_one_version_to_tasks_with_and_without_an_image(
@@ -229,6 +230,14 @@ def test_copy_of_another_version_writes_only_the_changed_file(start_host, tree, 
     assert tree.read_stdout(donor, "{}/bin/tool") == "v2\n"
     tree.trees = old_trees
     assert tree.read_stdout(donor, "{}/bin/tool") == "v1\n"
+
+
+def test_mount_of_a_single_file_outlives_its_deletion(start_host, tmp_path):
+    write_file(path := tmp_path / "genome.fa", "ACGT")
+    (donor := start_host()).hold_trees(trees := donor.pin_trees(path), is_copied=True)
+    path.unlink()
+    (worker := start_host()).hold_trees(trees, [donor])
+    assert worker.read_stdout(f"cat {path}", mounts=[str(path)], trees=trees) == "ACGT"
 
 
 def test_workers_of_a_host_share_one_copy(harness, start_host, tree, written_paths):

@@ -15,7 +15,6 @@ def run_failing_command(worker, command, **options):
     return caught.value
 
 
-@pytest.mark.parametrize("confined", [True, False])
 @pytest.mark.parametrize(
     ("command", "path"),
     [
@@ -28,8 +27,8 @@ def run_failing_command(worker, command, **options):
         ("tool bad-record 2>log || true", "log"),
     ],
 )
-def test_failure_ends_with_the_log(worker, command, path, confined):
-    message = str(run_failing_command(worker, command, confined=confined))
+def test_failure_ends_with_the_log(worker, command, path):
+    message = str(run_failing_command(worker, command))
     log = message.partition(f"end of {path!r}, to which stderr was redirected:\n")[2]
     assert log.endswith("5000\nbad record")
     assert len(log) <= 4096

@@ -70,9 +70,7 @@ def test_stored_file_reaches_most_workers_from_their_peers(harness, network, mon
     monkeypatch.setattr("forerun.blobs.pieces.MAX_DIRECT_DOWNLOADERS", 4)
     file = harness.store_file("reference", data := os.urandom(size))
     workers = [harness.start_worker(disk_mb=None) for _ in range(10)]
-    requests = (
-        worker.executor.run_request(create_command("touch out", files=[file], confined=False)) for worker in workers
-    )
+    requests = (worker.executor.run_request(create_command("touch out", files=[file])) for worker in workers)
     wait_for_tasks(harness, *map(harness.start_task, requests))
     assert all(worker.get_blob_path(file.digest).read_bytes() == data for worker in workers)
     assert {worker.executor.take_transferred_bytes(PartitionKey(JOB_KEY, 0)) for worker in workers} == {size}

@@ -57,7 +57,8 @@ class PartBuilder:
         for entry in missing_entries:
             if not entry.is_cache:
                 raise MissingFileError(entry.path)
-            if file := self._files.find_live_file(entry.path):  # Any version of a cache will do, and so will none.
+            # Git needs some version of its files. Other caches are left out, because they may stem from other sources.
+            if b"/.git" in entry.path and (file := self._files.find_live_file(entry.path)):
                 self._write_file(entry, read_file(file.source), is_checked=False)
         for entry in reversed(entries):
             if stat.S_ISDIR(entry.mode):

@@ -75,6 +75,9 @@ class BoundTree:
             paths = self._list_opened_large_files(submitted_at - _MAX_CLOCK_SKEW_S)
             if paths:  # Do not hash them in vain.
                 await self._check_live_tree()
+            if len(paths) > MAX_OPENED_FILE_COUNT:
+                reason = f"{len(paths):,} large files were opened; the limit is {MAX_OPENED_FILE_COUNT:,}"
+                raise ExecutionError(ErrorKind.TASK_FAILED, f"{describe_tree(self.plan.name)}: {reason}")
             for path in paths:
                 versions |= await self._read_large_file(path, await find_copies(self.plan.name, path))
             await self._check_live_tree()
@@ -105,10 +108,7 @@ class BoundTree:
             paths = set(scan.large_files)
         elif paths := {source.removeprefix(scan.get_source(b"")) for source in sources} & scan.large_files.keys():
             paths.update(takewhile(lambda path: scan.large_files[path][-1] >= min_ctime * 1e9, scan.large_files))
-        if len(paths) > MAX_OPENED_FILE_COUNT:
-            reason = f"{len(paths):,} large files were opened; the limit is {MAX_OPENED_FILE_COUNT:,}"
-            raise ExecutionError(ErrorKind.TASK_FAILED, f"{describe_tree(self.plan.name)}: {reason}")
-        return sorted(paths)
+        return sorted(filter(self.plan.shows_live_file, paths))
 
     async def _read_large_file(self, path: bytes, copies: list[tuple[str, Entry]]) -> dict[str, bytes]:
         """Return its version under each of its names. Where it is not large, it must have the pinned digest."""

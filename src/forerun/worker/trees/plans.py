@@ -6,9 +6,10 @@ import os
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from forerun.job.format.paths import normalize_mount
-from forerun.trees.manifest import Manifest, Part, is_below
+from forerun.trees.manifest import Manifest, Part, get_parent, is_below
 from forerun.trees.versions import SYSTEM, TreeId
 from forerun.worker.trees.builder import MissingFileError, PartBuilder
 from forerun.worker.trees.cache import PartCopy, TreeCache
@@ -35,6 +36,7 @@ class TreePlan:
     binds: list[tuple[bytes, bytes]] = field(default_factory=list)  # Real path and Entry.path, outer ones first.
     copies: list[PartCopy] = field(default_factory=list)
     generation: int | None = None  # Set if it binds a live directory.
+    live_paths: set[bytes] = field(default_factory=set)  # Of parts.
     large_files: dict[bytes, tuple[int, ...]] = field(default_factory=dict)  # Scan.large_files of those bound singly.
     uncopied_parts: list[Part] = field(default_factory=list)  # The live parts of SYSTEM that have no copy yet.
     serial_number: int = field(default_factory=itertools.count().__next__)
@@ -42,6 +44,17 @@ class TreePlan:
     @property
     def uses_live_tree(self) -> bool:
         return self.generation is not None or bool(self.large_files)
+
+    def shows_live_file(self, path: bytes) -> bool:
+        """path is that of a large file of the live tree."""
+        part_path = path
+        while part_path not in self._part_paths:
+            part_path = get_parent(part_path)
+        return path in self.large_files or part_path in self.live_paths
+
+    @cached_property
+    def _part_paths(self) -> set[bytes]:
+        return {b"", *(part.path for part in self.manifest.parts)}
 
     def is_intact(self) -> bool:
         return all(copy.is_intact() for copy in self.copies)
@@ -148,6 +161,7 @@ class TreePlanner:
             if is_live := part.path in live_paths and (is_in_live or not copy):
                 assert self._state.scan
                 plan.generation = self._state.generation
+                plan.live_paths.add(part.path)
                 plan.uncopied_parts += [part] if self._name == SYSTEM and not copy else []
                 plan.binds += [] if is_in_live else [(self._state.scan.get_source(part.path), part.path)]
             else:

@@ -149,6 +149,7 @@ class Watcher:
             for descriptor in watch_set.paths.keys() - paths.keys():
                 self._watch_sets[descriptor].remove(watch_set)
                 self._released_descriptors.add(descriptor)
+                watch_set.gap_position = self._position = self._position + 1
             watch_set.paths = {each: paths[each] for each in paths.keys() & watch_set.paths.keys()}
             self._remove_unused_watches()
 
