@@ -1,5 +1,7 @@
 # A fingerprint of the host's programs
 
+Superseded by [pinned trees](pinned-trees.md). The code is at 2a12099.
+
 The counts of changes and the ctimes are gone, and the programs that a script names are now pinned: see [one table of pins](tool-pins.md).
 
 Reuse must notice a changed tool, and a command can run anything under `/usr`: here 140,000 entries in 15,800 directories,

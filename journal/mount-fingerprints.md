@@ -1,5 +1,7 @@
 # Mount fingerprints
 
+Superseded by [pinned trees](pinned-trees.md). The code is at 2a12099.
+
 The workers' votes, shared pin sets, watches on single files and the periodic scan are superseded by [one table of pins](tool-pins.md).
 
 With a mounted tool at v1 on three workers and v2 on two, a job committed 35 results from v1 and 5 from v2. An audit

@@ -85,7 +85,7 @@ class Executor:
         self._background_tasks.start_task(self._cache.follow_free_space())
         self._background_tasks.start_task(self._cache.packs.maintain_packs())
         if self._node.scans_host_at_start:
-            self._background_tasks.start_task(self.trees.hash_system_tree())
+            self._background_tasks.start_task(self.trees.own.hash_system_tree())
         return self._address
 
     async def run_request(self, request: ExecutionRequest) -> ExecutionResult:

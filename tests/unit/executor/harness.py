@@ -80,7 +80,7 @@ async def hold_trees(provider, trees, sources, is_copied):
 
 async def pin_system_tree(config, directory):
     provider = TreeProvider(config, [], directory)
-    SYSTEM_TREES[SYSTEM] = (await provider.report_trees([SYSTEM]))[SYSTEM].id
+    SYSTEM_TREES[SYSTEM] = (await provider.own.report_trees([SYSTEM]))[SYSTEM].id
     assert not (await hold_trees(provider, SYSTEM_TREES, (), is_copied=True)).errors
     await provider.close()
 
@@ -114,11 +114,11 @@ class Worker:
         return caught.value
 
     def report_tree(self, name):
-        return self.runner.run(self.executor.trees.report_trees([str(name)]))[str(name)]
+        return self.runner.run(self.executor.trees.own.report_trees([str(name)]))[str(name)]
 
     def pin_trees(self, *names):
         """Return the value of create_command's trees for this host's present versions."""
-        reports = self.runner.run(self.executor.trees.report_trees(map(str, names)))
+        reports = self.runner.run(self.executor.trees.own.report_trees(map(str, names)))
         assert [report.error for report in reports.values()] == [""] * len(names)
         return SYSTEM_TREES | {name: report.id for name, report in reports.items()}
 

@@ -46,7 +46,7 @@ def get_seen_files(worker, request):
 
 
 def read_version(worker, tool, repeat_count=1):
-    return worker.runner.run(worker.executor.trees.read_file_versions([tool], repeat_count))[tool]
+    return worker.runner.run(worker.executor.trees.own.read_file_versions([tool], repeat_count))[tool]
 
 
 @pytest.mark.parametrize(

@@ -275,10 +275,10 @@ def test_workers_share_a_scan_that_starts_after_their_queries(harness, worker, r
     workers, version = [harness.start_worker() for _ in range(4)], read_version(worker, root)
     walk_gate.clear()
     walk_gate.walk_count = 0
-    first = harness.start_task(worker.executor.trees.report_trees([str(root)]))
+    first = harness.start_task(worker.executor.trees.own.report_trees([str(root)]))
     harness.wait_until(lambda: walk_gate.walk_count)
     CHANGES["new_file"](root)
-    others = [harness.start_task(each.executor.trees.report_trees([str(root)])) for each in workers * 5]
+    others = [harness.start_task(each.executor.trees.own.report_trees([str(root)])) for each in workers * 5]
     harness.runner.run(asyncio.sleep(0))
     others.pop().cancel()
     walk_gate.set()
@@ -360,7 +360,7 @@ def test_filesystem_mounted_below_a_watched_mount_is_noticed(root, tmp_path):
         from forerun.worker.trees.provider import TreeProvider
         async def compare_generations(path):
             config = types.SimpleNamespace(credentials=None, cluster_id="cluster")
-            tree = TreeProvider(config, [], pathlib.Path(sys.argv[2]))._get_live_tree(path)
+            tree = TreeProvider(config, [], pathlib.Path(sys.argv[2])).own.get_tree(path)
             before = await tree.watch_tree()
             assert ctypes.CDLL(None).mount(b"none", path.encode() + b"/share", b"tmpfs", 0, None) == 0
             print((await tree.check_tree(tree.get_positions()[0])).generation - before.generation)

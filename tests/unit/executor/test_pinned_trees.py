@@ -391,7 +391,7 @@ def test_listings_of_two_versions_differ_in_the_changed_file(harness, start_host
     worker, listings = start_host(), []
     for change in lambda root: write_file(root / "__pycache__" / "a.pyc"), CHANGES["tool"]:
         change(tree.root)
-        data = harness.runner.run(worker.executor.trees.read_listing(tree.name, worker.report_tree(tree.name).id))
+        data = harness.runner.run(worker.executor.trees.own.read_listing(tree.name, worker.report_tree(tree.name).id))
         listings.append(decode_listing(data))
     assert describe_difference(*listings) == TreeDifference([f"{tree.root}/bin/tool"], 1)
 

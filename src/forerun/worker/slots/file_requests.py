@@ -68,16 +68,16 @@ class FileRequests:
         self._send_reply(scheduler, Replicated(key, replicas))
 
     async def _report_trees(self, scheduler: str, message: GetTrees) -> None:
-        reports = await self._executor.trees.report_trees(message.names, message.earlier_pins)
+        reports = await self._executor.trees.own.report_trees(message.names, message.earlier_pins)
         self._send_reply(scheduler, Trees(message.job_key, reports))
 
     async def _report_listing(self, scheduler: str, message: GetTreeListing) -> None:
-        data = await self._executor.trees.read_listing(message.name, message.id)
+        data = await self._executor.trees.own.read_listing(message.name, message.id)
         self._send_reply(scheduler, TreeListing(message.name, message.id, data))
 
     async def _hold_trees(self, scheduler: str, message: HoldTrees) -> None:
         self._send_reply(scheduler, self._executor.trees.hold_trees(message))
 
     async def _report_versions(self, scheduler: str, message: GetToolVersions) -> None:
-        versions = await self._executor.trees.read_file_versions(message.tools, message.repeat_count)
+        versions = await self._executor.trees.own.read_file_versions(message.tools, message.repeat_count)
         self._send_reply(scheduler, ToolVersions(message.job_key, versions))

@@ -1,11 +1,8 @@
-"""Reports this host's trees, holds those of its jobs, and gives each execution its root."""
+"""Holds the trees of this worker's jobs, and gives each execution its root."""
 
 import asyncio
-import logging
-import os
-import time
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from functools import cache, partial
 from pathlib import Path
@@ -20,34 +17,24 @@ from forerun.messages.trees import HeldTrees, HoldTrees
 from forerun.messages.worker import ErrorKind
 from forerun.net.rpc import RpcServer
 from forerun.sink.records import CommandRecord
-from forerun.tools.names import ABSENT, split_large_file
 from forerun.tools.sets import ToolSet, encode_tool_set
 from forerun.trees.manifest import Entry
-from forerun.trees.versions import SYSTEM, TreeId, TreeReport
-from forerun.worker.earlier_pins import find_changed_trees
+from forerun.trees.versions import SYSTEM, TreeId
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.trees.cache import TreeCache
 from forerun.worker.trees.calls import BlockingCalls
-from forerun.worker.trees.content import hash_large_file
 from forerun.worker.trees.execution import MAX_OPENED_FILE_COUNT, BoundTree, SharedRoot
 from forerun.worker.trees.filesystems import MountTable
 from forerun.worker.trees.held import HeldTree
-from forerun.worker.trees.live import Host, LiveState, LiveTree, describe_tree
+from forerun.worker.trees.host_trees import IDLE_TIMEOUT_S, HostTrees, escape_surrogates
+from forerun.worker.trees.live import Host
 from forerun.worker.trees.overlaps import find_entry, list_other_names
 from forerun.worker.trees.peers import TreeServer
-from forerun.worker.trees.plans import UnavailableTreeError, format_path
-from forerun.worker.trees.scanner import Scan
+from forerun.worker.trees.plans import UnavailableTreeError
 from forerun.worker.trees.watcher import Watcher
 
-logger = logging.getLogger(__name__)
-
-IDLE_TIMEOUT_S = 600.0  # For the watches of a tree that no job binds.
-
-_SCAN_DELAY_S = 0.02  # The workers of a host get a query within about this time, and can then share one scan.
-_MAX_SNAPSHOT_ROUND_COUNT = 3
 _MAX_ROOT_COUNT = 256
 _REPORT_DELAY_S_PER_TREE = 0.0002
-_REHASH_REPEAT_COUNTS = frozenset(2 * 8**power for power in range(8))  # A lasting difference may be a misread, or real.
 
 # Raises ExecutionError unless a command, which has ended, saw only the pinned trees. Adds those to its record.
 CheckTrees = Callable[[CommandRecord | None], Awaitable[CommandRecord | None]]
@@ -68,7 +55,7 @@ class TreeProvider:
         private_paths = [*private_paths, get_cache_root()]
         locks = {is_system: asyncio.Lock() for is_system in (False, True)}
         self._host = Host(config.cluster_id, private_paths, self._cache, self._calls, mount_table, locks, *get_watchers)
-        self._live_trees: dict[str, LiveTree] = {}
+        self.own = HostTrees(self._host)
         self._held_trees: dict[_TreeKey, HeldTree] = {}
         self._job_trees: dict[int, set[_TreeKey]] = {}  # By job key.
         self._reports: dict[int, HeldTrees] = {}  # By job key, the last for each job that has had a HoldTrees.
@@ -82,65 +69,7 @@ class TreeProvider:
         self._on_change = on_change
 
     def register_handlers(self, server: RpcServer) -> None:
-        TreeServer(self._cache, self._calls, self._get_scan, self._find_manifest).register_handlers(server)
-
-    async def report_trees(self, names: Iterable[str], earlier_pins: Mapping[str, bytes] = {}) -> dict[str, TreeReport]:
-        """Answer GetTrees. The other trees are scanned before and after the last one, so all existed at one time."""
-        trees = [self._get_live_tree(name) for name in sorted(set(names), key=SYSTEM.__eq__)]
-        earliest_start = time.monotonic()
-        await asyncio.sleep(_SCAN_DELAY_S)
-        states = await asyncio.gather(*(tree.scan_tree(earliest_start) for tree in trees[:-1]))
-        for _ in range(_MAX_SNAPSHOT_ROUND_COUNT if trees else 0):
-            previous = list(map(_get_version, states[: len(trees) - 1]))
-            last_state = await trees[-1].scan_tree(time.monotonic() if previous else earliest_start)
-            states = [*await asyncio.gather(*(tree.scan_tree(time.monotonic()) for tree in trees[:-1])), last_state]
-            if list(map(_get_version, states[:-1])) == previous:
-                break
-        else:
-            for index, tree in enumerate(trees[:-1]):
-                if _get_version(states[index]) != previous[index]:
-                    states[index] = LiveState(error=f"{describe_tree(tree.name)} keeps changing on this worker")
-        reports = {tree.name: _build_report(state) for tree, state in zip(trees, states, strict=True)}
-        return reports | await self._refuse_changed_trees(reports, earlier_pins) if earlier_pins else reports
-
-    async def _refuse_changed_trees(
-        self, reports: dict[str, TreeReport], pins: Mapping[str, bytes]
-    ) -> dict[str, TreeReport]:
-        try:
-            errors = await self._calls.run_own_call(partial(find_changed_trees, pins, self._host.private_paths))
-        except TimeoutError as error:
-            return dict.fromkeys(reports, TreeReport(error=str(error)))
-        names = (name for name, report in reports.items() if report.id and name in errors)
-        return {name: TreeReport(error=errors[name], is_refused=True) for name in names}
-
-    async def hash_system_tree(self) -> None:
-        """Spare the first job the wait for that, unless a worker of this host has done it before."""
-        await self._get_live_tree(SYSTEM).scan_tree(0)
-
-    async def read_listing(self, name: str, tree_id: TreeId) -> bytes:
-        """Answer GetTreeListing."""
-        try:
-            return await self._calls.run_call(self._encode_listing, name, tree_id)
-        except OSError:
-            return b""
-
-    async def read_file_versions(self, tools: list[str], repeat_count: int) -> dict[str, bytes]:
-        """Answer GetToolVersions. A large file that is missing, unreadable or hanging is ABSENT."""
-        versions, states, earliest_start = dict.fromkeys(tools, ABSENT), dict[str, LiveState](), time.monotonic()
-        for tool in tools:
-            name, path = split_large_file("\0".join(tool.split("\0")[:2]))  # A proxy stands for its own file.
-            if not name.startswith("/"):  # A result of an earlier release has named it.
-                continue
-            tree = self._get_live_tree(name)
-            state = states[name] = states.get(name) or await tree.scan_tree(earliest_start)
-            if state.scan and state.location and path in state.scan.large_files:
-                arguments = state.scan.get_source(path), tree.get_salt(state.location)
-                try:
-                    is_rehash = repeat_count in _REHASH_REPEAT_COUNTS
-                    versions[tool] = await self._calls.run_call(hash_large_file, *arguments, is_rehash)
-                except OSError as error:
-                    logger.warning("cannot read %s: %s", format_path(name, path), error)
-        return versions
+        TreeServer(self._cache, self._calls, self.own.get_scan, self._find_manifest).register_handlers(server)
 
     def hold_trees(self, message: HoldTrees) -> HeldTrees:
         self._job_trees[message.job_key] = {(name, pinned.id) for name, pinned in message.trees}
@@ -212,7 +141,7 @@ class TreeProvider:
         names = _list_tree_names(request.settings)
         tree_ids = {name: request.trees[name] for name in names if name in request.trees}
         if own_names := [name for name in names if name not in tree_ids]:
-            for name, report in (await self.report_trees(own_names)).items():
+            for name, report in (await self.own.report_trees(own_names)).items():
                 if report.id is None:
                     raise ExecutionError(
                         ErrorKind.PERMANENT if report.is_refused else ErrorKind.MOUNT_CHANGED, report.error
@@ -253,23 +182,15 @@ class TreeProvider:
                 raise ExecutionError(ErrorKind.TERMINATED, f"cannot read the task's mounts: {error}") from error
         return root
 
-    def _get_live_tree(self, name: str) -> LiveTree:
-        if name not in self._live_trees:
-            self._live_trees[name] = LiveTree(name, self._host)
-        return self._live_trees[name]
-
     def _get_held_tree(self, name: str, tree_id: TreeId) -> HeldTree:
         if (key := (name, tree_id)) not in self._held_trees:
-            live = self._get_live_tree(name)
+            live = self.own.get_tree(name)
             self._held_trees[key] = HeldTree(live, tree_id, self._host, self._credentials, self._schedule_report)
         return self._held_trees[key]
 
-    def _get_scan(self, name: str) -> Scan | None:
-        return tree.state.scan if (tree := self._live_trees.get(name)) else None
-
     def _find_manifest(self, name: str, version: bytes) -> bytes | None:
         trees = (tree for key, tree in self._held_trees.items() if key[0] == name and tree.id.version == version)
-        scan = self._get_scan(name)
+        scan = self.own.get_scan(name)
         own_digest = scan.id.manifest if scan and scan.id.version == version else None
         return next((tree.plan.manifest_digest for tree in trees if tree.plan), own_digest)
 
@@ -278,11 +199,7 @@ class TreeProvider:
             self._held_trees.pop(key).close()
         held_names = {name for name, _ in self._held_trees}
         live_names = {key[0] for key, tree in self._held_trees.items() if not tree.plan or tree.plan.uses_live_tree}
-        for name, tree in list(self._live_trees.items()):
-            if name in held_names and name not in live_names:
-                tree.stop_watching()
-            elif name not in held_names and time.monotonic() > tree.used_at + IDLE_TIMEOUT_S and not tree.is_scanning:
-                self._live_trees.pop(name).stop_watching()
+        self.own.release_trees(held_names, live_names)
 
     def _schedule_report(self) -> None:
         """A report names every tree of its job, so the changes of a job with thousands must share reports."""
@@ -303,43 +220,9 @@ class TreeProvider:
         unusable = {(name, tree.id.version) for name, tree in trees if not tree.plan}
         uncopied = unusable | {(name, tree.id.version) for name, tree in trees if not tree.is_copied}
         versions = {(name, tree.id.version) for name, tree in trees}
-        errors = {name: _make_printable(tree.error) for name, tree in trees if tree.error}
+        errors = {name: escape_surrogates(tree.error) for name, tree in trees if tree.error}
         return HeldTrees(job_key, sorted(versions - unusable), sorted(versions - uncopied), errors)
-
-    def _encode_listing(self, name: str, tree_id: TreeId) -> bytes:
-        from forerun.tools.listings import encode_listing  # It imports NumPy, which most workers never need.
-
-        if not (manifest := self._cache.load_manifest(tree_id.manifest)):
-            return b""
-        prefix = os.fsencode(format_path(name, b""))
-        entries = (entry for part in manifest.parts for entry in self._cache.load_entries(part))
-        versions = [
-            (prefix + entry.path, entry.encode_version())
-            for entry in entries
-            if not entry.is_cache and not entry.is_part_root
-        ]
-        return encode_listing([*versions, *((os.fsencode(path), os.fsencode(link)) for path, link in manifest.links)])
 
 
 def _list_tree_names(settings: JobSettings) -> list[str]:
     return [SYSTEM] * (not settings.image) + sorted(settings.mounts)
-
-
-def _get_version(state: LiveState) -> bytes | None:
-    return state.scan.id.version if state.scan else None
-
-
-def _build_report(state: LiveState) -> TreeReport:
-    if not state.scan:
-        return TreeReport(error=_make_printable(state.error), is_refused=state.is_refused)
-    locations = [*(source for _, source in state.scan.roots), *(each for _, each in state.scan.id.locations)]
-    return TreeReport(
-        state.scan.id,
-        is_empty=state.scan.is_empty,
-        locations=tuple(each.decode(errors="backslashreplace") for each in locations),
-        architecture=state.scan.manifest.architecture,
-    )
-
-
-def _make_printable(text: str) -> str:
-    return text.encode(errors="backslashreplace").decode()

@@ -1,0 +1,103 @@
+# Pinned trees on a worker
+
+It replaces [mount fingerprints](mount-fingerprints.md), [the host's fingerprint](host-programs.md) and the tracing of paths, whose code is at 2a12099.
+[Two donors for each tree](donors.md) has the scheduler's side.
+
+Tracing pinned the files that a command had used, so it had to see every use, and with its fallbacks it was behind 14 of 26 known issues. A worker now
+shows each command whole trees that the job has fixed, and needs to know nothing about their use. That leaves three questions: what this host
+has, how to show another version, and whether a live directory stayed unchanged under a command.
+
+All figures are from one 32-core VM with ext4 whose load was 35 to 80 from other work, and are single runs unless stated. Its `/usr` has 6.4 GB
+in 172,000 entries. `python -m benchmarks.executor trees` repeats most of them.
+
+## The unit of copying
+
+A job must outlive an upgrade, so its trees are copied. A host that differs in one script must not copy 6.4 GB for it, and 600 workers on one machine
+must share one copy.
+
+| Option | Verdict |
+| --- | --- |
+| One flat manifest, and a store of files by digest that each tree links to | Not built. Every version costs a link per file, and every worker decodes 172,000 entries. Equal files would share an inode, which `tar` and `du` show. |
+| A base copy, with the topmost changed directories bound over it | Not built. One new directory in `/usr/lib` replaces 4 GB, and a base can be evicted only with all of its dependants. |
+| An overlay with a layer of differences | Not built. It refuses a lower directory with a submount, and not every worker has overlays. |
+| **Parts** (chosen) | Subdirectories of about 512 MB, cut by a rule that depends only on the version. Each has its own listing, version and copy, and is bound live or from its copy. |
+
+The system tree has 34 parts here, and a worker keeps only their 34 digests in memory. A new version of a part is made of hard links to the previous copy,
+at the same path only, so no command sees two names of one inode.
+
+- The 30 additional binds cost a command about 2 ms of preparation: a median of 38.1 ms against 36.2 ms, in 300 alternating runs each. One linked tree per
+  version would save that, at 172,000 links for each version. It was not built.
+- Parts are cut at directories that are heavy by themselves. A mount with 10,000 directories of 10 files is therefore one part, and a new version of it
+  took 4.2 s, against 11 s for its first copy.
+- A large file first weighed 2 MiB, so a million of them could have made 30,000 parts. At 256 KiB a part has 256 to 2,000, which a copy can still bind singly.
+
+## Live directory or copy
+
+The plan was to bind the live directory whenever it is equal. For the system tree that needs 14,000 inotify watches per worker, and the limit here is
+about a million per user: 600 workers cannot have them. A copy needs none, and no upgrade disturbs a command on it. So the system tree is bound from
+the copy wherever the host has one, and a worker without watches makes one.
+
+The same rule for mounts would have been a regression. On a shared filesystem every host lists a directory in the same order and with the same owners,
+but copies differ in both, so `find | xargs cat` would fail its audit. An equal mount is therefore bound live, until it has once disturbed an execution.
+That also replaces the old exception for a file that is only touched: one execution is repeated, and the next runs on the copy.
+
+A part is never bound live if it, or a part below it, has something that the tree omits: the location of a key, a worker's data, a socket or an
+unreadable entry. So no masks are needed. Here a directory of `/usr/share` that only a service may read makes a host without the whole copy copy two
+parts, 400 MB, once. Empty placeholders for such entries would avoid that, and were not built.
+
+## What a host has
+
+| Step | Time |
+| --- | --- |
+| First hash of the system tree, with the page cache mostly cold | 76 s |
+| Hashing it warm with 1, 2 and 8 threads | 12.2, 10.2 and 16.1 s |
+| Its first copy | 47 s |
+| A scan after any change: two walks, and the manifest | 6 s |
+| A scan without a change, by a walk in Python | 1.5 to 2.0 s |
+| The same by one `find` for each part (chosen) | 0.41 to 0.48 s, with 1.3 s of CPU |
+
+The 8 threads lose when warm, but a first hash normally waits for the disk. Cold runs with fewer were not measured.
+
+Every job's query costs that last line once per host, because the workers share a scan that starts after their queries. Answering from the watcher would
+cost nothing, but inotify misses a write through a hard link outside the tree, reuse would then accept a changed host, and most workers have no
+watches. A leader per host that watches for the others was designed, and dropped for the first reason.
+
+Two wrong guesses:
+
+- Scans took 14 to 20 s for a while. Two versions of the code shared the saved scan, and each discarded the other's format. The version is now in the file's name.
+- A job with 2,000 mounts took 125 s to pin, in 1,400 threads. At most two calls younger than 50 ms now run, which took 33 s in 7 threads, and a hung call still delays no other.
+
+## The check after an execution
+
+It reads the queued inotify events, and the ctime of each file that was opened since the execution began. Only an event causes a scan. Without watches, as on
+NFS, each result of a live mount waits for a scan, as before.
+
+- The earlier code checked the opens since the last check of any execution. A long command that held a file open could then miss a write through a hard link.
+- It also replaced the watches at each scan. With a position per execution, each scan would then have caused one for every running execution. They are kept now.
+- The ancestors of each part are watched for moves, so a parent that is swapped and restored is noticed.
+
+## Copies that cannot be trusted
+
+| Fault | Rule |
+| --- | --- |
+| A power loss leaves empty files. | Nothing is flushed. A copy's name has the boot's id, and after a reboot it is only a source, whose files are hashed and linked. |
+| `rm -r ~/.cache` during a command | A copy is the second of three subdirectories in listing order, so a recursive deletion removes an empty one first. Both are tested after each execution. Deleting single files inside a copy is not noticed, as in an unpacked image. |
+| A peer's or the host's own file is damaged. | Every written file is hashed. A live file that contradicts its digest is read again from the disk at the next scan. |
+| Another worker evicts it. | Each user holds a shared `flock` on it. |
+| A cache such as `.pyc` has changed since the scan. | It is left out. The first version took the present file, but unchecked bytecode would then run another source. Only `.git` still does that. |
+
+Unused copies are evicted beyond 16 GiB, the disk's free space, 1,000 parts or 14 days. A copy that commands can do without must leave as much space as all of the
+worker's copies take. The first rule looked at each copy alone, under which a mount for each sample could fill the disk.
+
+## Large files
+
+They are the one thing that trees do not settle, because they are hashed at their first open. One file may have several names in a job. The earlier code
+derived those from each host's own links, so hosts with different links compared nothing. A tree's id now has its donor's device and path in each filesystem,
+from which every worker computes the same names. Where the file is small in another tree, the worker compares it with that tree's digest.
+
+## Limits
+
+- The first job on a host waits for the hash. Running beside it would mean results on a tree without a digest. A worker starts the hash when it starts.
+- If every equal host is upgraded before the donors' copies are complete, the job fails and names the file.
+- A copy belongs to the worker's user, and has no hard links, set-user-ID bits or extended attributes. A command that archives those differs from one on a live directory.
+- A link in `/usr` to an unmounted directory dangles, as in a container. Tracing could refuse its use.
