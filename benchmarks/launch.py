@@ -68,7 +68,7 @@ async def measure_case(root: Path, case: str, duration_s: float) -> str:
     await executor.close()
     directories = [create_directory(root, FILE_COUNT, case == "in_place")] if case in ("stored", "in_place") else []
     await (executor := Executor(config, node)).start()
-    system = (await executor.trees.report_trees([SYSTEM]))[SYSTEM].id
+    system = (await executor.trees.own.report_trees([SYSTEM]))[SYSTEM].id
     assert system
     size = 100_000_000 if case.startswith("large") else 1_000_000 * (case == "input")
     source = await executor.run_request(create_request("source", f"head -c {size} < <(yes 1) > out", [], [], system))

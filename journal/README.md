@@ -66,6 +66,7 @@ places where the manual promised less than the README.
 - [Times as in a plain run](input-times.md)
 - [One table of pins per job](tool-pins.md)
 - [Two donors for each tree](donors.md)
+- [Pinned trees on a worker](pinned-trees.md)
 - [Unpacking images](images.md)
 - [A fingerprint of the host's programs](host-programs.md)
 - [Mount fingerprints](mount-fingerprints.md)

@@ -198,7 +198,7 @@ class _Session:
         failure = self._index.get_failures(self._catalog.job.run).get(task)
         record = self._rows[task].record if task in self._rows else failure and failure.command
         seen_trees = decode_tool_set(record.tool_set).trees if record else {}
-        reports = await self._executor.trees.report_trees(seen_trees)
+        reports = await self._executor.trees.own.report_trees(seen_trees)
         own_trees = {name: report.id for name, report in reports.items() if report.id}
         for name, own_tree in own_trees.items():
             if own_tree.version != (seen_version := seen_trees[name].version):
