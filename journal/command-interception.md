@@ -1,5 +1,7 @@
 # Intercepting a command's system calls
 
+[Supervision of processes](supervision.md) has replaced this; the code is at 2a12099.
+
 The first two sections are superseded by [a real directory](real-directory.md): no write is intercepted, and nothing restarts.
 
 Two kinds of wrong result survived the first differential test, and both came from telling a program something by a side

@@ -1,5 +1,7 @@
 # A deleted file was closed without a probe of the quota
 
+[Supervision of processes](../supervision.md) has replaced this; the code is at 2a12099.
+
 [The probe](full-quota-commits-truncated-output.md) must precede every release of space. Two ways of closing a deleted file had none, so a hidden, refused write could commit a truncated output.
 
 ## A descriptor above 1,023

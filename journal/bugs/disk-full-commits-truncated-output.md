@@ -1,5 +1,7 @@
 # A command that hid a full disk committed a truncated output
 
+[Supervision of processes](../supervision.md) has replaced parts of this; the code is at 2a12099.
+
 Found by a model-run check of suspected faults. Perl's `print` and Java's `System.out` ignore `ENOSPC`. On two equal disks, a script wrote an intermediate
 file that did not fit, counted its lines, deleted it and exited 0. Both executions counted 57,000 of 100,000 reads, and the result committed. The worker looked
 for a full disk only after a nonzero exit status.

@@ -1,5 +1,7 @@
 # A command that hid an exceeded quota yielded a truncated output
 
+[Supervision of processes](../supervision.md) has replaced parts of this; the code is at 2a12099.
+
 [The fix for full disks](disk-full-commits-truncated-output.md) left this case out. Under a Btrfs quota of 60 MiB on a disk of 2 GiB, five writers whose errors a script
 ignored each yielded about 62.7 million bytes as a success.
 

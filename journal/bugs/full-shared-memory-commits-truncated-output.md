@@ -1,5 +1,7 @@
 # A command that ignores a full `/dev/shm` yields a truncated output
 
+[Supervision of processes](../supervision.md) has replaced parts of this; the code is at 2a12099.
+
 [The fix for full disks](disk-full-commits-truncated-output.md) left this case out. A command without `memory_mb` fills `/dev/shm`, ignores the failed write and exits with 0. The worker accepts its output.
 Workers with equally much memory would truncate at the same size, so an audit need not notice.
 

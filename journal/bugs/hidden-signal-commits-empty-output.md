@@ -1,5 +1,7 @@
 # A hidden signal committed an empty output
 
+[Supervision of processes](../supervision.md) has replaced parts of this; the code is at 2a12099.
+
 Found by a model-run check of commands. As Slurm does at a time limit, each process of two workers got SIGTERM. A caller in a process substitution died, both scripts exited with 0,
 and the job succeeded with an empty output. So it did with a cleanup trap and `grep ... || true`, and with a SIGKILL to the caller alone, as on two equal hosts without enough memory.
 

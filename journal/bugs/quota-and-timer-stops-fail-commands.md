@@ -1,5 +1,7 @@
 # The stops for quotas and ignored timers made commands fail
 
+[Supervision of processes](../supervision.md) has replaced parts of this; the code is at 2a12099.
+
 A model-run check of the fixes for [deleted files under a quota](full-quota-commits-truncated-output.md) and [ignored timers](tracer-shortens-transfers.md) found four regressions.
 Three commands that had taken 1 to 3 s exceeded a `timeout_s` of 8, and one crashed its supervisor.
 

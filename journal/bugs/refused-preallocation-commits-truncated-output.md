@@ -1,5 +1,7 @@
 # A refused preallocation committed a truncated output
 
+[Supervision of processes](../supervision.md) has replaced parts of this; the code is at 2a12099.
+
 Found by a model-run check of commands. On two XFS disks of 400 MB, a script ran `numpy.save` of 450 MiB in the background and ignored its status. The job succeeded with a result from a file of 128 bytes.
 
 **Cause.** [A full disk](disk-full-commits-truncated-output.md) was inferred from low free space, on the wrong assumption that a failed write first uses what is left. numpy calls `fallocate`, which XFS and tmpfs refuse whole.

@@ -1,5 +1,7 @@
 # The seccomp filter had gaps, and signals failed two calls
 
+[Supervision of processes](../supervision.md) has replaced parts of this; the code is at 2a12099.
+
 A model-run reading of the code gave three leads, and a test confirmed each.
 
 | Bug | Fix |

@@ -1,5 +1,7 @@
 # An unconfined command's partial receive outlasted its socket timeout
 
+[Supervision of processes](../supervision.md) has replaced this; the code is at 2a12099.
+
 A model-run check saw `recv` with `MSG_WAITALL` and a 2 s `SO_RCVTIMEO` return a byte that was sent after 3 s, although no signal arrived.
 
 **Cause.** The unconfined tracer took every short result for a [transfer that a signal had shortened](tracer-shortens-transfers.md), and continued it with a new timeout.

@@ -1,5 +1,7 @@
 # An unconfined shell loop exceeded its timeout
 
+[Supervision of processes](../supervision.md) has replaced this; the code is at 2a12099.
+
 A measurement after [tracing every call](pins-unconfined-program-mixes-versions.md) showed this regression. Bash reads a pipe byte by byte, and each call stopped twice.
 
 A seccomp filter had been rejected for two reasons.

@@ -342,9 +342,8 @@ disk_space.DiskMonitor._is_write_refused = lambda _: next(probes, None) is None
 def test_space_of_a_deleted_file_can_be_used_at_once(harness, monkeypatch, code):
     patch_launcher(monkeypatch, f"{DISABLE_SAMPLING}; {code}")
     write = "head -c 40M /dev/zero"
-    command = (
-        f"{write} > a; rm a; for name in b c; do exec 3> $name; rm $name; {write} >&3; exec 3>&-; done; {write} > d"
-    )
+    command = f"{write} > a; rm a; {write} >> a; rm a; "
+    command += f"for name in b c; do exec 3> $name; rm $name; {write} >&3; exec 3>&-; done; {write} > d"
     assert start_worker(harness).read_stdout(f"{command}; wc -c < d") == f"{40 << 20}\n"
 
 
