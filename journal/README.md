@@ -74,6 +74,7 @@ places where the manual promised less than the README.
 - [Waiting for a command's processes](command-processes.md)
 - [Staging files like a plain directory](command-staging.md)
 - [Intercepting a command's system calls](command-interception.md)
+- [Supervision follows processes, not lookups](supervision.md)
 - [The modification times of staged files](command-timestamps.md)
 - [Where a short command's CPU time goes](sandbox-cpu.md)
 - [A slot only executes](slot-pipeline.md)
