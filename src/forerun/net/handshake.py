@@ -12,7 +12,7 @@ from forerun.net.tls import Credentials, create_context
 
 T = TypeVar("T")
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 HANDSHAKE_TIMEOUT_S = 30.0
 LINK_TIMEOUT_S = 12
 
