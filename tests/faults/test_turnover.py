@@ -103,7 +103,7 @@ def test_drain_leaves_a_checkpoint_or_a_holder_of_a_cancelled_jobs_outputs(open_
 
         lost_count = 0
         if fault == "lost checkpoints":
-            names = [{path.name for path in find_paths(each, "blobs/*")} for each in directories]
+            names = [{path.name for path in find_paths(each, "blobs/*") if path.is_file()} for each in directories]
             assert len(set().union(*names)) == len(SIZES)
             lost_count = len(names[0].difference(*names[1:]))
             with cluster.keep_killed(cluster.stores[0]):
