@@ -100,4 +100,7 @@ from which every worker computes the same names. Where the file is small in anot
 - The first job on a host waits for the hash. Running beside it would mean results on a tree without a digest. A worker starts the hash when it starts.
 - If every equal host is upgraded before the donors' copies are complete, the job fails and names the file.
 - A copy belongs to the worker's user, and has no hard links, set-user-ID bits or extended attributes. A command that archives those differs from one on a live directory.
+- A copy that its disk damages later is like a damaged `/usr`: its host fails audits. It is hashed again only after a reboot.
+- While a host's first copy is made, its other workers bind the live tree and get an event for each file that is read. With 16 workers on a new host, at a load of 94, jobs
+  of one command took 3 to 10 s in that time.
 - A link in `/usr` to an unmounted directory dangles, as in a container. Tracing could refuse its use.

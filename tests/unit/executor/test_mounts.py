@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 import subprocess
 import sys
 import threading
@@ -256,6 +257,15 @@ def test_local_mount_is_not_scanned_for_each_execution(worker, root, walk_gate):
     for _ in range(20):
         worker.run(request)
     assert walk_gate.walk_count < 20  # Any change of this machine's mount table causes a scan.
+
+
+def test_new_directory_is_watched_after_a_query(harness, worker, root):
+    worker.run(create_pinned_command(worker, root, "touch out"))
+    (root / "share").rename(root.parent / "share")
+    shutil.copytree(root.parent / "share", root / "share")
+    request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; touch out")
+    task = run_during_change(harness, worker, request, (root / "share/tool/new").touch)
+    assert task.exception().kind == ErrorKind.MOUNT_CHANGED
 
 
 def test_scan_of_many_directories_does_not_cause_the_next_one(worker, root, walk_gate):

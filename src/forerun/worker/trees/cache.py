@@ -72,10 +72,6 @@ class PartCopy:
     def read_entries(self) -> list[Entry]:
         return decode_entries((self.directory / "listing").read_bytes())
 
-    def mark_damaged(self) -> None:
-        with suppress(OSError):
-            os.rmdir(self._markers[0], dir_fd=self._fd)
-
 
 class _UnusedCopy(NamedTuple):
     used_at: float

@@ -5,9 +5,11 @@ import logging
 import os
 import time
 from collections.abc import Callable
+from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from forerun.trees.manifest import get_parent
@@ -61,6 +63,7 @@ class LiveTree:
         self._watches = WatchSet(CHANGES | OPENS)
         self._parent_watches = WatchSet(MOVES)
         self._large_file_watches = WatchSet(OPENS)
+        self._watched_digest: bytes | None = None  # From _hash_watched_paths, while the watches are current.
         self._key_paths: list[Path] = []
         self._suspected_paths: set[bytes] = set()
         self._earliest_start = 0.0
@@ -157,8 +160,12 @@ class LiveTree:
         return self.state
 
     def _take_writes(self) -> bool:
+        """Any event may concern a new directory, so it also outdates the watches."""
         watch_sets = (self._watches, self._parent_watches) if self._is_watching else ()
-        return any([self._host.get_watcher().take_writes(each) for each in watch_sets])  # noqa: C419
+        events = [self._host.get_watcher().take_events(each) for each in watch_sets]
+        if any(has_changes for has_changes, _ in events):
+            self._watched_digest = None
+        return any(has_writes for _, has_writes in events)
 
     def _scan_without_keys(self) -> tuple[TreeLocation, Scan]:
         private_paths, cluster_id = self._host.private_paths, self._host.cluster_id
@@ -179,13 +186,17 @@ class LiveTree:
             if self._is_watching:
                 self._remove_watches()
             return scanner.scan_tree(self._earliest_start, suspected_paths)
+        if self.is_watched and self._watched_digest is not None and self.state.scan:
+            scan = scanner.scan_tree(max(self._earliest_start, self.state.scan.started_at), suspected_paths)
+            if self._watched_digest == _hash_watched_paths(scan):
+                return scan
         scan = scanner.load_scan() or scanner.scan_tree(self._earliest_start)
         self._is_watching = True
         for _ in range(_MAX_WATCH_ROUND_COUNT):
-            watched_scan = scan
+            self._watched_digest = _hash_watched_paths(scan)
             self._set_watches(scan, location.is_local)
             scan = scanner.scan_tree(time.monotonic(), suspected_paths)
-            if _list_watched_paths(scan) == _list_watched_paths(watched_scan):
+            if self._watched_digest == _hash_watched_paths(scan):
                 return scan
         self._remove_watches()
         return scan
@@ -220,6 +231,10 @@ class LiveTree:
 
 def describe_tree(name: str) -> str:
     return "the system tree" if name == SYSTEM else f"mount {name!r}"
+
+
+def _hash_watched_paths(scan: Scan) -> bytes:
+    return sha256(msgpack.encode((_list_watched_paths(scan), scan.id.locations))).digest()
 
 
 def _list_watched_paths(scan: Scan) -> tuple[list[bytes], list[bytes], list[bytes]]:

@@ -105,12 +105,13 @@ class Watcher:
         self._keep_watches(watch_set, {})
         watch_set.open_positions = {}
 
-    def take_writes(self, watch_set: WatchSet) -> bool:
-        """Return has_writes, and reset it and has_changes."""
+    def take_events(self, watch_set: WatchSet) -> tuple[bool, bool]:
+        """Return and reset has_changes and has_writes."""
         self.read_events()
         with self._lock:
-            has_writes, watch_set.has_writes, watch_set.has_changes = watch_set.has_writes, False, False
-            return has_writes
+            events = watch_set.has_changes, watch_set.has_writes
+            watch_set.has_changes = watch_set.has_writes = False
+            return events
 
     def read_events(self) -> int:
         """Bring the watch sets up to date, and return the position for list_opened_files."""
