@@ -65,3 +65,12 @@ At load averages of 30 to 50 on 32 cores, with ext4, so only large differences m
 
 `python -m benchmarks.sandbox reference` starts 16 commands at once, four times. With an input of 3 GB they took 153 to 186 ms and saw one inode. With
 one of 1 kB they took 125 to 202 ms.
+
+`benchmarks/run.py lab --samples 20 --seed 4411 --workers 3 --slots 1`, at load averages of 35 to 75. The third pair ran side by side:
+
+| | Time, s | CPU in the third run: commands, workers and stores, s |
+| --- | --- | --- |
+| 9f95422 | 95.9, 98.3, 108.2 | 128, 33, 23 |
+| Shared, with pinned trees and the durable frontier | 97.5, 104.1, 114.7 | 158, 48, 45 |
+
+So on an overloaded machine it was still 2 to 6% slower. Sharing is not the cause: an execution with a shared input of 50 MB cost its supervisor 29.4 ms of CPU time, and one with 5 kB 28.7 ms.

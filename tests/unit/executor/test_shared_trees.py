@@ -13,7 +13,7 @@ from forerun.worker.command import shared_trees, staging
 from tests.harness.programs import require_programs
 from tests.unit.executor.harness import JOB_KEY, create_command, create_inline_input
 from tests.unit.executor.start_counter import count_starts
-from tests.unit.executor.test_full_disk import mount_disk, use_small_disk
+from tests.unit.executor.test_full_disk import HIDE_DISK_SIZE, mount_disk, patch_launcher, use_small_disk
 
 LARGE_DATA = bytes(MIN_LAYER_BYTES)
 
@@ -169,3 +169,20 @@ def test_tar_removes_a_shared_file_on_a_filesystem_whose_directories_grow_with_e
     files = [harness.store_file(f"d/{name}", LARGE_DATA + name.encode()) for name in "ab"]
     command = "tar -c --sort=name --remove-files d | tar -t"
     assert worker.read_stdout(command, files=files).split() == ["d/", "d/a", "d/b"]
+
+
+@use_small_disk
+def test_file_is_shared_if_the_copy_that_its_step_expects_exceeds_a_quota(harness, monkeypatch):
+    patch_launcher(monkeypatch, HIDE_DISK_SIZE)
+    monkeypatch.setattr("forerun.worker.cache.disk.Disk.get_free_bytes", lambda _: 1 << 40)
+    worker = harness.start_worker(mount_disk(harness))
+    worker.run_command("touch a out", files=[harness.store_file("a", LARGE_DATA)])
+    assert worker.read_stdout("wc -c < b", files=[harness.store_file("b", bytes(40 << 20))]) == f"{40 << 20}\n"
+
+
+def test_output_that_equals_a_shared_file_does_not_disturb_its_readers(harness, worker):
+    files = [harness.store_file("a", LARGE_DATA)]
+    with harness.pause_command(worker, "stat -c '%h %z' a > out", "stat -c '%h %z' a >> out", files=files) as task:
+        assert worker.read_outputs("cp a out", files=files) == {"out": LARGE_DATA}
+    before, after = task.result().output.files[0].data.splitlines()
+    assert before == after
