@@ -40,7 +40,7 @@ It reserves 12 MiB, because etcd's preallocated WAL had been what let `delete` w
 | `cluster up`: first, second | 1.7-2.1 s, 2.4-2.8 s | not measured | 1.9-2.4 s, 1.9-2.4 s |
 
 We guessed that the second flush would dominate, and first ran etcd without its own, which is safe because nothing reads its files
-after a crash. That saved about 3 ms, so etcd flushes again. On a disk with slow flushes it would be worth more.
+after a crash. That saved about 3 ms, so etcd flushes again. On a disk with slow flushes it would be worth more, and [it later stopped](bulk-writes.md).
 
 Peak throughput fell by a fifth. The stores are CPU-bound there, and each now executes every command and answers two position polls
 for each flush. A profile shows no hot spot: appending to the file takes 3.6% of the samples, applying commands 3.5% and the polls 2.9%.

@@ -212,15 +212,12 @@ class LogWriter:
         output_bytes=16,
         retained_digests=frozenset(),
         freed_digests=(),
-        pinned_digests=None,
         **summary_fields,
     ):
         batch = CommitBatch(self.job.run, tasks=[len(self.batches)], outputs=[os.urandom(output_bytes)])
         summary = PartitionSummary(committed_count=len(self.batches) + 1, **summary_fields)
         arguments = self.job, self.partition, self.ownership, len(self.batches), batch, summary, published or {}
-        await self.sink.append_batch(
-            *arguments, retained_digests=retained_digests, freed_digests=freed_digests, pinned_digests=pinned_digests
-        )
+        await self.sink.append_batch(*arguments, retained_digests=retained_digests, freed_digests=freed_digests)
         self.batches.append(batch)
 
     async def append_batches(self, count):

@@ -18,13 +18,10 @@ class SyncCheckpoints(Struct, tag=True):
     added: list[Checkpoint]
     dropped: list[int]  # Attempt ids.
     is_redundant: bool = False  # Workers still hold every output that the partition needs.
-    retained: list[bytes] = []  # Digests of retained blobs to look up.
 
 
 class HeldCheckpoints(Struct):
     attempt_ids: bytes  # An int64 for each of the job's attempts that has a checkpoint on the store.
     free_bytes: int  # For further checkpoints.
     available_bytes: int  # The same after an eviction of all checkpoints.
-    missing: list[bytes] = []  # Those of SyncCheckpoints.retained that the store lacks.
-    eviction_token: int = 0  # Changes with each restart and each eviction of retained blobs.
     reserve_bytes: int = 0  # A result may use this much more than available_bytes.

@@ -19,7 +19,6 @@ from forerun.sink.records import JobRecord
 from forerun.sink.upload_stream import TOKEN_BYTES
 
 UPLOAD_LIST_FORMAT = StoredFormat("upload-list", 1, list[bytes])
-MAX_RETAINED_FRACTION = 0.5  # Of the space that a store would have without retained outputs. Results need the rest.
 _RETAINED_SUFFIX = "-retained"
 
 Token = Annotated[bytes, Meta(min_length=TOKEN_BYTES, max_length=TOKEN_BYTES)]

@@ -197,7 +197,6 @@ class SinkBlobs:
         job: JobRecord,
         blobs: Publication,
         retained_digests: Container[bytes] = (),
-        owner: tuple[int, int] | None = None,
     ) -> list[bytes]:
         """Have a majority pull verified blobs, and return the digests that no source supplied. Outlasts outages.
 

@@ -295,13 +295,12 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         index: bytes = b"",
         retained_digests: frozenset[bytes] = frozenset(),
         freed_digests: Sequence[bytes] = (),
-        pinned_digests: list[bytes] | None = None,
         logs: bytes = b"",
     ) -> None:
         """Commit batch as entry log_index (the first is 0) of a partition's log. Outlasts outages.
 
         index comes from LogIndexer. retained_digests are those of published that stay only until the job succeeds,
-        or until the freed_digests of this partition list them. pinned_digests is PublishedList.pinned.
+        or until the freed_digests of this partition list them. logs comes from split_logs.
         Raises FencedError, or BlobUnavailableError if no source has a published blob. Neither commits the batch.
         """
         blobs: dict[bytes, bytes] = {}
@@ -310,11 +309,8 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             blobs[digest := sha256(data).digest()] = data
             return digest
 
-        digests = PublishedList(
-            sorted(published.keys() - retained_digests), sorted(retained_digests), [*freed_digests], pinned_digests
-        )
-        has_list = published or freed_digests or pinned_digests
-        list_digest = add_blob(PUBLISHED_LIST_FORMAT.encode(digests)) if has_list else None
+        digests = PublishedList(sorted(published.keys() - retained_digests), sorted(retained_digests), [*freed_digests])
+        list_digest = add_blob(PUBLISHED_LIST_FORMAT.encode(digests)) if published or freed_digests else None
         failure_digest = add_blob(BATCH_FORMAT.encode(_extract_failures(batch))) if batch.failures else None
         if not logs and any(map(has_inline_logs, batch.commands.values())):
             commands, logs = await asyncio.to_thread(split_logs, batch.commands)
@@ -330,9 +326,6 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             await self._pool.call_any(request, None)
 
         await retry_write(math.inf, append_once)
-
-    async def reserve_retained_space(self, sizes: dict[bytes, int]) -> bool:
-        return await self.blobs.reserve_cut_space(1, sizes, False)
 
     async def reserve_cut_space(self, job: JobRecord, sizes: dict[bytes, int], is_required: bool) -> bool:
         """Return whether a majority of stores lets job copy a cut's blobs of these sizes now. Outlasts outages.
