@@ -93,6 +93,8 @@ places where the manual promised less than the README.
 - [Starting etcd on disks that may be old or empty](etcd-start-up.md)
 - [Forked histories, empty majorities and stalled disks](forked-histories.md)
 - [Stores on full disks](full-disks.md)
+- [Bulk writes and the quorum](bulk-writes.md)
+- [Space for cuts, without eviction](cut-space.md)
 - [Restoring into a cluster that holds jobs](restore.md)
 - [Slow links](slow-links.md)
 - [Certificate renewal](certificate-renewal.md)

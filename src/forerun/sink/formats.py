@@ -24,7 +24,7 @@ class PublishedList(Struct):
     published: list[bytes]
     retained: list[bytes]
     freed: list[bytes] = []  # The partition no longer retains these, even if retained has them. Version 2 has none.
-    # Retained blobs of this or an earlier entry that no store may evict. None, as in versions 1 to 3, means retained.
+    # Written only by 2a12099, whose stores could evict the other retained blobs. None means all of retained.
     pinned: list[bytes] | None = None
 
 
