@@ -145,7 +145,7 @@ class Tracer:
             elif event == _EVENT_SECCOMP:
                 if not self._start_call(pid):
                     return
-            elif _EVENT_FORK <= event <= _EVENT_CLONE:
+            elif event in (_EVENT_FORK, _EVENT_VFORK, _EVENT_CLONE):
                 self._has_threads |= event == _EVENT_CLONE
                 self.external_signals.record_fork(pid, _read_event_message(pid))
             elif event == _EVENT_EXEC:

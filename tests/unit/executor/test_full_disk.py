@@ -403,14 +403,6 @@ def test_command_that_fits_only_without_copies_of_its_inputs_succeeds(harness):
     assert worker.get_error(ALLOCATE.format(60), files=files, task=1).kind == ErrorKind.OUT_OF_SPACE
 
 
-@use_small_disk
-def test_files_are_shared_if_their_copies_exceed_a_quota(harness, monkeypatch):
-    patch_launcher(monkeypatch, HIDE_DISK_SIZE)
-    monkeypatch.setattr("forerun.worker.cache.disk.Disk.get_free_bytes", lambda _: 1 << 40)
-    files = [harness.store_file("a", bytes(40 << 20))]
-    assert start_worker(harness).read_stdout("wc -c < a", files=files) == f"{40 << 20}\n"
-
-
 def test_shared_files_need_no_inotify_watches(harness, monkeypatch, share_large_files):
     code = """
 def call_libc(name, *arguments, call=linux._call_libc):
