@@ -74,7 +74,7 @@ def test_program_of_a_minority_of_hosts_needs_a_mount(cluster):
     add_hosts(cluster, "abc", {})
     add_hosts(cluster, "de", {"genotype": "echo v1"})
     job = SubmittedJob(cluster, [create_command("task", "genotype > output")])
-    assert "only a minority of hosts has needs a mount or an image" in get_failure_message(job, "task")
+    assert "most hosts have; list others in `mounts`, or use an image" in get_failure_message(job, "task")
     job = SubmittedJob(cluster, [create_command("task", "genotype > output", mounts=[PROGRAM_PATH])], "mounted")
     assert collect_outputs(cluster, job) == {"v1"}
 

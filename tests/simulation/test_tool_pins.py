@@ -3,6 +3,7 @@
 import pytest
 
 from forerun.messages.status import ExplainTasks
+from forerun.messages.worker import GetToolVersions
 from forerun.placement.donors import ANSWER_TIMEOUT_S
 from forerun.scheduler.introspection import explain_tasks
 from forerun.scheduler.tool_shortages import MIN_REDO_S
@@ -254,6 +255,22 @@ def test_task_waits_for_two_domains_with_its_large_file_and_then_fails_naming_it
     for failure in job.list_failures():
         assert LARGE_FILE in failure.message and "worker-1" in failure.message and not failure.is_omissible
     assert_nobody_is_blamed(cluster)
+
+
+def test_task_waits_for_a_worker_that_is_still_hashing_a_disputed_large_file():
+    cluster = start_hosts([b"v1", b"v2"], "large_file_version", tick_interval_s=0.1)
+    job = cluster.submit_job(make_chains(1), mounts=[MOUNT])
+    cluster.run_for(1)
+    worker, messages = cluster.nodes[cluster.add_worker(make_workers(3)[2])], []
+    worker.executor.trees.large_file_version = b"v1"
+    handle_message = worker.handle_cache_message
+    worker.handle_cache_message = lambda *call: (
+        messages.append(call) if isinstance(call[1], GetToolVersions) else handle_message(*call)
+    )
+    cluster.run_for(3 * MIN_REDO_S)
+    del worker.handle_cache_message
+    handle_message(*messages[0])
+    finish_job(cluster, job)
 
 
 @pytest.mark.parametrize(("upgrade_at_s", "expected"), [(0.5, b"v1"), (1.5, b"v1"), (2.5, b"v0"), (20, b"v0")])

@@ -150,19 +150,18 @@ class Election:
 
     def _choose_pin(self, name: str, ids: dict[str, TreeId], domains: Domains, now: float) -> TreePin | None:
         """ids are in order of preference. Return None while a listing is outstanding."""
-        weights = _weigh_versions(ids, {worker: domains[worker] for worker in ids})
-        if majority := _list_majority(ids, {worker: domains[worker] for worker in ids}):
+        domains = {worker: domains[worker] for worker in ids}
+        if majority := _list_majority(ids, domains):
             first = majority[0]
             second = next(each for each in majority if domains[each] != domains[first])
-            return TreePin((ids[first], ids[second]), (first, second), has_outvoted_hosts=len(weights) > 1)
+            return TreePin((ids[first], ids[second]), (first, second))
         key = name, *((worker, domains[worker], each.version) for worker, each in ids.items())
-        if pin := self._past_choices.get(key) or self._compare_offers(name, ids, domains, weights, now):
+        if pin := self._past_choices.get(key) or self._compare_offers(name, ids, domains, now):
             self._past_choices[key] = pin
         return pin and replace(pin, ids=(ids[pin.donors[0]], ids[pin.donors[1]]))
 
-    def _compare_offers(
-        self, name: str, ids: dict[str, TreeId], domains: Domains, weights: dict[bytes, float], now: float
-    ) -> TreePin | None:
+    def _compare_offers(self, name: str, ids: dict[str, TreeId], domains: Domains, now: float) -> TreePin | None:
+        weights = _weigh_versions(ids, domains)
         ranked = sorted(ids, key=lambda each: -weights[ids[each].version])
         ranked.insert(1, next(each for each in ranked if domains[each] != domains[ranked[0]]))
         versions = list(dict.fromkeys(ids[each].version for each in ranked))[:MAX_COMPARED_COUNT]
@@ -180,7 +179,7 @@ class Election:
         second = min(others, key=lambda each: (counts[indices[each]], conflict_counts[indices[each]]))
         pair = {indices[first], indices[second]}
         difference = describe_difference(*map(listings.__getitem__, pair)) if len(pair) > 1 else TreeDifference()
-        return TreePin((ids[first], ids[second]), (first, second), difference, len(weights) > len(pair))
+        return TreePin((ids[first], ids[second]), (first, second), difference)
 
     def _fetch_listing(self, name: str, version: bytes, ids: dict[str, TreeId], now: float) -> Listing | None:
         """Return the listing, or request it."""

@@ -46,7 +46,7 @@ def test_one_outvoted_file_decides_between_hosts_that_each_have_thousands_of_the
     hosts["a"][TOOL] = "damaged"
     del hosts["b"][TOOL]
     pin = choose_system_pin(hosts)
-    assert (pin.donors, pin.difference.count, pin.has_outvoted_hosts) == (("c", "d"), 10_000, True)
+    assert (pin.donors, pin.difference.count) == (("c", "d"), 10_000)
 
 
 def test_tie_between_two_versions_gives_donors_with_the_same_one():

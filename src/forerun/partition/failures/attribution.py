@@ -24,7 +24,6 @@ from forerun.partition.tools.checks import ToolChecks
 from forerun.partition.tools.pins import RETRY_REMEDY
 from forerun.sink.records import TaskFailure
 from forerun.tools.names import describe_tree
-from forerun.trees.versions import SYSTEM
 
 MAX_REASON_LENGTH = 300
 
@@ -223,18 +222,6 @@ class FailureAttribution:
         return failure
 
     def _fail_task(self, vertex: int, failure: TaskFailure) -> bool:
-        history, pin = self._attempts.histories[vertex], self._tools.get_task_pins(vertex).get(SYSTEM)
-        if (
-            pin
-            and pin.has_outvoted_hosts
-            and history.error_sites
-            and not (history.has_succeeded or history.has_data_error)
-        ):
-            failure = _insert_hint(
-                failure,
-                f"the hosts differ, and commands see the system's files of {' and '.join(pin.donors)}. Whatever only a "
-                "minority of hosts has needs a mount or an image",
-            )
         self._tasks.mark_failed([vertex])
         self._commits.add_failure(failure)
         return True

@@ -139,7 +139,7 @@ class ToolChecks:
         unpinned = [file for file in common if file not in pins.files]
         for file in unpinned:
             if any(versions[file] != first[file] for _, versions in observed):
-                pins.open_dispute(file)
+                pins.open_dispute(file, {site: versions[file] for site, versions in observed})
                 return [file]
         if unpinned:
             pins.propose_files({file: first[file] for file in common})

@@ -47,10 +47,10 @@ class JobPins:
     def list_conflicts(self, versions: Mapping[str, bytes]) -> list[str]:
         return [file for file, version in versions.items() if self.files.get(file, version) != version]
 
-    def open_dispute(self, file: str) -> None:
+    def open_dispute(self, file: str, versions: dict[Site, bytes]) -> None:
         """Have every worker asked for file, and the sink too, where another scheduler may have pinned it."""
         if file not in self.disputes:
-            self.disputes[file] = {}
+            self.disputes[file] = versions
             self.propose_files({file: None})
 
     def record_versions(self, site: Site, versions: Mapping[str, bytes]) -> None:
