@@ -96,7 +96,6 @@ class TreePin(Struct, array_like=True, frozen=True):
     ids: tuple[TreeId, TreeId]
     donors: tuple[str, str]  # Names of workers.
     difference: TreeDifference = TreeDifference()
-    has_outvoted_hosts: bool = False  # Some worker had a third version.
 
     @property
     def versions(self) -> tuple[bytes, bytes]:
