@@ -6,8 +6,8 @@ and its consumers, so few descendants exist when an audit fails. It also finishe
 job that is long enough is split into *waves* that run one after another. A task belongs to the first wave whose sinks
 depend on it.
 
-The tasks of a segment that read the same output launch together. A short side branch would otherwise keep that output on
-the workers, and put it into the cut of every result that commits meanwhile (journal/durable-frontier.md).
+The tasks of a segment that read the same output launch together. A short side branch would otherwise keep that output
+on the workers, and put it into the cut of every result that commits meanwhile (journal/durable-frontier.md).
 """
 
 from array import array
