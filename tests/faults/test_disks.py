@@ -102,7 +102,7 @@ def test_blobs_rot_on_workers_under_load(run_cluster):
 
 
 @pytest.mark.parametrize("fault", ["rot", "kill", "pause"])
-def test_every_copy_of_committed_outputs_is_lost(run_cluster, fault):
+def test_every_copy_of_verified_outputs_is_lost(run_cluster, fault):
     with run_cluster(worker_count=2) as cluster:
         client = cluster.connect_client("client")
         small_workers = cluster.workers
@@ -115,7 +115,7 @@ def test_every_copy_of_committed_outputs_is_lost(run_cluster, fault):
         ]
         cluster.kill_nodes(*large_workers)  # The consumer fits no other worker.
         retry_operation(client.submit_job, "job", tasks)
-        client.wait_for_commits("job", 2)
+        wait_until(lambda: cluster.observer.get_report("job").verified_count == 2)
         if fault == "rot":
             assert all(map(cluster.corrupt_blobs, small_workers))
         killed, paused = (small_workers if fault == name else [] for name in ("kill", "pause"))
