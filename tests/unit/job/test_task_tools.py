@@ -46,7 +46,8 @@ def test_task_fields_extend_the_header(tmp_path):
     assert (default.image.digest, default.mounts, default.environment) == (digests[0], ["/opt/a"], {"A": "1", "B": "1"})
     assert (own.image.digest, own.mounts, own.environment) == (digests[1], ["/opt/a", "/opt/b"], {"A": "1", "B": "2"})
     assert settings.task_mounts == ["/opt/b"]
-    assert job.manifest.file_digests == sorted(digests) == sorted(job.files)
+    assert sorted(digests) == sorted(job.files)
+    assert job.manifest.file_digests == sorted([*digests, settings.variables_file.digest])
 
 
 @pytest.mark.parametrize("default", [None, False, True])

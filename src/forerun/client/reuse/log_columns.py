@@ -84,7 +84,6 @@ class LogColumns:
                 details = ResultDetails(
                     details.output, record.duration_s, record.cpu_s, record.peak_memory_mb, record.logs_index
                 )
-                details.started_at = batch.start_times[row] if batch.start_times else 0
                 template = replace(
                     record,
                     duration_s=0,

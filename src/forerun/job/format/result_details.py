@@ -13,7 +13,6 @@ class ResultDetails(Struct, array_like=True, omit_defaults=True, gc=False):
     cpu_s: float = 0
     peak_memory_mb: float = 0
     logs_index: int = 0
-    started_at: float = 0  # Absent up to reuse-plan 3.
 
 
 encode_details = msgpack.Encoder().encode
