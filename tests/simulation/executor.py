@@ -18,7 +18,6 @@ from tests.simulation.trees import BROKEN_VERSION, REFERENCE_VERSION, REJECTING_
 
 HANG_DURATION_S = 1e9
 COLLECTION_DURATION_S = 0.0005
-WALL_CLOCK_OFFSET_S = 1_500_000_000
 WRITEBACK_DELAY_S = 60.0  # After this long, the kernel has written a blob that nothing flushed.
 
 
@@ -106,7 +105,7 @@ class Executor:
 
     def run_request(self, request, role, attempt_id, slowdown):
         """A routine that returns (output, input digest, CommandRecord or None) or raises ExecutionError."""
-        record, program_version = None, REFERENCE_VERSION
+        record, program_version, started_at = None, REFERENCE_VERSION, self._cluster.loop.now
         if isinstance(request.spec, CommandSpec):
             tools = self.trees.observe_tools(request, role)
             if not all(self.trees.has_tree(name, each.version) for name, each in tools.trees.items()):
@@ -114,18 +113,15 @@ class Executor:
                 raise ExecutionError(ErrorKind.MOUNT_CHANGED, "a pinned tree has changed")
             program_version = next(iter(tools.versions.values()), tools.trees[SYSTEM].version)
             tool_set = encode_tool_set(tools)
-            record = CommandRecord(0, 0, 0, b"", b"", b"", 0, tool_set=tool_set, started_at=self._get_wall_time())
+            record = CommandRecord(0, 0, 0, b"", b"", b"", 0, tool_set=tool_set)
         try:
             result = yield from self._compute_output(request, role, attempt_id, slowdown, program_version)
         except ExecutionError as error:
             error.command = record
             raise
         if record:
-            record = replace(record, duration_s=self._get_wall_time() - record.started_at)
+            record = replace(record, duration_s=self._cluster.loop.now - started_at)
         return *result, record
-
-    def _get_wall_time(self):
-        return WALL_CLOCK_OFFSET_S + self._cluster.loop.now
 
     def _compute_output(self, request, role, attempt_id, slowdown, program_version):
         job = self._cluster.sink.jobs.get(request.job_key) or self._cluster.find_early_job(self._worker_name, request)

@@ -61,15 +61,14 @@ class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
     peak_memory_mb: float
     stdout: bytes  # The end of each stream. Empty if logs_digest is set.
     stderr: bytes
-    tools: bytes  # The image's digest, or the fingerprint of the host's programs. Empty if that changed meanwhile.
+    tools: bytes  # The image's digest. Up to sandbox_version 3, otherwise the fingerprint of the host's programs.
     sandbox_version: int
-    mount_stamps: tuple[bytes, ...] = ()  # MountState.stamp of each of the task's mounts, in the order of their paths.
+    mount_stamps: tuple[bytes, ...] = ()  # Unused since sandbox_version 4.
     pin_sets: tuple[bytes, ...] = ()  # Only commit-batch 2 has this, for the ledger's large_files, and the next.
     file_checksums: tuple[tuple[bytes, bytes], ...] = ()
     tool_set: bytes = b""  # An encoded ToolSet.
     logs_digest: bytes = b""  # In a stored batch: the blob with both streams. See command_logs.py.
     logs_index: int = 0
-    started_at: float = 0  # Unix time on the worker. A stored batch has it in start_times instead.
 
 
 Commands = dict[int, CommandRecord]
@@ -78,7 +77,7 @@ ToolSets = dict[bytes, list[int]]  # The keys of the Commands that have each too
 
 def split_tool_sets(commands: Commands) -> tuple[Commands, ToolSets]:
     """Prepare commands for storage. The tasks of a step mostly have equal tool sets."""
-    stored_commands = {key: replace(record, tool_set=b"", started_at=0) for key, record in commands.items()}
+    stored_commands = {key: replace(record, tool_set=b"") for key, record in commands.items()}
     tool_sets: ToolSets = {}
     for key, record in commands.items():
         if record.tool_set:
@@ -166,7 +165,6 @@ class CommitBatch(Struct):
     job_step_costs: bytes = b""  # Those of the whole job, in the entry that settles the partition.
     launches: Launches | None = None
     tool_sets: ToolSets = {}  # Of commands.
-    start_times: list[float] = []  # A column of CommandRecord.started_at. Empty without commands, and in version 4.
     verified: "CommitBatch | None" = None  # Revocable rows, with the fields that describe rows. See verified_rows.py.
     has_durable_cut: bool = False  # stored has each row whose blobs a later task may read. From version 8 on.
 

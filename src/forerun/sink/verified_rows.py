@@ -45,7 +45,7 @@ def select_rows(batch: CommitBatch, rows: list[int]) -> CommitBatch:
     tasks = {batch.tasks[row] for row in rows}
 
     def select_column(column: list[T]) -> list[T]:
-        return column and [column[row] for row in rows]
+        return [column[row] for row in rows]
 
     def select_digests(digests: bytes) -> bytes:
         return b"".join(digests[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES] for row in rows)
@@ -65,7 +65,6 @@ def select_rows(batch: CommitBatch, rows: list[int]) -> CommitBatch:
         workers=select_column(batch.workers),
         auditors=select_column(batch.auditors),
         outputs=select_column(batch.outputs),
-        start_times=select_column(batch.start_times),
         commands=select_keys(batch.commands),
         original_attempts=select_keys(batch.original_attempts),
         omitted_inputs=select_keys(batch.omitted_inputs),

@@ -3,8 +3,6 @@
 from collections.abc import Container, Iterator
 from typing import Any
 
-from msgspec.structs import replace
-
 from forerun.lineage.tags import TASK_BITS, TASK_MASK, make_attempt_id
 from forerun.messages.worker import PartitionKey
 from forerun.outputs import DIGEST_BYTES, FileSet
@@ -95,7 +93,6 @@ def encode_rows(run: int, attempts: list[Any], outputs: OutputTable, omissions: 
         domains=domains,
         commands=stored_commands,
         tool_sets=tool_sets,
-        start_times=[each.command.started_at if each.command else 0 for each in attempts] if commands else [],
         reused_from=reused_from,
         original_attempts=original_attempts,
         omitted_inputs=omitted_inputs,
@@ -118,7 +115,7 @@ def decode_rows(key: PartitionKey, first_task: int, batch: CommitBatch) -> Itera
             digest=batch.digests[digest_range],
             input_digest=batch.input_digests[digest_range],
             file_count=len(output.files) if type(output) is FileSet else 0,
-            command=replace(commands[task], started_at=batch.start_times[row]) if task in commands else None,
+            command=commands.get(task),
             reused_from=origins.get(task, ""),
             original_number=batch.original_attempts.get(task, 0),
             is_logged=True,

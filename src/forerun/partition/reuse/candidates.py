@@ -76,7 +76,6 @@ class CandidateTable:
                 peak_memory_mb=details.peak_memory_mb,
                 logs_digest=plan.logs_digests[self._logs_digest_indices[row]],
                 logs_index=details.logs_index,
-                started_at=details.started_at,
             )
         return Result(plan.other_outputs.get(row, details.output), command)
 

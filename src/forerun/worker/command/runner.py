@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import logging
 import os
-import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, ExitStack, asynccontextmanager
 from pathlib import Path
@@ -152,7 +151,7 @@ class CommandRunner:
         spec = request.spec
         assert isinstance(spec, CommandSpec)
         shell_fds = request.shell_fds
-        result, started_at = None, 0.0
+        result = None
         try:
             preparation = holds.enter_context(ExitStack())
             staging = await self._stager.stage_files(request, layouts, method, policy, holds, preparation)
@@ -172,7 +171,6 @@ class CommandRunner:
                 with request.slot.report_blocked():
                     await self._disk_shares.acquire_claim(claim)
                 with self.startup_window.track_command():
-                    started_at = time.time()
                     result = await supervisor.run_command()
                 request.set_programs(result.programs)
                 if result.outcome == "shared-write":
@@ -206,11 +204,11 @@ class CommandRunner:
         except ExecutionError as error:
             if result and _has_succeeded(result):
                 result = await run_blocking(append_redirected_log, result, spec.command, launch)
-            record = _create_record(request, result, started_at) if result else None
+            record = _create_record(request, result) if result else None
             error.set_report(format_failure(str(error), spec.command, result), record)
             raise
         blob_paths = {file.digest: directory / file.digest.hex() for file in files if file.data is None}
-        return ProducedOutput(FileSet(files, spec.id), blob_paths, _create_record(request, result, started_at))
+        return ProducedOutput(FileSet(files, spec.id), blob_paths, _create_record(request, result))
 
     async def _take_supervisor(
         self, has_network: bool, directory: Path, shell_fds: list[int], holds: AsyncExitStack
@@ -304,7 +302,7 @@ class CommandRunner:
             return await supervisor.prepare_command(launch) or await supervisor.run_command()
 
 
-def _create_record(request: ExecutionRequest, result: ProcessResult, started_at: float) -> CommandRecord:
+def _create_record(request: ExecutionRequest, result: ProcessResult) -> CommandRecord:
     return CommandRecord(
         result.duration_s,
         result.cpu_s,
@@ -313,7 +311,6 @@ def _create_record(request: ExecutionRequest, result: ProcessResult, started_at:
         result.stderr_tail,
         image.digest if (image := request.settings.image) else b"",
         SANDBOX_VERSION,
-        started_at=started_at,
     )
 
 
