@@ -175,7 +175,7 @@ async def test_roles_heartbeats_and_metrics(tmp_path):
             (DescribeCopy(), {Role.CLIENT}),
             (AdmitMember("store-1"), {Role.STORE}),
             (ReadSnapshot("store-1", 1, 0), {Role.STORE}),
-            (protocol.PinTools(job, []), {Role.SCHEDULER}),
+            (protocol.PinTools(job, {}, []), {Role.SCHEDULER}),
             (protocol.PutWorkerRecord("a", None, 0), {Role.SCHEDULER}),
             (protocol.RestoreJob(await cluster.client.get_job_image("job"), [], blobs, 0), {Role.CLIENT}),
             (blob_protocol.StoreBlobs(bucket, blobs), {Role.STORE}),

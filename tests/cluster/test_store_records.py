@@ -157,14 +157,14 @@ async def test_job_with_many_pins_and_shared_groups_is_restored(tmp_path):
 
 
 @run_async
-async def test_pins_of_workers_that_exceed_one_command_are_restored(tmp_path):
+async def test_job_whose_obsolete_pins_of_workers_exceed_one_command_is_restored(tmp_path):
     async with run_stores(tmp_path) as cluster:
         pin_sets = {
             name: PinSet(b"".join(sorted(os.urandom(16) for _ in range(count))))
             for name, count in {"": 90_000, "workers": 150_000}.items()
         }
         image = await restore_copy(cluster, await cluster.submit_job("job"), "copy", [PartitionSummary()], pin_sets)
-        assert image.pin_sets == pin_sets
+        assert image.pin_sets == {"": pin_sets[""]}
 
 
 @run_async

@@ -1,10 +1,15 @@
 """The order in which writes enter a store's window, and the flushes within a large one."""
 
 import asyncio
+import io
 import os
+from hashlib import sha256
+from types import SimpleNamespace
 
+from forerun.sink.upload_stream import FILE_HEADER
 from forerun.store.disk.packs import append_entries
 from forerun.store.disk.window import SEGMENT_BYTES, WINDOW_BYTES, WriteWindow
+from forerun.store.receivers.process import _Receiver
 from tests.harness.coroutines import run_async
 
 
@@ -57,3 +62,14 @@ def test_large_append_to_a_pack_is_flushed_in_segments(tmp_path, monkeypatch):
     append_entries(tmp_path / "pack", 0, memoryview(bytes(2 * SEGMENT_BYTES + 1)), is_aligned=False)
 
     assert flushed_sizes == [SEGMENT_BYTES, 2 * SEGMENT_BYTES, 2 * SEGMENT_BYTES + 1]
+
+
+def test_receiver_flushes_each_segment_of_a_file(tmp_path, monkeypatch):
+    flushed_sizes, data = [], bytes(2 * SEGMENT_BYTES + 1)
+    monkeypatch.setattr(os, "fdatasync", lambda descriptor: flushed_sizes.append(os.fstat(descriptor).st_size))
+    stream = io.BytesIO(FILE_HEADER.pack(sha256(data).digest(), len(data)) + data)
+    connection = SimpleNamespace(recv_into=lambda buffer, size: stream.readinto(buffer))
+
+    _Receiver(SimpleNamespace(directory=tmp_path, next_address=None), connection).receive_file()
+
+    assert flushed_sizes == [SEGMENT_BYTES, 2 * SEGMENT_BYTES]
