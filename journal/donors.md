@@ -75,9 +75,20 @@ An unfinished job has pinned mounts and single files in another format. Refusing
 versions. Instead the store answers the first proposal with those pins, and only hosts that match them may donate. That keeps 100 lines of the old
 digests. It does not compare listings of directories, or the fingerprint of a whole installation that an untraced command pinned.
 
-## Mistakes that tests found
+## Mistakes
 
 - If both donors had one version, workers were told to hold only the first one's tree, while audits ran on the second's manifest. Every test passed, because
   the workers of one machine share their cache. The first test with separate caches repeated an execution for ever. Workers now hold both, and
   an execution whose tree is unavailable is retried like any fault of one worker: elsewhere, then slowly, with the cause in `status`.
 - A draining worker without outputs left at once, although it had the last copy of a tree. It now awaits a partition's owner, so each worker is told of one partition.
+- While the trees were not pinned, no worker fitted, so the dispatcher opened 1,024 attempts to show why the job waits. A retry then launched after 9.9 s
+  instead of 1.5 s in the simulator. It now opens one.
+
+Reading found two more, each of which would fail a healthy job after 30 s. A worker's error for lack of a source lasted through the build that
+followed, so it is cleared at a new source. And a tree or a disputed large file counted as lost while some worker was still hashing it.
+
+## Reproductions
+
+The scripts that upgrade every host now finish on the first version. Those that break a host through its `/usr` no longer break it. They hold with the host's
+state in a mount of `/sys/firmware`, which each worker binds itself, and `tests/simulation/test_omissions.py` keeps their scenarios. A program that two of five hosts have,
+and that those hosts bring after the pin, now fails its task with the advice to mount it.

@@ -191,6 +191,15 @@ def test_sample_is_omitted_only_if_both_trees_reject_it(version, is_omitted):
     assert job.list_failures()[0].is_omissible == bool(job["cohort"].committed_attempt) == is_omitted
 
 
+def test_status_65_on_one_tree_in_two_domains_is_not_omitted_although_the_other_tree_fails_too():
+    cluster = start_hosts([REJECTING_VERSION, b"v2", b"v3"], tick_interval_s=0.1)
+    check = make_command("check", [], Program(Behavior.ALWAYS_FAILS, duration_s=1, exit_status=1))
+    cohort = make_synthetic("cohort", ["check", "other"], max_failed_inputs=1)
+    job = cluster.submit_job([check, make_synthetic("other"), cohort])
+    cluster.wait_for_jobs()
+    assert PROGRAM_PATH in job.get_failures()["check"] and not job["cohort"].committed_attempt
+
+
 def test_draining_workers_do_not_outvote_those_that_run_the_job():
     cluster = start_hosts([b"v0"] * 3 + [b"v1"] * 2, tick_interval_s=0.1)
     cluster.submit_job(make_tasks("long", 3, sleep_ms=300_000))
