@@ -7,10 +7,11 @@ import subprocess
 
 import pytest
 
+from forerun.messages.trees import HoldTrees
 from forerun.messages.worker import ErrorKind
 from forerun.tools.listings import decode_listing, describe_difference
 from forerun.trees import manifest
-from forerun.trees.versions import SYSTEM, TreeDifference
+from forerun.trees.versions import SYSTEM, PinnedTree, TreeDifference
 from forerun.worker.trees import builder, cache, peers, roots, scanner, watcher
 from tests.unit.executor.harness import JOB_KEY, WAIT_FOR_TEST, create_command
 from tests.unit.executor.test_images import store_image
@@ -299,6 +300,19 @@ def test_damaged_file_of_a_peer_is_not_used(start_host, tree, monkeypatch, fault
         assert "/bin/tool" in worker.hold_trees(tree.trees, donors[:1]).errors[tree.name]
     worker.hold_trees(tree.trees, donors)
     assert tree.read_stdout(worker, "{}/bin/tool") == "v1\n"
+
+
+def test_worker_reports_no_error_while_it_builds_from_a_new_source(start_host, tree):
+    tree.pin(donor := start_host())
+    shutil.rmtree(tree.root)
+    worker = start_host()
+    assert worker.hold_trees(tree.trees).errors
+
+    async def offer_source():
+        pins = [(name, PinnedTree(tree_id, (donor.address,))) for name, tree_id in tree.trees.items()]
+        return worker.executor.trees.hold_trees(HoldTrees(JOB_KEY, pins))
+
+    assert worker.runner.run(offer_source()).errors == {}
 
 
 @pytest.mark.parametrize("fault", ["full disk", "quota"])
