@@ -299,18 +299,28 @@ def test_workers_share_a_scan_that_starts_after_their_queries(harness, worker, r
 
 
 def test_scan_that_overlaps_an_upgrade_does_not_mix_versions(worker, root, monkeypatch):
-    hash_file = hashing.hash_file
+    hash_file = hashing.hash_readable_file
 
     def hash_and_upgrade(path):
         digest = hash_file(path)
-        monkeypatch.setattr(hashing, "hash_file", hash_file)
+        monkeypatch.setattr(hashing, "hash_readable_file", hash_file)
         CHANGES["tool"](root)
         CHANGES["data"](root)
         return digest
 
-    monkeypatch.setattr(hashing, "hash_file", hash_and_upgrade)
+    monkeypatch.setattr(hashing, "hash_readable_file", hash_and_upgrade)
     version = read_version(worker, root)
     assert version == read_version(worker, root) is not None
+
+
+def test_processes_find_the_same_digests_and_keys_as_threads(harness, start_host, root, monkeypatch):
+    for index in range(40):
+        write_file(root / os.fsdecode(b"\n \xe9%d" % index), str(index) * index)
+    version = read_version(start_host(), root)
+    shutil.copy(harness.config.path, root / "copy.json")
+    monkeypatch.setattr(hashing, "MIN_PROCESS_FILE_COUNT", 1)
+    monkeypatch.setattr(hashing, "hash_readable_file", None)
+    assert read_version(start_host(), root) == version
 
 
 def test_mount_that_changes_during_every_scan_has_no_version(worker, root, monkeypatch):
@@ -385,7 +395,7 @@ def test_misread_digest_is_replaced_once_a_copy_contradicts_it(start_host, root,
     monkeypatch.setattr("forerun.worker.command.files.TIMESTAMP_RESOLUTION_S", 0)
     version, worker = read_version(start_host(), root), start_host()
     with monkeypatch.context() as patch:
-        patch.setattr(hashing, "hash_file", lambda _: (bytes(32), False))
+        patch.setattr(hashing, "hash_readable_file", lambda _: (bytes(32), False))
         trees = worker.pin_trees(root)
     assert read_version(worker, root) == trees[str(root)].version != version
     assert worker.hold_trees(trees, is_copied=True).errors

@@ -5,7 +5,7 @@ import os
 import re
 import stat
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 from hashlib import sha256
@@ -26,6 +26,7 @@ DATA_BUDGET_BYTES = 2 << 30
 CACHE_BUDGET_BYTES = 2 << 30
 
 _PROGRAM_NAME_PATTERN = re.compile(rb"\.(so[.0-9]*|jar|class|py|pl|pm|R|rdb|rb|sh|awk|js|jl|lua|sif)\Z")
+_UNREADABLE_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.EACCES, errno.EPERM, errno.EIO)
 _DIGEST_BLOCK_BYTES = 1 << 20  # Part of the definition of the digests that the sink has pinned.
 _CACHED_DIGEST_COUNT = 16_384  # Each holds one digest. A collision only causes another hash.
 _MIN_READ_BYTES_PER_S = 50 << 20
@@ -49,13 +50,24 @@ def select_large_files(files: Iterable[tuple[bytes, FileStatus]]) -> set[bytes]:
     return large_paths
 
 
-def hash_file(path: bytes) -> tuple[bytes, bool]:
+def hash_file(path: bytes, on_chunk: Callable[[], None] = lambda: None) -> tuple[bytes, bool]:
     """Return the SHA-256 of a regular file, and whether it may hold a private key. Raises OSError."""
     hasher, has_key = sha256(), False
     for index, chunk in enumerate(read_file(path)):
         hasher.update(chunk)
         has_key = has_key or (index == 0 and has_private_key(chunk))
+        on_chunk()
     return hasher.digest(), has_key
+
+
+def hash_readable_file(path: bytes, on_chunk: Callable[[], None] = lambda: None) -> tuple[bytes, bool] | None:
+    """Like hash_file, but returns None if the error concerns only this file."""
+    try:
+        return hash_file(path, on_chunk)
+    except OSError as error:
+        if error.errno not in _UNREADABLE_ERRNOS:
+            raise
+        return None
 
 
 @lru_cache(_CACHED_DIGEST_COUNT)

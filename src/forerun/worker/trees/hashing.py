@@ -1,25 +1,27 @@
 """Turns the stat data of a tree into its entries, reading each version of a file once per host. Everything blocks."""
 
-import errno
 import os
 import stat
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from hashlib import blake2b, sha256
-from itertools import islice
+from itertools import chain, islice
 
 from forerun.concurrency import split_batches
 from forerun.formats import StoredFormat
 from forerun.worker.command.files import drop_cached_pages, is_recently_changed
 from forerun.worker.trees.cache import TreeCache
 from forerun.worker.trees.calls import create_thread_initializer, report_progress
-from forerun.worker.trees.content import hash_file
+from forerun.worker.trees.content import hash_readable_file
+from forerun.worker.trees.hash_process import hash_in_process
 from forerun.worker.trees.walk import FileStatus
 
-_THREAD_COUNT = 8
+MIN_PROCESS_FILE_COUNT = 2000  # Starting a process takes about as long as hashing this many small files.
+
+_MAX_CONCURRENCY = 8  # Even on fewer cores, because a first hash mostly waits for the disk.
 _BATCH_FILE_COUNT = 32
 _MIN_SPARE_DIGEST_COUNT = 1000
-_UNREADABLE_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.EINVAL, errno.EACCES, errno.EPERM, errno.EIO)
 # By _compute_key: a file's digest or a link's target, and whether it may hold a private key.
 _DIGESTS_FORMAT = StoredFormat("tree-digests", 1, dict[bytes, tuple[bytes, bool]])
 
@@ -51,17 +53,20 @@ def read_digests(
 
 
 def _add_digests(digests: dict[bytes, tuple[bytes, bool]], paths: list[bytes], files: dict[bytes, FileStatus]) -> None:
-    def hash_batch(batch: list[bytes]) -> None:
-        for path in batch:
-            report_progress()
-            try:
-                digests[path] = (os.readlink(path), False) if stat.S_ISLNK(files[path].mode) else hash_file(path)
-            except OSError as error:
-                if error.errno not in _UNREADABLE_ERRNOS:
-                    raise
+    def hash_share(share: list[bytes]) -> None:
+        if len(share) >= MIN_PROCESS_FILE_COUNT:
+            digests.update(hash_in_process(share))
+        else:
+            digests.update((path, result) for path in share if (result := hash_readable_file(path)))
 
-    with ThreadPoolExecutor(_THREAD_COUNT, initializer=create_thread_initializer()) as executor:
-        list(executor.map(hash_batch, split_batches(paths, _BATCH_FILE_COUNT)))
+    for path in filter(lambda path: stat.S_ISLNK(files[path].mode), paths):
+        report_progress()
+        with suppress(FileNotFoundError, NotADirectoryError):
+            digests[path] = os.readlink(path), False
+    batches = split_batches((path for path in paths if stat.S_ISREG(files[path].mode)), _BATCH_FILE_COUNT)
+    shares = (list(chain(*batches[index::_MAX_CONCURRENCY])) for index in range(min(_MAX_CONCURRENCY, len(batches))))
+    with ThreadPoolExecutor(_MAX_CONCURRENCY, initializer=create_thread_initializer()) as executor:
+        list(executor.map(hash_share, shares))
 
 
 def _compute_key(path: bytes, file: FileStatus, salt: bytes) -> bytes:

@@ -59,7 +59,7 @@ class HeldTree:
 
     async def get_plan(self) -> tuple[TreePlan, LiveState]:
         """Return a plan for an execution that starts now, with the host's state. Raises UnavailableTreeError."""
-        if (plan := self.plan) and plan.is_intact():
+        if plan := self.plan:  # A deleted copy is found after the execution.
             state = await self.live.watch_tree() if plan.uses_live_tree else LiveState()
             if plan.matches_state(state) and not plan.take_copied_parts(self._host.cache):
                 return plan, state
