@@ -12,12 +12,13 @@ import tempfile
 import time
 from pathlib import Path
 
-from forerun.job.format.spec import JobSettings
-from forerun.programs import find_program
-from forerun.sandbox.protocol import Launch
 from forerun.worker.command.directory import ExecutionDirectory
 from forerun.worker.command.process import Launcher
 from forerun.worker.command.sandbox import Sandbox
+
+from forerun.job.format.spec import JobSettings
+from forerun.programs import find_program
+from forerun.sandbox.protocol import Launch
 
 BASH = ["/bin/bash", "-c", ":"]
 PREPARATION_S = 0.03
