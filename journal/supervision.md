@@ -44,6 +44,7 @@ A SIGXCPU or SIGXFSZ from a limit that the worker has inherited is the host's, a
 | Mistake | Result |
 | --- | --- |
 | Forgetting a process's excuse when it is reaped | The supervisor reaps an orphan twice, as tracer and as PID 1. The second time looked like an external kill. |
+| Excusing every recipient of a kill | Found by reading: a script whose cleanup kills a child at the end of its pipe excused the outside kill that had ended it. A recipient that already has a SIGKILL is now judged first. |
 | Counting every signal | SIGUSR1 and SIGUSR2 are how users talk to a process, and the fault tests' barrier relies on that. No part of a system sends them unasked, and one to all processes ends the worker. They stay exempt. |
 
 Twelve scripts that kill their own processes in races (process groups during forks, nested namespaces, `multiprocessing`, Node.js) ran nine times each without a false alarm.

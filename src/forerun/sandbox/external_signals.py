@@ -9,7 +9,14 @@ from array import array
 from contextlib import suppress
 
 from forerun.sandbox import linux
-from forerun.sandbox.process_tree import is_exiting, is_signal_ignored, list_processes, read_field, read_process_id
+from forerun.sandbox.process_tree import (
+    has_signal,
+    is_exiting,
+    is_signal_ignored,
+    list_processes,
+    read_field,
+    read_process_id,
+)
 from forerun.sandbox.signal_recipients import SentSignal, read_pid_namespace
 
 SHUTDOWN_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)  # A supervisor blocks these.
@@ -48,6 +55,8 @@ class ExternalSignals:
 
     def record_fork(self, thread_id: int, child_id: int) -> None:
         self._creators[child_id] = thread_id
+        if child_id in self._parent_death_signals:  # The child's stops were reported first.
+            self._parent_death_signals[child_id] = self._parent_death_signals[child_id][0], thread_id
 
     def record_parent_death_signal(self, thread_id: int, signal_number: int) -> None:
         parent_id = self._creators.get(pid := read_process_id(thread_id))
@@ -60,6 +69,14 @@ class ExternalSignals:
             with suppress(OSError):
                 if _read_tracee_id(pid):
                     self._own_signals.setdefault(pid, set()).add(signal_number)
+
+    def start_sending(self, thread_id: int, sent: SentSignal) -> None:
+        """A kill does not explain the end of a process that another SIGKILL has already reached."""
+        for pid in sent.list_recipients() if sent.signal_number == signal.SIGKILL else ():
+            with suppress(OSError):
+                if has_signal(linux.read_process_file(pid, "status"), "ShdPnd", signal.SIGKILL):
+                    self.check_kill(pid, is_zombie=False)
+        self.senders[thread_id] = sent
 
     def finish_sending(self, thread_id: int) -> None:
         if (sent := self.senders.pop(thread_id, None)) and sent.signal_number not in _ALLOWED_SIGNALS:

@@ -113,12 +113,14 @@ def read_process_id(thread_id: int) -> int:
     return int(read_field(linux.read_process_file(thread_id, "status"), "Tgid")[0])
 
 
+def has_signal(status: str, mask_name: str, signal_number: int) -> bool:
+    return bool(int(read_field(status, mask_name)[0], 16) >> signal_number - 1 & 1)
+
+
 def is_signal_ignored(thread_id: int, signal_number: int) -> bool:
     status = linux.read_process_file(thread_id, "status")
-    is_ignored, is_caught = (
-        int(read_field(status, name)[0], 16) >> signal_number - 1 & 1 for name in ("SigIgn", "SigCgt")
-    )
-    return bool(is_ignored) or (signal_number in _IGNORED_BY_DEFAULT and not is_caught)
+    is_ignored, is_caught = (has_signal(status, name, signal_number) for name in ("SigIgn", "SigCgt"))
+    return is_ignored or (signal_number in _IGNORED_BY_DEFAULT and not is_caught)
 
 
 def is_exiting(thread_id: int) -> bool:

@@ -188,7 +188,7 @@ class Tracer:
                 for recipient in sent.list_recipients() if self._stops_closing else ():
                     prepare_closing(recipient, self._disk)  # If killed in another stop, it may skip its exit stop.
                 trap_recipients(sent)
-                self.external_signals.senders[pid] = sent
+                self.external_signals.start_sending(pid, sent)
         elif call.number == seccomp.SIGTIMEDWAIT:
             handler = self._start_signal_wait(pid, registers, call)
         elif call.number in (seccomp.SIGNALFD, seccomp.SIGNALFD4):

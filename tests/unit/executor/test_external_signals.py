@@ -4,7 +4,7 @@ import asyncio
 import shlex
 import signal
 import subprocess
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import psutil
 import pytest
@@ -34,6 +34,16 @@ def start_sleep(harness, script):
 def wait_for_error_kind(harness, task):
     harness.wait_until(task.done)
     return task.exception() and task.exception().kind
+
+
+@contextmanager
+def suspend_process(harness, process):
+    process.suspend()
+    try:
+        harness.wait_until(lambda: all(psutil.Process(each.id).status() == "stopped" for each in process.threads()))
+        yield
+    finally:
+        process.resume()
 
 
 def run_with_signal(harness, script, signal_number, signals_all=False):
@@ -68,14 +78,10 @@ def test_shutdown_by_senders_that_have_exited_yields_no_result(harness, has_one_
     """The supervisor is stopped until the senders have been reaped, and the launcher gets no signal."""
     task, sleeper = start_sleep(harness, "trap : TERM; touch out; {} || :")
     script, supervisor = sleeper.parents()[:2]
-    supervisor.suspend()
-    try:
-        harness.wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+    with suspend_process(harness, supervisor):
         pids = [str(each.pid) for each in (supervisor, script, sleeper)]
         for arguments in [" ".join(pids)] if has_one_sender else pids:
             subprocess.run(["sh", "-c", f"kill -TERM {arguments}"], check=True)
-    finally:
-        supervisor.resume()
     assert wait_for_error_kind(harness, task) == ErrorKind.TERMINATED
 
 
@@ -105,13 +111,20 @@ def test_kill_in_a_pid_namespace_that_ends_before_the_supervisor_runs_yields_no_
     code = "open P, q(-|), @ARGV; <P>; syscall 231, 0"
     task, sleeper = start_sleep(harness, f"touch out; unshare -Upf perl -e '{code}' {{}}")
     supervisor = sleeper.parents()[3]
-    supervisor.suspend()
-    try:
-        harness.wait_until(lambda: all(psutil.Process(each.id).status() == "stopped" for each in supervisor.threads()))
+    with suspend_process(harness, supervisor):
         sleeper.kill()
         harness.wait_until(lambda: sleeper.status() in (psutil.STATUS_TRACING_STOP, psutil.STATUS_ZOMBIE))
-    finally:
-        supervisor.resume()
+    assert wait_for_error_kind(harness, task) == ErrorKind.OUT_OF_MEMORY
+
+
+def test_kill_that_the_command_repeats_before_the_supervisor_runs_yields_no_result(harness):
+    """The script's cleanup follows the end of the pipe. Linux reports the stop of the supervisor's own child first."""
+    task, sleeper = start_sleep(harness, "touch out; exec 3< <(exec {}); read -u 3 || :; kill -9 $!")
+    script, supervisor = sleeper.parents()[:2]
+    harness.wait_until(lambda: script.status() == psutil.STATUS_SLEEPING)
+    with suspend_process(harness, supervisor):
+        sleeper.kill()
+        harness.wait_until(lambda: script.status() == psutil.STATUS_TRACING_STOP)
     assert wait_for_error_kind(harness, task) == ErrorKind.OUT_OF_MEMORY
 
 
