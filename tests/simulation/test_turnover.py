@@ -1,7 +1,6 @@
 """Checkpoints, drains, absent holders and eviction: what a job keeps when its workers leave."""
 
 from functools import partial
-from unittest.mock import Mock
 
 import pytest
 
@@ -438,22 +437,6 @@ def test_failover_on_full_disks_releases_no_last_copy(audit_delay_ms):
     finish_job(cluster, job)
     assert set(count_attempts(job).values()) == {1}
     assert cluster.counts["recomputations"] == 0
-
-
-@pytest.mark.parametrize("cause", [None, "full disks", "lost worker", "failover"])
-def test_stores_learn_that_checkpoints_may_be_only_copies(cause):
-    cluster = start_cluster(make_workers(2, max_blob_count=4 if cause == "full disks" else 100))
-    store = cluster.checkpoint_stores[0]
-    store.sync_checkpoints = Mock(wraps=store.sync_checkpoints)
-    submit_waiting_join(cluster, count=12)
-    if cause == "lost worker":
-        cluster.kill_node("worker-0")
-    if cause == "failover":
-        cluster.restart_node("scheduler-0")
-
-    cluster.run_for(10)
-
-    assert any(not call.args[0].is_redundant for call in store.sync_checkpoints.call_args_list) == (cause is not None)
 
 
 def test_drain_hands_an_output_over_only_once():

@@ -87,7 +87,7 @@ class DiskPressure:
             has_last_copies |= bool(verified)
         for partition in self._partitions.values() if load.has_disk_shortage and not is_freeing_space else ():
             is_freeing_space |= _drop_copies(partition, load, _list_unaudited_holds(partition, load), Need.LAST)
-        if load.has_disk_shortage and load.is_disk_full and not (is_freeing_space or has_last_copies):
+        if load.has_disk_shortage and load.is_disk_full and not is_freeing_space:
             is_freeing_space = any(_stop_speculation(each, load) for each in self._partitions.values())
         if not is_freeing_space:
             self._irreducible.add(load)
@@ -154,8 +154,6 @@ def _drop_copies(partition: Partition, load: WorkerLoad, holds: _Holds, need: Ne
             parts.tasks.get_vertex(task), replicas.count_remaining_holders(task, digest, name), need
         )
     ]
-    if dropped and need is not Need.SURPLUS:
-        parts.checkpoints.table.record_lost_replicas()
     replicas.release_worker_holds(name, dropped)
     return bool(dropped)
 

@@ -29,7 +29,7 @@ class _Request(NamedTuple):
 
 
 class Replicator:
-    """A draining worker hands over what no other worker holds: to a worker that stays, or else to a store.
+    """A draining worker hands over what no other worker or store holds: to a worker that stays, or else to a store.
 
     An absent worker's outputs get a second copy again if that is cheaper than their expected loss.
     """
@@ -41,7 +41,6 @@ class Replicator:
         self._requests: dict[str, _Request] = {}  # In flight, by target.
         self._failure_counts: Counter[str] = Counter()  # By departing worker.
         self._finished: set[str] = set()  # The departing workers for which the latest check found nothing to copy.
-        self._sent_tasks: dict[str, set[tuple[PartitionKey, int]]] = {}  # By departing worker, once they have arrived.
         self._rotation = count()
 
     def reset_worker(self, name: str) -> None:
@@ -49,15 +48,12 @@ class Replicator:
         self._requests.pop(name, None)
         self._failure_counts.pop(name, None)
         self._finished.discard(name)
-        self._sent_tasks.pop(name, None)
 
     def end_request(self, target: str, reply: Replicated) -> None:
         request, tasks = self._requests.get(target), [task for task, _, _ in reply.replicas]
         if request and (request.partition_key, request.tasks) == (reply.partition_key, tasks):
             del self._requests[target]
             self._failure_counts[request.departing_worker] += not all(is_complete for *_, is_complete in reply.replicas)
-            arrived = [(reply.partition_key, task) for task, _, is_complete in reply.replicas if is_complete]
-            self._sent_tasks.setdefault(request.departing_worker, set()).update(arrived)
         if partition := self._partitions.get(reply.partition_key):
             partition.reactor.add_replicas(target, reply.replicas)
 
@@ -133,11 +129,7 @@ class Replicator:
         if blob is None or blob.digest != digest:
             return None
         parts = partition.reactor.parts
-        # A full worker releases a checkpointed output again.
-        is_sent = (partition.reactor.key, task) in self._sent_tasks.get(departing.name, ())
-        if parts.outputs.is_checkpointed(vertex := parts.tasks.get_vertex(task)) and (
-            is_sent or not departing.is_responsive
-        ):
+        if parts.outputs.is_checkpointed(vertex := parts.tasks.get_vertex(task)):
             return None
         holders = partition.replicas.list_holders(task, digest, limit=None)
         remaining_count = sum(not self._registry.workers[name].is_draining for name in holders)
