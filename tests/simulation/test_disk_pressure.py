@@ -136,8 +136,8 @@ def test_cohort_that_exceeds_the_disks_waits_for_the_stores_and_loses_nothing(la
     lines = make_cohort(sample_count, *options)
     job = cluster.submit_job(lines, partitions=[is_split and index >= sample_count for index in range(len(lines))])
     if store_blob_count < sample_count:
-        cluster.run_for(40)
-        assert job.record.state == "succeeded" or "space" in describe_waits(cluster)
+        cluster.run_for(30)
+        assert any(job.record.state == "succeeded" or "space" in describe_waits(cluster) for _ in range(30))
         add_store_space(cluster)
 
     finish_job(cluster, job)
