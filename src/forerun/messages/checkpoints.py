@@ -17,7 +17,6 @@ class SyncCheckpoints(Struct, tag=True):
     job_key: int
     added: list[Checkpoint]
     dropped: list[int]  # Attempt ids.
-    is_redundant: bool = False  # Workers still hold every output that the partition needs.
 
 
 class HeldCheckpoints(Struct):

@@ -236,7 +236,7 @@ async def fill_small_disk(tmp_path, monkeypatch):
     """Return a store with one checkpoint, and its DiskSpace, which has 95,000 bytes available."""
     store = Store(tmp_path)
     checkpoint = Checkpoint(1, {get_digest(FIRST): len(FIRST)}, ["holder"])
-    await store.service.sync_checkpoints(SyncCheckpoints(1, [checkpoint], [], is_redundant=True))
+    await store.service.sync_checkpoints(SyncCheckpoints(1, [checkpoint], []))
     cache = store.cache
     monkeypatch.setattr(shutil, "disk_usage", lambda _: (100_000, cache.size_bytes, 100_000 - cache.size_bytes))
     space = DiskSpace(tmp_path)
@@ -245,8 +245,9 @@ async def fill_small_disk(tmp_path, monkeypatch):
 
 
 @run_async
-async def test_submission_evicts_redundant_checkpoints_of_a_running_job(tmp_path, monkeypatch):
+async def test_submission_evicts_the_checkpoints_of_an_ended_job(tmp_path, monkeypatch):
     store, space = await fill_small_disk(tmp_path, monkeypatch)
+    store.cache.set_running_jobs(set())
     await space.check_submission(95_000)
     assert await store.read_blobs([FIRST]) == [None]
 
@@ -254,7 +255,6 @@ async def test_submission_evicts_redundant_checkpoints_of_a_running_job(tmp_path
 @run_async
 async def test_concurrent_submissions_evict_no_only_copy(tmp_path, monkeypatch):
     store, space = await fill_small_disk(tmp_path, monkeypatch)
-    await store.service.sync_checkpoints(SyncCheckpoints(1, [], [], is_redundant=False))
     with suppress(StoreFullError):
         for _ in range(2):
             await space.check_submission(47_000)

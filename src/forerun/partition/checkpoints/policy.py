@@ -64,8 +64,6 @@ class CheckpointPolicy:
         """Copy each of these own outputs once it is verified, if it is needed. Returns whether a copy is still due."""
         self._min_loss_chances[vertices] = np.inf
         self._has_marks |= len(vertices) > 0
-        if len(vertices):
-            self.table.record_lost_replicas()
         vertices = self._select_unprotected(vertices)
         awaited = vertices[self.table.failure_counts[vertices] < MAX_AWAITED_FAILURES]
         return any(map(self._outputs.is_available, awaited.tolist()))
@@ -83,8 +81,6 @@ class CheckpointPolicy:
         if now >= self._next_review_at:
             self._next_review_at = now + REVIEW_INTERVAL_S
             fleet = self._replicas.measure_fleet()
-            if fleet.departure_count:
-                self.table.record_lost_replicas()
             self.turnover = min(max(self._statistics.record_turnover(fleet), self._previous_turnover), 1)
             self.table.set_queue(self._select_copies(fleet) if is_active else [])
         if (is_active or self.table.has_checkpoints) and now >= self._next_drop_at:

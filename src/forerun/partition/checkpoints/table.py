@@ -63,7 +63,6 @@ class CheckpointTable:
         self.store_numbers = np.zeros(tasks.task_count, np.uint8)  # By own task. 0 stands for none.
         self.failure_counts = np.zeros(tasks.task_count, np.uint8)  # Of copies, since the last one that succeeded.
         self.has_checkpoints = False  # Whether it has ever had one.
-        self.is_redundant = not log.has_file_sets  # As in SyncCheckpoints. A new owner cannot tell.
         self.store_count = instructions.count_stores()
         self._job_key = job_key
         self._tasks = tasks
@@ -94,13 +93,6 @@ class CheckpointTable:
         for store in self._stores:
             store.due_at = -inf if store.due_at == inf else store.due_at
         return None
-
-    def record_lost_replicas(self) -> None:
-        """Tell the stores that a checkpoint may be an only copy from now on."""
-        if self.is_redundant:
-            self.is_redundant = False
-            for store in self._stores:
-                store.due_at = inf if store.due_at == inf else -inf
 
     def set_queue(self, vertices: list[int]) -> None:
         """Replace the verified tasks whose outputs wait to be copied."""
@@ -155,7 +147,7 @@ class CheckpointTable:
         for store in sorted(idle, key=lambda each: -each.free_bytes):
             added = self._take_batch(store, max_count) if store.absent_since is None else {}
             if added or now >= store.due_at:
-                request = SyncCheckpoints(self._job_key, list(added.values()), store.dropped, self.is_redundant)
+                request = SyncCheckpoints(self._job_key, list(added.values()), store.dropped)
                 store.in_flight = {vertex: sum(each.sizes.values()) for vertex, each in added.items()}
                 store.dropped, store.sent_at, store.due_at = [], now, now + LISTING_POLL_INTERVAL_S
                 self._instructions.sync_checkpoints(store.number - 1, request)

@@ -40,7 +40,6 @@ class CheckpointCache:
         self._ended_entry_counts: dict[int, int] = {}
         self._ended_bytes = 0
         self._unread_manifests: list[Path] = []  # Those of the previous process that had a read error.
-        self._is_redundant: dict[int, bool] = {}  # By job key.
         self._lock = asyncio.Lock()  # A file gains no reference while it is being deleted.
 
     async def open_directory(self) -> BlobDirectory:
@@ -109,18 +108,10 @@ class CheckpointCache:
 
     def set_running_jobs(self, job_keys: set[int]) -> None:
         self._ended_keys = self.jobs.keys() - job_keys
-        self._is_redundant = {key: each for key, each in self._is_redundant.items() if key in job_keys}
-
-    def record_redundancy(self, job_key: int, is_redundant: bool) -> None:
-        """A job's checkpoints are redundant until one of its partitions denies it."""
-        self._is_redundant[job_key] = is_redundant and self._is_redundant.get(job_key, True)
-
-    def _is_protected(self, job_key: int) -> bool:
-        return not (job_key in self._ended_keys or self._is_redundant.get(job_key))
 
     def count_unprotected_bytes(self) -> int:
         """Return the space that evict_bytes can free with keeps_only_copies."""
-        return self._count_own_bytes([key for key in self.jobs if not self._is_protected(key)])
+        return self._count_own_bytes(self._ended_keys)
 
     def _count_own_bytes(self, job_keys: Iterable[int]) -> int:
         entries = (entry for key in job_keys for entry in self.jobs.get(key, {}).values())
@@ -140,9 +131,9 @@ class CheckpointCache:
         """Delete at least byte_count bytes, or everything. Jobs that wait for a retry go first, then the oldest."""
         target_bytes = self.size_bytes - byte_count
         while self.jobs and (excess_bytes := self.size_bytes - target_bytes) > 0:
-            job_key = min(self.jobs, key=lambda key: (key not in self._ended_keys, self._is_protected(key), key))
+            job_key = min(self.jobs, key=lambda key: (key not in self._ended_keys, key))
             attempt_ids = []
-            if keeps_only_copies and self._is_protected(job_key):
+            if keeps_only_copies and job_key not in self._ended_keys:
                 break
             for attempt_id, entry in self.jobs[job_key].items():
                 attempt_ids.append(attempt_id)

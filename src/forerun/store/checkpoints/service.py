@@ -76,7 +76,6 @@ class CheckpointService:
 
     async def sync_checkpoints(self, request: SyncCheckpoints) -> HeldCheckpoints:
         cache, free_bytes = self.cache, 0
-        cache.record_redundancy(request.job_key, request.is_redundant)
         try:
             await cache.restore_checkpoints()
             lost_digests, self._lost_digests = self._lost_digests, set()
