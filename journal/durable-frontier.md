@@ -24,7 +24,7 @@ The third was built. A wrong result in a report is the worst outcome, and this o
 
 - Logs are the large part of a row. The pipeline now splits them off itself, so the attempt keeps a reference and they are stored once.
 - A segment is cut when it has filled an entry (8,192 tasks or about 2,000 commands), or when one of its workers appears in a second failure
-  domain, which an entry cannot express. Only a merged commit is larger, with at most 65,536 tasks.
+  domain, which an entry cannot express. Only a merged commit is larger, at most eight times (65,536 tasks or about 16,000 commands), which keeps its request to a store within a frame.
 
 ## When to commit
 
@@ -88,7 +88,7 @@ Their outputs are inline, so a batch of verified attempts passes the planner wit
 A job that ran on small stores before must not start to wait. So a refused cut is not an error: the tasks go on with revocable rows, and once all consumers
 of the refused output are in commits, those are merged with their ancestors. The output is then internal. Only if no further task can be verified is the copy
 *required*, which lets the stores exceed the share of optional cuts. A job in one partition, without `network`, thus needs space only for its
-results, unless a merged commit would exceed 65,536 tasks.
+results, unless a merged commit would exceed eight entries.
 
 The same merge replaces the deferrals of `--reuse`. A reused gVCF whose bytes are gone is not recomputed for the sake of its cut while its consumers may be reused too.
 A reused result whose consumers are *certain* to be reused commits without its bytes. That is the one exception to the rule: the plan, which is durable, already holds

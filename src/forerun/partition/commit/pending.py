@@ -2,19 +2,20 @@
 
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from math import inf
 
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.lineage.tasks import TaskTable
 from forerun.partition.commit.publication import Publisher
-from forerun.partition.commit.rows import MAX_BATCH_TASKS, add_domains
+from forerun.partition.commit.rows import MAX_BATCH_FILES, MAX_BATCH_TASKS, add_domains, count_row_files
 from forerun.partition.commit.segments import SegmentTable
 from forerun.partition.edges.exports import Exports
 from forerun.partition.state.attempts import Attempt, AttemptTable
 from forerun.partition.state.durability import Durability
 from forerun.partition.state.outputs import OutputTable
 
-MAX_MERGED_TASKS = 8 * MAX_BATCH_TASKS
+MAX_MERGED_ENTRIES = 8  # The size of a merged commit, in full entries. One request to a store names its whole cut.
 MAX_COPY_AGE_S = 10.0  # A store that is short of space deletes an unlogged blob a little later.
 
 
@@ -28,6 +29,10 @@ class Commit:
     cut: list[int] = field(default_factory=list)  # Including the published outputs.
     uncopied: set[int] = field(default_factory=set)
     is_refreshed: bool = False  # Its old copies have been requested again.
+
+    @cached_property
+    def entry_share(self) -> float:
+        return max(len(self.attempts) / MAX_BATCH_TASKS, sum(map(count_row_files, self.attempts)) / MAX_BATCH_FILES)
 
 
 class PendingCommits:
@@ -130,7 +135,7 @@ class PendingCommits:
         merged: dict[Commit, set[Commit]] = {}  # The sets are disjoint, and closed under blockers.
         for vertex in filter(self.may_avoid_copy, vertices):
             if commits := self._collect_ancestry(self._tasks.get_consumers(vertex), merged):
-                if sum(len(commit.attempts) for commit in commits) > MAX_MERGED_TASKS:
+                if sum(commit.entry_share for commit in commits) > MAX_MERGED_ENTRIES:
                     self._unmergeable.add(vertex)
                 else:
                     merged |= dict.fromkeys(commits, commits)

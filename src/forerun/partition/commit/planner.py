@@ -195,8 +195,6 @@ class CommitPlanner:
 
     def revoke_attempt(self, vertex: int) -> None:
         """Roll back a revocable attempt and its descendants, like a failed audit."""
-        if self._commits.has_abandoned_revocable:
-            return self._recovery.end_recovery(vertex)
         tasks = self._tasks
         vertices = tasks.revoke_verified(vertex)
         for each in vertices:
@@ -235,8 +233,14 @@ class CommitPlanner:
         if is_settling:
             self.advance_commits(now)
             if self._revocable and (now >= self._settlement_deadline or not self._publisher.is_copying):
-                self._publisher.cancel_copies(list(self._revocable))
-                self._commits.abandon_revocable()
+                self._abandon_revocable()
+
+    def _abandon_revocable(self) -> None:
+        """Leave the revocable rows as they are. No copy and no recomputation may change them after the settlement."""
+        self._publisher.cancel_copies(list(self._revocable))
+        for vertex in self._revocable.keys() & self._recovery.missing.keys():
+            self._recovery.end_recovery(vertex)
+        self._commits.abandon_revocable()
 
     def _force_unplaceable_inputs(self, now: float) -> None:
         tasks, deadlines = self._tasks, self._open_deadlines
