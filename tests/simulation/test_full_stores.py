@@ -55,6 +55,17 @@ def test_cuts_that_do_not_fit_commit_with_their_consumers(blob_count):
     assert len(list_stored(job)) == blob_count // 2
 
 
+def test_commit_is_not_merged_beyond_the_limit_on_its_files(monkeypatch):
+    monkeypatch.setattr("forerun.partition.commit.pending.MAX_BATCH_FILES", 16)  # One command fills an entry.
+    job = (cluster := start_small_stores(4)).submit_job(make_join("s", 24))
+    cluster.run_for(30)
+    assert job.is_running and "space" in describe_waits(cluster)
+
+    cluster.sink.storage.capacity_bytes = 24 * BLOB_BYTES
+
+    finish_job(cluster, job)
+
+
 @pytest.mark.parametrize("is_exported", [False, True], ids=["result", "cut"])
 def test_task_whose_output_can_never_fit_fails_with_the_cause(is_exported):
     (cluster := start_small_stores(4)).sink.storage.max_blob_bytes = 4 * BLOB_BYTES
