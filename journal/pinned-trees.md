@@ -49,20 +49,22 @@ parts, 400 MB, once. Empty placeholders for such entries would avoid that, and w
 
 | Step | Time |
 | --- | --- |
-| First hash of the system tree, with the page cache mostly cold | 76 s |
-| Hashing it warm with 1, 2 and 8 threads | 12.2, 10.2 and 16.1 s |
+| First scan of the system tree with a warm page cache, hashing in 8 threads | 40.9, 48.5 and 51.1 s |
+| The same in 8 processes (chosen), alternating with those runs, at a load of 6 to 11 | 7.7, 10.9 and 10.8 s |
+| Only the hashing, with 1, 2 and 8 threads | 12.2, 10.2 and 16.1 s |
 | Its first copy | 47 s |
 | A scan after any change: two walks, and the manifest | 6 s |
 | A scan without a change, by a walk in Python | 1.5 to 2.0 s |
 | The same by one `find` for each part (chosen) | 0.41 to 0.48 s, with 1.3 s of CPU |
 
-The 8 threads lose when warm, but a first hash normally waits for the disk. Cold runs with fewer were not measured.
+The very first scan took 76 s, which was put down to a cold page cache. It was mostly the GIL: threads that make short system calls hand it over
+at each, and that got worse on an idler machine. A scan with a cold cache was not measured.
 
-Every job's query costs that last line once per host, because the workers share a scan that starts after their queries. Answering from the watcher would
+Every job's query costs one scan without a change on each host, because the workers share a scan that starts after their queries. Answering from the watcher would
 cost nothing, but inotify misses a write through a hard link outside the tree, reuse would then accept a changed host, and most workers have no
 watches. A leader per host that watches for the others was designed, and dropped for the first reason.
 
-Two wrong guesses:
+Two more surprises:
 
 - Scans took 14 to 20 s for a while. Two versions of the code shared the saved scan, and each discarded the other's format. The version is now in the file's name.
 - A job with 2,000 mounts took 125 s to pin, in 1,400 threads. At most two calls younger than 50 ms now run, which took 33 s in 7 threads, and a hung call still delays no other.

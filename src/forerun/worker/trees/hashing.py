@@ -17,7 +17,7 @@ from forerun.worker.trees.content import hash_readable_file
 from forerun.worker.trees.hash_process import hash_in_process
 from forerun.worker.trees.walk import FileStatus
 
-MIN_PROCESS_FILE_COUNT = 2000  # Starting a process takes about as long as hashing this many small files.
+MIN_PROCESS_FILE_COUNT = 500  # For one thread. Starting a process takes about as long as hashing these in threads.
 
 _MAX_CONCURRENCY = 8  # Even on fewer cores, because a first hash mostly waits for the disk.
 _BATCH_FILE_COUNT = 32
