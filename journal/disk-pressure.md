@@ -1,6 +1,6 @@
 # Disk as a scheduled resource
 
-Eviction now moves outputs to the stores first: see [absent-holders.md](absent-holders.md#eviction-across-schedulers).
+Last copies are [no longer evicted](#no-last-copy-is-evicted). 2a12099 has the code that evicted them.
 
 ## The problem
 
@@ -26,3 +26,25 @@ The same job finishes in 147 s (one run, shared machine, `cluster up --workers 4
 unverified at any time. A file is freed only when its consumer commits, so the rate is the budget divided by the audit delay.
 
 The conditions for a spill, and a limit on recomputations, came later: see [the bug](bugs/placement-full-disks-never-spill.md). The inputs of one very wide join must still fit on a disk.
+
+## No last copy is evicted
+
+Up to 2a12099 a full worker beside full stores gave up last copies, to recompute them later. With the [durable frontier](durable-frontier.md), a recomputation
+that differs rolls its output back, so that eviction could repeat for ever. Three rules were possible.
+
+| Rule | Outcome |
+| --- | --- |
+| Evict a revocable output once; keep one that has been replaced, or is in a cut | Built first. 16 simulated cohorts that used to finish beside full or small stores failed for space or stopped. What piles up on the disks is what a cohort step or a later segment reads. That is a cut, so almost nothing was evictable. |
+| Evict cuts too | Not built. The stores must hold the cut anyway, so the job would recompute only to wait again. |
+| **Never evict a last copy; wait for the stores** | Chosen. Eight layouts of disks, slots and chains, in one and two partitions, wait, say so, and finish with no recomputation once the stores have space. |
+
+The cost: a job whose intermediates fit neither its workers nor its stores used to finish by recomputation, if its commands were reproducible. It now waits.
+
+The rule removed the search for stalled workers, the order of evictions, the message with which a consumer protected another partition's output, the limit on launches during
+recomputations, and the counter of first results in each `Pong`. It also removed the failure after 60 blocked checks. A task that does not fit beside outputs that can leave only for
+full stores is repeated without using an attempt, at most every 16 s. One that fits no empty disk still fails, once those outputs have left.
+
+**A deadlock that the wait uncovered.** One layout stayed stopped after the stores had space. The slower of two workers was full of audited outputs that descended from unaudited ones, and
+the missing audits needed its disk. No store may take unverified bytes, and the other worker had released its second copies. We had expected the release of outputs that await their other
+execution to cover this, but these had both results. A full worker on which an execution did not fit, and from which nothing can leave, now rolls back its last speculative attempt at each check.
+That task then waits for verified inputs, so it cannot fill the disk that way again. `test_speculative_outputs_yield_their_space_to_the_audits_of_their_ancestors` is that layout.

@@ -1,5 +1,7 @@
 # An attempt was rolled back while its audit awaited an evicted input
 
+A full worker [no longer evicts last copies](../disk-pressure.md#no-last-copy-is-evicted), and no task fails for their space. 2a12099 has the code that did.
+
 **Found by** the simulator's check for needless rollbacks, in 8 of about 300 random cohorts on small disks.
 
 **Cause.** A full worker gives up an unaudited output because the audit will supply it. That audit then waited for a committed input that had been evicted.

@@ -1,5 +1,7 @@
 # A full disk failed a healthy retry
 
+A full worker [no longer evicts last copies](../disk-pressure.md#no-last-copy-is-evicted), and no task fails for their space. 2a12099 has the code that did.
+
 **Found by** a model-run reading of the core, and reproduced in the simulator.
 
 **How it showed.** Irreplaceable outputs fitted nowhere. A task with an inline output was in its second attempt, and failed with "does not fit".

@@ -1,5 +1,7 @@
 # Held outputs kept a task from the space that it needed
 
+A full worker [no longer evicts last copies](../disk-pressure.md#no-last-copy-is-evicted), and no task fails for their space. 2a12099 has the code that did.
+
 **Found by** a model-run test of the core, in 2 of 4 runs.
 
 **How it showed.** Disks of 200 MiB held 56 MB of intermediates, all with checkpoints. A task that preallocated 165 MB was retried without end.

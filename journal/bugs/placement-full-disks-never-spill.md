@@ -1,5 +1,7 @@
 # Full disks never spilled to the stores
 
+A full worker [no longer evicts last copies](../disk-pressure.md#no-last-copy-is-evicted), and no task fails for their space. 2a12099 has the code that did.
+
 A model-run check of workers and placement found this. Four workers with 64 MiB disks ran a cohort job with 80 outputs of 4 MB.
 In some runs it stopped for ever, retrying executions that had no space, while the stores were empty.
 
