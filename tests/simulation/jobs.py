@@ -99,6 +99,7 @@ class Task:
         self.is_published = is_published
         self.cpus = line.get("cpus", 1)
         self.memory_mb = line.get("memory_mb", 0)
+        self.has_network = line.get("network", False)
         self.max_failed_inputs = line.get("max_failed_inputs", 0)
         if "command" in line:
             context = f"{context} {self.cpus} {self.memory_mb}"

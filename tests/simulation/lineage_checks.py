@@ -134,6 +134,10 @@ class ObservedAttempt:
     def logged_progress(self):
         return self.progress[self.logged_epoch]
 
+    def is_restored_in(self, epoch):
+        """Return whether another owner has logged it. A replaced owner may have read the entries of a later one."""
+        return self.logged_epoch not in (epoch, inf) and (self.logged_epoch < epoch or self.epoch > epoch)
+
     def list_omitted_tasks(self):
         present = {parent.task for parent in self.parents}
         return [each for each in self.task.inputs if each not in present]
@@ -226,7 +230,9 @@ class LineageChecker:
 
     def _has_current_inputs(self, attempt):
         """The remote inputs of a logged row are committed, even if a new owner has not heard of them."""
-        parents = [each for each in attempt.parents if self._is_own(each.task) or attempt.logged_epoch >= self.epoch]
+        parents = [
+            each for each in attempt.parents if self._is_own(each.task) or not attempt.is_restored_in(self.epoch)
+        ]
         return all(self._find_current(parent.task) is parent for parent in parents)
 
     def _find_current(self, task):
@@ -252,10 +258,10 @@ class LineageChecker:
                 require(attempt, "P4", "{} counts as committed, but the sink does not hold it", task)
             if self._released.get(index, attempt) is not attempt:
                 revoked.append(self._released.pop(index))
-            if is_takeover and attempt and attempt.logged_epoch < self.epoch:
+            if is_restored := attempt and attempt.is_restored_in(self.epoch):
                 attempt.progress[self.epoch] = attempt.logged_progress
             if attempt and self._is_own(task) and state != "committed" and attempt is not previous:
-                require(is_takeover, "attempt number", "{} is reused", attempt)
+                require(is_takeover or is_restored, "attempt number", "{} is reused", attempt)
                 adopted.append(attempt)
             if attempt and self._is_own(task):
                 attempt.current_epochs.add(self.epoch)
@@ -522,6 +528,8 @@ class LineageChecker:
         require(not unlogged, "P3", "{} is launched before the supersession of {} is logged", attempt, unlogged)
         is_allowed = original or self.job.speculation or self.has_released_inputs(attempt)
         require(is_allowed, "launch", "{} speculates although speculation is off", attempt)
+        is_allowed = not task.has_network or all(parent.task.committed_attempt is parent for parent in parents)
+        require(is_allowed, "unverified bytes", "{} has a network and an uncommitted input", attempt)
         self.job.attempts[attempt_id] = self._live[task.index] = attempt
         task.attempts.append(attempt)
         self._counts["attempts"] += 1

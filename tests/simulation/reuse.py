@@ -111,15 +111,17 @@ def draw_features(rng, lines):
             line["command"] = _edit_program(line, behavior=behavior, exit_status=65)
         if "command" in line and rng.random() < dated_rate:
             line["command"] = _edit_program(line, is_dated=True)
-    _draw_stamps(Random(str(lines)), lines)
+    _draw_commands(Random(str(lines)), lines)
 
 
-def _draw_stamps(rng, lines):
-    """Make some commands give new bytes in every attempt and recomputation."""
-    stamped_rate = rng.choice([0, 0.3, 1])
+def _draw_commands(rng, lines):
+    """Make some commands give new bytes in every attempt and recomputation, and give some a network."""
+    stamped_rate, network_rate = rng.choice([0, 0.3, 1]), rng.choice([0, 0, 0, 0.3])
     for line in lines:
         if "command" in line and rng.random() < stamped_rate:
             line["command"] = _edit_program(line, is_stamped=True)
+        if "command" in line and rng.random() < network_rate:
+            line["network"] = True
 
 
 def _edit_program(line, **changes):

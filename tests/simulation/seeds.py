@@ -119,11 +119,23 @@ def _submit_new_jobs(feature_rng, early_rng, cluster, rng, is_slow, interval_s):
         draw_submission(cluster, early_rng, job, delay_s, interval_s)
 
 
-def _submit_next_night(jobs, cluster, rng, _is_slow, _interval_s):
-    """Submit a variant of one of jobs that reuses some of them, and add it to jobs."""
+def _submit_next_night(jobs, cluster, rng, _is_slow, interval_s):
+    """Submit a variant of one of jobs that reuses some of them, and add it to jobs.
+
+    One of those may have been cancelled midway, so that it has revocable rows. It is retried beside the new job.
+    """
+    lines, sources = rng.choice(jobs).lines, rng.sample(jobs, rng.randint(1, len(jobs)))
+    if rng.random() < 0.3:
+        cluster.sink.submit_job(cancelled := draw_layout(rng, lines, day=len(jobs)))
+        cluster.run_for(rng.uniform(0, interval_s))
+        cluster.sink.cancel_job(cancelled)
+        cluster.counts["faults"] += 1
+        cluster.loop.call_later(rng.uniform(0, interval_s), cluster.sink.retry_job, cancelled)
+        jobs.append(cancelled)
+        sources = rng.choice([[cancelled], [cancelled, *sources]])
     options = rng.choices([{}, {"tools": b"v2"}, {"environment": {"MODE": "strict"}}], [18, 1, 1])[0]
-    job = draw_layout(rng, draw_changes(rng, rng.choice(jobs).lines), day=len(jobs), **options)
-    submit_with_reuse(cluster, job, rng.sample(jobs, rng.randint(1, len(jobs))), rng.choice([0, 0.5, 0.9, 1]))
+    job = draw_layout(rng, draw_changes(rng, lines), day=len(jobs), **options)
+    submit_with_reuse(cluster, job, sources, rng.choice([0, 0.5, 0.9, 1]))
     jobs.append(job)
 
 

@@ -333,15 +333,20 @@ def test_reuse_needs_no_space_for_intermediates(partitions, blob_count):
     assert (sum_counter(job, "reused_count"), list_stored(job), list_recomputed(job)) == (12, [], [])
 
 
-def test_reused_cut_leaves_its_space_to_results_after_its_last_consumer():
+@pytest.mark.parametrize("restart_at_s", [None, 3, 5.2, 5.5, 6])
+def test_reused_cut_is_copied_once_and_leaves_its_space_after_its_last_consumer(restart_at_s):
     lines = [make_stamped("align", group="s0"), make_stamped("call", ["align"], duration_s=5)]
     cluster, first = run_first_night(lines)
     job = Job([lines[0], make_stamped("other", ["align"], duration_s=5), make_stamped("late", duration_s=100)], day=1)
     submit_with_reuse(cluster, job, [first], 1.0)
+    cluster.counts["copied cut bytes"] = 0
+    for name in cluster.scheduler_names if restart_at_s else ():
+        cluster.loop.call_later(restart_at_s, cluster.restart_node, name)
 
     cluster.run_for(30)
 
     assert (list_executed(job), list_stored(job)) == ({"other", "late"}, ["align"])
+    assert cluster.counts["copied cut bytes"] == BLOB_BYTES
     assert cluster.sink.storage.count_cut_bytes(job.record.key) == 0
 
 

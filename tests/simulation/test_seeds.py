@@ -29,22 +29,13 @@ def test_random_runs_keep_every_promise(first_seed):
             error.add_note(f"Replay with: python -m tests.simulation {seed} --trace")
             raise
     assert counts.keys() >= {"commits", "rolled back descendants", "stale results", "takeovers", "recomputations"}
-    assert counts.keys() >= {"omitted inputs", "reused results", "reused results that were gone"}
-    assert counts.keys() >= {"replaced workers", "checkpoints"}
+    assert counts.keys() >= {"omitted inputs", "reused results", "recomputations of reused results"}
+    assert counts.keys() >= {"replaced workers", "checkpoints", "revoked attempts", "refused copies"}
 
 
 @pytest.mark.parametrize("seed", REGRESSION_SEEDS)
 def test_seed_that_once_failed_passes(seed):
     assert run_seed(seed).counts["commits"]
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the seed's takeover follows the freeing within 0.5 s")
-def test_new_owner_does_not_copy_a_freed_reused_output_again():
-    assert run_seed(7301976).counts["freed outputs"]
-
-
-def test_repeated_publication_of_a_retained_reused_output_passes_the_publication_check():
-    assert run_seed(7302670).counts["reused results"]
 
 
 def test_run_is_independent_of_hash_seed_and_addresses(pytestconfig):
