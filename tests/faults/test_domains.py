@@ -9,20 +9,20 @@ pytestmark = pytest.mark.usefixtures("require_mount_namespaces")
 
 TASK_IDS = [f"task-{index}" for index in range(12)]
 OUTAGE_S = 4
+HARDWARE_DIRECTORY = "/sys/bus"  # Each worker binds its own, so no pin covers it and only an audit finds the damage.
 
 
 def add_bad_domain(cluster, **keywords):
-    """Add two workers that read a damaged copy of the file `reference`."""
-    reference, damaged = cluster.directory / "reference", cluster.directory / "damaged"
-    reference.write_text("ACGT")
-    damaged.write_text("ACGA")
-    cluster.add_workers(2, domain="bad", prefix=build_bind_prefix(damaged, reference), **keywords)
+    """Add two workers that have the file `damaged` in HARDWARE_DIRECTORY."""
+    (directory := cluster.directory / "hardware").mkdir()
+    (directory / "damaged").write_text("ACGA")
+    cluster.add_workers(2, domain="bad", prefix=build_bind_prefix(directory, HARDWARE_DIRECTORY), **keywords)
 
 
 def submit_readers(cluster, **fields):
-    """The job declares no mount, so no fingerprint covers the file and only an audit can find the damage."""
-    tasks = [create_command(each, f"cp '{cluster.directory}/reference' output", **fields) for each in TASK_IDS]
-    return SubmittedJob(cluster, tasks, confined=False)
+    command = f"cp {HARDWARE_DIRECTORY}/damaged output || printf ACGT > output"
+    tasks = [create_command(each, command, **fields) for each in TASK_IDS]
+    return SubmittedJob(cluster, tasks, mounts=[HARDWARE_DIRECTORY])
 
 
 def check_waits_for_a_domain(job):
