@@ -3,6 +3,7 @@
 import os
 import select
 import subprocess
+from contextlib import suppress
 
 import pytest
 
@@ -48,9 +49,17 @@ def test_piped_commands_see_the_unpublished_inputs_of_a_failed_task(shared_clust
 
 def test_shell_sees_the_verified_inputs_of_a_running_task(client):
     job_id = client.submit(create_job("sleep 600"))
-    wait_until(lambda: client.get_report(job_id).verified_count >= 2)
-    process = client.debug_task(job_id, "s/last", "wc -l < inputs/s/second/out")
+    processes = []
+
+    def open_shell():
+        with suppress(InvalidInputError):  # The log does not have the input yet, though a report may count it.
+            processes.append(client.debug_task(job_id, "s/last", "wc -l < inputs/s/second/out"))
+        return processes
+
+    wait_until(open_shell)
+    report, (process,) = client.get_report(job_id), processes
     client.cancel(job_id)
+    assert report.committed_count <= 2  # Only the synthetic tasks.
     assert (process.stdout, process.stderr) == ("96000\n", "")
 
 
