@@ -87,6 +87,18 @@ digests. It does not compare listings of directories, or the fingerprint of a wh
 Reading found two more, each of which would fail a healthy job after 30 s. A worker's error for lack of a source lasted through the build that
 followed, so it is cleared at a new source. And a tree or a disputed large file counted as lost while some worker was still hashing it.
 
+## Cost
+
+Four workers on one busy machine (load 34 to 77), whose hosts were equal and already hashed. Each figure is the median of 11 jobs of 10 tasks; the releases ran alternately, three times.
+
+| Job | Now | 2a12099 |
+| --- | --- | --- |
+| Synthetic tasks, which need no pin | 106, 139 and 76 ms | 116, 172 and 91 ms |
+| `echo` commands | 0.60, 1.07 and 0.45 s | 0.67, 0.43 and 0.59 s |
+| 1,000 commands that each have their own mount; one run | 38 s | 24 s |
+
+The load dominates the differences in the second row. Every worker holds every mount of a job, also those of tasks that it never runs. The third row was not profiled.
+
 ## Reproductions
 
 The scripts that upgrade every host now finish on the first version. Those that break a host through its `/usr` no longer break it. They hold with the host's
