@@ -79,3 +79,5 @@ The differential suite's 437 tests pass as root and as `nobody`. It lost two of 
 
 FastQC, cutadapt, bwa, Picard, freebayes, bcftools and MultiQC ran on two simulated samples, with the dates removed from their outputs and MultiQC's
 reduced to two tables. All 40 files of the 15 tasks equalled plain bash's: as root and as `nobody`, by default and with every file shared.
+
+The check of the declared `PATH` first refused a script with `#!/usr/bin/python3` if an unmounted directory of `PATH` had a `python3` too. An interpreter, and a path that the command's text names, are not searched for, so neither is checked.

@@ -15,14 +15,15 @@ gives the results of private copies: **an execution that does anything to a shar
 | Renames it | Its inode number changes, because an unprivileged overlay cannot record a copy's origin. | `IN_MOVE_SELF` |
 | Links it, or sets its mode or times | Likewise. A write through the link [can escape the watch](bugs/shared-write-through-evicted-link.md). | `IN_ATTRIB`, while the path still has the watched inode |
 | Renames a directory above it | `EXDEV` | The tracer's stop at `rename` |
-| Deletes it and then fails | The whiteout enlarges the directory on XFS and tmpfs, and `tar --remove-files` exits 1. | `IN_DELETE_SELF` |
+| Deletes it, and any of its processes fails | The whiteout enlarges the directory on XFS and tmpfs, and `tar --remove-files` exits 1. | `IN_DELETE_SELF` |
 
 The upper layer alone would show a change at the end, but not a write that a deletion follows. Counting every deletion would
 repeat `gunzip` and `rm`, and would need space for a copy of a file that the script only frees. The end is also too late: `touch x.bai`
 in the first line of an hour's script would cost that hour. A watch reports within one sample, 0.1 s. If the user's inotify instances are used up, a file
 counts as changed unless it has its inode and times at the end.
 
-A script that hides that exit status of `tar` is not repeated. Its archive is complete, so it differs only if it branches on the status.
+At first only a failed script was repeated, so one that branched on the status of `tar` took the other branch. The supervisor sees every exit, so any nonzero one now counts.
+The price is one repetition per step and worker for a script that both deletes a shared file and has a `grep` without a match.
 
 Earlier, the supervisor answered `EXDEV` by rebuilding the directory and repeating the call, and let a file's rename pass. A process's working directory then stayed
 behind, and the inode number changed. Repeating the execution closes both differences, and needs no stop at the call's exit. Its price is one more run for a late `mv`.

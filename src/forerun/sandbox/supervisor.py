@@ -62,6 +62,7 @@ class Supervisor:
         self._started_at = self._exited_at = time.monotonic()
         self._initial_cpu_s = _measure_children_cpu_s()
         self._max_rss_kb = 0
+        self._has_failed_process = False
         self._stalled_check_count = 0
         self._tails: dict[int, bytes] = {}  # By the reading end of stdout and of stderr.
         self._poller = select.poll()
@@ -119,11 +120,12 @@ class Supervisor:
             # Samples miss a short peak, and the kernel records only that of the largest process.
             round(max(self._tree.peak_memory_kb, self._max_rss_kb) / 1024, 1),
             programs=tuple(sorted(self._tracer.programs)),
+            interpreters=tuple(path for path, is_named in self._tracer.programs.items() if not is_named),
             freed_bytes=self._disk.deleted_files.measure_bytes() if outcome == "disk-full" else 0,
             refused_bytes=self._disk.refused_bytes,
             is_over_quota=self._disk.is_over_quota,
             written_paths=tuple(self._shared_writes.written_paths),
-            deleted_paths=tuple(self._shared_writes.deleted_paths),
+            deleted_paths=tuple(self._shared_writes.deleted_paths if self._has_failed_process else ()),
         )
 
     def end_if_stalled(self, is_cancelled: bool) -> ProcessResult | None:
@@ -236,6 +238,7 @@ class Supervisor:
                     continue
                 self._tracer.forget_tracee(pid)
                 self._max_rss_kb = max(self._max_rss_kb, usage.ru_maxrss)
+                self._has_failed_process |= os.WIFEXITED(wait_status) and os.WEXITSTATUS(wait_status) > 0
                 if pid == self._script_pid and self._exit_status is None:
                     exit_code = os.waitstatus_to_exitcode(wait_status)
                     self._exit_status = exit_code if exit_code >= 0 else 128 - exit_code

@@ -36,6 +36,14 @@ def test_hidden_program_that_the_command_would_not_run_is_not_refused(worker, tm
     assert worker.read_stdout("basename /system", environment={"PATH": search_path}) == "system\n"
 
 
+@pytest.mark.parametrize(
+    "command", ["printf '#!/usr%s/bin/cat\\n' '' > s; chmod +x s; ./s", "echo '#!/usr/bin/cat' | /usr/bin/cat"]
+)
+def test_program_that_is_started_by_its_path_is_not_refused(worker, tmp_path, command):
+    install_program(path := tmp_path / "opt/bin/cat", "#!/bin/sh\necho site")
+    assert worker.read_stdout(command, environment={"PATH": f"{path.parent}:{DEFAULT_PATH}"}) == "#!/usr/bin/cat\n"
+
+
 def test_link_to_a_hidden_program_fails_until_it_is_mounted(worker, system_root, tmp_path):
     install_program(tmp_path / "opt/tool-9/tool", "#!/bin/sh\necho site")
     (tmp_path / "opt/current").symlink_to("tool-9")

@@ -172,6 +172,14 @@ def test_tar_removes_a_shared_file_on_a_filesystem_whose_directories_grow_with_e
 
 
 @use_small_disk
+def test_script_that_branches_on_the_status_of_tar_sees_that_of_private_copies(harness):
+    worker = harness.start_worker(mount_disk(harness))
+    files = [harness.store_file(f"d/{name}", LARGE_DATA + name.encode()) for name in "ab"]
+    command = "if tar -c --remove-files d | cat > /dev/null; then echo archived; else echo failed; fi"
+    assert worker.read_stdout(command, files=files) == "archived\n"
+
+
+@use_small_disk
 def test_file_is_shared_if_the_copy_that_its_step_expects_exceeds_a_quota(harness, monkeypatch):
     patch_launcher(monkeypatch, HIDE_DISK_SIZE)
     monkeypatch.setattr("forerun.worker.cache.disk.Disk.get_free_bytes", lambda _: 1 << 40)

@@ -38,7 +38,7 @@ class CopyPolicy:
         self.step_suffixes.update(map(_get_suffix, self.changed_paths))
 
     def record_deletions(self, paths: Iterable[str]) -> bool:
-        """Take the shared files that a failed script has deleted. Returns whether a repetition would copy one."""
+        """Take the shared files deleted beside a failed process. Returns whether a repetition would copy one."""
         paths = [path for path in paths if not self.expects_change(path)]
         self.step_suffixes.update(map(_get_suffix, paths))
         return bool(paths) and self.allows_optional_copies

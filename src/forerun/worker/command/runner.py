@@ -177,7 +177,7 @@ class CommandRunner:
                     policy.record_changes(result.written_paths)
                     raise _SharedWriteError
                 # A deleted shared file enlarges its directory, which `tar --remove-files` takes for a change.
-                if result.outcome == "exited" and result.exit_status and policy.record_deletions(result.deleted_paths):
+                if result.outcome == "exited" and policy.record_deletions(result.deleted_paths):
                     raise _SharedWriteError
                 if not (result.outcome == "disk-full" and policy.has_optional_copies):  # Otherwise it may be repeated.
                     request.slot.release()

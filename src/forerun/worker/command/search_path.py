@@ -1,16 +1,19 @@
 """Refuses a command that ran another program than its declared PATH names, because a directory is not mounted."""
 
 import os
+import re
 from collections.abc import Sequence
 
 from forerun.blocking import run_blocking
 from forerun.job.format.paths import normalize_mount
+from forerun.job.format.spec import CommandSpec
 from forerun.messages.worker import ErrorKind
 from forerun.sandbox.protocol import SHELL, ProcessResult
 from forerun.sandbox.root import Root, is_inside
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
 _NOT_FOUND_STATUS = 127
+_find_absolute_paths = re.compile(r"/[\w./+-]+").findall
 
 
 async def check_search_path(request: ExecutionRequest, result: ProcessResult) -> None:
@@ -19,13 +22,16 @@ async def check_search_path(request: ExecutionRequest, result: ProcessResult) ->
         return
     directories = [normalize_mount(path) for path in search_path.split(":") if path.startswith("/")]
     if hidden_directories := [path for path in directories if not _is_visible(path, request.root)]:
-        await run_blocking(_check_programs, directories, hidden_directories, request.root, result)
+        assert isinstance(request.spec, CommandSpec)
+        exempt_paths = {SHELL, *result.interpreters, *_find_absolute_paths(request.spec.command)}
+        programs = sorted(set(result.programs) - exempt_paths)
+        await run_blocking(_check_programs, programs, directories, hidden_directories, request.root, result)
 
 
 def _check_programs(
-    directories: list[str], hidden_directories: Sequence[str], root: Root, result: ProcessResult
+    programs: list[str], directories: list[str], hidden_directories: Sequence[str], root: Root, result: ProcessResult
 ) -> None:
-    for program in set(result.programs) - {SHELL}:
+    for program in programs:
         parent, name = os.path.split(program)
         for directory in directories[: directories.index(parent)] if parent in directories else ():
             path = f"{directory}/{name}"
