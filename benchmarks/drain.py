@@ -1,4 +1,4 @@
-"""Measure how fast three stores take the committed outputs of workers that all drain at once.
+"""Measure how fast three stores take the verified outputs of workers that all drain at once.
 
 python benchmarks/drain.py --count 200 --bytes 20000000
 """
@@ -24,10 +24,11 @@ def main() -> None:
     tasks = [
         {"id": f"part/{index}", "synthetic": {"output_bytes": arguments.bytes}} for index in range(arguments.count)
     ]
-    join = {"id": "join", "inputs": [task["id"] for task in tasks], "synthetic": {}, "cpus": 64}  # It fits no worker.
+    tasks.append({"id": "gate", "synthetic": {}, "cpus": 64})  # It fits no worker, so the segment stays open.
+    tasks.append({"id": "join", "inputs": [task["id"] for task in tasks], "synthetic": {}})
     with run_fleet(None, ClusterOptions(), WORKER_SIZES) as (cluster, workers), Client(cluster.directory) as client:
-        job_id = client.submit(PreparedJob(compile_tasks([*tasks, join]), compile_s=0))
-        while client.get_report(job_id).committed_count < arguments.count:
+        job_id = client.submit(PreparedJob(compile_tasks([task | {"group": "all"} for task in tasks]), compile_s=0))
+        while client.get_report(job_id).verified_count < arguments.count:
             time.sleep(0.2)
         started_at = time.monotonic()
         destroy_workers(workers, drain_timeout_s=600)

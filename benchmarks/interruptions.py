@@ -4,7 +4,7 @@ python benchmarks/interruptions.py --task-s 40                        # every fa
 python benchmarks/interruptions.py --fault cut-workers --outage-s 60
 python benchmarks/interruptions.py --cluster client.json              # only runs the job: inject faults from outside
 
-The job has chains of three synthetic tasks whose outputs only workers hold. The first is committed before the fault,
+The job has chains of three synthetic tasks whose outputs only workers hold. The first is verified before the fault,
 the second lasts --task-s and is interrupted, and the third reads both. The chains fill --load of the slots.
 
 extra_s is the makespan beyond --task-s. excess_s is what remains of it after the interruption and, if workers were
@@ -123,8 +123,8 @@ def measure_job(
     chain_count = max(1, int(arguments.load * slot_count / 2))
     write_job_file(job_file, chain_count, arguments)
     job_id = client.submit(job_file)
-    wait_until(lambda: client.get_report(job_id).committed_count >= chain_count)
-    print(f"job {job_id}: {chain_count} long tasks have committed inputs at Unix time {time.time():.1f}", flush=True)
+    wait_until(lambda: (report := client.get_report(job_id)).committed_count + report.verified_count >= chain_count)
+    print(f"job {job_id}: {chain_count} long tasks have verified inputs at Unix time {time.time():.1f}", flush=True)
     fault_metrics = {}
     if inject_fault:
         submitted_at = client.get_report(job_id).submitted_at

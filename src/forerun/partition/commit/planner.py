@@ -184,7 +184,8 @@ class CommitPlanner:
                 )
                 self._statistics.add_counts(input_mismatch_count=1)
                 return self.revoke_attempt(attempt.vertex)
-        self._remove_revocable([attempt.vertex for attempt in attempts])
+        self._remove_revocable(vertices := [attempt.vertex for attempt in attempts])
+        self._recovery.end_recomputations(vertices)
         self._commits.add_irrevocable(attempts, is_atomic=True)
 
     def _remove_revocable(self, vertices: list[int]) -> list[Attempt]:

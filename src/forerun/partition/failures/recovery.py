@@ -162,6 +162,11 @@ class Recovery:
         if self._is_recomputing(vertex):
             self._end_recomputation(vertex)
 
+    def end_recomputations(self, irrevocable: list[int]) -> None:
+        """The tasks that wait for these outputs now wait for their log entry."""
+        for vertex in filter(self._is_recomputing, irrevocable if self._attempts.auxiliary else ()):
+            self._end_recomputation(vertex)
+
     def supersede_revoked(self, attempts: list[Attempt]) -> None:
         """Roll back what TaskTable.revoke_verified has returned."""
         for attempt in attempts:
@@ -184,9 +189,11 @@ class Recovery:
         return waiting
 
     def _is_copy_expected(self, vertex: int) -> bool:
-        """Return whether a recomputation or an audit will supply the output."""
+        """Return whether a recomputation, an audit or a log entry will supply the output."""
         if (attempt := self._attempts.live.get(vertex)) is None:
-            return self._is_recomputing(vertex)
+            # An irrevocable output cannot be replaced. Its entry makes it durable, or else ends the epoch.
+            is_committing = self._tasks.states[vertex] == VERIFIED and vertex not in self._attempts.verified
+            return is_committing or self._is_recomputing(vertex)
         # Audits that wait for each other's outputs would take one audit delay each.
         return self._tasks.states[vertex] < AUDITED and attempt not in self._suspended_audits
 
