@@ -85,7 +85,8 @@ digests. It does not compare listings of directories, or the fingerprint of a wh
   instead of 1.5 s in the simulator. It now opens one.
 
 Reading found two more, each of which would fail a healthy job after 30 s. A worker's error for lack of a source lasted through the build that
-followed, so it is cleared at a new source. And a tree or a disputed large file counted as lost while some worker was still hashing it.
+followed, so it is cleared at a new source. And a tree or a disputed large file counted as lost while some worker was still hashing it. A dispute also timed out while only the
+sink's reply was outstanding. The test for that had been ported to trees alone, and was missed until the changed tests were read again.
 
 ## Cost
 

@@ -314,3 +314,43 @@ def test_history_names_the_executions_that_saw_another_large_file():
     request = ExplainTasks(job.record.key, [job["second"].index])
     (explanation,) = explain_tasks(cluster.nodes["scheduler-0"].core, request)
     assert explanation.history == [f"Attempt 1 on worker-1 saw another version of the mounted file {LARGE_FILE}."]
+
+
+def test_idle_worker_with_another_large_file_launches_a_bounded_number_of_tasks(monkeypatch):
+    monkeypatch.setattr("forerun.placement.dispatcher.MAX_UNFIT_COUNT", 8)
+    cluster = start_hosts([b"v2", b"v1", b"v1"], "large_file_version")
+    job = cluster.submit_job(make_chains(100, 1), mounts=[MOUNT])
+    cluster.run_for(5)
+    assert len(job.attempts) < 50
+    finish_job(cluster, job)
+
+
+def test_outage_of_the_sink_before_the_pin_of_a_large_file_fails_no_task():
+    cluster = start_hosts([b"v2", b"v1", b"v1"], "large_file_version", tick_interval_s=0.1)
+    job = cluster.submit_job(make_chains(10, 1), mounts=[MOUNT])
+    cluster.run_for(0.5)
+    cluster.sink.is_available = False
+    cluster.run_for(2 * MIN_REDO_S)
+    assert job.pins == {}
+    cluster.sink.is_available = True
+    finish_job(cluster, job)
+
+
+def test_new_owner_keeps_to_the_pinned_large_file_although_most_domains_were_upgraded():
+    cluster = start_hosts([b"v1"] * 5, "large_file_version", scheduler_count=2)
+    job = cluster.submit_job(make_chains(40, 1), mounts=[MOUNT])
+    cluster.run_for(2)
+    install_versions(cluster, [b"v2"] * 3 + [b"v1"] * 2, "large_file_version")
+    cluster.kill_node(job.owners[0].scheduler)
+    finish_job(cluster, job)
+    assert sum_counter(job, "audit_failure_count") == 0
+
+
+@pytest.mark.parametrize("versions", [[b"v2"] * 3 + [b"v1"] * 2, [b"v2"] * 4 + [b"v1"] * 2])
+def test_large_file_of_workers_that_are_too_small_for_a_task_is_not_pinned(versions):
+    large_count = len(versions) - 3
+    cluster = start_cluster([*make_workers(len(versions))[large_count:], *make_workers(large_count, slots=4)])
+    install_versions(cluster, versions, "large_file_version")
+    job = cluster.submit_job([line | {"cpus": 4} for line in make_chains(3)], mounts=[MOUNT])
+    finish_job(cluster, job)
+    assert list(job.pins.values()) == [b"v1"]

@@ -55,9 +55,9 @@ class ToolShortages:
             for key in waiting.count_ready(reactor) if message else ():
                 if key.size == size:
                     _fail_attempts(reactor, reactor.launch_attempts(MAX_UNFIT_COUNT, now, key), message)
-        for file, versions in tools.pins.disputes.items():
-            if len({each.domain for each in peers.values()}) < 2 or peers.keys() - {site.worker for site in versions}:
-                continue  # A worker may take many minutes to hash the file.
+        for file in tools.pins.disputes:
+            if len({each.domain for each in peers.values()}) < 2 or not tools.pins.is_deadlocked(file, peers):
+                continue
             start_times[file] = earlier.get(file, now)
             if self._has_waited(reactor, now - start_times[file]):
                 attempts = [attempt for attempt, files in reactor.parts.tools.held_attempts.items() if file in files]

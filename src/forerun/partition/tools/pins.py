@@ -57,13 +57,22 @@ class JobPins:
         """Apply the large files of an answer or an execution. A dispute ends when two failure domains agree."""
         for file in versions.keys() & self.disputes.keys():
             self.disputes[file][site] = version = versions[file]
-            if version and len({each.domain for each, other in self.disputes[file].items() if other == version}) > 1:
+            if self._has_two_domains(file, version):
                 self.propose_files({file: version})
         previous = self.differing_files.pop(site.worker, {})
         files = [*(file for file in previous.values() if file not in versions), *self.list_conflicts(versions)]
         if current := {get_requirement(file): file for file in files}:
             self.differing_files[site.worker] = current
         self.eligibility_version += current.keys() != previous.keys()
+
+    def is_deadlocked(self, file: str, workers: Collection[str]) -> bool:
+        """Return whether a dispute awaits neither one of workers, which may hash for minutes, nor the sink."""
+        versions = self.disputes[file]
+        has_answers = {site.worker for site in versions}.issuperset(workers)
+        return has_answers and not any(self._has_two_domains(file, each) for each in set(versions.values()))
+
+    def _has_two_domains(self, file: str, version: bytes) -> bool:
+        return bool(version) and len({site.domain for site, each in self.disputes[file].items() if each == version}) > 1
 
     def propose_files(self, versions: Mapping[str, bytes | None]) -> None:
         """Queue a proposal for protocol.PinTools, in parts if it exceeds one request."""
