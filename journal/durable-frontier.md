@@ -65,6 +65,8 @@ time there. The share is of the bytes of all intermediates, without references a
 | | `--samples 160 --no-groups` | 1.07% | 1.07% |
 | | `--samples 400 --partitions 5` | 0.15% | 0.14% |
 
+On real processes and commands, `panel` with 64 samples at a compression of 200 on two workers made 1.13% durable, and wrote no checkpoint.
+
 The abstract model had promised 1.6%, but knew no launch order. A sample's QC branch is short, so it launched last, long after the published BAM had reached its
 deadline. The merged BAM, which QC reads, was then open in nearly every sample. Giving the consumers of one command's output the best of their ranks fixed that, and the simulated night took 91 s in both
 cases. It also frees that output on the workers earlier. What remains is the cohort step's output, whose share falls with the size of a batch.
@@ -121,6 +123,8 @@ simpler, but a small failed job would then have had no committed ancestors in it
 | A row could be logged before the queued commit of its input. | Revocable rows go only into an entry that empties that queue. |
 | The survey of steps waited for a step's first *commit*, and that segment could wait for the undecided tasks. | A step counts from its first verification. |
 | A store that is short of space deletes unlogged blobs, and an entry that had to fetch them again would block the whole log. | Copies older than 10 s are requested once more first. |
+| An output is neither revocable nor durable while its entry is in flight. This one was [missed](bugs/irrevocable-output-is-recomputed.md). | It is never recomputed then. |
+| After a failed partition had settled, a differing recomputation could revoke nothing, and was repeated until the job ended. | The settlement ends all recomputations of revocable outputs. |
 | An earlier release's committed output may depend on a retained, dated ancestor whose direct consumers have all committed. | An output that was committed without a copy refers to its inputs, transitively and across partitions, until it is copied or consumed. Releasing all such references at once was rejected on paper: two partitions wait for each other. |
 
 A verified hub still leaves the tags at once. Keeping it until its commit would only let the broadcast of a revocation match more executions. Those are
