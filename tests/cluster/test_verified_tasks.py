@@ -53,6 +53,7 @@ def test_verified_task_is_explained_but_is_no_result(client, shared_cluster, job
     assert client.export_results(job_id, ledger=(ledger := io.BytesIO()), output_directory=tmp_path / "out") == 0
     assert client.export_group(job_id, "s1", ledger=ledger).uncommitted_count == 2
     assert (ledger.getvalue(), client.list_outputs(job_id)) == (b"", {})
+    assert client.list_outputs(job_id, include_verified=True).keys() == {"s1/align"}
     assert not list(client.iterate_results(job_id, follow=False, published_only=False))
 
 

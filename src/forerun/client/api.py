@@ -295,9 +295,12 @@ class Client:
                 files = commits.published_files.get(entry.id, ())
                 yield Result(entry, {file.path: file for file in files if not file.is_directory}, self, job)
 
-    def list_outputs(self, job_id: str) -> dict[str, FileSet]:
-        """Return the names, sizes and digests of each committed command's files, published or not, by task id."""
-        return self._loop.run(read_file_sets(self._sink, self._get_job(job_id)))
+    def list_outputs(self, job_id: str, *, include_verified: bool = False) -> dict[str, FileSet]:
+        """Return the names, sizes and digests of each committed command's files, published or not, by task id.
+
+        include_verified adds the verified commands, which may yet run again with another output.
+        """
+        return self._loop.run(read_file_sets(self._sink, self._get_job(job_id), include_verified))
 
     def read_file(self, file: OutputFile) -> bytes:
         """Return the checked content of one of a Result's files."""

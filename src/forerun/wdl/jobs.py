@@ -103,7 +103,7 @@ class JobSeries:
                     archive_job(client, previous_id, self._directory.path)
                 break
             self._record_failures(report, lines)
-            file_sets = client.list_outputs(job_id)
+            file_sets = client.list_outputs(job_id, include_verified=True)  # A failed job may leave some uncommitted.
             publisher_ids = list_publisher_ids(lines, file_sets)
             failed_ids = {line["id"] for line in lines} - file_sets.keys()
             results = JobResults(file_sets, publisher_ids, client.read_file, failed_ids)
