@@ -56,6 +56,16 @@ Failover did not change. Commits resumed 0.8 to 2.6 s after the leader was kille
 The flushes cost nothing on a fast disk. Publishing one blob of 600 MB ran at 71 to 103 MB/s against 50 to 71, and twenty of 30 MB at 83 to 92 MB/s against 68 to 81, in four alternating runs.
 Those rates are limited by the busy machine, and include [the source's fix](bugs/served-chunks-held-by-reference-cycle.md). A quiet machine was not measured.
 
+## A burst of small jobs
+
+With all of that, 200 small jobs on 3 cores, which other programs kept busy too, still cost 1 to 3 losses in each of three runs. etcd drops a request that it forwarded to a failed leader, so a store sends
+a late one again, up to six times and each on a new TLS connection. Under overload every request is late, and the copies multiplied etcd's queue.
+
+Now only one late request at a time is sent again, and the others follow once a later request has been answered, which shows that they were dropped. Three runs at a load average of 104 then had no loss of etcd's quorum;
+in one, a store got no reply from a majority for 3 s. Commits resumed 0.7 to 1.1 s after 20 kills and pauses of the leader.
+
+On all cores, the 200 jobs took 13 s alone, and lengthened a night of commands from 84.6 s to 89.9 s, with no loss and no refusal.
+
 ## A host that withholds CPU
 
 We stopped each store and scheduler for 40% of the time, in pauses of 0.3 s on average, during a night of 155 s. Losses of the quorum fell from 81 to 11, and the stores' incidents from 6 to 2. With all nodes paused together for 0.6 s

@@ -4,13 +4,16 @@ import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from types import SimpleNamespace
 
+import pytest
 import uvloop
 
 from forerun.cluster.provision import create_cluster_files
 from forerun.config import load_cluster_config
 from forerun.net.tls import Role
 from forerun.store.etcd.client import EtcdClient
+from tests.harness.coroutines import run_async
 
 
 def serve_handshakes(listener, credentials):
@@ -60,3 +63,26 @@ def test_request_that_is_cancelled_while_it_connects_logs_no_error(tmp_path):
             assert uvloop.run(cancel_requests_at_each_step(listener.getsockname()[1], credentials)) == []
         finally:
             listener.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.mark.parametrize("are_dropped", [False, True])
+@run_async
+async def test_late_requests_are_sent_again_only_once_a_later_one_is_answered(tmp_path, are_dropped):
+    create_cluster_files(tmp_path, [f"127.0.0.1:{port}" for port in (7100, 7200, 7300)], ["127.0.0.1:7400"])
+    client = EtcdClient(7102, load_cluster_config(tmp_path, Role.STORE).etcd_credentials)
+    request_count, sent_count, answered = 12, 0, asyncio.Event()
+
+    async def post_request(*arguments):
+        nonlocal sent_count
+        sent_count += 1
+        if not (are_dropped and sent_count > request_count):
+            await answered.wait()
+        return SimpleNamespace(header=SimpleNamespace(revision=1))
+
+    client._post_request = post_request
+    if not are_dropped:
+        asyncio.get_running_loop().call_later(1.5, answered.set)
+    await asyncio.wait_for(asyncio.gather(*(client.probe_quorum() for _ in range(request_count))), 60)
+    await client.close()
+
+    assert sent_count == 2 * request_count if are_dropped else request_count < sent_count < 2 * request_count

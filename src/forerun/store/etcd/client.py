@@ -1,6 +1,7 @@
 """A client of the local etcd member's JSON gateway."""
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncGenerator, Callable, Coroutine
 from typing import Any, TypeVar
@@ -27,6 +28,7 @@ _RESEND_INTERVALS_S = (0.3, 0.3, 0.3, 0.3, 0.5, 1.0, None)
 _MAX_CONCURRENT_REQUESTS = 12
 _RESEND_LATENCY_FACTOR = 4
 _LATENCY_WEIGHT = 0.1
+_RESEND_POLL_INTERVAL_S = 0.05
 
 
 class EtcdError(ClusterUnavailableError):
@@ -121,6 +123,8 @@ class EtcdClient:
             read_bufsize=64 << 20,  # Bounds one line of a watch.
         )
         self._mean_latency_s = 0.0
+        self._answered_start_time = -math.inf  # The latest at which a copy began that has been answered.
+        self._resent_at = -math.inf
         self._request_limit = asyncio.Semaphore(_MAX_CONCURRENT_REQUESTS)
         self._tasks = BackgroundTasks()
 
@@ -205,13 +209,16 @@ class EtcdClient:
     async def _send_copies(self, send_copy: Callable[[int], Coroutine[Any, Any, T]]) -> T:
         """Call send_copy with 0, 1, 2, ... at intervals, and return the outcome of the first call that ends.
 
-        The other calls continue, because cancelling one closes its connection and costs another TLS handshake.
+        A late request was either dropped or is queued. One request at a time is sent again to find out, and the others
+        only once a later one has been answered. The other calls continue, because cancelling one closes its
+        connection and costs another TLS handshake.
         """
 
         async def time_copy(copy_index: int) -> T:
             started_at = time.monotonic()
             reply = await send_copy(copy_index)
             self._mean_latency_s += _LATENCY_WEIGHT * (time.monotonic() - started_at - self._mean_latency_s)
+            self._answered_start_time = max(self._answered_start_time, started_at)
             return reply
 
         try:
@@ -223,13 +230,22 @@ class EtcdClient:
             copies: list[asyncio.Task[T]] = []
             for interval_s in _RESEND_INTERVALS_S:
                 copies.append(self._tasks.start_task(time_copy(len(copies))))
+                sent_at = time.monotonic()
                 timeout_s = interval_s and max(interval_s, _RESEND_LATENCY_FACTOR * self._mean_latency_s)
                 done, _ = await asyncio.wait(copies, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+                while not done and not self._is_resend_due(sent_at, timeout_s or 0):
+                    done, _ = await asyncio.wait(
+                        copies, timeout=_RESEND_POLL_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
+                    )
                 if done:
                     break
+                self._resent_at = time.monotonic()
             return done.pop().result()
         finally:
             self._request_limit.release()
+
+    def _is_resend_due(self, sent_at: float, interval_s: float) -> bool:
+        return self._answered_start_time > sent_at + interval_s / 2 or time.monotonic() - self._resent_at >= interval_s
 
     async def _post_request(self, path: str, body: object, reply_type: type[T]) -> T:
         try:
