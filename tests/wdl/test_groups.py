@@ -793,3 +793,15 @@ def test_names_with_equal_id_segments_keep_their_groups(run_source, client, tmp_
     groups = {task_id: line["group"] for task_id, line in read_ledger(result.directory).items() if "group" in line}
     assert groups == {"H_ie/copy": "Høie", "H_ie_2/copy": "Håie", "H_ie_2/check": "Håie", "H_ie_2_2/copy": "H_ie_2"}
     assert "Håie" not in str([json.loads(line) for line in (tmp_path / "ledger").read_text().splitlines()])
+
+
+@pytest.mark.parametrize(("byte_count", "expected"), [(10, [set(), {"s1"}]), (100_000, [set(), set(), {"s1"}])])
+def test_job_that_could_replace_the_source_of_a_value_releases_no_group(list_releases, byte_count, expected):
+    releases = list_releases(f"""task align {{ command <<< head -c {byte_count} /dev/zero > bam; echo 7 > count >>>
+        output {{ File bam = "bam"  Int count = read_int("count") }} }}
+      task report {{ input {{ File bam  Int count }} command <<< wc -c < ~{{bam}}; echo ~{{count}} >>>
+        output {{ File out = stdout() }} }}
+      workflow w {{ scatter (s in ["s1"]) {{ call align  call report {{ bam = align.bam, count = align.count }} }}
+        output {{ Array[File] reports = report.out }} }}""")
+
+    assert list(map(set, releases)) == expected

@@ -7,7 +7,7 @@ job comes from a result that this job committed, whether it was reused or execut
 import time
 import warnings
 from collections import Counter, defaultdict
-from collections.abc import Callable, Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from hashlib import sha256
 from itertools import chain
@@ -141,7 +141,8 @@ class JobSeries:
         failed_groups = {line.get("group") for line in lines if self._find_failure(line)}
         incomplete_groups = self.expansion.list_incomplete_groups() - failed_groups
         groups = {line["group"] for line in lines if "group" in line} - failed_groups
-        if not (self.expansion.has_undecided_outputs or self.expansion.has_unnamed_failures):
+        may_change = self.expansion.has_undecided_outputs or self.expansion.has_unnamed_failures
+        if not (may_change or self._may_replace_values(lines, submitted)):
             groups &= self.expansion.unverified_groups
         deferred_groups = incomplete_groups | groups
         if not deferred_groups:
@@ -151,6 +152,18 @@ class JobSeries:
         message = "A call or an expression that this group needs has failed."
         placeholders = _create_placeholders(lines, sorted(incomplete_groups), self._labels)
         return lines + [_create_failing_line(each, message) for each in placeholders]
+
+    def _may_replace_values(self, lines: list[TaskLine], submitted: list[TaskLine]) -> bool:
+        """Return whether the next job may need a file that only workers hold, and from which a value derives.
+
+        If that file is lost, its call runs again with its descendants, but a value in a command stays the old one.
+        """
+        files, earlier = self.expansion.evaluator.files, {each["id"]: _omit_fields(each, "group") for each in submitted}
+        new_ids = {line["id"] for line in lines if earlier.get(line["id"]) != _omit_fields(line, "group")}
+        return any(
+            files.has_blobs(task_id) and not earlier.get(task_id, {}).get("publish")
+            for task_id in _add_ancestors(lines, new_ids) & _add_ancestors(lines, files.list_source_digests())
+        )
 
     def _rename_groups(self, lines: list[TaskLine], deferred_groups: set[str]) -> list[TaskLine]:
         """An export redacts only the names of the job's groups, so a deferred group without a call gets a task."""
@@ -326,6 +339,14 @@ def _has_superseded_outputs(earlier: JobResults, later: JobResults) -> bool:
         for task_id, file_set in earlier.file_sets.items()
         if not task_id.endswith(_UNEXPANDED_STEP)
     )
+
+
+def _add_ancestors(lines: list[TaskLine], task_ids: Iterable[str]) -> set[str]:
+    inputs = {line["id"]: line.get("inputs", ()) for line in lines}
+    found = added = set(task_ids)
+    while added := {each for task_id in added for each in inputs.get(task_id, ())} - found:
+        found = found | added
+    return found
 
 
 def _list_source_paths(lines: list[TaskLine]) -> list[str]:
