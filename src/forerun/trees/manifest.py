@@ -26,8 +26,8 @@ _LARGE_FILE_WEIGHT = 256 << 10  # The copy of a part needs a bind for each, so a
 _UNCOMPARED_SYSTEM_PATH = re.compile(
     rb"(/var|/usr/share/(man|info|icons|locale)|(/usr)?/lib/(modules|firmware|sysimage))(/|\Z)"
 )
-# A commit or a tag changes one of these, and so what `git describe` prints.
-_GIT_REFERENCE = re.compile(rb"/\.git/(.+/)?(HEAD|packed-refs|refs/.+|reftable/.+)\Z")
+# A commit or a tag changes one of these, and so what `git describe` prints. Reflogs differ between equal clones.
+_GIT_REFERENCE = re.compile(rb"/\.git/(?!(.+/)?logs/(HEAD\Z|refs/))(.+/)?(HEAD|packed-refs|refs/.+|reftable/.+)\Z")
 
 
 class Entry(Struct, array_like=True, frozen=True, gc=False):
@@ -98,6 +98,15 @@ def get_parent(path: bytes) -> bytes:
 def is_below(path: bytes, directory: bytes) -> bool:
     """Return whether path is directory or lies in it."""
     return (path + b"/").startswith(directory + b"/")
+
+
+def is_git_reference(path: bytes) -> bool:
+    """Return whether a version covers the file at path, although it lies in a cache."""
+    return bool(_GIT_REFERENCE.search(path))
+
+
+def is_in_git_directory(path: bytes) -> bool:
+    return b"/.git/" in path + b"/"
 
 
 def is_outer_link(entry: Entry) -> bool:
@@ -171,10 +180,9 @@ def compute_mount_reuse_digest(entries: Sequence[Entry]) -> bytes:
     for entry in entries:
         if stat.S_ISDIR(entry.mode) and not entry.is_cache:
             directories.append((get_parent(entry.path), entry.mtime_ns * bool(entry.path), entry.path))
-        elif not entry.is_cache:
+        elif not (entry.is_cache or is_git_reference(entry.path)):
             files.append((entry.path, entry.mode, entry.mtime_ns))
-    references = [(each.path, each.digest) for each in entries if each.is_cache and _GIT_REFERENCE.search(each.path)]
-    return _hash_value((_hash_versions(entries), files, [path for _, _, path in sorted(directories)], references))
+    return _hash_value((_hash_versions(entries), files, [path for _, _, path in sorted(directories)]))
 
 
 def _hash_versions(entries: Iterable[Entry]) -> bytes:

@@ -10,7 +10,7 @@ class TreeId(Struct, array_like=True, frozen=True, gc=False):
 
     version: bytes  # Trees are *equal* if this is. It covers neither modification times nor caches.
     manifest: bytes  # Addresses the Manifest, which covers those too.
-    reuse_digest: bytes  # All that reuse compares. For a mount it covers version, modes, times and Git's references.
+    reuse_digest: bytes  # All that reuse compares. For a mount it covers version, modes and times.
     locations: tuple[tuple[bytes, bytes], ...] = ()  # For each of its filesystems: Entry.path and b"DEVICE:/path".
 
 

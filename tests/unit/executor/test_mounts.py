@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -47,6 +48,7 @@ def filesystem(request, monkeypatch):
         monkeypatch.setattr(roots, "LOCAL_FILESYSTEMS", frozenset())
     if request.param == "no_watches_left":
         monkeypatch.setattr(watcher, "MAX_WATCH_COUNT", 0)
+    return request.param
 
 
 @pytest.fixture
@@ -193,13 +195,45 @@ def test_write_through_a_hard_link_is_noticed_after_a_later_execution_has_ended(
     assert run_during_change(harness, worker, first, run_and_write).exception().kind == ErrorKind.MOUNT_CHANGED
 
 
-def test_use_of_a_tool_is_no_change(harness, worker, root, filesystem):
-    def use_tool():
-        write_file(root / "bin" / "__pycache__" / "tool.pyc")
-        os.link(root / "bin" / "tool", root.parent / "other-environment")
+def use_tool(root):
+    write_file(root / "bin" / "__pycache__" / "tool.pyc")
+    os.link(root / "bin" / "tool", root.parent / f"environment-{time.time_ns()}")
 
+
+def test_use_of_a_tool_keeps_its_version_and_stops_at_most_one_unwatched_execution(harness, worker, root, filesystem):
     request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; {root}/bin/tool > out")
-    assert run_during_change(harness, worker, request, use_tool).result().output.files[0].data == b"v1\n"
+    tasks = [run_during_change(harness, worker, request, lambda: use_tool(root)) for _ in range(2)]
+    for task in tasks if filesystem == "local" else tasks[1:]:
+        assert task.result().output.files[0].data == b"v1\n"
+    assert read_version(worker, root) == request.trees[str(root)].version
+
+
+@pytest.mark.parametrize("change", UNDONE_CHANGES)
+def test_use_of_a_tool_does_not_hide_an_undone_change(harness, worker, root, filesystem, change):
+    request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; touch out")
+    task = run_during_change(harness, worker, request, lambda: (change(root), use_tool(root)))
+    assert task.exception().kind == ErrorKind.TERMINATED
+
+
+def test_use_of_a_tool_does_not_hide_an_undone_change_whose_events_are_lost(harness, worker, root):
+    def overflow_queue():
+        for _ in range(int(Path("/proc/sys/fs/inotify/max_queued_events").read_text()) // 2 + 1):
+            for name in "bin/tool", "share/tool/data":
+                os.close(os.open(root / name, os.O_RDONLY))
+
+    request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; touch out")
+    task = run_during_change(harness, worker, request, lambda: (overflow_queue(), add_and_remove(root), use_tool(root)))
+    assert task.exception().kind == ErrorKind.TERMINATED
+
+
+def test_link_that_follows_its_moved_target_does_not_show_the_successor(worker, root, tmp_path, filesystem):
+    (link := tmp_path / "current").symlink_to(root)
+    request = create_pinned_command(worker, link, f"{link}/bin/tool > out")
+    worker.run(request)
+    replace_link(link, root.parent.rename(tmp_path / "previous") / root.name)
+    install_tool(root, version=2)
+    worker.report_tree(link)
+    assert worker.run(request).output.files[0].data == b"v1\n"
 
 
 def test_mount_does_not_change_with_the_cluster_and_the_workers_in_it(harness, worker, root, filesystem):

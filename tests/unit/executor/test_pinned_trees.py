@@ -373,6 +373,79 @@ def test_deletion_of_the_cache_replaces_the_result(harness, start_host, system_r
     assert run_during_change(harness, worker, request, lambda: None).result().output.files[0].data == b"ACGT"
 
 
+@pytest.mark.parametrize("age_test", ["-mtime +30", "-atime +30", ""])
+def test_cleanup_of_old_files_in_the_cache_replaces_the_result(harness, start_host, tree, age_test):
+    """A copy has the donor's times, so its files are old from the start."""
+    write_file(path := tree.root / "share/tool/index", "TT")
+    os.utime(path, (10**9, 10**9))
+    tree.pin(donor := start_host())
+    path.write_text("CC")
+    (worker := start_host()).hold_trees(tree.trees, [donor])
+    request = tree.create_command(f"{WAIT_FOR_TEST}; cat {{}}/share/tool/* > out || true")
+    cleanup = ["find", worker.cache_directory, "-type", "f", *age_test.split(), "-delete"]
+    task = run_during_change(harness, worker, request, lambda: subprocess.run(cleanup, check=True))
+    assert task.exception().kind == ErrorKind.MOUNT_CHANGED
+    assert run_during_change(harness, worker, request, lambda: None).result().output.files[0].data == b"ACGTTT"
+
+
+def test_unused_copies_make_way_for_a_listing_on_a_full_disk(harness, start_host, tmp_path, monkeypatch):
+    write_file(tmp_path / "old" / "reads", "A" * (4 << 20))
+    (worker := start_host()).hold_trees(worker.pin_trees(tmp_path / "old"), is_copied=True)
+    harness.call(worker.executor.release_job, JOB_KEY)
+    write_cached_file = cache.TreeCache._write_file
+
+    def get_disk_usage(_):
+        return shutil._ntuple_diskusage(0, 0, 0 if list_copies(worker) else 4 << 20)
+
+    def write_unless_full(*arguments):
+        if not get_disk_usage(None).free:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_cached_file(*arguments)
+
+    monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
+    monkeypatch.setattr(cache.TreeCache, "_write_file", write_unless_full)
+    assert worker.report_tree(install_tool(tmp_path / "new")).error == ""
+
+
+def test_dangling_link_stays_so_after_an_upgrade_has_installed_its_target(start_host, system_root, tmp_path):
+    tree, targets = Tree(tmp_path / "opt", is_mount=True), [tmp_path / "opt/viewer", system_root / "viewer"]
+    for index, target in enumerate([*targets, tmp_path / "missing"]):
+        (tree.root / f"link-{index}").symlink_to(target)
+    tree.pin(donor := start_host())
+    (tree.root / "link-2").unlink()
+    for path in *targets, tree.root / "link-2":
+        write_file(path)
+    assert tree.read_stdout(donor, "cd {}; find . -xtype l | sort") == "./link-0\n./link-1\n./link-2\n"
+
+
+@pytest.mark.parametrize("change", ["git commit --allow-empty -m 2", "git tag -am 2 v2"])
+def test_commit_or_tag_in_a_mounted_repository_does_not_reach_a_job(harness, start_host, tmp_path, change):
+    def run_git(script):
+        identity = "git config user.name name; git config user.email name@example.org"
+        subprocess.run(f"git init -q; {identity}; {script}", shell=True, cwd=tree.root, check=True)
+
+    tree = Tree(tmp_path / "opt", is_mount=True)
+    run_git("git add .; git commit -m 1; git tag v1")
+    tree.pin(donor := start_host())
+    request = tree.create_command(f"{WAIT_FOR_TEST}; git -C {{}} describe --tags > out")
+    task = run_during_change(harness, donor, request, lambda: run_git("rm .git/index; git add .; git status"))
+    assert task.result().output.files[0].data == b"v1\n"
+    run_git(change)
+    for worker in donor, start_host():
+        worker.hold_trees(tree.trees, [donor])
+        assert tree.read_stdout(worker, "git -C {} describe --tags") == "v1\n"
+
+
+def test_mount_may_lie_in_a_directory_that_the_pinned_system_lacks(start_host, system_root):
+    tree = Tree(system_root / "vendor" / "tool", is_mount=True)
+    tree.pin(mount_donor := start_host())
+    shutil.rmtree(tree.root.parent)
+    tree.trees |= (worker := start_host()).pin_trees(SYSTEM)
+    worker.hold_trees(tree.trees, [mount_donor], is_copied=True)
+    assert tree.read_stdout(worker, "{}/bin/tool") == "v1\n"
+    assert worker.read_stdout(f"ls {system_root}", trees=tree.trees) == "bin\n"
+
+
 def test_copy_that_a_power_loss_has_truncated_is_not_used(harness, start_host, tree, monkeypatch, written_paths):
     tree.pin(donor := start_host())
     next(donor.cache_directory.rglob("share/tool/data")).write_bytes(b"")

@@ -44,13 +44,16 @@ _MIN_FREE_BYTES = 256 << 20  # Listings and /etc are needed even without copies.
 _LOCK_COUNT = 1024  # Of each kind. A collision only causes a wait.
 _LOCK_POLL_INTERVAL_S = 0.02
 _PARTIAL_PREFIX = "partial-"
+_MARKER_NAME = "marker"
+_COPY_VERSION = 2  # In each copy's name, because the workers of two releases may share a host.
+_SPARE_BYTES = 1 << 20  # For the metadata of a small file.
 
 
 class PartCopy:
     """The copy of one part. No worker deletes it while this object exists.
 
-    It is the second of three subdirectories in the order of their listing. The others are empty, so a recursive
-    deletion by another program removes one of them before any file.
+    It is the second of three subdirectories in the order of their listing. The others have links to one *marker* file
+    whose times are 0, so a program that deletes recursively, or by age, removes a link before any file of the part.
     """
 
     def __init__(self, path: Path) -> None:
@@ -59,15 +62,24 @@ class PartCopy:
         fcntl.flock(fd, fcntl.LOCK_SH | fcntl.LOCK_NB)
         if len(names := os.listdir(path)) != 3 or not os.path.samestat(os.fstat(fd), path.stat()):
             raise FileNotFoundError(errno.ENOENT, "the copy is incomplete", str(path))
-        self.directory = next((path / name for name in names if os.listdir(path / name)), path / names[1])
+        self.directory = next((path / name for name in names if (path / name / "listing").exists()), path / names[1])
         self.root = bytes(self.directory / "root")
         self._fd = fd
-        self._markers = [name for name in names if name != self.directory.name]
+        self._markers = [f"{name}/{_MARKER_NAME}" for name in names if name != self.directory.name]
+
+    def create_markers(self) -> None:
+        os.close(os.open(self._markers[0], os.O_CREAT, 0o600, dir_fd=self._fd))
+        os.utime(self._markers[0], (0, 0), dir_fd=self._fd)
+        os.link(*self._markers, src_dir_fd=self._fd, dst_dir_fd=self._fd)
+
+    def has_markers(self) -> bool:
+        try:
+            return os.lstat(self._markers[0], dir_fd=self._fd).st_nlink == 2
+        except OSError:
+            return False
 
     def is_intact(self) -> bool:
-        return all(os.access(name, os.F_OK, dir_fd=self._fd) for name in self._markers) and os.access(
-            self.root, os.F_OK
-        )
+        return self.has_markers() and os.access(self.root, os.F_OK)
 
     def read_entries(self) -> list[Entry]:
         return decode_entries((self.directory / "listing").read_bytes())
@@ -122,6 +134,7 @@ class TreeCache:
     def save_object(self, data: bytes) -> bytes:
         """Return its digest. Raises OSError."""
         if not self.load_object(digest := sha256(data).digest()):
+            self.make_space(len(data) + _SPARE_BYTES)
             self._write_file(digest.hex(), data)
         return digest
 
@@ -160,7 +173,7 @@ class TreeCache:
         try:
             for index in range(3):
                 (partial_path / str(index)).mkdir()
-            copy = PartCopy(partial_path)
+            (copy := PartCopy(partial_path)).create_markers()
             (copy.directory / "listing").write_bytes(self.load_object(part.listing) or b"")
             yield copy.root
             if not copy.is_intact():
@@ -236,7 +249,7 @@ class TreeCache:
         return None
 
     def _get_copy_path(self, name: str, part: Part) -> Path:
-        prefix = zlib.crc32(b"%s\0%s" % (os.fsencode(name), part.path))
+        prefix = zlib.crc32(b"%d%s\0%s" % (_COPY_VERSION, os.fsencode(name), part.path))
         return self._root / "parts" / f"{prefix:08x}-{part.listing.hex()[:32]}-{part.copy_bytes}-{read_boot_id()}"
 
     def _choose_partial_path(self) -> Path:

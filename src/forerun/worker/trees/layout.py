@@ -43,17 +43,15 @@ class RootView:
         """Raises ValueError if its links form a loop."""
         return resolve_links(path, self._read_link)
 
-    def check_link(self, mount: str, path: str) -> None:
-        """Raise ExecutionError if the link at path leads to a file on the host, but not in the sandbox."""
+    def check_link(self, mount: str, path: str, content: str) -> None:
+        """Raise ExecutionError if the link at path leads to a file on the host, but to none that the job has pinned."""
         subject = f"its symbolic link {path!r} leads to"
-        if not os.path.exists(path):
+        if not os.path.exists(path) or read_link(path) != content:
             return
         if is_inside(target := os.path.realpath(path), "/dev/shm"):
             raise _build_error(mount, f"{subject} {target!r}, which cannot be mounted")
         destination = self.resolve_path(path)
-        if not (
-            is_reserved_mount(target) or is_inside(target, "/sys/devices/system") or self._has_content(destination)
-        ):
+        if not (is_reserved_mount(target) or is_inside(target, "/sys/devices/system") or self._is_covered(destination)):
             needed_path = destination if os.path.realpath(destination) == target else path
             raise _build_error(
                 mount,
@@ -61,12 +59,16 @@ class RootView:
                 "installation, to `mounts`",
             )
 
-    def _has_content(self, path: str) -> bool:
-        """An image's empty directory, such as /mnt, does not stand for the host's."""
+    def _is_covered(self, path: str) -> bool:
+        """A tree also pins the absence of a file that the host has installed since, but /etc is only partly visible.
+
+        An image's empty directory, such as /mnt, does not stand for the host's.
+        """
         if not (host_path := self.find_host_path(path)):
             return False
-        is_in_image = self._image_root and is_inside(host_path, self._image_root)
-        return bool(os.listdir(host_path)) if is_in_image and os.path.isdir(host_path) else os.path.exists(host_path)
+        if self._image_root and is_inside(host_path, self._image_root):
+            return bool(os.listdir(host_path)) if os.path.isdir(host_path) else os.path.exists(host_path)
+        return not is_inside(path, "/etc") or os.path.exists(host_path)
 
     def _read_link(self, path: str) -> str | None:
         report_progress()
@@ -92,7 +94,7 @@ def build_view(plans: Sequence[TreePlan], image_root: str | None, cache: TreeCac
         for plan in mounts:
             for part in filter(lambda part: part.has_outer_links, plan.manifest.parts):
                 for entry in filter(is_outer_link, cache.load_entries(part)):
-                    view.check_link(plan.name, format_path(plan.name, entry.path))
+                    view.check_link(plan.name, format_path(plan.name, entry.path), os.fsdecode(entry.digest))
     except ValueError as error:
         raise _build_error(plan.name, str(error)) from error
     return view

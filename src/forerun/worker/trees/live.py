@@ -67,6 +67,7 @@ class LiveTree:
         self._key_paths: list[Path] = []
         self._suspected_paths: set[bytes] = set()
         self._earliest_start = 0.0
+        self._overflow_count = 0  # That of _watches before the latest scan.
 
     @property
     def is_watched(self) -> bool:
@@ -140,10 +141,17 @@ class LiveTree:
     def _update_state(self) -> LiveState:
         self.is_scanning, previous = True, self.state
         try:
-            has_writes = self._take_writes()
+            has_writes, was_watched = self._take_writes(), self.is_watched
+            overflow_count, self._overflow_count = self._overflow_count, self._watches.overflow_count
             location, scan = self._scan_without_keys()
+            if has_all_events := was_watched and self.is_watched:
+                self._host.get_watcher().read_events()
+                has_all_events = overflow_count == self._watches.overflow_count
             is_written = (
-                has_writes or not previous.scan or scan.stat_digests.is_written_since(previous.scan.stat_digests)
+                has_writes
+                or not previous.scan
+                or scan.roots != previous.scan.roots  # Plans bind the earlier real paths.
+                or scan.stat_digests.is_written_since(previous.scan.stat_digests, has_all_events)
             )
             if not previous.scan or previous.scan.id.version != scan.id.version:
                 logger.info("%s has version %s", describe_tree(self.name), scan.id.version.hex()[:16])

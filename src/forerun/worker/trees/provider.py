@@ -102,8 +102,14 @@ class TreeProvider:
             nonlocal is_checked
             is_checked, versions = True, dict[str, bytes]()
             programs = await shared_root.describe_programs(request.programs, self._calls) if record else {}
-            for tree in trees:
-                versions |= await tree.check_tree(request.submitted_at, partial(self._find_copies, request, tree_ids))
+            find_copies = partial(self._find_copies, request, tree_ids)
+            try:
+                for tree in trees:
+                    versions |= await tree.check_tree(request.submitted_at, find_copies)
+            except ExecutionError:
+                for tree in filter(lambda tree: not tree.plan.is_intact(), trees):  # Each would cost an execution.
+                    tree.tree.discard_plan(tree.plan)
+                raise
             return record and replace(record, tool_set=encode_tool_set(ToolSet(versions, programs, tree_ids)))
 
         try:
@@ -126,6 +132,8 @@ class TreeProvider:
         while True:
             await asyncio.sleep(IDLE_TIMEOUT_S / 10)
             self._release_unused_trees()
+            with suppress(OSError):
+                await self._calls.run_call(self._cache.remove_unused)  # Other programs may have filled the disk.
             for digest in {tree.plan.manifest_digest for tree in self._held_trees.values() if tree.plan}:
                 with suppress(TimeoutError):
                     await self._calls.run_call(self._cache.load_manifest, digest)  # It then counts as used.

@@ -25,6 +25,7 @@ from forerun.trees.manifest import (
     encode_manifest,
     get_parent,
     is_below,
+    is_in_git_directory,
     split_parts,
 )
 from forerun.trees.versions import SYSTEM, TreeId
@@ -50,8 +51,10 @@ class StatDigests(NamedTuple):
     ctimes: bytes
     links: bytes  # What changes ctimes without a write.
 
-    def is_written_since(self, earlier: "StatDigests") -> bool:
-        return self.writes != earlier.writes or (self.ctimes != earlier.ctimes and self.links == earlier.links)
+    def is_written_since(self, earlier: "StatDigests", has_all_events: bool) -> bool:
+        """A change of links may coincide with an undone write, so it explains ctimes only if has_all_events."""
+        is_explained = has_all_events and self.links != earlier.links
+        return self.writes != earlier.writes or (self.ctimes != earlier.ctimes and not is_explained)
 
 
 class Scan(Struct, frozen=True):
@@ -78,7 +81,7 @@ class Scan(Struct, frozen=True):
         return next(source + path.removeprefix(root) for root, source in self.roots if is_below(path, root))
 
 
-_SCAN_VERSION = 3  # In the file's name too, because the workers of two releases may share a host.
+_SCAN_VERSION = 4  # In the file's name too, because the workers of two releases may share a host.
 _SCAN_FORMAT = StoredFormat("tree-scan", _SCAN_VERSION, Scan)
 
 
@@ -178,6 +181,12 @@ class Scanner:
         versions = [part.version for part in manifest.parts if part.path in bindable_paths]
         large_files = [(entry.path, files[entry.path][1].version) for entry in entries if entry.is_large]
         watched_paths = {files[path][0] for path in guarded if path in listed}
+        watched_paths.update(
+            files[entry.path][0]
+            for path in bindable_paths
+            for entry in parts[path]
+            if entry.path in listed and is_in_git_directory(entry.path) and b"/.git/objects/" not in entry.path
+        )
         mount_points = {each.point for each in self._location.filesystems}  # No directory gets a mounted file's events.
         return Scan(
             id=TreeId(compute_version(manifest), manifest_digest, reuse_digest, self._location.list_locations()),

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from forerun.trees.manifest import is_git_reference
 from forerun.worker.trees.calls import report_progress
 
 # A directory with this entry is the cache of a worker, perhaps of another worker or cluster.
@@ -137,6 +138,8 @@ def _read_directory(
                 status = os.lstat(name, dir_fd=fd) if is_local else read_status(prefix + name)
             except FileNotFoundError:
                 continue
+            if is_cache and stat.S_ISREG(status.st_mode) and is_git_reference(directory.path + b"/" + name):
+                is_cache = False
             if (mode := status.st_mode) & 0o170555 not in _PLAIN_MODES:
                 mode = _get_command_mode(prefix + name, status)
             if not mode and root.is_strict and not is_cache:

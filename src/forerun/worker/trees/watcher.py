@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 from functools import cache
 from itertools import takewhile
 
+from forerun.trees.manifest import is_in_git_directory
 from forerun.worker.trees.calls import report_progress
 from forerun.worker.trees.filesystems import MountTable
 from forerun.worker.trees.walk import is_ignored_name
@@ -49,6 +50,7 @@ class WatchSet:
     has_writes: bool = False  # Whether an event concerned more than timestamps, modes, links and ignored names.
     open_positions: dict[bytes, int] = field(default_factory=dict)  # Of each file's last open, in ascending order.
     gap_position: int = 0  # Opens before it may be missing.
+    overflow_count: int = 0
 
 
 class Watcher:
@@ -125,6 +127,7 @@ class Watcher:
                 if descriptor == _OVERFLOW_DESCRIPTOR:
                     for watch_set in set().union(*self._watch_sets.values()):
                         watch_set.has_changes, watch_set.gap_position = True, self._position
+                        watch_set.overflow_count += 1
                 for watch_set in self._watch_sets.get(descriptor, ()):
                     self._apply_event(watch_set, descriptor, mask & (watch_set.mask | _IN_ISDIR), name)
             return self._position
@@ -175,7 +178,9 @@ class Watcher:
     def _apply_event(self, watch_set: WatchSet, descriptor: int, mask: int, name: bytes) -> None:
         if mask & CHANGES:
             watch_set.has_changes = True
-            watch_set.has_writes |= bool(mask & _WRITES) and not is_ignored_name(name)
+            # `git status` writes there too, so only the scan tells whether a reference has changed.
+            is_ignored = is_ignored_name(name) or (name and all(map(is_in_git_directory, watch_set.paths[descriptor])))
+            watch_set.has_writes |= bool(mask & _WRITES) and not is_ignored
         for parent in watch_set.paths[descriptor] if mask == OPENS else ():
             watch_set.open_positions.pop(path := parent + b"/" + name if name else parent, None)
             watch_set.open_positions[path] = self._position
