@@ -434,3 +434,19 @@ def test_misread_digest_is_replaced_once_a_copy_contradicts_it(start_host, root,
     assert read_version(worker, root) == trees[str(root)].version != version
     assert worker.hold_trees(trees, is_copied=True).errors
     assert read_version(worker, root) == version
+
+
+def test_scan_that_outlasts_the_stall_timeout_yields_a_version(worker, root, monkeypatch):
+    """Each of 35 nested directories takes 0.2 s to list, once."""
+    root.joinpath(*["slow"] * 35).mkdir(parents=True)
+    delayed_paths, listdir = set(), os.listdir
+
+    def list_slowly(path):
+        if isinstance(path, bytes) and path.endswith(b"/slow") and path not in delayed_paths:
+            delayed_paths.add(path)
+            time.sleep(0.2)
+        return listdir(path)
+
+    monkeypatch.setattr(os, "listdir", list_slowly)
+    monkeypatch.setattr(calls, "STALL_TIMEOUT_S", 5)
+    assert read_version(worker, root) and len(delayed_paths) == 35

@@ -43,3 +43,24 @@ def test_cancellation_ends_a_command_whose_tracer_waits_for_a_filesystem(harness
     harness.wait_until(lambda: count_processes(deletion))
     task.cancel()
     harness.wait_until(lambda: task.done() and not count_processes(deletion))
+
+
+SIGNALED_CALLS = {
+    "stat": "stat q(/)",
+    "open and unlink": "(open(F, q(>file)) and close F and unlink q(file))",
+    "sysinfo": "(syscall(99, $buffer) == 0)",
+    "sched_getaffinity": "(syscall(204, 0, 128, $buffer) > 0)",
+}
+
+
+@pytest.mark.parametrize("name", SIGNALED_CALLS)
+def test_handled_signal_fails_no_call_that_linux_never_interrupts(worker, name):
+    """Perl installs its handler without SA_RESTART. The timer expires every 500 microseconds."""
+    code = "$buffer = q(x) x 128; $SIG{ALRM} = sub {}; syscall 38, 0, $timer = pack(q(q4), 0, 500, 0, 500), 0; "
+    code += f"$count += !{SIGNALED_CALLS[name]} for 1..3000; alarm 0; print $count"
+    assert worker.read_stdout(f"perl -e '{code}'") == "0"
+
+
+def test_reads_and_lookups_do_not_stop(worker):
+    code = "open F, q(/dev/zero); sysread(F, $_, 1), stat q(/) for 1..5000; exec qw(grep ^vol /proc/self/status)"
+    assert int(worker.read_stdout(f"perl -e '{code}'").split()[1]) < 5000
