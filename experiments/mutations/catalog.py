@@ -176,9 +176,6 @@ MUTATIONS = {
     "recompute-reused-result-that-a-worker-has": edit_source(
         "partition/reuse/handler", "if self._is_offered[vertex] or (attempt", "if True or (attempt"
     ),
-    "rollback-keeps-stored-mark": edit_source(
-        "partition/state/outputs", "self._durabilities.pop(vertex, None)", "pass"
-    ),
     # The durable frontier
     "commit-output-that-is-gone": edit_source(
         "partition/commit/publication", "if unavailable.isdisjoint(", "if True or unavailable.isdisjoint("
@@ -215,9 +212,7 @@ MUTATIONS = {
     "restore-row-with-old-omissions": edit_source(
         "partition/takeover/restoration", "task in batch.omitted_inputs or ", ""
     ),
-    "report-consumed-before-commit": edit_source(
-        "partition/reactor",
-        "        if not self.is_appending:\n            parts.imports",
-        "        if True:\n            parts.imports",
+    "recompute-irrevocable-output": edit_source(
+        "partition/failures/recovery", "return is_committing or self", "return self"
     ),
 }

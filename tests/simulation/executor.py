@@ -14,6 +14,7 @@ from forerun.trees.versions import SYSTEM
 from forerun.worker.cache.packs import WRITE_DELAY_S
 from forerun.worker.request import ExecutionError
 from tests.simulation.jobs import Behavior, list_blobs, make_stamp
+from tests.simulation.storage import SINK_NAME
 from tests.simulation.trees import BROKEN_VERSION, REFERENCE_VERSION, REJECTING_VERSION, HostTrees
 
 HANG_DURATION_S = 1e9
@@ -36,7 +37,7 @@ class Executor:
         self.is_unreachable = False  # Its blob port.
         self.shortage_at = -inf
         self.preallocated_counts = {}  # By task id: the space that it allocates at once, in blobs.
-        self.reaches_stores = True  # Otherwise it cannot read checkpoints.
+        self.reaches_stores = True  # Otherwise it cannot read their blobs or checkpoints.
         self.error_kind = None  # If set, every execution ends with it.
         self.missing_versions = set()  # A command with such a Program.version exits with status 1 at once.
         self.misreports_files = False  # It flips a bit in what it says about its outputs.
@@ -164,16 +165,19 @@ class Executor:
         )
 
     def _fetch_inputs(self, inputs):
-        unavailable = {}
+        unavailable, sink = {}, self._cluster.sink
+        is_connected = self._cluster.network.is_connected
+        has_link = is_connected(self._worker_name, SINK_NAME) and is_connected(SINK_NAME, self._worker_name)
+        reaches_stores = self.reaches_stores and sink.is_available and has_link
         for index, value in enumerate(inputs):
             for digest in list_blobs(value):
                 if digest in self.blobs:
                     continue
-                if self._cluster.sink.storage.has_blob(digest) or self._cluster.can_fetch_blob(
+                if (reaches_stores and sink.storage.has_blob(digest)) or self._cluster.can_fetch_blob(
                     self._worker_name, digest, value.sources
                 ):
                     self._write_blobs([digest])
-                elif self.reaches_stores and self._cluster.can_fetch_checkpoint(digest):
+                elif reaches_stores and self._cluster.can_fetch_checkpoint(digest):
                     self._write_blobs([digest])
                     self._cluster.counts["checkpoint reads"] += 1
                 else:
@@ -183,7 +187,7 @@ class Executor:
             unreachable = [
                 address for address in sources if not self._cluster.can_reach_blobs(self._worker_name, address)
             ]
-            unreachable += [] if self.reaches_stores else ["store"]
+            unreachable += [] if reaches_stores else ["store"]
             raise ExecutionError(
                 ErrorKind.INPUT_UNAVAILABLE, f"none of {sources} has the input", list(unavailable), unreachable
             )

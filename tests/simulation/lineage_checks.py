@@ -87,6 +87,7 @@ class ObservedAttempt:
         self.expected_digest = compute_output_digest(self.expected_output)
         self.is_irrecoverable = False  # It is reused and committed, and the sink lacks its bytes.
         self.was_durable = False
+        self.irrevocable_epochs = set()  # Their owners have sent an entry that commits it.
         self.logged_epoch = inf  # Of its first row.
         self.has_failed_recomputation = False
         self.id = attempt_id

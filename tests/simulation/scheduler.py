@@ -261,7 +261,7 @@ class SchedulerProcess(Process):
 
     def append_batch(self, claim, append):
         append = _decode_append(msgpack.encode(append))
-        self.checker.defer_check(check_sent_batch, self._sink.jobs[claim.job.key], append.batch)
+        self.checker.defer_check(check_sent_batch, self._sink.jobs[claim.job.key], claim.ownership.epoch, append.batch)
         self._start_operation(claim, self._append_batch(claim, append))
 
     def publish_blobs(self, claim, batch_id, blobs, retained_digests, is_required):

@@ -122,7 +122,7 @@ class SchedulerChecker:
         execution = ObservedExecution(attempt, dispatch.role, worker, message.hubs)
         if dispatch.role == RECOMPUTE:
             require(attempt.is_verified, "dispatch", "the unverified {} is recomputed", attempt)
-            is_committed = attempt.task.committed_attempt is attempt and lineage.knows_commit(attempt)
+            is_committed = lineage.epoch in attempt.irrevocable_epochs or lineage.knows_commit(attempt)
             require(
                 not is_committed or self.cluster.sink.allows_lost_commits,
                 "dead end",

@@ -14,8 +14,10 @@ def _list_attempts(job, rows):
     return [job.attempts[attempt_id] for attempt_id in attempt_ids]
 
 
-def check_sent_batch(job, batch):
+def check_sent_batch(job, epoch, batch):
     """Even an entry that is fenced reaches the stores, so it may hold only verified bytes."""
+    for attempt in _list_attempts(job, batch):
+        attempt.irrevocable_epochs.add(epoch)
     for rows in filter(None, (batch, batch.verified)):
         for attempt, output in zip(_list_attempts(job, rows), rows.outputs, strict=True):
             require(attempt.is_verified, "unverified bytes", "the sink is sent {}, which is not verified", attempt)

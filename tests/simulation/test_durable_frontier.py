@@ -222,6 +222,22 @@ def test_stores_keep_a_cut_for_a_consumer_that_is_verified_and_then_revoked():
     assert list_replaced(job) == ["b"]
 
 
+def test_producer_keeps_a_cut_until_the_commit_of_its_remote_consumer_is_logged():
+    cluster = start_cluster(scheduler_count=2, tick_interval_s=0.1)
+    job = cluster.submit_job([make_stamped("a"), make_stamped("b", ["a"], 32, duration_s=5)], partitions=[0, 1])
+    cluster.run_for(4)
+    owner = get_owner_name(job, "b")
+    assert owner != get_owner_name(job, "a")
+    cluster.nodes[owner].append_delay_s = 30
+    cluster.run_for(5)
+    assert job["b"].attempts[0].is_verified and not job["b"].logged_attempt
+    cluster.kill_node(owner)
+
+    finish_on_new_workers(cluster, job)
+
+    assert list_recomputed(job) == []
+
+
 def test_segment_that_exceeds_an_entry_survives_a_loss_after_each_entry():
     lines = [make_stamped(f"t{index}", [f"t{index - 1}"] * (index > 0), group="s0") for index in range(7)]
     for entry_count in range(1, 4):
