@@ -152,3 +152,43 @@ The minimum numbers of mismatches before a failure were 8 and 32. They are now t
   blob ports, disks that stay more than 90% full), the task is reissued without end. The simulator's faults
   always stop.
 - A paused scheduler's executions of a cancelled job run until they end or the scheduler wakes.
+
+## The durable frontier
+
+Invariant 17 went into the checker before its mechanism existed. After every entry, each committed output with an uncommitted consumer must be inline in its row, or in blobs that the stores hold and an entry lists.
+The check uses only the job's graph and the model of the stores. Three additions to the model give it something to find:
+
+- A *stamped* command gives equal bytes in the two executions of an attempt, and new bytes in every other execution. No restored clock can reproduce it.
+- The stores are finite and may copy slowly. They refuse cuts by the rules of `store/cut_space.py`, which the model restates, and delete a freed blob at once.
+- At any moment, any set of workers restarts with empty disks, and the stores may lose every checkpoint.
+
+At 2a12099, with the first and the last addition, 637 of seeds 0 to 999 broke the invariant. With that check off, 13 failed the check of P5. In the two whose messages we read, a job still failed after `retry`.
+
+The checker follows revocations in both directions, as it does rollbacks. A verified attempt may be revoked only after a failed recomputation, with an input, or because its output can never fit the stores.
+No descendant may outlive it, in memory or in the log. Nothing may be recomputed once an entry that commits it has been sent.
+
+A reused result that the plan calls unneeded commits without its bytes. The checker does not read that flag: it lets any reused row do so, and fails when a consumer of one is launched.
+
+Seeds 0 to 1,499 on the first version of the new code, and 0 to 799 and 1,000 to 1,899 at later commits, found no bug in it. They found a hang in another change: a partition without commands never learned the pinned trees that its reuse plan expected.
+The other failures, 130 in the first run, were the checker's own. It did not know that a restored row is live before its remote inputs are, or that a replaced owner can read a later owner's rows.
+
+**What the seeds missed.** An output was [recomputed between the decision to commit and its entry](bugs/irrevocable-output-is-recomputed.md). Simulated workers could read the stores during an outage, which hid the window. They no longer can.
+
+**A stamp beside a corrupting host.** With two hosts, of which one corrupts every output, a stamped task fails as one that never agrees: each host has reported several outputs for equal inputs, so neither can be blamed.
+The checker counts such a host as a witness of the failure. An unstamped task waits for a third domain instead.
+
+### Seeded mistakes
+
+| Mistake | Mutation | First caught by |
+| --- | --- | --- |
+| A synthetic output is exempt from the cut. | `exempt-synthetic-output-from-cut` | Seed 0, durable frontier |
+| An entry splits a chain. | `split-commit-across-entries`, `plan-cut-for-whole-segment` | Seeds 61 and 1, P5 |
+| Stores free a blob when its consumers are verified. | `free-cut-when-consumers-are-verified` | Seed 5, durable frontier |
+| Only published tasks are roots. | `only-published-tasks-are-roots` | `test_root_commits_after_a_bounded_wait_for_the_rest_of_its_segment` |
+| A revocable output is evicted without a copy. | `evict-revocable-output-without-copy` | Seed 32, needless rollback |
+| Commits wait for published results. | `commit-only-with-published-results` | `test_undisturbed_night_copies_only_its_cuts_and_frees_them_at_their_consumers_commits` |
+
+A split chain shows as a stall and not as lost data, because each entry computes its own cut and the stores refuse one whose blobs they lack. Two of the mistakes cost only time or work, so no random seed fails for them.
+
+Two further mutations were tried and dropped, because another guard makes each nearly harmless: sending `Consumed` while an entry is in flight, and keeping the durability of a superseded output.
+Three that changed deferrals or the old publication check went with that code.

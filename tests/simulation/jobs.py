@@ -108,7 +108,8 @@ class Task:
             self.program = Program(output_bytes=line["synthetic"]["output_bytes"], is_command=False)
         self.ancestors = {each.index for each in inputs}.union(*(each.ancestors for each in inputs))
         # What the checks have observed.
-        self.failing_hosts = set()  # Those that reported an error or a wrong output.
+        self.failing_hosts = set()  # Those that reported an error, a wrong output, or two outputs for equal inputs.
+        self.first_digests = {}  # By host and input digest.
         self.data_error_hosts = set()  # Those that reported exit status 65.
         self.omissions = defaultdict(dict)  # Run -> input's index -> the log index of its omission.
         self.is_omitted_by_commit = False

@@ -18,6 +18,7 @@ from tests.simulation.jobs import list_blobs, make_stamp
 from tests.simulation.violations import require
 
 MAX_TAG_BYTES = 64
+MAX_SHORTAGE_AGE_S = 15.0  # An older shortage of disk space justifies no rollback.
 # A task may fail only after this many errors or mismatches on verified inputs.
 MIN_ERROR_COUNT = 3
 MIN_TERMINATION_COUNT = 16  # These retries can stay within one attempt.
@@ -438,8 +439,9 @@ class LineageChecker:
         return attempt in self._left_by_drain
 
     def _is_rolled_back_for_space(self, attempt):
+        since = self._scheduler.loop.now - MAX_SHORTAGE_AGE_S
         workers = [self._scheduler.cluster.nodes[name] for name in self._scheduler.cluster.workers_with_full_disks]
-        return not self.has_released_inputs(attempt) and any(each.executor.shortage_at > -inf for each in workers)
+        return not self.has_released_inputs(attempt) and any(each.executor.shortage_at > since for each in workers)
 
     def _is_preempted(self, attempt):
         self._counts["preemptions"] += 1
@@ -471,9 +473,8 @@ class LineageChecker:
             or (self._mismatch_counts[task.index] and self._has_step_never_agreed(task))
         )
         require(is_justified, "needless failure", "{} fails before its retries are exhausted", task)
-        hosts = task.failing_hosts  # Beside a corrupting host, a stamped task is like one that never agrees.
-        has_two_hosts = len(hosts) > 1 or (task.program.is_stamped and self._mismatch_counts[task.index])
-        require(has_two_hosts, "needless failure", "{} fails on the reports of {} alone", task, hosts)
+        hosts = task.failing_hosts
+        require(len(hosts) > 1, "needless failure", "{} fails on the reports of {} alone", task, hosts)
         self._counts["failed tasks"] += 1
 
     def _has_run_on_released_inputs(self, task):

@@ -211,7 +211,10 @@ def _record_result(lineage, execution, result):
     require(has_same_tag, "tag", "a result of {} has another tag than its execution", attempt)
     has_wrong_files = getattr(result.output, "files", None) != getattr(attempt.expected_output, "files", None)
     has_wrong_files &= isinstance(attempt.expected_output, FileSet) or _has_wrong_size(result.output)
-    if is_wrong := has_wrong_files or compute_output_digest(result.output) != attempt.expected_digest:
+    digest = compute_output_digest(result.output)
+    if is_wrong := has_wrong_files or digest != attempt.expected_digest:
+        task.failing_hosts.add(execution.worker.host)
+    if task.first_digests.setdefault((execution.worker.host, result.input_digest), digest) != digest:
         task.failing_hosts.add(execution.worker.host)
     if execution.role == RECOMPUTE:
         attempt.has_failed_recomputation |= is_wrong

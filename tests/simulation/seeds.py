@@ -183,10 +183,11 @@ def _run_to_completion(cluster, has_faults):
             job.record,
             job.get_failures(),
         )
-    if not (has_faults or cluster.counts["job retries"] or cluster.counts["recomputations of reused results"]):
+    if not (has_faults or cluster.counts["job retries"]):
         redone = {name: cluster.counts[name] for name in ("takeovers", "recomputations", "checkpoints")}
         redone["takeovers"] -= cluster.counts["spread partitions"]
-        if min(each.max_blob_count for each in cluster.options.workers) < inf:
+        redone["recomputations"] -= (gone_count := cluster.counts["recomputations of reused results"])
+        if gone_count or min(each.max_blob_count for each in cluster.options.workers) < inf:
             del redone["checkpoints"]
         require(not any(redone.values()), "needless recovery", "a run without faults has {}", redone)
 

@@ -238,3 +238,14 @@ def test_task_that_fits_no_empty_disk_fails_once_the_held_outputs_have_left():
     cluster.run_until(lambda: not job.is_running, timeout_s=400)
 
     assert "No space left on device" in job.get_failures()["sort"]
+
+
+def test_mismatched_recomputations_do_not_fill_the_disks():
+    cluster = start_small_cluster(make_workers(3, **SMALL_DISK | {"max_blob_count": 6, "disk_blob_count": 8}))
+    job = cluster.submit_job([line | {"group": "all"} for line in make_cohort(36)])
+    wait_for_rows(cluster, [job[f"align-{index}"] for index in range(36)])
+    lose_all_checkpoints(cluster)
+
+    cluster.run_for(300)
+
+    assert job.record.state == "succeeded" and list_replaced(job)

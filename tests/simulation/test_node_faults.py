@@ -157,7 +157,7 @@ def test_output_lost_between_verification_and_commit_is_recomputed_by_the_next_o
 
     finish_job(cluster, job)
 
-    assert job["lost"].recomputation_count and len(job["lost"].attempts) == 1
+    assert job["lost"].recomputation_count == 2 and len(job["lost"].attempts) == 1
 
 
 def test_draining_worker_finishes_its_executions_and_takes_no_more():

@@ -71,8 +71,11 @@ def test_reference_is_built_on_the_workers_that_will_read_it():
     assert len(set(builders)) == 8
 
 
-def test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait(monkeypatch):
-    """Each worker receives one reference at a time, in 4 s. No store has one, so attempts wait for recomputations."""
+@pytest.mark.parametrize(("capacity_bytes", "max_fetch_count"), [(0, 56), (1 << 50, 64)], ids=["lost", "durable"])
+def test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait(
+    monkeypatch, capacity_bytes, max_fetch_count
+):
+    """Each worker receives one reference at a time, in 4 s. Every reference on every worker would be 128 fetches."""
     hold_inputs, arrival_times = Executor.hold_inputs, defaultdict(dict)
 
     def hold_inputs_slowly(executor, request):
@@ -85,7 +88,7 @@ def test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait(monke
     monkeypatch.setattr(Executor, "hold_inputs", hold_inputs_slowly)
     monkeypatch.setattr(WorkerProcess, "take_transferred_bytes", lambda *_: 1)
     cluster = start_cluster(make_workers(16, slots=1), scheduler_count=4, tick_interval_s=0.1)
-    cluster.sink.storage.capacity_bytes = 0
+    cluster.sink.storage.capacity_bytes = capacity_bytes
     panels = [make_panel(name, 500, 200) for name in "abcdefgh"]
     lines = [line for pair in zip(*panels, strict=True) for line in pair]
 
@@ -96,4 +99,4 @@ def test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait(monke
 
     finish_job(cluster, job)
 
-    assert sum(map(len, arrival_times.values())) <= 3.5 * 16  # Each partition reads two.
+    assert sum(map(len, arrival_times.values())) <= max_fetch_count  # Each partition reads two.

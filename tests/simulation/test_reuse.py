@@ -193,8 +193,11 @@ def test_retry_reads_the_reused_results_that_the_log_lists_as_stored(is_dated):
 def test_recomputation_takes_a_small_reused_input_from_the_sink(partitions):
     options = {"trim": {"output_bytes": 32, "is_dated": True}}
     cluster, first = run_first_night(make_lines(**options))
-    lines = make_lines(align={"version": 2}, call={"behavior": Behavior.FAILS_UNTIL_RETRY}, **options)
-    job, _ = run_next_night(cluster, [first], lines, expected_state="failed", partitions=partitions)
+    lines = make_lines(align={"version": 2}, call={"duration_s": 30}, **options)
+    submit_with_reuse(cluster, job := Job(lines, day=1, partitions=partitions), [first])
+    wait_for_rows(cluster, [job["align"]])
+    cluster.sink.cancel_job(job)  # A failure would commit align with a copy.
+    cluster.run_for(1)
     lose_all_blobs(cluster)
     for store in cluster.checkpoint_stores:
         store.drop_entries(list(store.entries))
@@ -202,7 +205,7 @@ def test_recomputation_takes_a_small_reused_input_from_the_sink(partitions):
     cluster.sink.retry_job(job)
     finish_job(cluster, job)
 
-    assert set(list_recomputed(job)) <= {"align"} and list_executed(job) == {"align", "call", "report"}
+    assert list_recomputed(job) == ["align"] and list_executed(job) == {"align", "call", "report"}
 
 
 def test_output_that_replaces_a_stored_result_does_not_count_as_stored():
