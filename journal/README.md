@@ -48,6 +48,7 @@ places where the manual promised less than the README.
 
 - [A durable frontier: committing only what can be recovered](durable-frontier.md)
 - [Keeping progress when workers leave](checkpoints.md)
+- [Drains and turnover on a durable frontier](drains.md)
 - [How long to wait for absent holders](absent-holders.md)
 - [A worker cache that survives restarts](worker-cache.md)
 - [Which outputs a worker flushes](power-loss.md)
