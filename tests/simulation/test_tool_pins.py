@@ -1,8 +1,11 @@
 """A job keeps to its pinned trees. The checker refuses every committed output of another version than v1."""
 
+from functools import partial
+
 import pytest
 
 from forerun.messages.status import ExplainTasks
+from forerun.messages.trees import GetTrees, HoldTrees
 from forerun.messages.worker import GetToolVersions
 from forerun.placement.donors import ANSWER_TIMEOUT_S
 from forerun.scheduler.introspection import explain_tasks
@@ -93,6 +96,22 @@ def test_worker_that_never_reports_its_trees_only_delays_the_pin():
     cluster.run_for(ANSWER_TIMEOUT_S - 5)
     assert "Commands wait for worker-3 to hash the system's files." in list_wait_reasons(cluster)
     finish_job(cluster, job)
+
+
+@pytest.mark.parametrize(("message_type", "verb"), [(GetTrees, "hash"), (HoldTrees, "scan or copy")])
+def test_status_names_the_workers_that_still_prepare_the_trees(message_type, verb):
+    cluster = start_hosts([b"v1"] * 2, tick_interval_s=0.1)
+    for worker in cluster.list_workers():
+        worker.handle_cache_message = partial(ignore_messages, message_type, worker.handle_cache_message)
+    cluster.submit_job(make_chains(1))
+    cluster.run_for(5)
+    (reason,) = list_wait_reasons(cluster)
+    assert reason.startswith("Commands wait for worker-0") and f"worker-1 to {verb} the" in reason
+
+
+def ignore_messages(message_type, handle_message, *arguments):
+    if not any(isinstance(each, message_type) for each in arguments):
+        handle_message(*arguments)
 
 
 def test_job_outlasts_an_upgrade_of_every_host_and_a_failover():

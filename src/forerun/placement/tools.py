@@ -71,6 +71,11 @@ class JobTools:
         names = pins.keys() & self.list_names(task_mounts)
         return any(name in differing_files or self.holders.get_error(worker, name, pins[name]) for name in names)
 
+    def map_preparing_workers(self, peers: Peers) -> Domains:
+        """Return the workers that may yet become usable for the job's commands."""
+        voters = {} if self.refusal else _map_voters(peers)
+        return {each: voters[each] for each in voters if not (self.is_usable(each, ()) or self.is_unable(each, ()))}
+
     def record_answer(self, site: Site, answer: FromWorkerTrees | ToolVersions) -> None:
         self.has_news = True
         match answer:

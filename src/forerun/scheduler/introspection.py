@@ -25,7 +25,7 @@ from forerun.placement.registry import Worker
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.scheduler.core import Scheduler
 from forerun.scheduler.forecasts import iterate_long_running
-from forerun.text import MAX_NAME_COUNT
+from forerun.text import MAX_NAME_COUNT, join_names
 
 MAX_EXPLAINED_ATTEMPTS = 100_000  # Per request, so that an explanation cannot stall scheduling.
 MAX_INSPECTED_OUTPUTS = 1000  # Likewise, per partition, for the names of the awaited workers.
@@ -101,7 +101,11 @@ def _list_wait_reasons(tables: PlacementTables, partition: Partition) -> Iterato
     for worker in [each for each in registry.list_connected() if each.fault][:MAX_NAME_COUNT]:
         yield f"{worker.name} is not used for a while because {worker.fault}."
     if (domain_count := selector.count_domains(key, None)) < 2:
-        yield f"An attempt needs usable workers in two failure domains, not {domain_count}."
+        preparing = tools.map_preparing_workers(registry.map_command_workers()) if tools else {}
+        if len({*selector.get_pools(key, None)[-1].domain_slots, *preparing.values()}) < 2:
+            yield f"An attempt needs usable workers in two failure domains, not {domain_count}."
+        elif tools and tools.pins.trees.keys() >= set(tools.list_names(())):  # Otherwise an obstacle names them.
+            yield f"Commands wait for {join_names(list(preparing))} to scan or copy the job's trees."
         return
     for subqueue_key in waiting.list_keys():
         if subqueue_key.partition_key == key and (attempt := waiting.find_first(subqueue_key)):
