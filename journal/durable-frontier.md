@@ -96,6 +96,10 @@ The same merge replaces the deferrals of `--reuse`. A reused gVCF whose bytes ar
 A reused result whose consumers are *certain* to be reused commits without its bytes. That is the one exception to the rule: the plan, which is durable, already holds
 the consumers' results. Without it an unchanged night would be recomputed wherever an edge crosses partitions.
 
+The exception had a hole, which a model's check of the promises found: `retry --accept-changed-mounts` dropped the plan, so a consumer had to run on bytes that no longer existed. Now
+the plan is final once any partition has committed a reused result. The summaries already count those, so the log needs no new field. The outcome is that of a later cancellation, and each
+reused row names the trees on which it ran.
+
 ## Tasks that fit no worker
 
 At first only roots forced a commit. A segment whose next task waits for a larger worker then stayed on the workers for as long as that took. Now an open output commits

@@ -54,6 +54,7 @@ class StoredPartition(NamedTuple):
     reuse_plan: ReusePlan | None = None
     cost_seed: bytes = b""  # CommitBatch.job_step_costs of the previous job with the same name.
     previous_turnover: float = 0  # Counters.turnover of that job.
+    has_reused_commits: bool = False  # In any partition.
 
 
 class Components:

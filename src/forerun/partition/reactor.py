@@ -47,7 +47,8 @@ class PartitionReactor:
         self._may_omit_inputs = stored.manifest.may_omit_inputs
         self._reboots = RebootChecks(self.parts.rollbacks)
         self._survey = StepSurvey(claim.partition, self.parts, instructions)
-        self._reuse = ResultReuse(claim, stored.reuse_plan, self.parts) if stored.reuse_plan else None
+        plan = stored.reuse_plan
+        self._reuse = ResultReuse(claim, plan, self.parts, stored.has_reused_commits) if plan else None
 
     # Launches
 

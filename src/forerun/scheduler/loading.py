@@ -18,7 +18,7 @@ from forerun.partition.components import StoredPartition
 from forerun.partition.interfaces import Claim
 from forerun.partition.takeover.replay import collect_omitted_tasks
 from forerun.sink.client import SinkClient
-from forerun.sink.records import CommitBatch, Counters, JobRecord
+from forerun.sink.records import CommitBatch, Counters, JobRecord, PartitionSummary
 from forerun.sink.verified_rows import VerifiedRowFilter
 
 ENTRIES_PER_READ = 64
@@ -26,10 +26,12 @@ SEED_TIMEOUT_S = 1.0  # The partition starts without a seed if the stores that h
 
 
 async def read_partition(sink: SinkClient, claim: Claim, executor: Executor) -> StoredPartition:
-    (manifest, graph, plan), (batches, counters, omitted_tasks), seeds = await asyncio.gather(
+    (manifest, graph, plan), (batches, summaries, omitted_tasks), seeds = await asyncio.gather(
         _read_submission(sink, claim, executor), _read_logs(sink, claim), _read_seeds(sink, claim.job)
     )
-    return StoredPartition(manifest, graph, batches, counters, omitted_tasks, plan, *seeds)
+    counters = summaries[claim.partition].counters if summaries else Counters()
+    has_reused_commits = any(each.counters.reused_count for each in summaries)
+    return StoredPartition(manifest, graph, batches, counters, omitted_tasks, plan, *seeds, has_reused_commits)
 
 
 async def _read_seeds(sink: SinkClient, job: JobRecord) -> tuple[bytes, float]:
@@ -72,16 +74,18 @@ async def _read_submission(
     return manifest, graph, plan
 
 
-async def _read_logs(sink: SinkClient, claim: Claim) -> tuple[list[CommitBatch], Counters, frozenset[int]]:
+async def _read_logs(
+    sink: SinkClient, claim: Claim
+) -> tuple[list[CommitBatch], list[PartitionSummary], frozenset[int]]:
     if claim.ownership.epoch == 1:
-        return [], Counters(), frozenset()
+        return [], [], frozenset()
     _, summaries = await sink.get_job(claim.job.id)
     # Within a run, whatever a consumer has omitted is failed or blocked anyway.
     omitting = {index: each.omitting_entries for index, each in enumerate(summaries) if claim.job.run > 1}
     logs = await sink.read_logs(claim.job, dict.fromkeys([claim.partition, *filter(omitting.get, omitting)], 0))
     digests = [logs[partition][index] for partition, indices in omitting.items() for index in indices]
     omitted_tasks = collect_omitted_tasks(await sink.read_batches(digests))
-    return await _read_entries(sink, logs[claim.partition]), summaries[claim.partition].counters, omitted_tasks
+    return await _read_entries(sink, logs[claim.partition]), summaries, omitted_tasks
 
 
 async def _read_entries(sink: SinkClient, digests: list[bytes]) -> list[CommitBatch]:

@@ -28,7 +28,9 @@ BULK_SPEEDUP = 8  # This many tasks in bulk count as one match.
 
 
 class ResultReuse:
-    def __init__(self, claim: Claim, plan: ReusePlan, parts: Components) -> None:
+    def __init__(self, claim: Claim, plan: ReusePlan, parts: Components, is_final: bool) -> None:
+        """is_final says that a reused result has committed, perhaps without its bytes, so the job relies on plan."""
+        self._is_final = is_final
         self._key = claim.key
         self._plan = plan
         self._parts = parts
@@ -52,7 +54,8 @@ class ResultReuse:
         expected = self._plan.reuse_digests
         self._are_trees_pinned = expected.keys() <= pins.keys()
         ids = ((name, each) for name in expected.keys() & pins.keys() for each in pins[name].ids)
-        if self._plan.mount_fingerprints or any(each.reuse_digest not in expected[name] for name, each in ids):
+        is_void = self._plan.mount_fingerprints or any(each.reuse_digest not in expected[name] for name, each in ids)
+        if is_void and not self._is_final:
             self._has_candidates = bytearray(len(self._has_candidates))
 
     def offer_tasks(self, runnable: list[int]) -> None:
