@@ -187,9 +187,9 @@ class SchedulerProcess(Process):
         omitted_tasks = collect_omitted_tasks(omitting if claim.job.run > 1 else [])
         plan = REUSE_PLAN_FORMAT.decode(job.reuse_plans[index]) if job.reuse_plans else None
         seed = self._sink.read_cost_seed(claim.job)
-        partition = self.core.partitions.build_partition(
-            claim, StoredPartition(job.manifest, job.graphs[index], batches, counters, omitted_tasks, plan, seed)
-        )
+        stored = StoredPartition(job.manifest, job.graphs[index], batches, counters, omitted_tasks, plan, seed)
+        has_reused_commits = any(each.counters.reused_count for each in summaries)
+        partition = self.core.partitions.build_partition(claim, stored._replace(has_reused_commits=has_reused_commits))
         self._deliver_event(self._add_partition, claim, partition)
 
     def _add_partition(self, claim, partition):
