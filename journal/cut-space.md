@@ -24,7 +24,7 @@ in advance, and nothing can be preempted.
 
 The rule needs no order of jobs and no state that survives a restart: the sizes come from the index. It assumes that some job fits three quarters of the space. If the largest
 has waited 30 s for space that no rule withholds, it stops counting, and the next one takes its role. Otherwise a job that can never fit would hold the others to their quarter for ever.
-Two jobs that each need over three quarters can still both end up waiting. They then say so, and continue when space is added or one is deleted. That is the price of running jobs side by side.
+Two jobs that each need over three quarters can still both end up waiting. They then say so, and continue when space is added or one is deleted. That is the price of running jobs side by side, and a known issue with the expected failure `nearly_all_space`.
 
 The first version let a job stop counting at its first refusal. When one job ended, its cuts took 2 s to be deleted; meanwhile both others were refused, each then ignored the other, and
 they filled the disk together. The test below found that.

@@ -106,8 +106,14 @@ async def test_cut_of_an_ended_job_yields_its_space_only_to_a_deletion(tmp_path)
         await append
 
 
+DEADLOCKS = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="each job holds space that the other needs")
+
+
+@pytest.mark.parametrize(
+    ("job_ids", "blob_count"), [("abc", 6), ("a", 9), pytest.param("ab", 9, marks=DEADLOCKS, id="nearly_all_space")]
+)
 @run_async
-async def test_jobs_whose_cuts_fit_only_one_at_a_time_all_finish(tmp_path):
+async def test_jobs_whose_cuts_fit_only_one_at_a_time_all_finish(tmp_path, job_ids, blob_count):
     async def run_job(job_id, cut):
         writer = await cluster.claim_partition(await cluster.submit_job(job_id))
         for digest in cut:
@@ -122,8 +128,8 @@ async def test_jobs_whose_cuts_fit_only_one_at_a_time_all_finish(tmp_path):
         serve_worker_blobs(cluster, [os.urandom(4 * MEGABYTE) for _ in range(18)]) as (sources, digests),
         asyncio.timeout(2 * APPEND_TIMEOUT_S),
     ):
-        jobs = map(run_job, "abc", [digests[index::3] for index in range(3)])
-        assert await asyncio.gather(*jobs) == ["succeeded"] * 3
+        jobs = map(run_job, job_ids, [digests[index :: len(job_ids)][:blob_count] for index in range(len(job_ids))])
+        assert await asyncio.gather(*jobs) == ["succeeded"] * len(job_ids)
 
 
 @run_async
