@@ -192,3 +192,5 @@ A split chain shows as a stall and not as lost data, because each entry computes
 
 Two further mutations were tried and dropped, because another guard makes each nearly harmless: sending `Consumed` while an entry is in flight, and keeping the durability of a superseded output.
 Three that changed deferrals or the old publication check went with that code.
+
+All 78 mutations of the present catalog were caught: 61 by a seed below 200, and 17 by a scenario. They ran in several batches while the code was changing, not at one commit.

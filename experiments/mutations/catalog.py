@@ -215,4 +215,10 @@ MUTATIONS = {
     "recompute-irrevocable-output": edit_source(
         "partition/failures/recovery", "return is_committing or self", "return self"
     ),
+    "keep-speculation-on-full-disk": edit_source(
+        "placement/disk", "any(_stop_speculation(each, load) for", "any(False for"
+    ),
+    "partition-without-commands-ignores-pins": edit_source(
+        "scheduler/partitions", "tools.has_commands or assignment.trees", "tools.has_commands"
+    ),
 }
