@@ -216,3 +216,29 @@ It sends SIGUSR1, like the barrier of the fault tests. Its assertions and timeou
 | The two in `test_tracing.py` that expect `UNLISTED_FILE` and `UNREADABLE_PROGRAM` | As strict. Each still requires exactly one conflict, on the same path, after the same change. |
 | `test_the_job_uses_the_output_of_its_early_executions` | Right to change, and as strict. A SIGKILL from outside must now discard the execution, which `test_external_signals.py` asserts. SIGUSR1 ends the same `sleep` at the same moments, and the test still requires four executions and no recomputation. |
 | The case `values(m)` of `test_other_samples_are_processed` | Right to change, and as strict: it compares the same exact list. The values come from `read_int`, not from `names`, so `docs/wdl.md` gives their groups the suffix, as in the case `flatten(lines)`. |
+
+## A second reading of the tests of pinned trees and of the durable frontier
+
+A model that wrote none of the changes read `git diff -M 2a12099 395b8d12 -- tests experiments/mutations`: every changed or deleted test, and the new files that replace them.
+It ran the tests that it restored or tightened, and seeds 0 to 615 with the tightened checker, but not the whole suite or the mutations.
+
+| Test or check | Verdict |
+| --- | --- |
+| `test_outage_of_the_sink_before_the_first_pin_fails_no_task` | **Weaker, and it hid a bug.** Its successor covered only trees. With a large mounted file, an outage of the stores failed 10 tasks although two domains agreed. Fixed in b28647f5, with that case and three other deleted scenarios that still apply to large files. |
+| The checker's "needless failure" | **Weaker, repaired.** Any stamped task could fail on one host's reports. Seed 668 needs an exception, so a host now counts only if it has itself reported two outputs for equal inputs. |
+| The checker's "needless rollback" and "needless recovery" | **Weaker, repaired.** One shortage of space excused every later speculative rollback, and now does for 15 s. One recomputed reused result turned the second check off, and now excuses only itself and checkpoints. |
+| `test_recomputation_takes_a_small_reused_input_from_the_sink`, `test_output_lost_between_verification_and_commit_is_recomputed_by_the_next_owner` | **Weaker, repaired.** The first accepted no recomputation, and had none. The second accepted any count. Both are exact again. |
+| Mismatched recomputations on small disks, a scan that outlasts the stall timeout, `EINTR` from a handled signal, reads that do not stop | **Lost, restored.** All four pass. The last two had been known issues of unconfined commands. |
+| `test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait` | **Weaker.** After it failed, its stores were made full. The original workload is back as a second case, but with a limit of 64 fetches instead of 56. [The cost](drains.md) is not fixed. |
+| `test_use_of_a_tool_is_no_change`, two job counts in `tests/wdl/test_workflows.py` | **Weaker in cost,** to close two wrong results: one execution is repeated where inotify is incomplete, and a workflow takes one more job. Results and counts are still exact. |
+| `upgrade_harness.wait_for_job` | **Weaker on another machine:** it retries a job that is refused for a file that its fixture pinned. `test_job_of_an_earlier_release_continues_only_on_hosts_with_its_pinned_files` checks both outcomes strictly. |
+| Early starts of commands; refusals of unmounted libraries, links and a `PATH` that the script sets | Changed behaviour, in the changelog. The first test's timeout doubled to 120 s, and the expiry of an abandoned execution is now only simulated. |
+| The old seeds, and the tests of seeds 7301976 and 7302670 | New draws give a seed another run, so `REGRESSION_SEEDS` may no longer reach their bugs. Both deleted seeds pass the checker, and `test_reused_cut_is_copied_once_and_leaves_its_space_after_its_last_consumer` scripts their scenario. |
+| Hosts that differ or are upgraded: `test_host_programs`, `test_traced_tools`, `test_unnamed_tools`, `test_mounts`, `test_tool_pins`, the traced paths and fingerprints | Decided. The job now succeeds on the pinned version, mostly on the differing hosts themselves. No test accepts two versions. A synthetic task still fails for lack of a job's mount, as at 2a12099. |
+| Lost, evicted, retained and dated outputs; full stores; checkpoints of ended jobs | Decided. A differing recomputation revokes instead of failing, a job that does not fit waits and says so, and a checkpoint is one copy. The scenarios remain, with outputs that no recomputation reproduces. |
+| The checker's invariant 17, revocations, trees and networks | Stricter. It no longer asks why a verified output is copied, which `test_undisturbed_night_copies_only_its_cuts_and_frees_them_at_their_consumers_commits` checks. |
+| Unconfined and untraced variants, the restored clock, markers and confirmations, scripts that change a shared file, sample sheets | Decided, or deleted with their mechanism. The sandboxed variants keep their assertions. |
+| Gates through a loopback port, waits for verified rows, keys, signals, full disks, `test_domains`, `test_git_references` | As strict or stricter. |
+| Five deleted mutations | Three went with their code. Two were dropped as nearly harmless, which [the simulator's entry](simulator.md#seeded-mistakes) records and this reading did not confirm. |
+| The 23 known issues that left the README | Each has a passing test of its scenario, or its mechanism is gone: unconfined and untraced commands, and the stores' eviction. A result beside another job's cut still waits for space, by design, and says so. |
+| The 310 tests with new names at cbd9c9e9 | None is empty. Nine have no `assert` of their own, and call a helper that checks the outcome. |

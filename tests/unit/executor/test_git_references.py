@@ -1,4 +1,4 @@
-"""Reuse compares the references of a mounted repository, which its version ignores."""
+"""The version of a mounted repository and its reuse digest cover its references."""
 
 import subprocess
 
@@ -26,4 +26,4 @@ def test_new_tag_changes_what_reuse_compares(worker, tmp_path, command, tag):
     subprocess.run(["git", "tag", tag], cwd=tmp_path / "pipeline/tool", check=True)
 
     after = worker.report_tree(mount).id
-    assert after.version == before.version and after.reuse_digest != before.reuse_digest
+    assert after.version != before.version and after.reuse_digest != before.reuse_digest
