@@ -4,6 +4,8 @@ import errno
 import os
 import shutil
 import subprocess
+import threading
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -472,6 +474,23 @@ def test_only_the_copies_that_no_job_holds_are_evicted(harness, start_host, tmp_
     install_program(tmp_path / "other" / "second", "")
     other.report_tree(tmp_path / "other")
     assert list_copies(donor) == []
+
+
+def test_search_for_unused_copies_does_not_hide_one_from_another_worker(harness, start_host, tmp_path, monkeypatch):
+    (tree := Tree(tmp_path / "opt", is_mount=True)).pin(donor := start_host())
+    harness.call(donor.executor.release_job, JOB_KEY)
+    shutil.rmtree(tree.root)
+    open_copy = cache.PartCopy.__init__
+
+    def open_during_search(copy, path):
+        with ExitStack() as stack:
+            with suppress(OSError):
+                stack.enter_context(cache._lock_directory(path))
+            threading.Timer(0.05, stack.pop_all().close).start()
+        open_copy(copy, path)
+
+    monkeypatch.setattr(cache.PartCopy, "__init__", open_during_search)
+    assert tree.read_stdout(harness.start_worker(), "{}/bin/tool") == "v1\n"
 
 
 def test_listings_of_two_versions_differ_in_the_changed_file(harness, start_host, tree, small_parts):

@@ -43,6 +43,7 @@ _CLEANUP_INTERVAL_S = 60.0
 _MIN_FREE_BYTES = 256 << 20  # Listings and /etc are needed even without copies.
 _LOCK_COUNT = 1024  # Of each kind. A collision only causes a wait.
 _LOCK_POLL_INTERVAL_S = 0.02
+_SHARED_LOCK_TIMEOUT_S = 1.0
 _PARTIAL_PREFIX = "partial-"
 _MARKER_NAME = "marker"
 _COPY_VERSION = 2  # In each copy's name, because the workers of two releases may share a host.
@@ -59,7 +60,7 @@ class PartCopy:
     def __init__(self, path: Path) -> None:
         """Raises OSError if the copy is missing, damaged or about to be deleted."""
         weakref.finalize(self, _release_directory, fd := os.open(path, os.O_RDONLY | os.O_DIRECTORY))
-        fcntl.flock(fd, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        _take_shared_lock(fd)
         if len(names := os.listdir(path)) != 3 or not os.path.samestat(os.fstat(fd), path.stat()):
             raise FileNotFoundError(errno.ENOENT, "the copy is incomplete", str(path))
         self.directory = next((path / name for name in names if (path / name / "listing").exists()), path / names[1])
@@ -72,14 +73,11 @@ class PartCopy:
         os.utime(self._markers[0], (0, 0), dir_fd=self._fd)
         os.link(*self._markers, src_dir_fd=self._fd, dst_dir_fd=self._fd)
 
-    def has_markers(self) -> bool:
+    def is_intact(self) -> bool:
         try:
-            return os.lstat(self._markers[0], dir_fd=self._fd).st_nlink == 2
+            return os.lstat(self._markers[0], dir_fd=self._fd).st_nlink == 2 and os.access(self.root, os.F_OK)
         except OSError:
             return False
-
-    def is_intact(self) -> bool:
-        return self.has_markers() and os.access(self.root, os.F_OK)
 
     def read_entries(self) -> list[Entry]:
         return decode_entries((self.directory / "listing").read_bytes())
@@ -236,8 +234,10 @@ class TreeCache:
 
     def _remove_copy(self, path: Path) -> None:
         report_progress()
-        with suppress(OSError), _lock_directory(path):
-            remove_tree(path.rename(self._choose_partial_path()))
+        with suppress(OSError):
+            with _lock_directory(path):
+                path = path.rename(self._choose_partial_path())
+            remove_tree(path)
 
     def _open_copy(self, path: Path) -> PartCopy | None:
         with suppress(OSError):
@@ -307,9 +307,19 @@ def _wait_for_lock(fd: int) -> None:
         time.sleep(_LOCK_POLL_INTERVAL_S)
 
 
+def _take_shared_lock(fd: int) -> None:
+    """Wait for _lock_directory to end. Raises BlockingIOError if its process is stopped."""
+    deadline = time.monotonic() + _SHARED_LOCK_TIMEOUT_S
+    while time.monotonic() < deadline:
+        with suppress(BlockingIOError):
+            return fcntl.flock(fd, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        time.sleep(_LOCK_POLL_INTERVAL_S)
+    return fcntl.flock(fd, fcntl.LOCK_SH | fcntl.LOCK_NB)
+
+
 @contextmanager
 def _lock_directory(path: Path) -> Iterator[None]:
-    """Raises OSError if a worker uses it."""
+    """Raises OSError if a worker uses it. Keep the block short, because new users wait for it."""
     fd = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
     try:
         fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)

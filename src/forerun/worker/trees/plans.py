@@ -57,8 +57,7 @@ class TreePlan:
         return {b"", *(part.path for part in self.manifest.parts)}
 
     def is_intact(self) -> bool:
-        """It follows every execution. A move of the cache affects all copies, so only one's path is tested."""
-        return not self.copies or (self.copies[0].is_intact() and all(map(PartCopy.has_markers, self.copies[1:])))
+        return all(copy.is_intact() for copy in self.copies)
 
     def take_copied_parts(self, cache: TreeCache) -> bool:
         """Return whether the last of uncopied_parts has got a copy since the previous call."""
