@@ -128,6 +128,7 @@ places where the manual promised less than the README.
 - [Independent check of command tasks](promise-check-commands.md)
 - [The promise check of grants, preemption, adoption and checkpoints](promise-check-scheduler.md)
 - [The promise check of reuse, shared logs, flushes and power losses](promise-check-final.md)
+- [The promise check of the durable frontier](promise-check-frontier.md)
 
 ## Invariants
 
@@ -148,3 +149,6 @@ Entries cite the [promises](../docs/guarantees.md#promises) as P1 to P5, and the
 13. Only its owner writes a piece of state.
 14. Absent work is given up only once the wait has cost as much as redoing it.
 15. A store sets aside any flushed record that the continuing history lacks.
+16. A command can read only the trees and inputs that its job has fixed.
+17. A committed output that an uncommitted task reads is inline or durable.
+18. No transfer costs the stores their quorum.

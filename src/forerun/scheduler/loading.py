@@ -77,7 +77,7 @@ async def _read_submission(
 async def _read_logs(
     sink: SinkClient, claim: Claim
 ) -> tuple[list[CommitBatch], list[PartitionSummary], frozenset[int]]:
-    if claim.ownership.epoch == 1:
+    if claim.ownership.epoch == 1 and claim.job.run == 1:  # After a retry, other partitions may have commits.
         return [], [], frozenset()
     _, summaries = await sink.get_job(claim.job.id)
     # Within a run, whatever a consumer has omitted is failed or blocked anyway.
