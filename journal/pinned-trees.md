@@ -83,7 +83,7 @@ NFS, each result of a live mount waits for a scan, as before.
 | Fault | Rule |
 | --- | --- |
 | A power loss leaves empty files. | Nothing is flushed. A copy's name has the boot's id, and after a reboot it is only a source, whose files are hashed and linked. |
-| `rm -r ~/.cache` during a command | A copy is the second of three subdirectories in listing order, so a recursive deletion removes an empty one first. Both are tested after each execution. Deleting single files inside a copy is not noticed, as in an unpacked image. |
+| `rm -r ~/.cache` during a command | A copy is the second of three subdirectories in listing order, and the others have [markers](bugs/cleanup-by-age-empties-copies.md) that a recursive deletion, or one by age, removes first. Both are tested after each execution. Deleting single files inside a copy is not noticed, as in an unpacked image. |
 | A peer's or the host's own file is damaged. | Every written file is hashed. A live file that contradicts its digest is read again from the disk at the next scan. |
 | Another worker evicts it. | Each user holds a shared `flock` on it. |
 | A cache such as `.pyc` has changed since the scan. | It is left out. The first version took the present file, but unchecked bytecode would then run another source. Only `.git` still does that. |
