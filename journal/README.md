@@ -126,6 +126,7 @@ places where the manual promised less than the README.
 - [The independent promise check](promise-check.md)
 - [Independent check of the sink](promise-check-sink.md)
 - [Independent check of command tasks](promise-check-commands.md)
+- [Independent check of pinned trees](promise-check-trees.md)
 - [The promise check of grants, preemption, adoption and checkpoints](promise-check-scheduler.md)
 - [The promise check of reuse, shared logs, flushes and power losses](promise-check-final.md)
 - [The promise check of the durable frontier](promise-check-frontier.md)

@@ -86,13 +86,22 @@ class TreeHolders:
                 self._send_message(worker, HoldTrees(self._job_key, trees, copied_names))
 
     def is_needed(self, worker: str, pins: Mapping[str, TreePin], peers: Mapping[str, Peer]) -> bool:
-        """Return whether a draining worker has a tree that no other has, and that another may still obtain."""
+        """Return whether a draining worker has a tree that no other has, and that another may still obtain.
+
+        Only a copy replaces a copy, because an idle worker does not notice that its live directory has changed.
+        """
         if pins and worker in peers and worker not in self._holdings:
             return True
         others = [self._get_holdings(each) for each, peer in peers.items() if not peer.is_draining]
+        own = self._get_holdings(worker)
         return any(
             not any(tree in each.usable for each in others) and any(tree[0] not in each.errors for each in others)
-            for tree in self._get_holdings(worker).usable
+            for tree in own.usable
+        ) or any(
+            not any(tree in each.copied for each in others)
+            and any(name not in self._get_holdings(each).errors for each in self._choose_keepers(name, pin, peers))
+            for name, pin in pins.items()
+            for tree in own.copied.intersection(_list_trees(name, pin))
         )
 
     def describe_errors(self, name: str, pin: TreePin, workers: Collection[str]) -> Iterator[str]:
