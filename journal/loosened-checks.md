@@ -242,3 +242,6 @@ It ran the tests that it restored or tightened, and seeds 0 to 615 with the tigh
 | Five deleted mutations | Three went with their code. Two were dropped as nearly harmless, which [the simulator's entry](simulator.md#seeded-mistakes) records and this reading did not confirm. |
 | The 23 known issues that left the README | Each has a passing test of its scenario, or its mechanism is gone: unconfined and untraced commands, and the stores' eviction. A result beside another job's cut still waits for space, by design, and says so. |
 | The 310 tests with new names at cbd9c9e9 | None is empty. Nine have no `assert` of their own, and call a helper that checks the outcome. |
+
+After that reading, `test_checkpoint_is_given_up_only_after_its_failed_reads_have_cost_as_much` failed in one case, because e4225277 had widened its fault from checkpoints to every blob of the stores,
+for ever. A committed cut is rightly awaited then. The test is unchanged, and its fault has its old meaning again; outages and partitions still keep simulated workers from all blobs.

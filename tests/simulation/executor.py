@@ -37,7 +37,7 @@ class Executor:
         self.is_unreachable = False  # Its blob port.
         self.shortage_at = -inf
         self.preallocated_counts = {}  # By task id: the space that it allocates at once, in blobs.
-        self.reaches_stores = True  # Otherwise it cannot read their blobs or checkpoints.
+        self.reaches_stores = True  # Otherwise it cannot read checkpoints, which only one store has.
         self.error_kind = None  # If set, every execution ends with it.
         self.missing_versions = set()  # A command with such a Program.version exits with status 1 at once.
         self.misreports_files = False  # It flips a bit in what it says about its outputs.
@@ -168,12 +168,13 @@ class Executor:
         unavailable, sink = {}, self._cluster.sink
         is_connected = self._cluster.network.is_connected
         has_link = is_connected(self._worker_name, SINK_NAME) and is_connected(SINK_NAME, self._worker_name)
-        reaches_stores = self.reaches_stores and sink.is_available and has_link
+        reaches_majority = sink.is_available and has_link
+        reaches_stores = self.reaches_stores and reaches_majority
         for index, value in enumerate(inputs):
             for digest in list_blobs(value):
                 if digest in self.blobs:
                     continue
-                if (reaches_stores and sink.storage.has_blob(digest)) or self._cluster.can_fetch_blob(
+                if (reaches_majority and sink.storage.has_blob(digest)) or self._cluster.can_fetch_blob(
                     self._worker_name, digest, value.sources
                 ):
                     self._write_blobs([digest])
