@@ -25,7 +25,7 @@ The first four were shown on one executor. That both executions would agree is r
 ## What held
 
 - The reproductions of upgrades between steps and after a first use, of mixed versions of six kinds, of an edit and its reversal, and of a disk that another task fills,
-  each with its control, at cbd9c9e9. The last one committed no sample in its 30 s, so it only shows that nothing wrong was committed.
+  each with its control, at cbd9c9e9. So did the first and the reversal at f35777e1. The last one committed no sample in its 30 s, so it was run again at f35777e1 with a timeout of 110 s, and committed the three small samples correctly.
 - One run with workers that are not root, each with its own mounts and a cache disk of 1.5 GB, too small for the system's copy. The mounts were a link, a directory
   in it and a single file, with a read-only directory. Three hosts were upgraded under a job: in place, by renames and by a new link. A second job pinned v2. Then one host was
   edited and restored, and its cache cleaned by age, one worker was killed, one drained, and a host without the mounts joined. All 60 results were v1 and all 30 were v2.
