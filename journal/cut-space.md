@@ -57,3 +57,6 @@ it asks the stores to keep the job's freed blobs, unless they need the space.
 The log says which retained blobs were evictable, so no marker is needed: such a blob is optional. A pin that came in a later entry does not count, because the eviction may have preceded it.
 The cost is that a real loss of such a blob is no longer reported by the stores. Its job recomputes it, as after an eviction.
 A restore no longer omits outputs to make a job fit. `tests/cluster/fixtures/evicted-stores.tar.xz` has stores and a backup in which 2a12099 evicted blobs.
+
+At first a store repaired an optional blob only while a fifth of its disk was free, so that it would not fetch again what it had evicted. On a disk that was 85% full for other reasons, replacing each store
+in turn then lost blobs that would have fitted, which the fixture's test showed. They are now repaired whenever they fit.

@@ -15,4 +15,4 @@ A third job then corrected the final outputs, but a reader of groups already had
 The condition is that some task is both an ancestor of a new line and an ancestor or the source of a value, and has an unpublished file that is not inline. Which commands hold the value is not tracked, so all groups wait.
 The mixture can still commit in the intermediate job, under a group named `.../incomplete`, and is kept in `previous/`. One open job, in which the value's source is committed with its cut, would remove that and the extra job.
 
-**Test.** `test_job_that_could_replace_the_source_of_a_value_releases_no_group`. Two tests that count jobs expect one more. With real processes and lost workers, the second job no longer released the group.
+**Test.** `test_job_that_could_replace_the_source_of_a_value_releases_no_group`. Two tests that count jobs expect one more, and the example's test reads the groups of the last job instead of the second. With real processes and lost workers, the second job no longer released the group.

@@ -212,9 +212,8 @@ class Repairer:
         missing = await self._storage.find_missing_digests(bucket, digests)
         if optional := cursor.select_optional(bucket, missing):
             missing = [digest for digest in missing if digest not in optional]
-            if not self._storage.space.get_usage().is_low:
-                with suppress(StoreFullError):
-                    await self._replica.pull_blobs(bucket, dict.fromkeys(optional, ()), is_repair=True)
+            with suppress(StoreFullError):
+                await self._replica.pull_blobs(bucket, dict.fromkeys(optional, ()), is_repair=True)
         if not missing:
             return set()
         lost = await self._replica.pull_blobs(bucket, dict.fromkeys(missing, ()), is_repair=True)
