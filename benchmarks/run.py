@@ -1,6 +1,7 @@
 """Generate a reference workload, run it, check its ledger, and print the measurements. The last line is the headline.
 
-python benchmarks/run.py nightly --workers 600 --slots 1                  # the main job
+python benchmarks/run.py panel --workers 6 --slots 16                     # the main job; needs 45 GB of disk
+python benchmarks/run.py nightly --workers 600 --slots 1                  # the same graph with synthetic tasks
 python benchmarks/run.py nightly --time-scale 0 --workers 16 --slots 64   # scheduler overhead only
 python benchmarks/run.py nightly --samples 1600 --workers 24 --fault kill-store --fault-at 30
 python benchmarks/run.py lab --samples 160 --workers 24 --slots 1         # commands and files
@@ -36,6 +37,7 @@ import msgspec
 import psutil
 from fleet import Turnover, WorkerSeries, add_turnover_arguments, run_fleet
 from platformdirs import user_cache_path
+from timeline import Timeline
 
 from forerun import Client, Report
 from forerun.atomic import open_atomically
@@ -47,7 +49,7 @@ from forerun.cluster.processes import is_node_running
 from forerun.cluster.state import NodeEntry
 from forerun.config import load_cluster_config
 from forerun.sink.client import SinkClient
-from forerun.workloads import check_ledger, generate, lab, mixed
+from forerun.workloads import check_ledger, generate, lab, mixed, panel
 from forerun.workloads.generate import Workload
 
 Metrics = dict[str, Any]
@@ -57,7 +59,6 @@ FAULTS = [f"{action}-{target}" for action in ("kill", "pause") for target in ("s
 FAULT_WINDOW_S = 5.0
 MIXED_SCHEDULER_COUNT = 4
 CHILD_ROLES = {"store": "etcd", "worker": "commands"}  # Where the CPU time of a node's child processes counts.
-TIMELINE_FIELDS = ["ready", "throttled", "running", "unverified", "committed", "execution", "invalidated"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -71,7 +72,7 @@ def parse_arguments() -> argparse.Namespace:
     location.add_argument("--cluster-dir", type=Path, help="keep the local cluster's data and logs here")
     parser.add_argument("--cache-dir", type=Path, default=user_cache_path("forerun") / "workloads")
     parser.add_argument("--generate-only", action="store_true", help="fill the cache and print the job file's path")
-    parser.add_argument("--timeline", type=Path, help="write the task counts, sampled twice a second, as CSV")
+    parser.add_argument("--timeline", type=Path, help="write task counts and machine use, twice a second, as CSV")
     parser.add_argument("--json", type=Path, help="write all measurements as one JSON object")
     parser.add_argument("--ledger", type=Path, help="keep the ledger in this file")
     parser.add_argument(
@@ -89,7 +90,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def get_job_file(workload: Workload, cache_directory: Path) -> Path:
     """Return the workload's job file. It and its expected digests are cached for each version of their source code."""
-    sources = b"".join(Path(module.__file__).read_bytes() for module in (generate, lab, mixed, check_ledger))
+    sources = b"".join(Path(module.__file__).read_bytes() for module in (generate, lab, mixed, panel, check_ledger))
     path = cache_directory / f"{workload.name}-{sha256(repr(workload).encode() + sources).hexdigest()[:16]}.jsonl"
     if not (path.exists() and path.with_suffix(".expected").exists()):
         cache_directory.mkdir(parents=True, exist_ok=True)
@@ -228,26 +229,16 @@ def find_longest_gap_s(times: Sequence[float], fault_at: float) -> float:
     return max(gaps_s, default=0.0)
 
 
-def wait_with_timeline(client: Client, job_id: str, timeline_path: Path | None) -> tuple[Report, Metrics]:
-    """Also returns the worst error of the time left from 20% of the job on, as a share of the job's duration."""
-    estimates = []
-    with open(timeline_path or os.devnull, "w") as timeline, show_progress() as display_report:
-        print("time_s", *TIMELINE_FIELDS, sep=",", file=timeline)
-        started_at = time.monotonic()
+def wait_with_timeline(client: Client, job_id: str, timeline: Timeline) -> Report:
+    with show_progress() as display_report:
 
         def handle_report(report: Report) -> None:
-            counts = (getattr(report, f"{field}_count") for field in TIMELINE_FIELDS)
-            print(f"{time.monotonic() - started_at:.2f}", *counts, sep=",", file=timeline, flush=True)
-            if report.remaining_s is not None:
-                estimates.append((time.monotonic() - started_at, report.remaining_s, report.is_remaining_uncertain))
+            timeline.add_report(report)
             display_report(report)
 
         report = client.wait(job_id, on_progress=handle_report)
-    errors = defaultdict(list)
-    for elapsed_s, remaining_s, is_uncertain in estimates:
-        if elapsed_s >= 0.2 * report.makespan_s > 0:
-            errors["uncertain" if is_uncertain else "certain"].append((elapsed_s + remaining_s) / report.makespan_s - 1)
-    return report, {name: round(max(values, key=abs), 3) for name, values in errors.items()}
+    timeline.add_report(report)
+    return report
 
 
 def start_cluster(arguments: argparse.Namespace, stack: ExitStack) -> tuple[LocalCluster | None, list[WorkerSeries]]:
@@ -284,6 +275,7 @@ def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tupl
         metrics: Metrics = {"cluster": size | {"slots": sum(worker.slots for worker in status.workers)}}
         run_earlier_nights(arguments, client)
         meter = ResourceMeter(cluster) if cluster else None
+        timeline = Timeline(cluster.directory if cluster else job_file)
         job_id = client.submit(job_file, speculation=arguments.speculation == "on")
         injector = FaultInjector(arguments, cluster, client, meter) if arguments.fault else None
         if injector:
@@ -293,7 +285,11 @@ def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tupl
             turnover = Turnover(fleet, arguments.turnover, arguments.turnover_period, time.time())
             turnover.start()
             stack.callback(turnover.stop)
-        report, metrics["time_left_error"] = wait_with_timeline(client, job_id, arguments.timeline)
+        report = wait_with_timeline(client, job_id, timeline)
+        metrics["time_left_error"] = timeline.compute_time_left_errors(report.makespan_s)
+        metrics |= timeline.compute_metrics()
+        if arguments.timeline:
+            timeline.write_csv(arguments.timeline)
         if arguments.turnover:
             turnover.stop()
             metrics["drain_s"] = turnover.exit_durations_s if arguments.turnover == "drain" else None
@@ -311,16 +307,22 @@ def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tupl
 class ReleaseFields(check_ledger.CheckedFields, total=False):
     group: str
     committed_at: float
+    duration_s: float | None
+    cpu_s: float | None
 
 
 def analyze_ledger(job_file: Path, ledger: Path, report: Report) -> Metrics:
     """Check the ledger, and measure when the last task of each group was committed."""
     released_at: defaultdict[str, float] = defaultdict(float)
+    command_totals: defaultdict[str, float] = defaultdict(float)
 
     def read_records() -> Iterator[dict[str, Any]]:
         for record in check_ledger.read_json_lines(ledger, ReleaseFields):
             if group := record.get("group"):
                 released_at[group] = max(released_at[group], record["committed_at"])
+            if record.get("duration_s"):
+                command_totals["duration_s"] += record["duration_s"]
+                command_totals["cpu_s"] += record["cpu_s"]
             yield record
 
     expected = msgspec.msgpack.decode(job_file.with_suffix(".expected").read_bytes(), type=check_ledger.Expectation)
@@ -332,8 +334,11 @@ def analyze_ledger(job_file: Path, ledger: Path, report: Report) -> Metrics:
     if times := sorted(released_at.values()):
         metrics["group_release_s"] = {
             f"p{percent}": round(times[math.ceil(len(times) * percent / 100) - 1] - report.submitted_at, 2)
-            for percent in (50, 99)
+            for percent in (10, 50, 99)
         }
+    if command_totals:
+        command_totals["drawn_s"] = sum(task.duration_ms for task in check_ledger.load_job(job_file).values()) / 1000
+        metrics["committed_primaries"] = {name: round(total) for name, total in command_totals.items()}
     return metrics
 
 
@@ -367,6 +372,8 @@ def main() -> int:
         "state": report.state,
         "violation_count": ledger_metrics["violations"].total(),
         "task_count": report.task_count,
+        "execution_count": report.execution_count,
+        "transferred_bytes": report.transferred_bytes,
         "recomputed_count": report.recomputed_count,
         "checkpointed_bytes": report.checkpointed_bytes,
         "submit_s": round(report.submit_s, 2),

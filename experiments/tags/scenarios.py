@@ -10,7 +10,7 @@ from forerun.workloads.generate import (
     TaskFactory,
     create_reference,
     generate_nightly,
-    generate_panel,
+    generate_panel_samples,
 )
 
 SLOT_COUNT = 600
@@ -38,9 +38,9 @@ def generate_nested(factory: TaskFactory, sample_count: int) -> Iterator[Task]:
             reference["audit_delay_ms"] = MAX_AUDIT_MS * factory.time_scale
         inputs = [reference["id"]]
         yield reference
-    yield from generate_panel(factory, create_reference(factory, "panel", inputs), range(sample_count))
+    yield from generate_panel_samples(factory, create_reference(factory, "panel", inputs), range(sample_count))
     other_samples = range(sample_count, sample_count * 6 // 5)
-    yield from generate_panel(factory, create_reference(factory, "clean", []), other_samples)
+    yield from generate_panel_samples(factory, create_reference(factory, "clean", []), other_samples)
 
 
 @dataclass(frozen=True)

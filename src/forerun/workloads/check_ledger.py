@@ -1,4 +1,4 @@
-"""Check a ledger against a sequential, fault-free evaluation of a synthetic or `lab` job.
+"""Check a ledger against a sequential, fault-free evaluation of a synthetic, `lab` or `panel` job.
 
 Run as `python -m forerun.workloads.check_ledger JOB_FILE LEDGER`. Imports nothing from the rest of forerun, so that
 one bug cannot affect both. Exits 1 on any violation. With --slots it also prints the floor: a lower bound on the
@@ -44,7 +44,7 @@ class Task(msgspec.Struct, gc=False):
     def __post_init__(self) -> None:
         if self.command is not None:
             if not (match := LAB_COMMAND.match(self.command)):
-                raise ValueError(f"cannot evaluate task {self.id!r}: its command is not one of the lab workload")
+                raise ValueError(f"cannot evaluate task {self.id!r}: its command is not one of lab or panel")
             self.synthetic = Work(sleep_ms=1000 * float(match[1]), read_bytes=int(match[2]), output_bytes=int(match[3]))
 
     @property
@@ -95,6 +95,8 @@ def compute_digests(tasks: dict[str, Task]) -> dict[str, bytes]:
     """Return each task's digest as the ledger has it. An output stays in memory only until its last consumer."""
     consumer_counts = Counter(chain.from_iterable(task.inputs for task in tasks.values()))
     outputs: dict[str, bytes] = {}
+    read_sizes = {task.synthetic.read_bytes for task in tasks.values()}
+    max_read_bytes = None if None in read_sizes else max(filter(None, read_sizes), default=0)
     digests = {}
     for task_id, task in tasks.items():
         state = hashlib.shake_256(task_id.encode() + b"\0")
@@ -105,7 +107,7 @@ def compute_digests(tasks: dict[str, Task]) -> dict[str, bytes]:
                 del outputs[input_id]
         output = state.digest(task.synthetic.output_bytes)
         if task_id in consumer_counts:
-            outputs[task_id] = output
+            outputs[task_id] = output[:max_read_bytes]
         digest = hashlib.sha256(output).digest()
         digests[task_id] = digest if task.command is None else hashlib.sha256(LAB_LISTING_PREFIX + digest).digest()
     return digests

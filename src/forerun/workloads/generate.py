@@ -3,6 +3,7 @@
 nightly nightly.jsonl                           # 2M tasks, for 600 slots
 nightly small.jsonl --samples 1600 --work cpu   # the same load per slot on 24 slots
 lab lab.jsonl --samples 160                     # nightly with commands and files, for 24 slots
+panel panel.jsonl                               # a gene panel's durations and bytes, for 6 workers of 16 slots
 mixed mixed.jsonl                               # nightly with unequal steps, for 26 unequal workers
 storm storm.jsonl                               # a reference audit fails late
 mesh mesh.jsonl                                 # wide fan-in at each of 30 levels
@@ -23,7 +24,7 @@ from typing import Any, Self
 import msgspec
 
 from forerun.atomic import open_atomically
-from forerun.workloads import lab, layers, mixed
+from forerun.workloads import lab, layers, mixed, panel
 
 Task = dict[str, Any]
 
@@ -98,7 +99,7 @@ class Sample:
         self.add_task("report", [self.add_chain("annotate", 7, selected), panel_qc], REPORT_BYTES)
 
 
-def generate_panel(factory: TaskFactory, reference: Task, sample_indices: range) -> Iterator[Task]:
+def generate_panel_samples(factory: TaskFactory, reference: Task, sample_indices: range) -> Iterator[Task]:
     """Yield a reference task, its samples in jointly called batches, and a QC join that feeds every report."""
     yield reference
     panel_qc = f"panel{sample_indices.start}/qc"
@@ -134,7 +135,7 @@ def generate_nightly(factory: TaskFactory, sample_count: int) -> Iterator[Task]:
     for index in range(REFERENCE_COUNT):
         start, stop = (sample_count * bound // REFERENCE_COUNT for bound in (index, index + 1))
         reference = create_reference(factory, f"panel{index}", [root["id"]])
-        yield from generate_panel(factory, reference, range(start, stop))
+        yield from generate_panel_samples(factory, reference, range(start, stop))
 
 
 def generate_lab(factory: TaskFactory, sample_count: int) -> Iterator[Task]:
@@ -146,6 +147,14 @@ def generate_lab(factory: TaskFactory, sample_count: int) -> Iterator[Task]:
         task["synthetic"] = {"sleep_ms": duration_ms * time_factor, "output_bytes": output_bytes}
         task["audit_delay_ms"] = round(task["audit_delay_ms"] / lab.AUDIT_SPEEDUP * time_factor, 1)
         yield task
+
+
+def generate_panel(
+    factory: TaskFactory, sample_count: int, compression: float = panel.DEFAULT_COMPRESSION
+) -> Iterator[Task]:
+    """The graph of nightly with the durations and file sizes of panel, which do not depend on factory.time_scale."""
+    for task in generate_nightly(replace(factory, time_scale=1), sample_count):
+        yield panel.apply_profile(task, task["synthetic"]["sleep_ms"] / MEAN_TASK_MS, compression)
 
 
 def generate_mixed(factory: TaskFactory, sample_count: int) -> Iterator[Task]:
@@ -164,8 +173,8 @@ def generate_storm(factory: TaskFactory, sample_count: int) -> Iterator[Task]:
     """5/6 of the samples descend from a corrupt reference with a very slow audit; the rest must not be redone."""
     split = sample_count * 5 // 6
     corrupt = create_reference(factory, "corrupt", [], fail_after_ms=2 * MAX_AUDIT_MS)
-    yield from generate_panel(factory, corrupt, range(split))
-    yield from generate_panel(factory, create_reference(factory, "clean", []), range(split, sample_count))
+    yield from generate_panel_samples(factory, corrupt, range(split))
+    yield from generate_panel_samples(factory, create_reference(factory, "clean", []), range(split, sample_count))
 
 
 def generate_layers(select_inputs: layers.InputSelector, factory: TaskFactory, width: int) -> Iterator[Task]:
@@ -179,6 +188,7 @@ def generate_layers(select_inputs: layers.InputSelector, factory: TaskFactory, w
 WORKLOADS: dict[str, tuple[Callable[[TaskFactory, int], Iterator[Task]], int]] = {
     "nightly": (generate_nightly, 40_000),
     "lab": (generate_lab, 4_000),
+    "panel": (generate_panel, 400),
     "mixed": (generate_mixed, 1_600),
     "storm": (generate_storm, 6_000),
     "mesh": (partial(generate_layers, layers.select_mesh_inputs), 2_000),
@@ -202,10 +212,13 @@ class Workload:
     audit_delay_scale: float = 1.0  # Multiplies every audit delay, after time_scale.
     output_bytes: int | None = None  # Overrides the output size of every task.
     report_bytes: int | None = None  # Overrides that of each sample's report, and takes precedence.
+    compression: float = panel.DEFAULT_COMPRESSION  # For panel, instead of time_scale. Also divides the sizes.
 
     def __post_init__(self) -> None:
-        if self.name == "lab" and self.work != "sleep":
-            raise ValueError(f"the commands of lab sleep, so work={self.work!r} does not apply")
+        if self.name in ("lab", "panel") and self.work != "sleep":
+            raise ValueError(f"the commands of {self.name} sleep, so work={self.work!r} does not apply")
+        if self.name == "panel" and self.time_scale != DEFAULT_TIME_SCALE:
+            raise ValueError(f"panel is scaled by compression, so time_scale={self.time_scale} does not apply")
 
     @classmethod
     def add_arguments(cls, parser: argparse.ArgumentParser) -> None:
@@ -220,6 +233,7 @@ class Workload:
         )
         parser.add_argument("--output-bytes", type=int, help="the output size of every task")
         parser.add_argument("--report-bytes", type=int, help="the output size of each sample's published report")
+        parser.add_argument("--compression", type=float, default=cls.compression, help="of panel; 1 is the real night")
 
     @classmethod
     def from_arguments(cls, arguments: argparse.Namespace) -> Self:
@@ -230,7 +244,10 @@ class Workload:
         return {"name": self.name, "format_version": 1, "inject": inject}
 
     def generate_tasks(self) -> Iterator[Task]:
+        """The commands of panel need files, so only write_job_file creates them from these synthetic tasks."""
         generate, default_sample_count = WORKLOADS[self.name]
+        if self.name == "panel":
+            generate = partial(generate_panel, compression=self.compression)
         factory = TaskFactory(random.Random(self.seed), self.time_scale, f"{self.work}_ms")
         for task in generate(factory, self.samples or default_sample_count):
             task["audit_delay_ms"] *= self.audit_delay_scale
@@ -241,10 +258,15 @@ class Workload:
             yield lab.convert_to_command(task) if self.name == "lab" else task
 
     def write_job_file(self, path: Path) -> None:
-        encoder = msgspec.json.Encoder()
+        """Also writes the reads of panel, to the directory PATH.reads."""
+        encoder, tasks = msgspec.json.Encoder(), self.generate_tasks()
+        if self.name == "panel":
+            reads_directory, rng = Path(f"{path}.reads"), random.Random(self.seed)
+            reads_directory.mkdir(exist_ok=True)
+            tasks = (panel.convert_to_command(task, reads_directory, rng) for task in tasks)
         with open_atomically(path) as output:
             output.write(json.dumps({"job": self.create_header()}).encode() + b"\n")
-            output.writelines(encoder.encode(task) + b"\n" for task in self.generate_tasks())
+            output.writelines(encoder.encode(task) + b"\n" for task in tasks)
 
 
 def main() -> None:

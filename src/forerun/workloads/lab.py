@@ -28,14 +28,14 @@ def compute_output_bytes(task_id: str, size_factor: float) -> int:
     return max(MIN_FILE_BYTES, round(1000 * MEAN_OUTPUT_KB_BY_STEP[step.rstrip(string.digits)] * size_factor))
 
 
-def convert_to_command(task: dict[str, Any]) -> dict[str, Any]:
+def convert_to_command(task: dict[str, Any], head_bytes: int = HEAD_BYTES, preamble: str = "") -> dict[str, Any]:
     """Replace the synthetic work of a sleeping task with a command of the same duration and output size."""
     work = task.pop("synthetic")
     if 0 < len(task["inputs"]) <= MAX_LISTED_INPUTS:
-        read = f"head -qc {HEAD_BYTES} " + " ".join(f"inputs/{input_id}/output" for input_id in task["inputs"])
+        read = f"head -qc {head_bytes} " + " ".join(f"inputs/{input_id}/output" for input_id in task["inputs"])
     else:
-        read = f"""sed 's|$|/output|' "$FORERUN_INPUT_LIST" | xargs -r head -qc {HEAD_BYTES}"""
+        read = f"""sed 's|$|/output|' "$FORERUN_INPUT_LIST" | xargs -r head -qc {head_bytes}"""
     digest = f"openssl dgst -shake256 -binary -xoflen {work['output_bytes']}"
     sleep = f"sleep {work['sleep_ms'] / 1000:.4f}"
-    command = f"{sleep} & {{ printf '{task['id']}\\0'; {read}; }} | {digest} > output; wait"
+    command = f"{sleep} & {preamble}{{ printf '{task['id']}\\0'; {read}; }} | {digest} > output; wait"
     return task | {"command": command, "outputs": ["output"], "memory_mb": 512}

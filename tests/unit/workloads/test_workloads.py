@@ -11,6 +11,7 @@ from forerun.workloads.generate import Workload
     [
         ("nightly", "b303b0362c113a66"),
         ("lab", "fa43bfd7afe877d6"),
+        ("panel", "46e4bd299f244f6b"),
         ("mixed", "8b29c8217de7cd9f"),
         ("storm", "3a4cc67354e5f0ad"),
         ("mesh", "e916fd6f36bf2b55"),
