@@ -1,0 +1,1 @@
+"""Reads and writes objects in S3-compatible stores. Only the module client needs credentials and imports botocore."""
