@@ -415,3 +415,53 @@ def test_job_of_an_earlier_release_continues_unless_a_lost_input_differs(departu
 
     assert bool(list_recomputed(job)) == (departure == "kill")
     assert not is_lost or "was lost and cannot be recomputed" in job.get_failures()["consumer"]
+
+
+def mark_log_as_earlier_release(job):
+    job.logs[0][:] = [replace(batch, verified=None, has_durable_cut=False) for batch in job.logs[0]]
+
+
+@pytest.mark.parametrize("partitions", [None, [0, 0, 1]], ids=["one partition", "two partitions"])
+@pytest.mark.parametrize("departure", ["drain", "kill"])
+def test_output_that_an_earlier_release_evicted_is_copied_again(departure, partitions):
+    job = submit_lost_commit(cluster := start_cluster(tick_interval_s=0.1), is_stamped=True, partitions=partitions)
+    mark_log_as_earlier_release(job)
+    cluster.kill_node("scheduler-0")
+    for worker in cluster.list_workers()[:2]:
+        worker.executor.blobs.update(job["align"].committed_output.list_blob_digests())
+        worker.executor.hold_output(job.record.key, 0, job["align"].index, job["align"].committed_output)
+    cluster.start_node("scheduler-0")
+    cluster.run_for(5)
+    if departure == "drain":
+        drain_all(cluster)
+    else:
+        replace_workers(cluster, cluster.list_workers())
+    add_wide_workers(cluster)
+
+    finish_job(cluster, job)
+
+    assert list_recomputed(job) == []
+    assert [task for batch in job.logs[0] for task in batch.freed] == [job["align"].index] or partitions
+
+
+def test_retained_ancestor_of_an_output_that_an_earlier_release_evicted_is_not_freed():
+    program = Program(duration_s=5, output_bytes=BLOB_BYTES)
+    lines = [make_stamped("trim", group="a"), make_command("align", ["trim"], program, group="b")]
+    cluster = start_cluster(tick_interval_s=0.1)
+    job, storage = cluster.submit_job([*lines, make_wide_consumer("align")]), cluster.sink.storage
+    wait_for_commit(cluster, job["trim"])
+    retained_sizes = storage.sizes.copy()
+    wait_for_commit(cluster, job["align"])
+    cluster.kill_node("scheduler-0")
+    cluster.sink.allows_lost_commits = True
+    mark_log_as_earlier_release(job)
+    job.logs[0][:] = [replace(batch, freed=[]) for batch in job.logs[0]]  # 2a12099 kept trim, and evicted align.
+    storage.sizes = retained_sizes
+    replace_workers(cluster, cluster.list_workers())
+    cluster.start_node("scheduler-0")
+    cluster.run_for(5)
+    add_wide_workers(cluster)
+
+    finish_job(cluster, job)
+
+    assert list_recomputed(job) == ["align"]

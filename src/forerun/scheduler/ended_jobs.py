@@ -25,7 +25,7 @@ from forerun.messages.worker import (
 )
 from forerun.outputs import FileSet, compute_output_digest
 from forerun.partition.checkpoints.table import MAX_CHECKPOINT_BLOBS, MAX_CHECKPOINT_BYTES
-from forerun.partition.takeover.replay import collect_retained_tasks
+from forerun.partition.takeover.replay import collect_durable_tasks
 from forerun.placement.replication import MAX_FAILED_REQUESTS
 from forerun.scheduler.core import Scheduler
 from forerun.sink.client import SinkClient
@@ -174,7 +174,7 @@ class EndedJobHandover:
             batches = [
                 await asyncio.to_thread(decode_batch_in_part, await self._sink.read_blob(each), tasks) for each in log
             ]
-            durable_tasks = collect_retained_tasks(batches)
+            durable_tasks = collect_durable_tasks(batches)
             for batch in *batches, *collect_verified_rows(batches):
                 for task, number, output in zip(batch.tasks, batch.attempts, batch.outputs, strict=True):
                     if not isinstance(output, FileSet) or task in durable_tasks:

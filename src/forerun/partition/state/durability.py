@@ -1,7 +1,7 @@
 """Where an output's blobs are, apart from workers. OutputTable holds one state for each output.
 
 | From                   | To           | Method            | When                                            |
-| VOLATILE               | PRESUMED     | mark_presumed     | It is copied for a commit, or reused            |
+| VOLATILE               | PRESUMED     | mark_presumed     | It is copied, reused, or retained by 2a12099    |
 | VOLATILE, PRESUMED     | CHECKPOINTED | mark_checkpointed | A store lists its checkpoint                    |
 | Any                    | DURABLE      | mark_durable      | A log entry lists it                            |
 | Any                    | VOLATILE     | mark_lost         | That copy is unreadable, evicted or dropped     |

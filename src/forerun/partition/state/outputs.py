@@ -97,11 +97,12 @@ class OutputTable:
         self._read_counts = Counter[int]()  # The references of recomputations.
         self._unprotected: set[int] = set()
         self._released_remote_vertices: list[int] = []
-        self._released_durable_vertices: list[int] = []
+        self._released_blob_vertices: list[int] = []
         for vertex, output in log.outputs.items():
             if output is not None:
                 self.store_output(vertex, output)
-        self.mark_durable([*log.stored_vertices, *filter(self._is_published_input.__getitem__, log.outputs)])
+        self._durabilities |= dict.fromkeys(log.stored_vertices, Durability.PRESUMED)
+        self.mark_durable([*log.durable_vertices, *filter(self._is_published_input.__getitem__, log.outputs)])
         self._unprotected.update(log.unprotected_vertices)
         np.add.at(self.reference_counts, tasks.gather_inputs(np.array(log.unprotected_vertices, np.int32)).values, 1)
 
@@ -296,8 +297,8 @@ class OutputTable:
         while len(released := candidates[self.reference_counts[candidates] == 0]):
             listed = released.tolist()
             self._released_remote_vertices += released[released >= self._tasks.task_count].tolist()
-            if self._durabilities:
-                self._released_durable_vertices += filter(self.is_durable, listed)
+            if self.has_blobs:
+                self._released_blob_vertices += filter(self.find_blob, listed)
             self.discard_outputs(listed)
             candidates = self._remove_unprotected(listed) if self._unprotected else released[:0]
 
@@ -309,8 +310,8 @@ class OutputTable:
         self.reference_counts[inputs] -= counts
         return inputs
 
-    def take_released_durable_vertices(self) -> list[int]:
-        vertices, self._released_durable_vertices = self._released_durable_vertices, []
+    def take_released_blob_vertices(self) -> list[int]:
+        vertices, self._released_blob_vertices = self._released_blob_vertices, []
         return vertices
 
     def take_released_remote_vertices(self) -> list[int]:

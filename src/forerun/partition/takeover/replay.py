@@ -30,14 +30,15 @@ class ReplayedLog:
     digests: mmap  # DIGEST_BYTES per vertex. Slices faster than a bytearray, and takes memory only once written.
     consumer_counts: NDArray[np.int32]  # By vertex: its uncommitted consumers in this partition.
     outputs: dict[int, Output | None]  # Of the committed tasks that a consumer or a recomputation may still read.
-    uncopied_vertices: list[int]  # Committed by an earlier release and still needed, although only workers hold them.
+    uncopied_vertices: list[int]  # Committed by an earlier release and still needed, but perhaps only on workers.
     unprotected_vertices: list[int]  # Those, and the ancestors that their recomputation would recompute.
     verified_rows: list[CommitBatch]  # The revocable ones.
     has_file_sets: bool
     layouts: NDArray[np.int64]  # By vertex: compute_layout of a committed FileSet, or else 0.
     failures: list[TaskFailure]  # Of this run.
     latest_failures: dict[int, TaskFailure]  # By task index, of any run.
-    stored_vertices: list[int]  # Unpublished results whose blobs the sink holds.
+    stored_vertices: list[int]  # Unpublished results whose blobs the log has not freed.
+    durable_vertices: list[int]  # Those of them that no earlier release can have evicted.
     committed_at: float
 
 
@@ -71,7 +72,8 @@ def replay_log(claim: Claim, graph: PartitionGraph, batches: list[CommitBatch]) 
             is_volatile[vertex] = output is None or bool(output.list_blob_digests())
             layouts[vertex] = compute_layout(output) if output else 0
     stored_vertices = [task - graph.first_task for task in sorted(collect_retained_tasks(batches))]
-    is_volatile[stored_vertices] = is_volatile[graph.flags & PUBLISH_FLAG > 0] = False
+    durable_vertices = [task - graph.first_task for task in sorted(collect_durable_tasks(batches))]
+    is_volatile[durable_vertices] = is_volatile[graph.flags & PUBLISH_FLAG > 0] = False
     has_durable_cut = np.repeat([each.has_durable_cut for each in batches], [len(each.tasks) for each in batches])
     is_volatile[vertices[has_durable_cut.astype(np.bool_)]] = False
     is_needed = consumer_counts[:task_count] + np.diff(graph.export_offsets) > 0
@@ -94,6 +96,7 @@ def replay_log(claim: Claim, graph: PartitionGraph, batches: list[CommitBatch]) 
         failures=[failure for batch in batches if batch.run == claim.job.run for failure in batch.failures],
         latest_failures={failure.task: failure for batch in batches for failure in batch.failures},
         stored_vertices=stored_vertices,
+        durable_vertices=durable_vertices,
         uncopied_vertices=uncopied_vertices,
         unprotected_vertices=unprotected_vertices,
         verified_rows=verified_rows,
@@ -148,6 +151,11 @@ def collect_retained_tasks(batches: list[CommitBatch]) -> set[int]:
         tasks.update(batch.stored)
         tasks.difference_update(batch.freed)
     return tasks
+
+
+def collect_durable_tasks(batches: list[CommitBatch]) -> set[int]:
+    """Return the retained tasks that are on a majority of stores. Those of 2a12099 may have been evicted."""
+    return collect_retained_tasks([batch for batch in batches if batch.has_durable_cut])
 
 
 def collect_omitted_tasks(batches: list[CommitBatch]) -> frozenset[int]:
