@@ -3,7 +3,6 @@
 import json
 import os
 import secrets
-import signal
 import subprocess
 import tempfile
 import time
@@ -14,6 +13,7 @@ import pytest
 
 from forerun.cluster.ports import LOOPBACK_HOST, reserve_ports
 from forerun.programs import find_program
+from tests.harness.s3_proxy import S3Proxy
 
 _START_TIMEOUT_S = 120
 _PORT_OPTIONS = [f"-{name}.port{kind}" for name in ("s3", "master", "volume", "filer") for kind in ("", ".grpc")]
@@ -91,7 +91,10 @@ def run_s3_server(directory, volume_size_mb=1024):
             _wait_until_writable(server, process, directory / "log")
             yield server
         finally:
-            process.send_signal(signal.SIGKILL)
+            process.kill()
+            for port in ports:  # No option moves these.
+                for path in Path("/tmp").glob(f"seaweedfs-*-grpc-{port}.sock"):
+                    path.unlink(missing_ok=True)
 
 
 def _wait_until_writable(server, process, log_path):
@@ -100,7 +103,9 @@ def _wait_until_writable(server, process, log_path):
     deadline = time.monotonic() + _START_TIMEOUT_S
     while True:
         try:
-            server.write_object(server.create_bucket(), "probe", bytes(10_000))
+            # Once it has a volume, the server delays each write until 15 s after its start.
+            for _ in range(2):
+                server.write_object(server.create_bucket(), "probe", bytes(10_000))
             return
         except (BotoCoreError, ClientError):
             assert process.poll() is None and time.monotonic() < deadline, log_path.read_text()[-4000:]
@@ -126,3 +131,11 @@ def s3_bucket(s3_server, monkeypatch):
     name = s3_server.create_bucket()
     yield name
     s3_server.client.delete_bucket(Bucket=name)  # SeaweedFS deletes its objects too, and frees their space.
+
+
+@pytest.fixture
+def s3_proxy(s3_server, s3_bucket, monkeypatch):
+    """An S3Proxy, which this process and those that it starts use as their endpoint."""
+    with S3Proxy(s3_server) as proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint_url)
+        yield proxy

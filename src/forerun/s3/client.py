@@ -5,7 +5,7 @@ import hashlib
 import logging
 import os
 import threading
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
@@ -71,6 +71,14 @@ async def open_client(endpoint_url: str | None = None) -> "S3Client":
     return await _THREAD_POOL.start_call(lambda: S3Client(endpoint_url))
 
 
+def create_session(environment: Mapping[str, str]) -> Any:
+    session = botocore.session.Session()
+    if environment.get("AWS_EC2_METADATA_DISABLED", "").lower() != "false":
+        session.get_component("credential_provider").remove("iam-role")
+    session.register("before-sign.s3.DeleteObjects", _add_content_md5)
+    return session
+
+
 class S3Client:
     """Each request is tried three times. Cancelling a call does not stop a request that has started."""
 
@@ -78,10 +86,7 @@ class S3Client:
         self._lock = threading.Lock()  # A botocore session is not thread-safe.
         self._clients_by_bucket: dict[str, Any] = {}
         try:
-            session = botocore.session.Session()
-            if os.environ.get("AWS_EC2_METADATA_DISABLED", "").lower() != "false":
-                session.get_component("credential_provider").remove("iam-role")
-            session.register("before-sign.s3.DeleteObjects", _add_content_md5)
+            session = create_session(os.environ)
             self._create_client = partial(session.create_client, "s3", endpoint_url=endpoint_url, config=_CONFIG)
             self._default_client = self._create_client()
             has_credentials = session.get_credentials() is not None
@@ -108,15 +113,20 @@ class S3Client:
 
     async def list_objects(self, prefix: S3Location, page_size: int = 1000) -> AsyncIterator[list[ObjectInfo]]:
         """Yield every object whose key starts with prefix.key. Pages can be empty, and are no snapshot."""
-        token = None
-        while True:
-            reply = await self._call(
-                "list", prefix, "list_objects_v2", Prefix=prefix.key, MaxKeys=page_size, ContinuationToken=token
-            )
+        async for reply in self._list_pages(prefix, MaxKeys=page_size):
             yield [_build_object_info(entry["Key"], entry["Size"], entry) for entry in reply.get("Contents", ())]
+
+    async def list_prefixes(self, prefix: S3Location) -> list[str]:
+        """Return the distinct keys under prefix, each cut after its next slash. Keys without one are left out."""
+        pages = self._list_pages(prefix, Delimiter="/")
+        return [entry["Prefix"] async for reply in pages for entry in reply.get("CommonPrefixes", ())]
+
+    async def _list_pages(self, prefix: S3Location, **parameters: object) -> AsyncIterator[Any]:
+        while True:
+            yield (reply := await self._call("list", prefix, "list_objects_v2", Prefix=prefix.key, **parameters))
             if not reply.get("IsTruncated"):
                 return
-            token = reply["NextContinuationToken"]
+            parameters["ContinuationToken"] = reply["NextContinuationToken"]
 
     async def read_object(self, location: S3Location) -> bytes:
         def read_body(client: Any) -> bytes:

@@ -7,6 +7,7 @@ import os
 import re
 import socket
 import ssl
+import struct
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import CancelledError
 from contextlib import closing, contextmanager, suppress
@@ -166,6 +167,8 @@ class _Transfer:
             connection.connect()
             self._socket = connection.sock
             connection.sock.settimeout(IDLE_TIMEOUT_S)
+            if method == "PUT":  # SeaweedFS stores an empty object if a PUT ends before its body without a reset.
+                connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         with self._translate_errors():  # Notices a cancellation that preceded the socket.
             connection.request(method, f"{url.path}?{url.query}", headers=self._request.headers | headers)
         return connection

@@ -9,7 +9,7 @@ import pytest
 
 from forerun.errors import InvalidInputError
 from forerun.s3 import client as client_module
-from forerun.s3.client import MIN_PART_BYTES, S3Client
+from forerun.s3.client import MIN_PART_BYTES, S3Client, create_session
 from forerun.s3.errors import ExpiredRequestError, ObjectNotFoundError, PermanentS3Error, PreconditionFailedError
 from forerun.s3.locations import ObjectPart, PresignedRequest, S3Location, parse_location
 from forerun.s3.transfer import download_range, read_file_range, read_range, send_chunks, upload_chunks
@@ -61,6 +61,7 @@ def test_unusual_keys_survive_every_operation(client, root):
         run(client.copy_object([ObjectPart(location, info.size, info.etag)], root.join(f"copies/{key}")))
         assert run(client.read_object(root.join(f"copies/{key}"))) == key.encode()
     assert sorted(run(list_keys(client, root.join("copies/"), page_size=3))) == [f"copies/{key}" for key in keys]
+    assert run(client.list_prefixes(root)) == ["copies/", "d/"]
     run(client.delete_objects(root.bucket, [*run(list_keys(client, root)), *(f"missing{n}" for n in range(1000))]))
     assert [key for key in run(list_keys(client, root)) if not key.endswith("/")] == []
 
@@ -149,3 +150,11 @@ def test_errors_name_the_endpoint_and_the_object_but_no_secret(client, root, s3_
 def test_transfers_import_neither_botocore_nor_aiohttp():
     code = "import sys, forerun.s3.transfer; assert not {'botocore', 'aiohttp'} & set(sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+@pytest.mark.parametrize("value", [None, "", "true", "0", "false"])
+def test_instance_metadata_is_a_source_of_credentials_only_on_request(root, value):
+    """Only inspects the chain of providers, and asks none of them."""
+    session = create_session({} if value is None else {"AWS_EC2_METADATA_DISABLED": value})
+    methods = [provider.METHOD for provider in session.get_component("credential_provider").providers]
+    assert ("iam-role" in methods) == (value == "false")
