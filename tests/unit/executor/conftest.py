@@ -61,8 +61,8 @@ def system_root(harness, tmp_path, monkeypatch):
     build_root = RootView.build_root
 
     def add_programs(view):
-        binds = build_root(view).binds
-        return Root(build_trial_root().binds * any(path == "/etc" for _, path in binds) + binds)
+        binds, _, inodes = build_root(view)
+        return Root(build_trial_root().binds * any(path == "/etc" for _, path in binds) + binds, (), inodes)
 
     monkeypatch.setattr(RootView, "build_root", add_programs)
     return root.parent

@@ -13,6 +13,7 @@ from forerun.net.tls import Role
 from tests.images import create_base_layer, create_image
 from tests.unit.executor.harness import WAIT_FOR_TEST, create_command
 from tests.unit.executor.test_full_disk import mount_disk, use_small_disk
+from tests.unit.executor.tree_files import run_during_change, write_file
 
 
 def test_keys_and_data_are_absent_from_a_mount(worker, tmp_path):
@@ -149,6 +150,16 @@ def test_copy_of_a_key_in_a_mount_below_a_system_directory_is_hidden(harness, tm
     shutil.copyfile(tmp_path / "cluster/worker.json", mount / "worker.json.old")
     (mount / "notes").write_text("public")
     assert read_mount(harness.start_worker(), mount) == "public\n"
+
+
+def test_key_that_is_copied_into_a_mount_reaches_no_result_no_report_and_no_later_command(harness, worker, tmp_path):
+    write_file(tmp_path / "mount/notes", "public\n")
+    trees = worker.pin_trees(mount := tmp_path / "mount")
+    command = f"{WAIT_FOR_TEST}; cat {quote(str(mount))}/* | tee out >&2"
+    request = create_command(command, mounts=[str(mount)], trees=trees)
+    error = run_during_change(harness, worker, request, lambda: shutil.copy(harness.config.path, mount)).exception()
+    assert error.command is None and "KEY" not in str(error)
+    assert run_during_change(harness, worker, request, lambda: None).result().output.files[0].data == b"public\n"
 
 
 def create_large_mount(tmp_path):

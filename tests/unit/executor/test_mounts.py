@@ -14,7 +14,7 @@ import pytest
 from forerun.messages.worker import ErrorKind
 from forerun.programs import find_program
 from forerun.worker.request import ExecutionError
-from forerun.worker.trees import cache, calls, hashing, live, roots, scanner, walk, watcher
+from forerun.worker.trees import cache, calls, hashing, held, live, roots, scanner, walk, watcher
 from tests.unit.executor.harness import WAIT_FOR_TEST
 from tests.unit.executor.tree_files import (
     CHANGES,
@@ -152,7 +152,21 @@ def add_and_remove(root):
     (root / "bin" / "plugin").unlink()
 
 
-UNDONE_CHANGES = [edit_and_revert, add_and_remove, lambda root: root.rename(root.with_name("old")).rename(root)]
+def write_bytecode(root):
+    write_file(root / "bin" / "__pycache__" / "tool.pyc")
+
+
+def hide_and_reveal(root):
+    for mode in 0o000, 0o755:
+        (root / "share").chmod(mode)
+
+
+UNDONE_CHANGES = [
+    edit_and_revert,
+    add_and_remove,
+    hide_and_reveal,
+    lambda root: root.rename(root.with_name("old")).rename(root),
+]
 
 
 @pytest.mark.parametrize("change", UNDONE_CHANGES)
@@ -177,6 +191,56 @@ def test_parent_that_is_replaced_and_restored_is_noticed(harness, worker, root):
     assert task.exception().kind == ErrorKind.TERMINATED
 
 
+@pytest.mark.parametrize("filesystem", ["network"], indirect=True)
+def test_parent_that_is_replaced_between_the_scan_and_the_bind_is_not_used(
+    harness, worker, root, tmp_path, filesystem, monkeypatch
+):
+    other, get_plan = install_tool(tmp_path / "other" / "tool", version=2).parent, held.HeldTree.get_plan
+    request = create_pinned_command(worker, root, f"{root}/bin/tool > out; {WAIT_FOR_TEST}")
+    worker.hold_trees(request.trees, is_copied=True)
+
+    def swap_parents():
+        previous = root.parent.rename(tmp_path / "previous")
+        other.rename(root.parent)
+        previous.rename(other)
+
+    async def get_plan_and_swap(tree):
+        plan = await get_plan(tree)
+        if tree.live.name == str(root):
+            swap_parents()
+        return plan
+
+    with monkeypatch.context() as patch:
+        patch.setattr(held.HeldTree, "get_plan", get_plan_and_swap)
+        task = harness.start_task(worker.executor.run_request(request))
+        harness.wait_until(lambda: task.done() or worker.find_marker())
+    assert task.done() and task.exception()
+    swap_parents()
+    assert run_during_change(harness, worker, request, lambda: None).result().output.files[0].data == b"v1\n"
+
+
+@pytest.mark.parametrize("use", [write_bytecode, lambda root: os.link(root / "bin/tool", root.parent / "new")])
+def test_use_of_a_tool_does_not_hide_an_undone_write_through_a_hard_link(harness, worker, root, use):
+    def write_and_undo():
+        for versions in ("v1", "v2"), ("v2", "v1"):
+            rewrite_file(link, *versions)
+        use(root)
+
+    os.link(root / "bin" / "tool", link := root.parent / "link")
+    request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; {root}/bin/tool > out")
+    assert run_during_change(harness, worker, request, write_and_undo).exception().kind == ErrorKind.TERMINATED
+
+
+@pytest.mark.parametrize("change", ["git tag v2; git tag -d v2", "git branch fix/a; git branch -D fix/a"])
+def test_undone_change_of_a_git_reference_is_noticed(harness, worker, root, filesystem, change):
+    def run_git(script):
+        subprocess.run(["bash", "-ec", script], cwd=root, check=True)
+
+    run_git("git init; git -c user.name=a -c user.email=a@example.org commit --allow-empty -m 1; git pack-refs --all")
+    request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; touch out")
+    assert run_during_change(harness, worker, request, lambda: run_git(change)).exception().kind == ErrorKind.TERMINATED
+
+
 def test_write_through_a_hard_link_is_refused(worker, root):
     request = create_pinned_command(worker, root, f"{root}/bin/tool > out")
     worker.run(request)
@@ -196,14 +260,15 @@ def test_write_through_a_hard_link_is_noticed_after_a_later_execution_has_ended(
 
 
 def use_tool(root):
-    write_file(root / "bin" / "__pycache__" / "tool.pyc")
+    write_bytecode(root)
     os.link(root / "bin" / "tool", root.parent / f"environment-{time.time_ns()}")
 
 
-def test_use_of_a_tool_keeps_its_version_and_stops_at_most_one_unwatched_execution(harness, worker, root, filesystem):
+@pytest.mark.parametrize("use", [use_tool, write_bytecode])
+def test_use_of_a_tool_keeps_its_version_and_stops_at_most_one_execution(harness, worker, root, filesystem, use):
     request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; {root}/bin/tool > out")
-    tasks = [run_during_change(harness, worker, request, lambda: use_tool(root)) for _ in range(2)]
-    for task in tasks if filesystem == "local" else tasks[1:]:
+    tasks = [run_during_change(harness, worker, request, lambda: use(root)) for _ in range(2)]
+    for task in tasks if (filesystem, use) == ("local", write_bytecode) else tasks[1:]:
         assert task.result().output.files[0].data == b"v1\n"
     assert read_version(worker, root) == request.trees[str(root)].version
 

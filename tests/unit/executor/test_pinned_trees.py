@@ -1,9 +1,11 @@
 """A command sees the trees that its job has pinned, whatever its host has. Each host has its own cache of trees."""
 
+import ctypes
 import errno
 import os
 import shutil
 import subprocess
+import sys
 import threading
 from contextlib import ExitStack, suppress
 
@@ -14,7 +16,7 @@ from forerun.messages.worker import ErrorKind
 from forerun.tools.listings import decode_listing, describe_difference
 from forerun.trees import manifest
 from forerun.trees.versions import SYSTEM, PinnedTree, TreeDifference
-from forerun.worker.trees import builder, cache, peers, roots, scanner, watcher
+from forerun.worker.trees import builder, cache, change_flag, held, peers, roots, scanner, watcher
 from tests.unit.executor.harness import JOB_KEY, WAIT_FOR_TEST, create_command
 from tests.unit.executor.test_images import store_image
 from tests.unit.executor.tree_files import (
@@ -367,8 +369,7 @@ def test_deletion_of_the_cache_replaces_the_result(harness, start_host, system_r
     def delete_files():
         """Like an interrupted `rm -r`."""
         copy = next(path for path in list_copies(worker) if any(path.rglob("data")))
-        for name in os.listdir(copy)[:deleted_count]:
-            shutil.rmtree(copy / name)
+        subprocess.run(["rm", "-r", *sorted(copy.iterdir())[:deleted_count]], check=True)
 
     request = tree.create_command(f"{WAIT_FOR_TEST}; cat {{}}/share/tool/data > out || true")
     assert run_during_change(harness, worker, request, delete_files).exception().kind == ErrorKind.MOUNT_CHANGED
@@ -388,6 +389,84 @@ def test_cleanup_of_old_files_in_the_cache_replaces_the_result(harness, start_ho
     task = run_during_change(harness, worker, request, lambda: subprocess.run(cleanup, check=True))
     assert task.exception().kind == ErrorKind.MOUNT_CHANGED
     assert run_during_change(harness, worker, request, lambda: None).result().output.files[0].data == b"ACGTTT"
+
+
+CLEANUPS = {
+    "name": "find {} -name index -delete",
+    "size": "find {} -type f -size -2 -size +1c -size -3c -delete",
+    "compression": "find {} -name index -exec gzip {{}} +",
+    "modes": "find {} -name index -exec chmod 755 {{}} + ; find {} -type d -exec chmod go= {{}} +",
+    "move": "mv {0} {0}.old",
+}
+
+
+@pytest.mark.parametrize("has_watches", [True, False])
+@pytest.mark.parametrize("cleanup", CLEANUPS)
+def test_selective_cleanup_of_the_cache_reaches_no_result(harness, start_host, tree, cleanup, has_watches, monkeypatch):
+    def clean_cache():
+        subprocess.run(CLEANUPS[cleanup].format(*[worker.cache_directory] * 2), shell=True, check=True)
+
+    if not has_watches:
+        monkeypatch.setattr(change_flag.ChangeFlag, "watch_entries", lambda *_: False)
+    write_file(path := tree.root / "share/tool/index", "TT")
+    tree.pin(donor := start_host())
+    expected = tree.read_stdout(donor)
+    path.write_text("CC")
+    (worker := start_host()).hold_trees(tree.trees, [donor])
+    request = tree.create_command(f"{WAIT_FOR_TEST}; touch out")
+    assert run_during_change(harness, worker, request, clean_cache).exception().kind == ErrorKind.MOUNT_CHANGED
+    assert tree.read_stdout(worker) == expected
+    clean_cache()  # Between two executions.
+    assert tree.read_stdout(worker) == expected
+
+
+def test_file_that_is_deleted_from_an_unfinished_copy_is_not_missed(start_host, tree, monkeypatch):
+    create_entries = builder.PartBuilder.create_entries
+
+    def create_and_delete(*arguments):
+        entry_count = create_entries(*arguments)
+        subprocess.run(["find", worker.cache_directory, "-name", "data", "-type", "f", "-delete"], check=True)
+        return entry_count
+
+    tree.pin(donor := start_host())
+    shutil.rmtree(tree.root)
+    worker = start_host()
+    with monkeypatch.context() as patch:
+        patch.setattr(builder.PartBuilder, "create_entries", create_and_delete)
+        assert worker.hold_trees(tree.trees, [donor]).errors
+    assert tree.read_stdout(worker, "cat {}/share/tool/data") == "ACGT"
+
+
+def test_donor_replaces_its_deleted_copy_before_an_upgrade(harness, start_host, tree, monkeypatch):
+    monkeypatch.setattr(held, "COPY_CHECK_INTERVAL_S", 0.01, raising=False)
+    tree.pin(donor := start_host())
+    shutil.rmtree(donor.cache_directory)
+    harness.wait_until(lambda: any(donor.cache_directory.glob("parts/*-*-*/**/bin/tool")))
+    CHANGES["directory"](tree.root)
+    assert tree.read_stdout(donor, "{}/bin/tool") == "v1\n"
+
+
+def test_processes_of_a_host_share_the_watches_of_copies(tmp_path):
+    script = "import sys, pathlib; from forerun.worker.trees.change_flag import ChangeFlag\n"
+    script += "ChangeFlag(pathlib.Path(sys.argv[1], 'flag')).watch_entries(sys.argv[1].encode() + b'/copy')"
+    write_file(tmp_path / "copy" / "file")
+    flag = change_flag.ChangeFlag(tmp_path / "flag")
+    ctypes.CDLL(None).prctl(0x59616D61, os.getpid(), 0, 0, 0)  # PR_SET_PTRACER, for a host with Yama.
+    subprocess.run([sys.executable, "-c", script, tmp_path], check=True)
+    assert not flag.is_set()
+    (tmp_path / "copy" / "file").unlink()
+    assert flag.is_set()
+
+
+def test_deletion_of_a_read_only_directory_keeps_the_modes_of_linked_files(tmp_path):
+    write_file(path := tmp_path / "old" / "file")
+    os.link(path, tmp_path / "new")
+    for each in path, path.parent:
+        each.chmod(0o555)
+    script = "import sys; from forerun.sandbox.directory import remove_tree; remove_tree(sys.argv[1])"
+    without_capabilities = ["unshare", "--user", "--map-user=1000"]
+    subprocess.run([*without_capabilities, sys.executable, "-c", script, path.parent], check=True)
+    assert not path.parent.exists() and (tmp_path / "new").stat().st_mode & 0o777 == 0o555
 
 
 def test_unused_copies_make_way_for_a_listing_on_a_full_disk(harness, start_host, tmp_path, monkeypatch):

@@ -30,17 +30,18 @@ class PartBuilder:
     """suspect_file gets the real path of each live file that does not match its digest."""
 
     def __init__(
-        self, part: Part, root: bytes, files: LocalFiles, peers: Peers, suspect_file: Callable[[bytes], None]
+        self, entries: list[Entry], files: LocalFiles, part: Part, peers: Peers, suspect_file: Callable[[bytes], None]
     ) -> None:
+        self._entries = entries
         self._part = part
-        self._root = root
+        self._root = b""
         self._files = files
         self._peers = peers
         self._suspect_file = suspect_file
 
-    def create_entries(self, entries: list[Entry]) -> None:
-        """A large file is left empty, as a mount point. Raises OSError or MissingFileError."""
-        missing_entries = []
+    def create_entries(self, root: bytes) -> int:
+        """Return their number. A large file is left empty, as a mount point. Raises OSError or MissingFileError."""
+        self._root, entries, missing_entries = root, self._entries, []
         for entry in entries:
             report_progress()
             if stat.S_ISDIR(entry.mode):
@@ -54,15 +55,17 @@ class PartBuilder:
                 missing_entries.append(entry)
         for address in self._peers.list_addresses():
             missing_entries = self._fetch_files(address, missing_entries)
+        entry_count = len(entries) - len(missing_entries)
         for entry in missing_entries:
             if not entry.is_cache:
                 raise MissingFileError(entry.path)
             # Git needs some version of its files. Other caches are left out, because they may stem from other sources.
             if b"/.git" in entry.path and (file := self._files.find_live_file(entry.path)):
-                self._write_file(entry, read_file(file.source), is_checked=False)
+                entry_count += self._write_file(entry, read_file(file.source), is_checked=False)
         for entry in reversed(entries):
             if stat.S_ISDIR(entry.mode):
                 _set_attributes(self._get_path(entry), entry)
+        return entry_count
 
     def _copy_local_file(self, entry: Entry) -> bool:
         if entry.path in GENERATED_FILES and self._write_file(entry, [GENERATED_FILES[entry.path]]):
@@ -76,8 +79,13 @@ class PartBuilder:
 
     def _link_file(self, entry: Entry, file: LocalFile) -> bool:
         """Only the versions of one path share an inode, so a command never sees two links to it."""
+        if not file.copy or file.entry != entry:
+            return False
         with suppress(OSError):
-            if file.copy and file.entry == entry and (file.is_valid or hash_file(file.source)[0] == entry.digest):
+            status = os.lstat(file.source)
+            expected = stat.S_IFREG | entry.mode & 0o777, entry.size, entry.mtime_ns
+            is_unchanged = (status.st_mode, status.st_size, status.st_mtime_ns) == expected
+            if is_unchanged and (file.is_valid or hash_file(file.source)[0] == entry.digest):
                 os.link(file.source, self._get_path(entry))
                 return True
         return False

@@ -12,7 +12,7 @@ import threading
 import time
 import weakref
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cache, partial
 from hashlib import sha256
@@ -25,6 +25,7 @@ from forerun.host_cache import LOCK_TIMEOUT_S, get_cache_root
 from forerun.sandbox.directory import remove_tree
 from forerun.trees.manifest import Entry, Manifest, Part, decode_entries, decode_manifest
 from forerun.worker.trees.calls import observe_progress, report_progress
+from forerun.worker.trees.change_flag import ChangeFlag
 from forerun.worker.trees.filesystems import LOCAL_FILESYSTEMS, list_filesystems, read_filesystems
 from forerun.worker.trees.walk import CACHE_MARKER
 
@@ -45,42 +46,55 @@ _LOCK_COUNT = 1024  # Of each kind. A collision only causes a wait.
 _LOCK_POLL_INTERVAL_S = 0.02
 _SHARED_LOCK_TIMEOUT_S = 1.0
 _PARTIAL_PREFIX = "partial-"
-_MARKER_NAME = "marker"
-_COPY_VERSION = 2  # In each copy's name, because the workers of two releases may share a host.
+_COPY_VERSION = 3  # In each copy's name, because the workers of two releases may share a host.
 _SPARE_BYTES = 1 << 20  # For the metadata of a small file.
+_TIMES_FORMAT = StoredFormat("tree-copy-times", 1, list[tuple[bytes, int, int]])
+
+_flags = weakref.WeakValueDictionary[Path, ChangeFlag]()  # By the root of the cache.
+_flag_lock = threading.Lock()
 
 
 class PartCopy:
-    """The copy of one part. No worker deletes it while this object exists.
+    """The copy of one part. No worker deletes it while this object exists, and any other change is detected.
 
-    It is the second of three subdirectories in the order of their listing. The others have links to one *marker* file
-    whose times are 0, so a program that deletes recursively, or by age, removes a link before any file of the part.
+    Its directory has `content`, with the part's `root` and `listing`, and `times`, from _read_directory_times.
     """
 
     def __init__(self, path: Path) -> None:
-        """Raises OSError if the copy is missing, damaged or about to be deleted."""
+        """Raises OSError if the copy is missing or about to be deleted."""
         weakref.finalize(self, _release_directory, fd := os.open(path, os.O_RDONLY | os.O_DIRECTORY))
         _take_shared_lock(fd)
-        if len(names := os.listdir(path)) != 3 or not os.path.samestat(os.fstat(fd), path.stat()):
-            raise FileNotFoundError(errno.ENOENT, "the copy is incomplete", str(path))
-        self.directory = next((path / name for name in names if (path / name / "listing").exists()), path / names[1])
-        self.root = bytes(self.directory / "root")
+        if not os.path.samestat(os.fstat(fd), path.stat()):
+            raise FileNotFoundError(errno.ENOENT, "the copy was deleted", str(path))
+        self.path = path
+        self.root = bytes(path / "content" / "root")
+        self.flag: ChangeFlag | None = None  # While it is not set, the result of check_directories holds.
         self._fd = fd
-        self._markers = [f"{name}/{_MARKER_NAME}" for name in names if name != self.directory.name]
 
-    def create_markers(self) -> None:
-        os.close(os.open(self._markers[0], os.O_CREAT, 0o600, dir_fd=self._fd))
-        os.utime(self._markers[0], (0, 0), dir_fd=self._fd)
-        os.link(*self._markers, src_dir_fd=self._fd, dst_dir_fd=self._fd)
-
-    def is_intact(self) -> bool:
-        try:
-            return os.lstat(self._markers[0], dir_fd=self._fd).st_nlink == 2 and os.access(self.root, os.F_OK)
-        except OSError:
-            return False
+    def check_directories(self) -> bool:
+        """Return whether no entry has been added, deleted or renamed since the copy was created."""
+        with suppress(OSError, InvalidInputError), open(os.open("times", os.O_RDONLY, dir_fd=self._fd), "rb") as file:
+            flag, prefix = _get_flag(self.path.parent.parent), bytes(self.path / "content")
+            is_watched = flag.watch_location(self.path)
+            for path, *times in _TIMES_FORMAT.decode(file.read()):
+                is_watched = is_watched and flag.watch_entries(prefix + path)
+                if [(status := os.lstat(prefix + path)).st_mtime_ns, status.st_ctime_ns] != times:
+                    return False
+            self.flag = flag if is_watched else None
+            return True
+        return False
 
     def read_entries(self) -> list[Entry]:
-        return decode_entries((self.directory / "listing").read_bytes())
+        return decode_entries((self.path / "content" / "listing").read_bytes())
+
+
+def are_known_intact(copies: Iterable[PartCopy]) -> bool:
+    """Does not block. If it returns False, are_intact has the answer."""
+    return all(flag and not flag.is_set() for flag in {copy.flag for copy in copies})
+
+
+def are_intact(*copies: PartCopy) -> bool:
+    return all(are_known_intact([copy]) or copy.check_directories() for copy in copies)
 
 
 class _UnusedCopy(NamedTuple):
@@ -97,6 +111,7 @@ class TreeCache:
         if not _is_suitable(self._root):
             self._root = fallback_directory
         self._copies = weakref.WeakValueDictionary[Path, PartCopy]()
+        self._flag: ChangeFlag | None = None  # Keeps the watches while no copy is open.
         self._lock = threading.Lock()
 
     def get_device(self) -> int:
@@ -149,10 +164,18 @@ class TreeCache:
         return decode_entries(data)
 
     def find_copy(self, name: str, part: Part) -> PartCopy | None:
-        return self._open_copy(self._get_copy_path(name, part))
+        copy = self._open_copy(path := self._get_copy_path(name, part))
+        if copy and not are_intact(copy):  # Another worker may have replaced it.
+            with self._lock:
+                self._copies.pop(path, None)
+            copy = self._open_copy(path)
+        if not (copy and are_intact(copy)):
+            return None
+        self._flag = copy.flag
+        return copy
 
     def list_related_copies(self, name: str, part: Part) -> Iterator[tuple[PartCopy, bool]]:
-        """Yield the copies of every version of the part, the likeliest source first, and whether each is valid."""
+        """Yield the copies of the part's versions, the likeliest source first, and whether each is of this boot."""
         own_name = self._get_copy_path(name, part).name
         paths = []
         directory, prefix = self._create_directory("parts"), own_name.partition("-")[0]
@@ -163,19 +186,15 @@ class TreeCache:
             if copy := self._open_copy(path):
                 yield copy, path.name.endswith(read_boot_id())
 
-    @contextmanager
-    def create_copy(self, name: str, part: Part) -> Iterator[bytes]:
-        """Yield the path at which to create the part's root. Afterwards find_copy finds it. Raises OSError."""
+    def create_copy(self, name: str, part: Part, create_root: Callable[[bytes], int]) -> None:
+        """create_root creates the part at a path, and returns the number of its entries. Raises OSError."""
         path, partial_path = self._get_copy_path(name, part), self._choose_partial_path()
-        partial_path.mkdir()
+        (content := partial_path / "content").mkdir(parents=True)
         try:
-            for index in range(3):
-                (partial_path / str(index)).mkdir()
-            (copy := PartCopy(partial_path)).create_markers()
-            (copy.directory / "listing").write_bytes(self.load_object(part.listing) or b"")
-            yield copy.root
-            if not copy.is_intact():
-                raise FileNotFoundError(errno.ENOENT, "the cache was deleted", str(self._root))
+            copy = PartCopy(partial_path)
+            (content / "listing").write_bytes(self.load_object(part.listing) or b"")
+            entry_count = create_root(copy.root) + 1
+            (partial_path / "times").write_bytes(_TIMES_FORMAT.encode(_read_directory_times(content, entry_count)))
             if not self.find_copy(name, part):  # Otherwise a worker has not waited for the lock.
                 with suppress(FileNotFoundError):
                     path.rename(self._choose_partial_path())  # It is damaged, which its users notice.
@@ -241,11 +260,11 @@ class TreeCache:
 
     def _open_copy(self, path: Path) -> PartCopy | None:
         with suppress(OSError):
-            if not ((copy := self._copies.get(path)) and copy.is_intact()):
+            if not (copy := self._copies.get(path)):
                 copy = PartCopy(path)
                 with self._lock:
                     self._copies[path] = copy
-            return copy if copy.is_intact() else None
+            return copy
         return None
 
     def _get_copy_path(self, name: str, part: Part) -> Path:
@@ -276,6 +295,30 @@ class TreeCache:
 @cache
 def read_boot_id() -> str:
     return Path("/proc/sys/kernel/random/boot_id").read_text().strip().replace("-", "")[:16]
+
+
+def _get_flag(cache_root: Path) -> ChangeFlag:
+    """A process has one for each cache, because it cannot see its own locks."""
+    with _flag_lock:
+        if not (flag := _flags.get(cache_root)) or flag.is_set():
+            flag = _flags[cache_root] = ChangeFlag(cache_root / "flag")
+        return flag
+
+
+def _read_directory_times(root: Path, expected_entry_count: int) -> list[tuple[bytes, int, int]]:
+    """Return the relative path, mtime and ctime of each directory. Raises OSError if an entry has been deleted."""
+    times, pending_paths, prefix, entry_count = [], [b""], bytes(root), 0
+    os.utime(root, (0, 0))  # As in the part's directories, any later change then alters the mtime.
+    while pending_paths:
+        report_progress()
+        status = os.lstat(prefix + (path := pending_paths.pop()))
+        times.append((path, status.st_mtime_ns, status.st_ctime_ns))
+        entries = list(os.scandir(prefix + path))
+        entry_count += len(entries)
+        pending_paths += (path + b"/" + entry.name for entry in entries if entry.is_dir(follow_symlinks=False))
+    if entry_count != expected_entry_count:
+        raise FileNotFoundError(errno.ENOENT, "another program has changed the unfinished copy", str(root))
+    return times
 
 
 def _get_copy_bytes(path: Path) -> int:

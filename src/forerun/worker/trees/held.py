@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from typing import TypeVar
 
@@ -12,7 +12,7 @@ from forerun.concurrency import BackgroundTasks
 from forerun.net.tls import Credentials
 from forerun.trees.manifest import Manifest
 from forerun.trees.versions import SYSTEM, TreeId
-from forerun.worker.trees.cache import PartCopy
+from forerun.worker.trees.cache import PartCopy, are_intact, are_known_intact
 from forerun.worker.trees.live import Host, LiveState, LiveTree, describe_tree
 from forerun.worker.trees.peers import Peers
 from forerun.worker.trees.plans import TreePlan, TreePlanner, UnavailableTreeError
@@ -20,6 +20,8 @@ from forerun.worker.trees.plans import TreePlan, TreePlanner, UnavailableTreeErr
 T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
+
+COPY_CHECK_INTERVAL_S = 5.0  # For a copy that this worker keeps in case of an upgrade.
 
 
 class HeldTree:
@@ -50,16 +52,14 @@ class HeldTree:
 
     def start_preparation(self, sources: tuple[str, ...], needs_copy: bool) -> None:
         self._sources = sources or self._sources
-        if not all(copy.is_intact() for copy in self._copies):
-            self.is_copied, self._copies = False, []
         if not self.plan:
             self._start_planning()
         if needs_copy and not self.is_copied and (not self._copying or self._copying.done()):
-            self._copying = self._tasks.start_task(self._copy_tree())
+            self._copying = self._tasks.start_task(self._keep_copy())
 
     async def get_plan(self) -> tuple[TreePlan, LiveState]:
         """Return a plan for an execution that starts now, with the host's state. Raises UnavailableTreeError."""
-        if plan := self.plan:  # A deleted copy is found after the execution.
+        if (plan := self.plan) and await self.check_copies(plan.copies):
             state = await self.live.watch_tree() if plan.uses_live_tree else LiveState()
             if plan.matches_state(state) and not plan.take_copied_parts(self._host.cache):
                 return plan, state
@@ -67,6 +67,12 @@ class HeldTree:
             self.plan = None
         plan = self.plan or await asyncio.shield(self._start_planning())
         return plan, plan.state
+
+    async def check_copies(self, copies: list[PartCopy]) -> bool:
+        """Return whether no other program has changed them."""
+        with suppress(TimeoutError):
+            return are_known_intact(copies) or await self._host.calls.run_call(are_intact, *copies)
+        return False
 
     async def load_manifest(self) -> Manifest:
         """It may exist although this worker cannot provide the tree. Raises UnavailableTreeError."""
@@ -113,6 +119,16 @@ class HeldTree:
             raise
         finally:
             self._on_change()
+
+    async def _keep_copy(self) -> None:
+        await self._copy_tree()
+        while self._copies:
+            await asyncio.sleep(COPY_CHECK_INTERVAL_S)
+            if not await self.check_copies(self._copies):
+                self.is_copied, self._copies = False, []
+                self._on_change()
+                await self.live.scan_tree(time.monotonic())  # The cache may have lost its listings too.
+                await self._copy_tree()
 
     async def _copy_tree(self) -> None:
         plan = self.plan or await asyncio.shield(self._start_planning())

@@ -22,13 +22,16 @@ class RootView:
         self._image_root = image_root
         self._links: dict[str, str] = {}
         self._sources: dict[str, str] = {}  # By destination, outer ones first.
+        self._inodes: dict[str, int] = {}  # By source.
         for plan, destination in sorted(placements, key=lambda placement: placement[1]):
             self._links.update(plan.manifest.links)
+            self._inodes.update((os.fsdecode(source), inode) for source, inode in plan.inodes.items())
             self._sources = {path: each for path, each in self._sources.items() if not is_inside(path, destination)}
             self._sources.update((destination + os.fsdecode(path), os.fsdecode(source)) for source, path in plan.binds)
 
     def build_root(self) -> Root:
-        return Root(tuple((source, path) for path, source in self._sources.items()), tuple(self._links.items()))
+        binds = tuple((source, path) for path, source in self._sources.items())
+        return Root(binds, tuple(self._links.items()), tuple(self._inodes.items()))
 
     def find_host_path(self, path: str) -> str | None:
         """Return the host's path of what the sandbox has at path, whose parent is resolved."""

@@ -247,7 +247,7 @@ def _hash_watched_paths(scan: Scan) -> bytes:
 
 def _list_watched_paths(scan: Scan) -> tuple[list[bytes], list[bytes], list[bytes]]:
     """Return the paths of the three watch sets."""
-    sources = sorted(map(scan.get_source, scan.bindable_paths))
+    sources = sorted(map(scan.get_source, scan.bindable_inodes))
     parents = {bytes(parent) for source in sources for parent in Path(os.fsdecode(source)).parents}
     large_file_paths = {scan.get_source(get_parent(path)) for path in scan.large_files}
     return scan.watched_paths, [*sorted(parents), *sources], sorted(large_file_paths.union(scan.mounted_large_files))

@@ -103,13 +103,8 @@ class TreeProvider:
             is_checked, versions = True, dict[str, bytes]()
             programs = await shared_root.describe_programs(request.programs, self._calls) if record else {}
             find_copies = partial(self._find_copies, request, tree_ids)
-            try:
-                for tree in trees:
-                    versions |= await tree.check_tree(request.submitted_at, find_copies)
-            except ExecutionError:
-                for tree in filter(lambda tree: not tree.plan.is_intact(), trees):  # Each would cost an execution.
-                    tree.tree.discard_plan(tree.plan)
-                raise
+            for tree in trees:
+                versions |= await tree.check_tree(request.submitted_at, find_copies)
             return record and replace(record, tool_set=encode_tool_set(ToolSet(versions, programs, tree_ids)))
 
         try:

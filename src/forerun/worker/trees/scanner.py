@@ -25,6 +25,7 @@ from forerun.trees.manifest import (
     encode_manifest,
     get_parent,
     is_below,
+    is_git_reference,
     is_in_git_directory,
     split_parts,
 )
@@ -47,21 +48,20 @@ _MAX_SCAN_COUNT = 4  # In a row, of which two must be equal.
 class StatDigests(NamedTuple):
     """Of the parts that may be bound, without their caches."""
 
-    writes: bytes  # Their versions, and what a write changes but neither a new hard link nor a new __pycache__.
-    ctimes: bytes
-    links: bytes  # What changes ctimes without a write.
+    writes: bytes  # Their versions and inodes, and the times of their files.
+    directory_ctimes: bytes
 
     def is_written_since(self, earlier: "StatDigests", has_all_events: bool) -> bool:
-        """A change of links may coincide with an undone write, so it explains ctimes only if has_all_events."""
-        is_explained = has_all_events and self.links != earlier.links
-        return self.writes != earlier.writes or (self.ctimes != earlier.ctimes and not is_explained)
+        """Events report every change of a directory, and tell a new cache from others. A file may have other links."""
+        return self.writes != earlier.writes if has_all_events else self != earlier
 
 
 class Scan(Struct, frozen=True):
     id: TreeId
     manifest: Manifest
     roots: list[tuple[bytes, bytes]]  # The path and the source of each TreeRoot.
-    bindable_paths: set[bytes]  # Of the parts whose live directories, with those below them, show nothing else.
+    # By the path of each part whose live directory, with those below it, shows nothing else.
+    bindable_inodes: dict[bytes, int]
     stat_digests: StatDigests
     large_files: dict[bytes, tuple[int, int, int, int]]  # As from get_version, by path, the latest ctime first.
     mounted_large_files: list[bytes]  # The real paths of those that are mount points.
@@ -81,7 +81,7 @@ class Scan(Struct, frozen=True):
         return next(source + path.removeprefix(root) for root, source in self.roots if is_below(path, root))
 
 
-_SCAN_VERSION = 4  # In the file's name too, because the workers of two releases may share a host.
+_SCAN_VERSION = 5  # In the file's name too, because the workers of two releases may share a host.
 _SCAN_FORMAT = StoredFormat("tree-scan", _SCAN_VERSION, Scan)
 
 
@@ -177,7 +177,7 @@ class Scanner:
             *(files[path][0] for path in unreadable_paths if not files[path][1].is_cache),
         ]
         bindable_paths = {path for path in parts if not any(is_below(each, files[path][0]) for each in hidden_sources)}
-        guarded = [entry.path for path in sorted(bindable_paths) for entry in parts[path] if not entry.is_cache]
+        guarded = [entry.path for path in sorted(bindable_paths) for entry in parts[path] if _is_guarded(entry)]
         versions = [part.version for part in manifest.parts if part.path in bindable_paths]
         large_files = [(entry.path, files[entry.path][1].version) for entry in entries if entry.is_large]
         watched_paths = {files[path][0] for path in guarded if path in listed}
@@ -192,8 +192,8 @@ class Scanner:
             id=TreeId(compute_version(manifest), manifest_digest, reuse_digest, self._location.list_locations()),
             manifest=manifest,
             roots=roots,
-            bindable_paths=bindable_paths,
-            stat_digests=_compute_stat_digests(guarded, versions, files, listed),
+            bindable_inodes={path: files[path][1].inode for path in bindable_paths},
+            stat_digests=_compute_stat_digests([files[path][1] for path in guarded], versions),
             large_files=dict(sorted(large_files, key=lambda item: -item[1][-1])),
             mounted_large_files=[files[path][0] for path, _ in large_files if files[path][0] in mount_points],
             possible_keys=possible_keys,
@@ -274,17 +274,12 @@ def _update_ages(
     return ages
 
 
-def _compute_stat_digests(
-    paths: list[bytes],
-    versions: list[bytes],
-    files: dict[bytes, tuple[bytes, FileStatus]],
-    listed: dict[bytes, Directory],
-) -> StatDigests:
-    statuses = [files[path][1] for path in paths]
-    regular_files = [file for file in statuses if not stat.S_ISDIR(file.mode)]
-    values = (
-        (versions, [file.inode for file in statuses], [file.mtime_ns for file in regular_files]),
-        [file.ctime_ns for file in statuses],
-        ([file.link_count for file in regular_files], [listed[path].ignored_names for path in paths if path in listed]),
-    )
-    return StatDigests(*(sha256(msgpack.encode(value)).digest() for value in values))
+def _is_guarded(entry: Entry) -> bool:
+    """Return whether a change of entry, or of its list of entries, can alter the version."""
+    return not entry.is_cache or (stat.S_ISDIR(entry.mode) and is_git_reference(entry.path + b"/name"))
+
+
+def _compute_stat_digests(files: list[FileStatus], versions: list[bytes]) -> StatDigests:
+    writes = [file.inode if stat.S_ISDIR(file.mode) else file.version for file in files]
+    ctimes = [file.ctime_ns for file in files if stat.S_ISDIR(file.mode)]
+    return StatDigests(*(sha256(msgpack.encode(value)).digest() for value in ((versions, writes), ctimes)))

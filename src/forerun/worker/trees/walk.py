@@ -58,7 +58,6 @@ class FileStatus(Struct, array_like=True, gc=False):
     size: int
     mtime_ns: int
     ctime_ns: int
-    link_count: int
     is_cache: bool
 
     @property
@@ -154,7 +153,7 @@ def _read_directory(
 
 def _convert_status(name: bytes, mode: int, status: os.stat_result, is_cache: bool) -> FileStatus:
     times = status.st_mtime_ns, status.st_ctime_ns
-    return FileStatus(name, mode, status.st_ino, status.st_size, *times, status.st_nlink, is_cache)
+    return FileStatus(name, mode, status.st_ino, status.st_size, *times, is_cache)
 
 
 def _get_command_mode(path: bytes, status: os.stat_result) -> int:

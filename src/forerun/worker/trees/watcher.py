@@ -16,7 +16,7 @@ from dataclasses import dataclass, field
 from functools import cache
 from itertools import takewhile
 
-from forerun.trees.manifest import is_in_git_directory
+from forerun.trees.manifest import is_git_reference, is_in_git_directory
 from forerun.worker.trees.calls import report_progress
 from forerun.worker.trees.filesystems import MountTable
 from forerun.worker.trees.walk import is_ignored_name
@@ -27,8 +27,8 @@ MAX_WATCH_COUNT = 262_144  # Of one WatchSet.
 
 OPENS = 0x20
 MOVES = 0x400 | 0x800  # Of the watched path itself: IN_DELETE_SELF and IN_MOVE_SELF.
-_WRITES = MOVES | 0x2 | 0xC0 | 0x100 | 0x200  # IN_MODIFY, IN_MOVE, IN_CREATE and IN_DELETE.
-CHANGES = _WRITES | 0x4 | 0x8  # IN_ATTRIB and IN_CLOSE_WRITE.
+_WRITES = MOVES | 0x2 | 0x4 | 0xC0 | 0x100 | 0x200  # IN_MODIFY, IN_ATTRIB, IN_MOVE, IN_CREATE and IN_DELETE.
+CHANGES = _WRITES | 0x8  # IN_CLOSE_WRITE.
 _IN_DONT_FOLLOW, _IN_MASK_ADD, _IN_ISDIR = 0x200_0000, 0x2000_0000, 0x4000_0000
 _OVERFLOW_DESCRIPTOR = -1  # Of the event that stands for lost events.
 _EVENT_HEADER = struct.Struct("iIII")  # Watch descriptor, mask, cookie, length of the name.
@@ -47,7 +47,7 @@ class WatchSet:
     paths: dict[int, list[bytes]] = field(default_factory=dict)  # By watch descriptor.
     is_complete: bool = False  # Otherwise it has no watch.
     has_changes: bool = False
-    has_writes: bool = False  # Whether an event concerned more than timestamps, modes, links and ignored names.
+    has_writes: bool = False  # Whether an event has changed what a version covers, or its times.
     open_positions: dict[bytes, int] = field(default_factory=dict)  # Of each file's last open, in ascending order.
     gap_position: int = 0  # Opens before it may be missing.
     overflow_count: int = 0
@@ -178,9 +178,10 @@ class Watcher:
     def _apply_event(self, watch_set: WatchSet, descriptor: int, mask: int, name: bytes) -> None:
         if mask & CHANGES:
             watch_set.has_changes = True
-            # `git status` writes there too, so only the scan tells whether a reference has changed.
-            is_ignored = is_ignored_name(name) or (name and all(map(is_in_git_directory, watch_set.paths[descriptor])))
-            watch_set.has_writes |= bool(mask & _WRITES) and not is_ignored
+            if mask & _WRITES and not watch_set.has_writes:
+                watch_set.has_writes = not name or any(
+                    _is_versioned(each, name) for each in watch_set.paths[descriptor]
+                )
         for parent in watch_set.paths[descriptor] if mask == OPENS else ():
             watch_set.open_positions.pop(path := parent + b"/" + name if name else parent, None)
             watch_set.open_positions[path] = self._position
@@ -199,6 +200,12 @@ class Watcher:
                 offset += _EVENT_HEADER.size + name_length
                 yield descriptor, mask, data[offset - name_length : offset].rstrip(b"\0")
         yield _OVERFLOW_DESCRIPTOR, 0, b""
+
+
+def _is_versioned(directory: bytes, name: bytes) -> bool:
+    if is_in_git_directory(directory):
+        return is_git_reference(directory + b"/" + name)
+    return not is_ignored_name(name)
 
 
 @cache
