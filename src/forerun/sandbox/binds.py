@@ -12,8 +12,8 @@ from forerun.sandbox.protocol import GENERATED_CONFIGURATION, Mount
 from forerun.sandbox.trees import write_file
 
 
-def add_mounts(root: str, mounts: list[Mount], execution_directory: str) -> None:
-    """Bind each of mounts below the host's path root. Raises OSError or ValueError."""
+def add_mounts(root: str, mounts: list[Mount], execution_directory: str, inodes: dict[str, int]) -> None:
+    """Bind each of mounts below the host's path root. inodes is as in Root. Raises OSError or ValueError."""
     mount_points = [("", False)]  # In the order of their mounting, with whether each shows a source.
     for source, destination in mounts:
         if linux.has_link(root + destination):  # The host must not follow it.
@@ -32,6 +32,8 @@ def add_mounts(root: str, mounts: list[Mount], execution_directory: str) -> None
                 mount_points += (parent, False), *((f"{parent}/{name}", True) for name in names)
             _create_mount_point(root + destination, is_directory)
             linux.bind_tree(source, root + destination)
+        if source in inodes and os.stat(root + destination).st_ino != inodes[source]:
+            raise ValueError(f"cannot mount {source!r}: it has been replaced since the worker scanned it")
         mount_points.append((destination, True))
 
 

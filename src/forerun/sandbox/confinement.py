@@ -118,7 +118,7 @@ class Confinement:
         linux.mount_filesystem("proc", f"{_ROOT}/proc")
         resolver_mounts = write_resolver_files(launch.directory) if self._has_network else []
         system_mounts, process_mounts = self.machine_files.create_files(launch)
-        add_mounts(_ROOT, system_mounts + launch.mounts + resolver_mounts, launch.directory)
+        add_mounts(_ROOT, system_mounts + launch.mounts + resolver_mounts, launch.directory, dict(launch.inodes))
         for source, destination in process_mounts:
             linux.bind_tree(source, _ROOT + destination)
         # This covers /proc, where the root user needs no capability to change the kernel's settings.

@@ -79,6 +79,7 @@ class Launch(NamedTuple):
     inline_bytes: int = 0
     shared_paths: tuple[str, ...] = ()  # In the sandbox: the staged files that lie in layers.
     copied_root: str = ""  # On the host: an image that is no layer. It is copied wherever entries have nothing.
+    inodes: tuple[tuple[str, int], ...] = ()  # As in Root.
 
 
 class ProcessResult(NamedTuple):

@@ -17,6 +17,7 @@ class Root(NamedTuple):
     # links of the image, of links or of an earlier bind.
     binds: tuple[Mount, ...] = ()
     links: tuple[tuple[str, str], ...] = ()  # (Absolute path, target), such as ("/bin", "usr/bin").
+    inodes: tuple[tuple[str, int], ...] = ()  # (Source of a bind, its st_ino), where a rename could replace the source.
 
 
 @lru_cache(maxsize=64)

@@ -123,12 +123,20 @@ def remove_directory(path: str, dir_fd: int | None = None) -> None:
         os.chmod(path, stat.S_IRWXU, dir_fd=dir_fd)
         fd = os.open(path, _DIRECTORY_FLAGS, dir_fd=dir_fd)
     try:
-        for entry in list(os.scandir(fd)):
-            if entry.is_dir(follow_symlinks=False):
-                remove_directory(entry.name, fd)
-            else:
-                os.unlink(entry.name, dir_fd=fd)
+        try:
+            _remove_entries(fd)
+        except PermissionError:  # Only the directory's mode matters, and a file may have links elsewhere.
+            os.chmod(fd, stat.S_IRWXU)
+            _remove_entries(fd)
         # With fd still open, rmdir does not free the block, which can wait for the disk, under the parent's lock.
         os.rmdir(path, dir_fd=dir_fd)
     finally:
         os.close(fd)
+
+
+def _remove_entries(dir_fd: int) -> None:
+    for entry in list(os.scandir(dir_fd)):
+        if entry.is_dir(follow_symlinks=False):
+            remove_directory(entry.name, dir_fd)
+        else:
+            os.unlink(entry.name, dir_fd=dir_fd)

@@ -260,6 +260,7 @@ class CommandRunner:
             memory_mb=request.memory_mb,
             idle_timeout_s=IDLE_TIMEOUT_S,
             mounts=list(root.binds),
+            inodes=root.inodes,
             directory=str(directory),
             entries=entries,
             layers=layers,

@@ -82,8 +82,8 @@ class BoundTree:
                 versions |= await self._read_large_file(path, await find_copies(self.plan.name, path))
             await self._check_live_tree()
             await self._check_large_files([*paths, *self.plan.large_files])
-        if not self.plan.is_intact():
-            raise self._build_error("was deleted from this worker's cache while the task ran")
+        if not await self.tree.check_copies(self.plan.copies):
+            raise self._build_error("was changed in this worker's cache while the task ran")
         return {tool: version for tool, version in versions.items() if version}
 
     async def _check_live_tree(self) -> None:

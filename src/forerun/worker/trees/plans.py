@@ -27,13 +27,14 @@ class UnavailableTreeError(Exception):
 
 @dataclass(eq=False)
 class TreePlan:
-    """How this worker shows one tree, for as long as is_intact and matches_state hold."""
+    """How this worker shows one tree, for as long as its copies are intact and matches_state holds."""
 
     name: str
     manifest_digest: bytes  # That of the pinned tree, or of an equal one.
     manifest: Manifest
     state: LiveState  # From which it was made.
     binds: list[tuple[bytes, bytes]] = field(default_factory=list)  # Real path and Entry.path, outer ones first.
+    inodes: dict[bytes, int] = field(default_factory=dict)  # Of the binds from the live tree, by real path.
     copies: list[PartCopy] = field(default_factory=list)
     generation: int | None = None  # Set if it binds a live directory.
     live_paths: set[bytes] = field(default_factory=set)  # Of parts.
@@ -55,9 +56,6 @@ class TreePlan:
     @cached_property
     def _part_paths(self) -> set[bytes]:
         return {b"", *(part.path for part in self.manifest.parts)}
-
-    def is_intact(self) -> bool:
-        return all(copy.is_intact() for copy in self.copies)
 
     def take_copied_parts(self, cache: TreeCache) -> bool:
         """Return whether the last of uncopied_parts has got a copy since the previous call."""
@@ -140,7 +138,7 @@ class TreePlanner:
         """Return the paths of the parts whose live directories may be bound."""
         if not (scan := self._state.scan):
             return set()
-        versions = {part.path: part.version for part in scan.manifest.parts if part.path in scan.bindable_paths}
+        versions = {part.path: part.version for part in scan.manifest.parts if part.path in scan.bindable_inodes}
         parts = [part for part in manifest.parts if versions.get(part.path) == part.version]
         if self._name != SYSTEM and 0 < len(parts) < len(manifest.parts):
             device = self._cache.get_device()  # With two devices in one mount, `find -xdev` would skip a part.
@@ -163,7 +161,9 @@ class TreePlanner:
                 plan.generation = self._state.generation
                 plan.live_paths.add(part.path)
                 plan.uncopied_parts += [part] if self._name == SYSTEM and not copy else []
-                plan.binds += [] if is_in_live else [(self._state.scan.get_source(part.path), part.path)]
+                if not is_in_live:
+                    plan.binds.append((source := self._state.scan.get_source(part.path), part.path))
+                    plan.inodes[source] = self._state.scan.bindable_inodes[part.path]
             else:
                 large_binds = self._bind_large_files(plan, part)
                 self._add_copy(plan, part, copy or self._build_copy(part))
@@ -194,7 +194,8 @@ class TreePlanner:
                         f"with the pinned size of {entry.size:,} bytes"
                     )
                 plan.large_files[entry.path] = version
-                binds.append((scan.get_source(entry.path), entry.path))
+                binds.append((source := scan.get_source(entry.path), entry.path))
+                plan.inodes[source] = version[0]
         return binds
 
     def _build_copy(self, part: Part) -> PartCopy:
@@ -205,10 +206,9 @@ class TreePlanner:
                 return copy
             files = LocalFiles(self._cache, self._name, part, self._state.scan)
             self._cache.make_space(part.copy_bytes)
+            builder = PartBuilder(self._cache.load_entries(part), files, part, self._peers, self._suspect_file)
             try:
-                with self._cache.create_copy(self._name, part) as root:
-                    builder = PartBuilder(part, root, files, self._peers, self._suspect_file)
-                    builder.create_entries(self._cache.load_entries(part))
+                self._cache.create_copy(self._name, part, builder.create_entries)
             except MissingFileError as error:
                 raise UnavailableTreeError(
                     f"{self._format_path(error.args[0])!r} differs from the job's pinned version, and no reachable "
