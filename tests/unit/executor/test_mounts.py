@@ -231,12 +231,13 @@ def test_use_of_a_tool_does_not_hide_an_undone_write_through_a_hard_link(harness
     assert run_during_change(harness, worker, request, write_and_undo).exception().kind == ErrorKind.TERMINATED
 
 
-@pytest.mark.parametrize("change", ["git tag v2; git tag -d v2", "git branch fix/a; git branch -D fix/a"])
-def test_undone_change_of_a_git_reference_is_noticed(harness, worker, root, filesystem, change):
+@pytest.mark.parametrize("name", ["refs/tags/v2", "refs/heads/fix/a"])
+def test_undone_change_of_a_git_reference_is_noticed(harness, worker, root, filesystem, name):
     def run_git(script):
         subprocess.run(["bash", "-ec", script], cwd=root, check=True)
 
-    run_git("git init; git -c user.name=a -c user.email=a@example.org commit --allow-empty -m 1; git pack-refs --all")
+    run_git("git init; git -c user.name=a -c user.email=a@example.org commit --allow-empty -m 1")
+    change = f"git update-ref {name} HEAD; git update-ref -d {name}"
     request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; touch out")
     assert run_during_change(harness, worker, request, lambda: run_git(change)).exception().kind == ErrorKind.TERMINATED
 
