@@ -73,7 +73,9 @@ def main() -> None:
         subprocess.run([*forerun, "cluster", "up", cluster := f"{directory}/cluster", *options], check=True)
         try:
             subprocess.run([*forerun, "submit", job_file, "--job-id", "job", "--cluster", cluster], check=True)
-            with subprocess.Popen([*forerun, "wait", "job", "--cluster", cluster], stdout=subprocess.DEVNULL) as process:
+            with subprocess.Popen(
+                [*forerun, "wait", "job", "--cluster", cluster], stdout=subprocess.DEVNULL
+            ) as process:
                 watch_process(process, device)
             subprocess.run([*forerun, "status", "job", "--cluster", cluster], check=False)
         finally:

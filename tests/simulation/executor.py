@@ -150,7 +150,7 @@ class Executor:
         output = replace(task.program, stamp=stamp).compute_output(task.id, request.inputs, corruption)
         if digests := list_blobs(output):
             self._write_blobs(digests)
-            self._schedule_flush(digests)
+            self._schedule_flush([] if request.is_audit else digests)
             self.hold_output(request.job_key, request.partition, request.task, output)
             output = replace(output, sources=[self._address])
         if self.misreports_files and isinstance(output, FileSet):

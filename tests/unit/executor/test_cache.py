@@ -15,7 +15,7 @@ from forerun.job.format.spec import SyntheticSpec
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import compute_output_digest
 from forerun.worker.cache import blobs as cache
-from forerun.worker.cache import hold_log, holds
+from forerun.worker.cache import eviction, hold_log, holds, page_cache
 from forerun.worker.cache.hold_log import HoldEntry, HoldKey, HoldLog
 from forerun.worker.request import ExecutionError
 from forerun.worker.synthetic import large as large_synthetic
@@ -33,6 +33,10 @@ def corrupt_silently(path):
         file.seek(-3, os.SEEK_END)
         file.write(b"9")
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def create_audit(command, **options):
+    return replace(create_command(command, **options), is_audit=True)
 
 
 def get_path(worker, output):
@@ -131,6 +135,37 @@ def test_flush_skips_released_outputs_and_fetched_inputs(harness, worker, peer, 
     harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, [(0, compute_output_digest(released))])
     harness.runner.run(worker.executor.holds.flush_outputs())
     assert [str(get_path(worker, each)) in flushed_paths for each in (fetched, released, held)] == [False, False, True]
+
+
+def test_only_a_primary_is_written_back_and_in_segments(harness, worker, peer, flushed_paths, monkeypatch):
+    """Otherwise the kernel writes gigabytes at once, and the flushes of a store on the same disk wait for seconds."""
+    libc, ranges = page_cache._libc, []
+
+    def record_range(descriptor, offset, size, flags):
+        assert libc.sync_file_range(descriptor, offset, size, flags) == 0
+        ranges.append((os.readlink(f"/proc/self/fd/{descriptor}"), offset.value, size.value))
+
+    monkeypatch.setattr(page_cache, "_libc", SimpleNamespace(sync_file_range=record_range))
+    fetched = peer.run(create_audit(PRODUCER)).output
+    audited = worker.run(create_audit("head -n 200000 inputs/task/out > out", inputs=[fetched])).output
+    path = str(get_path(worker, worker.run_command("head -c 9M /dev/zero > out")))
+    harness.wait_until(lambda: path in flushed_paths)
+    assert ranges == [(path, offset << 20, 4 << 20) for offset in (0, 4, 8)]
+    assert flushed_paths.isdisjoint(str(get_path(worker, each)) for each in (fetched, audited))
+
+
+def test_released_spare_copies_leave_and_the_others_stay_for_reuse(harness, worker, peer, monkeypatch):
+    monkeypatch.setattr(eviction, "MAX_SPARE_BYTES", 0)
+    fetched, replica = peer.run_command(PRODUCER), peer.run_command("seq 300000 > out")
+    external = harness.store_file("reference", os.urandom(100_000))
+    worker.run(create_audit("head -n 200000 inputs/task/out > out", files=[external], inputs=[fetched]))
+    replicate_outputs(worker, [replica])
+    primary = worker.run_command("seq 100000 > out")
+    worker.run(create_audit("seq 100000 > out", task=1))
+    assert len(set(worker.list_files()) - {"pins.log"}) == 5
+    harness.call(worker.executor.release_job, JOB_KEY)
+    expected = {each.digest.hex() for each in (external, replica.files[0], primary.files[0])}
+    harness.wait_until(lambda: set(worker.list_files()) - {"pins.log"} == expected)
 
 
 def test_slow_flush_delays_the_next_flush_but_not_the_log(harness, worker, monkeypatch):

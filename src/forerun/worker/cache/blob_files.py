@@ -28,6 +28,7 @@ class BlobCopy:
     hashed_at: float  # When the last hash started.
     suspected_at: float = -math.inf  # No execution uses the file until a hash has started after this time.
     is_unreadable: bool = False  # Its last hash had a read error. It counts as missing, so that a fetch replaces it.
+    is_spare: bool = False  # Fetched, or produced by an audit. Another node flushes the blob and keeps it for reuse.
 
     @property
     def disk_bytes(self) -> int:
@@ -153,22 +154,25 @@ class BlobFiles(BlobDirectory):
         except OSError as error:
             logger.error("cannot delete %s: %s", self.get_path(digest), error)
 
-    def write_file(self, digest: bytes, data: bytes) -> None:
+    def write_file(self, digest: bytes, data: bytes, is_spare: bool = False) -> None:
         """Add a blob whose digest was just checked."""
         with PartialFile(self.temporary_directory) as file:
             file.path.write_bytes(data)
-            self.move_file(digest, file.path)
+            self.move_file(digest, file.path, is_spare)
 
-    def move_file(self, digest: bytes, path: Path) -> None:
+    def move_file(self, digest: bytes, path: Path, is_spare: bool = False) -> None:
         """Take over a file whose digest was just checked."""
         os.replace(path, f"{self.root}/{digest.hex()}")
         self._lent_paths.pop(digest, None)
         with suppress(FileNotFoundError):
-            self._register_file(digest, time.monotonic())
+            self._register_file(digest, time.monotonic(), is_spare=is_spare)
 
-    def _register_file(self, digest: bytes, hashed_at: float, suspected_at: float = -math.inf) -> os.stat_result:
+    def _register_file(
+        self, digest: bytes, hashed_at: float, suspected_at: float = -math.inf, is_spare: bool = False
+    ) -> os.stat_result:
         status = self._read_status(digest)
-        self._replace_copy(digest, BlobCopy(status.st_ino, status.st_size, status.st_mtime_ns, hashed_at, suspected_at))
+        copy = BlobCopy(status.st_ino, status.st_size, status.st_mtime_ns, hashed_at, suspected_at, is_spare=is_spare)
+        self._replace_copy(digest, copy)
         return status
 
     def _record_read_error(self, digest: bytes, error: OSError) -> None:
@@ -190,11 +194,11 @@ class BlobFiles(BlobDirectory):
     def _write_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
         """Skips the digest check. A worker accepts no uploads, and BlobClient has checked what it fetched."""
         for digest, data in blobs.items():
-            self.write_file(digest, data)
+            self.write_file(digest, data, is_spare=True)
 
     def _install_files(self, paths: Mapping[bytes, Path]) -> None:
         for digest, path in paths.items():
-            self.move_file(digest, path)
+            self.move_file(digest, path, is_spare=True)
 
     def _replace_copy(self, digest: bytes, copy: BlobCopy | None) -> None:
         with self._lock:

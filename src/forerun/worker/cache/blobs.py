@@ -153,7 +153,7 @@ class BlobCache:
         for digest in digests:
             disk_bytes = self.packs.get_disk_bytes(digest) + (copies[digest].disk_bytes if digest in copies else 0)
             if disk_bytes and digest not in self._reference_counts:
-                self.evictable.add_blob(digest, disk_bytes)
+                self.evictable.add_blob(digest, disk_bytes, digest in copies and copies[digest].is_spare)
 
     @asynccontextmanager
     async def hold_blobs(self, digests: Collection[bytes]) -> AsyncIterator[None]:
@@ -191,13 +191,14 @@ class BlobCache:
     async def install_blobs(self, paths: Mapping[bytes, Path], finish: Callable[[], None]) -> None:
         """Move in the file of each held digest, which was just hashed, or delete it if an intact copy exists.
 
-        The blocking function finish runs last, in the same thread, because each switch to a thread costs CPU time.
+        A new file is spare until keep_blobs is called. The blocking function finish runs last, in the same thread,
+        because each switch to a thread costs CPU time.
         """
         remaining_paths = dict(paths)
 
         def move_files(missing: list[bytes]) -> None:
             for digest in missing:
-                self.directory.move_file(digest, remaining_paths.pop(digest))
+                self.directory.move_file(digest, remaining_paths.pop(digest), is_spare=True)
             if not remaining_paths:
                 finish()
 
@@ -212,6 +213,11 @@ class BlobCache:
         await self._run_exclusively(paths, self.directory.select_missing, lambda own: run_disk_io(move_files, own))
         if remaining_paths:
             await run_blocking(delete_remaining_files)
+
+    def keep_blobs(self, digests: Iterable[bytes]) -> None:
+        """Make the copies of the held digests the ones that stay for reuse."""
+        for copy in self.directory.get_copies(digests).values():
+            copy.is_spare = False
 
     def suspect_blobs(self, digests: Iterable[bytes]) -> None:
         self.directory.suspect_copies(digests)

@@ -3,24 +3,39 @@
 from collections import Counter, OrderedDict
 
 MAX_RELEASED_COUNT = 100_000  # Bounds the index in memory and the time of a restart.
+MAX_SPARE_BYTES = 128 << 20  # Small enough that the kernel has no reason to write them. See journal/intermediates.md.
 
 
 class EvictionQueue:
-    """Released blobs go first, then the external files of running jobs, each least recently used first."""
+    """Spare copies go first, then other released blobs, then the external files of running jobs.
+
+    Each class goes least recently used first. A *spare* copy is one of an output that another worker keeps for reuse.
+    """
 
     def __init__(self) -> None:
         self.byte_count = 0
-        self._released: OrderedDict[bytes, int] = OrderedDict()  # Digest -> size.
+        self._spare_bytes = 0
+        self._spare: OrderedDict[bytes, int] = OrderedDict()  # Digest -> size.
+        self._released: OrderedDict[bytes, int] = OrderedDict()
         self._external: OrderedDict[bytes, int] = OrderedDict()
         self._job_counts: Counter[bytes] = Counter()  # How many running jobs have each digest as an external file.
 
-    def add_blob(self, digest: bytes, size: int) -> None:
-        (self._external if digest in self._job_counts else self._released)[digest] = size
+    def add_blob(self, digest: bytes, size: int, is_spare: bool = False) -> None:
+        if digest in self._job_counts:
+            self._external[digest] = size
+        elif is_spare:
+            self._spare[digest] = size
+            self._spare_bytes += size
+        else:
+            self._released[digest] = size
         self.byte_count += size
 
     def remove_blob(self, digest: bytes) -> int | None:
         """Returns its size, if it was in the queue."""
-        size = (self._external if digest in self._job_counts else self._released).pop(digest, None)
+        if (size := self._spare.pop(digest, None)) is not None:
+            self._spare_bytes -= size
+        else:
+            size = (self._external if digest in self._job_counts else self._released).pop(digest, None)
         self.byte_count -= size or 0
         return size
 
@@ -37,13 +52,14 @@ class EvictionQueue:
         digests = []
         initial_bytes = self.byte_count
         for blobs, target_bytes in (
+            (self._spare, max(released_bytes, required_bytes, self._spare_bytes - MAX_SPARE_BYTES)),
             (self._released, max(released_bytes, required_bytes)),
             (self._external, required_bytes),
         ):
             while blobs and (
-                initial_bytes - self.byte_count < target_bytes or len(self._released) > MAX_RELEASED_COUNT
+                initial_bytes - self.byte_count < target_bytes
+                or len(self._spare) + len(self._released) > MAX_RELEASED_COUNT
             ):
-                digest, size = blobs.popitem(last=False)
-                self.byte_count -= size
-                digests.append(digest)
+                digests.append(next(iter(blobs)))
+                self.remove_blob(digests[-1])
         return digests

@@ -7,13 +7,16 @@ from pathlib import Path
 
 from forerun.atomic import sync_existing_paths
 from forerun.blocking import run_blocking
+from forerun.concurrency import run_until_first
 from forerun.costs.waiting import compute_flush_pause_s
 from forerun.job.format.spec import ExternalFile
 from forerun.outputs import FileSet
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.hold_log import HoldEntry, HoldKey, HoldLog
 from forerun.worker.cache.packs import WRITE_DELAY_S
+from forerun.worker.cache.page_cache import write_back_file
 
+_WRITEBACK_INTERVAL_S = 0.1  # The outputs of this interval share one switch to a thread.
 _EXTERNAL = -1  # The partition under which a job's external files are held. A prefix of the digest is the task.
 
 
@@ -29,7 +32,9 @@ class HoldTable:
         self._holds: dict[tuple[int, int], dict[HoldKey, HoldEntry]] = {}  # By (job key, partition).
         self._installing: list[HoldEntry] = []  # In the log, but not yet in _holds.
         self._has_changes = asyncio.Event()
-        self._unflushed_digests: set[bytes] = set()
+        self._has_dirty_files = asyncio.Event()
+        self._dirty_digests: dict[bytes, None] = {}  # Awaiting their writeback, oldest first.
+        self._unflushed_digests: set[bytes] = set()  # Written back, and awaiting their flush.
 
     async def restore_holds(self, cluster_id: str) -> None:
         """Restore the holds and the blobs of the previous process."""
@@ -48,8 +53,13 @@ class HoldTable:
             key = HoldKey(job_key, _EXTERNAL, int.from_bytes(file.digest[:4]), file.digest)
             self._add_hold(HoldEntry(key, {file.digest: file.size}))
 
-    async def hold_output(self, key: HoldKey, file_set: FileSet, blob_paths: Mapping[bytes, Path]) -> None:
-        """Move blob_paths into the cache and hold them so that they survive a kill. A cancellation holds nothing."""
+    async def hold_output(
+        self, key: HoldKey, file_set: FileSet, blob_paths: Mapping[bytes, Path], is_audit: bool
+    ) -> None:
+        """Move blob_paths into the cache and hold them so that they survive a kill. A cancellation holds nothing.
+
+        Only the primary's worker writes an output to its disk.
+        """
         entry = _build_entry(key, file_set)
         async with self._cache.hold_blobs(blob_paths), self._cache.reserve_space(sum(entry.blobs.values())):
             self._installing.append(entry)
@@ -62,12 +72,13 @@ class HoldTable:
             finally:
                 self._installing.remove(entry)
             self._add_hold(entry, is_logged=True)
-            self._schedule_flush(blob_paths)
+            if not is_audit:
+                self._keep_blobs(blob_paths)
 
-    async def save_replicas(self, digests: Iterable[bytes]) -> None:
-        """Return once every hold survives a kill. The blobs of digests are flushed like the worker's own outputs."""
+    async def save_replicas(self, digests: Collection[bytes]) -> None:
+        """Return once every hold survives a kill. The blobs of digests are flushed and kept like a primary's output."""
         await run_blocking(self._log.write_entries)
-        self._schedule_flush(digests)
+        self._keep_blobs(digests)
 
     def release_replicas(self, job_key: int, partition: int, replicas: Iterable[tuple[int, bytes]]) -> None:
         """Release each (task, output digest), whether this worker produced or fetched it. Unknown ones are ignored."""
@@ -115,20 +126,40 @@ class HoldTable:
 
     async def maintain_log(self) -> None:
         """Write and compact the log and flush the outputs, in batches, until cancelled."""
+        await run_until_first(self._write_back_continuously(), self._flush_continuously())
+
+    async def flush_outputs(self) -> None:
+        """Make the new outputs that are still held survive a power loss."""
+        self._unflushed_digests.update(self._dirty_digests)
+        await self._flush_written_outputs()
+
+    async def _write_back_continuously(self) -> None:
+        """A released output is written too, because it stays for reuse."""
+        while await self._has_dirty_files.wait():
+            await asyncio.sleep(_WRITEBACK_INTERVAL_S)
+            self._has_dirty_files.clear()
+            digests = list(self._dirty_digests)
+            await run_blocking(_write_back_files, list(map(self._cache.directory.get_path, digests)))
+            for digest in digests:
+                del self._dirty_digests[digest]
+            self._unflushed_digests.update(digests)
+            self._has_changes.set()
+
+    async def _flush_continuously(self) -> None:
         next_flush_at = 0.0
         while await self._has_changes.wait():
             await asyncio.sleep(WRITE_DELAY_S)
             self._has_changes.clear()
             if time.monotonic() >= next_flush_at:
-                next_flush_at = compute_flush_pause_s(await self.flush_outputs()) + time.monotonic()
+                next_flush_at = compute_flush_pause_s(await self._flush_written_outputs()) + time.monotonic()
             else:
                 self._has_changes.set()
                 await run_blocking(self._log.write_entries)
             if self._log.needs_compaction or not self._holds:
                 await self._compact_log()
 
-    async def flush_outputs(self) -> float:
-        """Make the new outputs that are still held survive a power loss. Returns the seconds that the disk took."""
+    async def _flush_written_outputs(self) -> float:
+        """Returns the seconds that the disk took."""
         digests, self._unflushed_digests = self._unflushed_digests, set()
         directory = self._cache.directory
         paths = list(map(directory.get_path, digests - self._cache.select_missing_or_evictable(digests)))
@@ -137,9 +168,10 @@ class HoldTable:
         paths += [directory.root, self._log.path, self._log.path.parent] if paths else []
         return await run_blocking(_flush_paths, paths) if paths else 0
 
-    def _schedule_flush(self, digests: Iterable[bytes]) -> None:
-        self._unflushed_digests.update(digests)
-        self._has_changes.set()
+    def _keep_blobs(self, digests: Collection[bytes]) -> None:
+        self._cache.keep_blobs(digests)
+        self._dirty_digests.update(dict.fromkeys(digests))
+        self._has_dirty_files.set()
 
     async def _compact_log(self) -> None:
         self._log.replace_entries([*self._installing, *(each for own in self._holds.values() for each in own.values())])
@@ -169,6 +201,11 @@ class HoldTable:
 
 def _build_entry(key: HoldKey, file_set: FileSet) -> HoldEntry:
     return HoldEntry(key, {file.digest: file.size for file in file_set.files if file.data is None})
+
+
+def _write_back_files(paths: list[Path]) -> None:
+    for path in paths:
+        write_back_file(path)
 
 
 def _flush_paths(paths: list[Path]) -> float:

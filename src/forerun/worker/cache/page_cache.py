@@ -1,4 +1,7 @@
-"""Reads that never wait for the disk. They call libc, because os.preadv accepts no flags in conda-forge's Python."""
+"""Reads that never wait for the disk, and writeback that never fills its queue.
+
+They call libc, because Python has no sync_file_range, and os.preadv accepts no flags in conda-forge's build.
+"""
 
 import ctypes
 import errno
@@ -6,8 +9,14 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+from forerun.blocking import raise_if_cancelled
+
+WRITEBACK_SEGMENT_BYTES = 4 << 20
+
 _NO_WAIT_FLAG = 8  # RWF_NOWAIT
-_preadv2 = getattr(ctypes.CDLL(None, use_errno=True), "preadv2", None)  # Since glibc 2.26.
+_WRITE_AND_WAIT_FLAGS = 7  # SYNC_FILE_RANGE_WRITE_AND_WAIT
+_libc = ctypes.CDLL(None, use_errno=True)
+_preadv2 = getattr(_libc, "preadv2", None)  # Since glibc 2.26.
 
 
 class _IoVector(ctypes.Structure):
@@ -36,3 +45,15 @@ def read_cached_file(path: Path, size: int) -> bytes | None:
         finally:
             os.close(descriptor)
     return None
+
+
+def write_back_file(path: Path) -> None:
+    """Write the dirty pages of path to the disk, one segment at a time, within run_blocking.
+
+    The kernel would queue gigabytes at once, ahead of every other program's flush. This is no flush. Ignores errors.
+    """
+    with suppress(OSError), open(path, "rb", buffering=0) as file:
+        for offset in range(0, os.fstat(file.fileno()).st_size, WRITEBACK_SEGMENT_BYTES):
+            raise_if_cancelled()
+            arguments = ctypes.c_int64(offset), ctypes.c_int64(WRITEBACK_SEGMENT_BYTES), _WRITE_AND_WAIT_FLAGS
+            _libc.sync_file_range(file.fileno(), *arguments)
