@@ -266,7 +266,7 @@ class Executor:
         if not (blob_paths and isinstance(output, FileSet)):
             return output
         key = HoldKey(request.job_key, request.partition, request.task, compute_output_digest(output))
-        await self.holds.hold_output(key, output, blob_paths)
+        await self.holds.hold_output(key, output, blob_paths, request.is_audit)
         return replace(output, sources=[self._address])
 
     @asynccontextmanager

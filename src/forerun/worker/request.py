@@ -80,6 +80,7 @@ class ExecutionRequest(Struct):
     slot: Slot = Slot()
     inline_bytes: int = MAX_INLINE_BYTES  # As in DispatchEntry.
     omits_all_inputs: bool = False
+    is_audit: bool = False
     step: int = 0  # As in DispatchEntry.
     input_levels: list[int] = []  # As in DispatchEntry. A missing one is 0.
     shell_fds: list[int] = []  # If set, a shell with these fds 0 to 2 replaces the script. It outputs its exit status.

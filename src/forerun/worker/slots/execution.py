@@ -117,6 +117,7 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             inputs=self.inputs,
             input_tasks=self.entry.input_tasks or [],
             omits_all_inputs=self.entry.input_tasks == [],
+            is_audit=self.dispatch.role == AUDIT,
             step=self.entry.step,
             cpus=self.dispatch.cpus,
             memory_mb=self.dispatch.memory_mb,
