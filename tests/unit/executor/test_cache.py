@@ -154,18 +154,22 @@ def test_only_a_primary_is_written_back_and_in_segments(harness, worker, peer, f
     assert flushed_paths.isdisjoint(str(get_path(worker, each)) for each in (fetched, audited))
 
 
-def test_released_spare_copies_leave_and_the_others_stay_for_reuse(harness, worker, peer, monkeypatch):
+def test_released_spare_copies_leave_and_the_others_stay_for_reuse(harness, peer, monkeypatch):
+    worker = harness.start_worker(disk_mb=None)
     monkeypatch.setattr(eviction, "MAX_SPARE_BYTES", 0)
     fetched, replica = peer.run_command(PRODUCER), peer.run_command("seq 300000 > out")
     external = harness.store_file("reference", os.urandom(100_000))
-    worker.run(create_audit("head -n 200000 inputs/task/out > out", files=[external], inputs=[fetched]))
+    audit = worker.run(create_audit("head -n 200000 inputs/task/out > out", files=[external], inputs=[fetched])).output
     replicate_outputs(worker, [replica])
     primary = worker.run_command("seq 100000 > out")
     worker.run(create_audit("seq 100000 > out", task=1))
-    assert len(set(worker.list_files()) - {"pins.log"}) == 5
+    spare_paths = [get_path(worker, each) for each in (fetched, audit)]
+    kept_paths = [get_path(worker, replica), get_path(worker, primary), worker.get_blob_path(external.digest)]
+    assert [path.exists() for path in spare_paths + kept_paths] == [True] * 5
     harness.call(worker.executor.release_job, JOB_KEY)
-    expected = {each.digest.hex() for each in (external, replica.files[0], primary.files[0])}
-    harness.wait_until(lambda: set(worker.list_files()) - {"pins.log"} == expected)
+    harness.wait_until(lambda: not any(path.exists() for path in spare_paths))
+    harness.runner.run(worker.executor._cache.wait_for_deletions())
+    assert all(path.exists() for path in kept_paths)
 
 
 def test_slow_flush_delays_the_next_flush_but_not_the_log(harness, worker, monkeypatch):
