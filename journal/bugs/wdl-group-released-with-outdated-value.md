@@ -9,10 +9,14 @@ A third job then corrected the final outputs, but a reader of groups already had
 | Option | Problem |
 | --- | --- |
 | Publish or copy every file of a call that yields a value | Every BAM would go to the stores. |
-| Fail the consumers of a reused task that is replaced | It needs a new kind of reuse in the scheduler, and a recovery in the series of jobs. |
-| Release no group from a job that could replace such a call (chosen) | One more job, which only reuses results, and groups are released together at its end. |
+| Release no group from a job that could replace such a call | The first fix. It cost most workflows one more job, and released their groups together at its end. The mixture still committed, under a group named `.../incomplete`. |
+| Fail a reused task that is revoked | It misses a call that runs again because its tools have changed, and it fails one whose new output is equal. |
+| Require the earlier digests (chosen) | A replacement costs one more job and one more attempt of the replaced call. |
 
-The condition is that some task is both an ancestor of a new line and an ancestor or the source of a value, and has an unpublished file that is not inline. Which commands hold the value is not tracked, so all groups wait.
-The mixture can still commit in the intermediate job, under a group named `.../incomplete`, and is kept in `previous/`. One open job, in which the value's source is committed with its cut, would remove that and the extra job.
+A second check reproduced what the first fix had left: the mixed report was exported to `previous/*/calls/s1/report`, whose path does not name the group.
 
-**Test.** `test_job_that_could_replace_the_source_of_a_value_releases_no_group`. Two tests that count jobs expect one more, and the example's test reads the groups of the last job instead of the second. With real processes and lost workers, the second job no longer released the group.
+**Fix.** The reuse plan lists the digest of each source of a value, and of each of its ancestors. The frontier fails an attempt that has another one, which rolls back its descendants.
+The series of jobs then treats those calls as not yet run. Ancestors count because a command can hold `measure`'s value and read `trim`'s file without descending from `measure`.
+The extra job and the deferral of groups are deleted.
+
+**Test.** `test_no_job_commits_a_value_beside_the_replacement_of_its_source` deletes the file from both workers between two jobs, and reads every job's export.

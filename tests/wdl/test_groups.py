@@ -795,8 +795,8 @@ def test_names_with_equal_id_segments_keep_their_groups(run_source, client, tmp_
     assert "Håie" not in str([json.loads(line) for line in (tmp_path / "ledger").read_text().splitlines()])
 
 
-@pytest.mark.parametrize(("byte_count", "expected"), [(10, [set(), {"s1"}]), (100_000, [set(), set(), {"s1"}])])
-def test_job_that_could_replace_the_source_of_a_value_releases_no_group(list_releases, byte_count, expected):
+@pytest.mark.parametrize("byte_count", [10, 100_000])
+def test_job_that_reads_the_source_of_a_value_releases_its_group(list_releases, byte_count):
     releases = list_releases(f"""task align {{ command <<< head -c {byte_count} /dev/zero > bam; echo 7 > count >>>
         output {{ File bam = "bam"  Int count = read_int("count") }} }}
       task report {{ input {{ File bam  Int count }} command <<< wc -c < ~{{bam}}; echo ~{{count}} >>>
@@ -804,4 +804,4 @@ def test_job_that_could_replace_the_source_of_a_value_releases_no_group(list_rel
       workflow w {{ scatter (s in ["s1"]) {{ call align  call report {{ bam = align.bam, count = align.count }} }}
         output {{ Array[File] reports = report.out }} }}""")
 
-    assert list(map(set, releases)) == expected
+    assert list(map(set, releases)) == [set(), {"s1"}]

@@ -38,7 +38,7 @@ def read_ledger(directory):
     return {line["id"]: line for line in map(json.loads, (directory / "ledger.jsonl").read_text().splitlines())}
 
 
-@pytest.mark.parametrize(("name", "job_count"), [("static", 1), ("outputs", 1), ("dynamic", 5), ("recent", 1)])
+@pytest.mark.parametrize(("name", "job_count"), [("static", 1), ("outputs", 1), ("dynamic", 4), ("recent", 1)])
 def test_outputs_equal_those_of_miniwdl(client, tmp_path, samples, name, job_count):
     inputs = {"static.samples": samples} if name == "static" else {}
     expected = run_reference(WORKFLOWS / f"{name}.wdl", inputs, tmp_path / "reference")
@@ -178,7 +178,7 @@ def test_value_that_changes_in_a_further_job_is_expanded_again(client, tmp_path)
     path = write_wdl(tmp_path, text)
     result = run_wdl(path, {}, tmp_path, client=client, postprocess=scripts, on_progress=edit_script)
 
-    assert (result.outputs, len(result.job_ids)) == ({"main.texts": ["new", "new"]}, 3)
+    assert (result.outputs, len(result.job_ids)) == ({"main.texts": ["new", "new"]}, 4)
 
 
 def test_interrupted_run_continues_with_the_jobs_that_it_submitted(client, tmp_path):
@@ -265,7 +265,7 @@ def test_further_job_reuses_a_bam_without_publishing_it(client, shared_cluster, 
 
     result = run_wdl(write_wdl(tmp_path, text), {}, tmp_path, client=client)
 
-    assert (result.outputs, len(result.job_ids)) == ({"main.lines": [40000, 40000]}, 3)
+    assert (result.outputs, len(result.job_ids)) == ({"main.lines": [40000, 40000]}, 2)
     assert read_ledger(result.directory)["align"]["reused_from"] == result.job_ids[0]
     for job_id in result.job_ids:
         published = (each for each in client.iterate_results(job_id) if each.record.published)

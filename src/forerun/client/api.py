@@ -58,6 +58,8 @@ class PreparedJob:
     compiled: "CompiledJob"
     compile_s: float  # Counts toward submit_s.
     keeps_programs: bool = False  # It reuses results even if the workers' programs have changed.
+    # By task id, for a submission with reuse: the output digests from which the text of other tasks derives.
+    required_digests: dict[str, bytes] = field(default_factory=dict)
 
 
 def prepare_job(job: "Job | StrPath", scheduler_count: int, listeners: "Listeners | None" = None) -> PreparedJob:
@@ -223,7 +225,7 @@ class Client:
     def _plan_reuse(self, job: PreparedJob, sources: list[JobRecord]) -> tuple["CompiledJob", ReusePreview]:
         from forerun.client.reuse.submission import plan_reuse
 
-        return plan_reuse(self._loop, self._monitor, job.compiled, sources, job.keeps_programs)
+        return plan_reuse(self._loop, self._monitor, job.compiled, sources, job.keeps_programs, job.required_digests)
 
     def wait(
         self, job_id: str, *, timeout_s: float | None = None, on_progress: Callable[[Report], object] | None = None

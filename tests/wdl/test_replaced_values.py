@@ -1,0 +1,54 @@
+"""A value in a command has no edge, so no job may commit another result for its source."""
+
+import time
+
+import pytest
+
+from forerun import Client
+from tests.harness.support import wait_until
+
+STAMP_INTERVAL_S = 4
+WORKFLOW = f"""
+  task trim {{
+    command <<< echo $(($(date +%s) / {STAMP_INTERVAL_S})) > stamp; cat stamp <(head -c 100000 /dev/zero) > reads >>>
+    output {{ File reads = "reads"  File stamp = "stamp" }} }}
+  task measure {{ input {{ File reads }} command <<< head -n 1 ~{{reads}} >>>
+    output {{ String stamp = read_string(stdout()) }} }}
+  task report {{ input {{ File reads  String stamp }}
+    command <<< head -n 1 ~{{reads}} > report; echo ~{{stamp}} >> report >>>
+    output {{ File report = "report" }} }}
+  workflow w {{ scatter (s in ["s1"]) {{
+      call trim  call measure {{ reads = trim.reads }}  call report {{ reads = trim.reads, stamp = STAMP }} }}
+    output {{ Array[File] reports = report.report }} }}"""
+
+
+@pytest.mark.parametrize("stamp", ["read_string(trim.stamp)", "measure.stamp"], ids=["source", "ancestor"])
+def test_no_job_commits_a_value_beside_the_replacement_of_its_source(run_source, start_cluster, tmp_path, stamp):
+    cluster, ended_ids = start_cluster(workers=2, schedulers=1), []
+
+    def lose_outputs(report):
+        if report.state == "succeeded" and not ended_ids:
+            ended_ids.append(report.job_id)
+            digests = {each.hex() for each in client.list_outputs(report.job_id)["s1/trim"].list_blob_digests()}
+            paths = [
+                path
+                for worker in cluster.list_nodes("worker")
+                for path in worker.data_dir.rglob("*")
+                if any(path.name[-32:] == digest[-32:] for digest in digests)
+            ]
+            assert len(paths) == 2
+            for path in paths:
+                path.unlink()
+            interval = time.time() // STAMP_INTERVAL_S
+            wait_until(lambda: time.time() // STAMP_INTERVAL_S > interval)
+
+    with Client(cluster.directory) as client:
+        result = run_source(WORKFLOW.replace("STAMP", stamp), client=client, on_progress=lose_outputs)
+        for job_id in result.job_ids:
+            client.export_results(job_id, output_directory=tmp_path / "exports" / job_id)
+        releases = [list(client.iterate_released_groups(job_id)).count("s1") for job_id in result.job_ids]
+        first, last = (client.list_outputs(result.job_ids[index])["s1/trim"] for index in (0, -1))
+
+    assert first != last and releases[-1] == sum(releases) == 1
+    reports = [path.read_text().split() for path in tmp_path.glob("*/**/s1/report/_work/report")]
+    assert reports and all(file_stamp == value for file_stamp, value in reports)
