@@ -79,10 +79,6 @@ class RunFiles:
     def is_committed(self, task_id: str) -> bool:
         return task_id in self._results.file_sets and task_id != self._hidden_task_id
 
-    def has_blobs(self, task_id: str) -> bool:
-        """Return whether the task's result has a file that is not inline in the log."""
-        return self.is_committed(task_id) and any(file.data is None for file in self._results.file_sets[task_id].files)
-
     @contextmanager
     def hide_result(self, task_id: str) -> Iterator[None]:
         """Treat a task as uncommitted meanwhile."""

@@ -1,7 +1,7 @@
 """Submits a workflow's jobs until an expansion asks for the job that has just ended.
 
-An expansion sees the results of the latest job alone. So when the series ends, every value in every command of the last
-job comes from a result that this job committed, whether it was reused or executed again.
+An expansion sees the results of the latest job alone. A value in a command has no edge, so the next job may commit only
+those same results for the value's source and its ancestors. One that changes fails, and runs again without its values.
 """
 
 import time
@@ -22,6 +22,7 @@ from forerun.client.reuse.preview import Reason, ReusePreview
 from forerun.client.status.report import Report
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.job.compile.parser import Chunk, parse_chunk
+from forerun.job.format.reuse import REPLACED_RESULT_MESSAGE
 from forerun.job.format.schema import LineError
 from forerun.outputs import compute_output_digest
 from forerun.wdl.calls import CallOptions, TaskLine
@@ -62,9 +63,10 @@ class JobSeries:
         self._is_local = options.max_size is not None
         self._publications, self._labels = Publications(), LabelTable()
         self._input_versions = InputVersions(invocation.host_paths)
-        self._source_digests: set[tuple[str, str]] = set()
         self._added_outputs: defaultdict[str, set[CallOutput]] = defaultdict(set)  # By task id. It only grows.
         self._partial_use_keys: set[Hashable] = set()
+        self._required_digests: dict[str, bytes] = {}  # By task id: the results on which expansion rests.
+        self._replacement_counts = Counter[str]()  # By task id: the jobs in which it lacked its required digest.
         self.job_ids: list[str] = []
         self.failures: dict[str, FailedCall] = {}  # Those of the latest job, by task id.
         self._expand_workflow(JobResults())
@@ -112,6 +114,8 @@ class JobSeries:
                 earlier_results = JobResults()
             if submitted is lines:
                 earlier_id, earlier_results = job_id, results
+            if replaced_ids := self._take_replaced_ids():
+                results, submitted = replace(results, failed_ids=failed_ids - _add_descendants(lines, replaced_ids)), []
             self._expand_workflow(results)
             while self._allow_partial_use(submitted):
                 self._expand_workflow(results)
@@ -141,8 +145,7 @@ class JobSeries:
         failed_groups = {line.get("group") for line in lines if self._find_failure(line)}
         incomplete_groups = self.expansion.list_incomplete_groups() - failed_groups
         groups = {line["group"] for line in lines if "group" in line} - failed_groups
-        may_change = self.expansion.has_undecided_outputs or self.expansion.has_unnamed_failures
-        if not (may_change or self._may_replace_values(lines, submitted)):
+        if not (self.expansion.has_undecided_outputs or self.expansion.has_unnamed_failures):
             groups &= self.expansion.unverified_groups
         deferred_groups = incomplete_groups | groups
         if not deferred_groups:
@@ -153,17 +156,12 @@ class JobSeries:
         placeholders = _create_placeholders(lines, sorted(incomplete_groups), self._labels)
         return lines + [_create_failing_line(each, message) for each in placeholders]
 
-    def _may_replace_values(self, lines: list[TaskLine], submitted: list[TaskLine]) -> bool:
-        """Return whether the next job may need a file that only workers hold, and from which a value derives.
-
-        If that file is lost, its call runs again with its descendants, but a value in a command stays the old one.
-        """
-        files, earlier = self.expansion.evaluator.files, {each["id"]: _omit_fields(each, "group") for each in submitted}
-        new_ids = {line["id"] for line in lines if earlier.get(line["id"]) != _omit_fields(line, "group")}
-        return any(
-            files.has_blobs(task_id) and not earlier.get(task_id, {}).get("publish")
-            for task_id in _add_ancestors(lines, new_ids) & _add_ancestors(lines, files.list_source_digests())
-        )
+    def _take_replaced_ids(self) -> set[str]:
+        """Return the tasks that have failed only because their output changed, and let them run again."""
+        task_ids = {task_id for task_id, each in self.failures.items() if each.message == REPLACED_RESULT_MESSAGE}
+        self.failures = {task_id: each for task_id, each in self.failures.items() if task_id not in task_ids}
+        self._replacement_counts.update(task_ids)
+        return task_ids
 
     def _rename_groups(self, lines: list[TaskLine], deferred_groups: set[str]) -> list[TaskLine]:
         """An export redacts only the names of the job's groups, so a deferred group without a call gets a task."""
@@ -224,6 +222,8 @@ class JobSeries:
                 self._added_outputs[output.task_id].add(output)
                 file_sets.pop(output.task_id, None)
             results = replace(results, file_sets=file_sets)
+        source_ids = _add_ancestors(self.expansion.lines, files.list_source_digests()) & results.file_sets.keys()
+        self._required_digests = {task_id: compute_output_digest(results.file_sets[task_id]) for task_id in source_ids}
         values = list(self.expansion.outputs.values())
         if results.failed_ids or self.expansion.errors:  # An output may never get a value, but samples are released.
             values += list_undecided_operands(values)
@@ -261,12 +261,16 @@ class JobSeries:
         header = {"job": {"name": self._invocation.target.name, "entrypoint": False}}
         with open_atomically(job_file := self._directory.path / "job.jsonl") as file:
             file.writelines([json.encode(header), b"\n", *_encode_lines(lines)])
-        job = replace(prepare_job(job_file, client.scheduler_count), keeps_programs=keeps_programs)
+        job = replace(
+            prepare_job(job_file, client.scheduler_count),
+            keeps_programs=keeps_programs,
+            required_digests=self._required_digests,
+        )
         assert job.compiled.get_source_digests
         for path in _list_source_paths(lines):
             if digests := job.compiled.get_source_digests(path):  # An invalid line stages nothing.
                 self._input_versions.add_source(path, digests)
-        suffix = _compute_job_digest(job, lines)
+        suffix = _compute_job_digest(job, lines, self._replacement_counts.total())
         if any(each.endswith(suffix) for each in self.job_ids):
             self._directory.record_failure()
             raise ForerunError(
@@ -312,12 +316,11 @@ class JobSeries:
         return [each for each in job_ids if each not in self.job_ids and _has_job(client, each)]
 
     def _check_convergence(self) -> None:
-        self._source_digests.update(self.expansion.evaluator.files.list_source_digests().items())
-        for task_id, count in Counter(task_id for task_id, _ in self._source_digests).most_common(1):
-            if count > MAX_VERSIONS_OF_A_VALUE:
+        for task_id, count in self._replacement_counts.most_common(1):
+            if count >= MAX_VERSIONS_OF_A_VALUE:
                 self._directory.record_failure()
                 raise ForerunError(
-                    f"the call {task_id!r} was not reused and had {count} different outputs in as many jobs, so the "
+                    f"the call {task_id!r} was not reused and had another output in {count} jobs, so the "
                     "commands that depend on its values keep changing; make its output reproducible"
                 )
 
@@ -349,15 +352,23 @@ def _add_ancestors(lines: list[TaskLine], task_ids: Iterable[str]) -> set[str]:
     return found
 
 
+def _add_descendants(lines: list[TaskLine], task_ids: set[str]) -> set[str]:
+    found = added = task_ids
+    while added := {line["id"] for line in lines if not added.isdisjoint(line.get("inputs", ()))} - found:
+        found = found | added
+    return found
+
+
 def _list_source_paths(lines: list[TaskLine]) -> list[str]:
     sources = (source for line in lines for source in line.get("files", {}).values())
     return sorted({each if isinstance(each, str) else each["path"] for each in sources})
 
 
-def _compute_job_digest(job: PreparedJob, lines: list[TaskLine]) -> str:
+def _compute_job_digest(job: PreparedJob, lines: list[TaskLine], replacement_count: int) -> str:
     """A job's content_digest omits mtimes, by which a command may reject an index."""
     versions = list(iterate_file_versions(_list_source_paths(lines)))
-    return sha256(job.compiled.manifest.content_digest + ascii(versions).encode()).hexdigest()[:8]
+    data = job.compiled.manifest.content_digest + ascii(versions).encode() + bytes(replacement_count)
+    return sha256(data).hexdigest()[:8]
 
 
 def _has_changed_tools(preview: ReusePreview) -> bool:

@@ -26,7 +26,12 @@ MAX_PLANNER_COUNT = 8
 
 
 def plan_reuse(
-    loop: LoopThread, monitor: ClusterMonitor, compiled: CompiledJob, records: list[JobRecord], keeps_programs: bool
+    loop: LoopThread,
+    monitor: ClusterMonitor,
+    compiled: CompiledJob,
+    records: list[JobRecord],
+    keeps_programs: bool,
+    required_digests: dict[str, bytes],
 ) -> tuple[CompiledJob, ReusePreview]:
     """Add the results of the jobs with records to compiled. Read during the compilation, they would add to its peak."""
     sources = [loop.run(_load_source(monitor.sink, record)) for record in records]
@@ -34,7 +39,7 @@ def plan_reuse(
     trees = TreeComparison(loop.run(query_donors(monitor, job, sources)), ignores_system=keeps_programs)
     selection = select_candidates(job, sources, trees)
     preview = loop.run(explain_changes(monitor, trees, selection.preview))
-    return attach_plans(compiled, job, sources, trees, selection), preview
+    return attach_plans(compiled, job, sources, trees, selection, required_digests), preview
 
 
 async def _load_source(sink: SinkClient, record: JobRecord) -> SourceJob:
