@@ -94,7 +94,7 @@ def test_worker_that_never_reports_its_trees_only_delays_the_pin():
     cluster.nodes["worker-3"].handle_cache_message = lambda *_: None
     job = cluster.submit_job(make_chains(1))
     cluster.run_for(ANSWER_TIMEOUT_S - 5)
-    assert "Commands wait for worker-3 to hash the system's files." in list_wait_reasons(cluster)
+    assert "Commands wait for worker-3 to hash the system tree." in list_wait_reasons(cluster)
     finish_job(cluster, job)
 
 

@@ -45,7 +45,7 @@ def describe_tool(tool: str) -> str:
 
 
 def describe_tree(name: str) -> str:
-    return "the system's files" if name == SYSTEM else f"the mount {name}"
+    return "the system tree" if name == SYSTEM else f"mount {name!r}"
 
 
 def compute_pin_key(tool: str, mount_fingerprints: Mapping[str, bytes] = {}) -> bytes:

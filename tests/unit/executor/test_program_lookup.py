@@ -18,6 +18,11 @@ from tests.unit.executor.tree_files import install_program, write_file
         ("basename", "find /dev/null -exec basename {} ';'"),
         ("basename", "[[ $(basename /system) == site ]] || exit 65; echo site"),
         ("only-here", "only-here"),
+        ("basename", "/usr/bin/basename x > /dev/null; basename /system"),
+        ("basename", "$(which basename) /system"),
+        ("bash", "bash -c 'echo system'"),
+        ("only-here", "if command -v only-here > /dev/null; then only-here; else echo skipped; fi"),
+        ("only-here", "only-here 2> /dev/null || echo skipped"),
     ],
 )
 def test_hidden_directory_of_the_search_path_is_refused_until_it_is_mounted(worker, tmp_path, name, command):
@@ -37,11 +42,26 @@ def test_hidden_program_that_the_command_would_not_run_is_not_refused(worker, tm
 
 
 @pytest.mark.parametrize(
-    "command", ["printf '#!/usr%s/bin/cat\\n' '' > s; chmod +x s; ./s", "echo '#!/usr/bin/cat' | /usr/bin/cat"]
+    "command",
+    [
+        "printf '#!/usr%s/bin/cat\\n' '' > s; chmod +x s; ./s",
+        "echo '#!/usr/bin/cat' | /usr/bin/cat",
+        "root=/usr; echo '#!/usr/bin/'cat | $root/bin/cat",
+    ],
 )
 def test_program_that_is_started_by_its_path_is_not_refused(worker, tmp_path, command):
     install_program(path := tmp_path / "opt/bin/cat", "#!/bin/sh\necho site")
     assert worker.read_stdout(command, environment={"PATH": f"{path.parent}:{DEFAULT_PATH}"}) == "#!/usr/bin/cat\n"
+
+
+def test_hidden_program_cannot_be_read_and_its_directory_may_have_mounts(worker, tmp_path):
+    for name in "hidden", "mounted", "more/nested":
+        install_program(tmp_path / "bin" / name, f"#!/bin/sh\necho {name}")
+    mounts = [str(tmp_path / "bin" / name) for name in ("mounted", "more")]
+    options = {"mounts": mounts, "environment": {"PATH": f"{tmp_path}/bin:{tmp_path}/bin/more:{DEFAULT_PATH}"}}
+    command = 'mounted; nested; cat "$(command -v hidden)" || echo unreadable'
+    assert worker.read_stdout(command, **options) == "mounted\nmore/nested\nunreadable\n"
+    assert "`mounts`" in str(worker.get_error("hidden > out", **options))
 
 
 def test_link_to_a_hidden_program_fails_until_it_is_mounted(worker, system_root, tmp_path):

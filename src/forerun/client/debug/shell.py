@@ -26,12 +26,12 @@ from forerun.outputs import DIGEST_BYTES, FileSet, Output, compute_output_digest
 from forerun.sandbox.directory import remove_tree
 from forerun.sink.records import CommandRecord, join_tool_sets
 from forerun.text import escape_lines
+from forerun.tools.names import describe_tree
 from forerun.tools.sets import decode_tool_set
 from forerun.trees.versions import TreeId
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.synthetic.outputs import wrap_as_file
-from forerun.worker.trees.live import describe_tree
 
 
 def run_shell(run_with_streams: Callable[[Sequence[int]], int], script: str | None) -> CompletedProcess[str]:

@@ -10,10 +10,12 @@ from typing import TypeVar
 
 from forerun.concurrency import BackgroundTasks
 from forerun.net.tls import Credentials
+from forerun.tools.names import describe_tree
 from forerun.trees.manifest import Manifest
 from forerun.trees.versions import SYSTEM, TreeId
 from forerun.worker.trees.cache import PartCopy, are_intact, are_known_intact
-from forerun.worker.trees.live import Host, LiveState, LiveTree, describe_tree
+from forerun.worker.trees.calls import BlockingCalls
+from forerun.worker.trees.live import Host, LiveState, LiveTree
 from forerun.worker.trees.peers import Peers
 from forerun.worker.trees.plans import TreePlan, TreePlanner, UnavailableTreeError
 
@@ -22,6 +24,13 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 COPY_CHECK_INTERVAL_S = 5.0  # For a copy that this worker keeps in case of an upgrade.
+
+
+async def check_copies(copies: list[PartCopy], calls: BlockingCalls) -> bool:
+    """Return whether no other program has changed them."""
+    with suppress(TimeoutError):
+        return are_known_intact(copies) or await calls.run_call(are_intact, *copies)
+    return False
 
 
 class HeldTree:
@@ -59,7 +68,7 @@ class HeldTree:
 
     async def get_plan(self) -> tuple[TreePlan, LiveState]:
         """Return a plan for an execution that starts now, with the host's state. Raises UnavailableTreeError."""
-        if (plan := self.plan) and await self.check_copies(plan.copies):
+        if (plan := self.plan) and await check_copies(plan.copies, self._host.calls):
             state = await self.live.watch_tree() if plan.uses_live_tree else LiveState()
             if plan.matches_state(state) and not plan.take_copied_parts(self._host.cache):
                 return plan, state
@@ -67,12 +76,6 @@ class HeldTree:
             self.plan = None
         plan = self.plan or await asyncio.shield(self._start_planning())
         return plan, plan.state
-
-    async def check_copies(self, copies: list[PartCopy]) -> bool:
-        """Return whether no other program has changed them."""
-        with suppress(TimeoutError):
-            return are_known_intact(copies) or await self._host.calls.run_call(are_intact, *copies)
-        return False
 
     async def load_manifest(self) -> Manifest:
         """It may exist although this worker cannot provide the tree. Raises UnavailableTreeError."""
@@ -124,7 +127,7 @@ class HeldTree:
         await self._copy_tree()
         while self._copies:
             await asyncio.sleep(COPY_CHECK_INTERVAL_S)
-            if not await self.check_copies(self._copies):
+            if not await check_copies(self._copies, self._host.calls):
                 self.is_copied, self._copies = False, []
                 self._on_change()
                 await self.live.scan_tree(time.monotonic())  # The cache may have lost its listings too.

@@ -7,11 +7,11 @@ import time
 from collections.abc import Container, Iterable, Mapping
 from functools import partial
 
-from forerun.tools.names import ABSENT, split_large_file
+from forerun.tools.names import ABSENT, describe_tree, split_large_file
 from forerun.trees.versions import SYSTEM, TreeId, TreeReport
 from forerun.worker.earlier_pins import find_changed_trees
 from forerun.worker.trees.content import hash_large_file
-from forerun.worker.trees.live import Host, LiveState, LiveTree, describe_tree
+from forerun.worker.trees.live import Host, LiveState, LiveTree
 from forerun.worker.trees.plans import format_path
 from forerun.worker.trees.scanner import Scan
 

@@ -12,8 +12,8 @@ from typing import NamedTuple
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from forerun.tools.names import describe_tree
 from forerun.trees.manifest import get_parent
-from forerun.trees.versions import SYSTEM
 from forerun.worker.command import files
 from forerun.worker.trees.cache import TreeCache
 from forerun.worker.trees.calls import BlockingCalls
@@ -235,10 +235,6 @@ class LiveTree:
         if isinstance(error, RefusedMountError):
             return str(error)
         return f"{describe_tree(self.name)} is unreadable on this worker: {error}"
-
-
-def describe_tree(name: str) -> str:
-    return "the system tree" if name == SYSTEM else f"mount {name!r}"
 
 
 def _hash_watched_paths(scan: Scan) -> bytes:

@@ -25,7 +25,7 @@ from forerun.worker.trees.cache import TreeCache
 from forerun.worker.trees.calls import BlockingCalls
 from forerun.worker.trees.execution import MAX_OPENED_FILE_COUNT, BoundTree, SharedRoot
 from forerun.worker.trees.filesystems import MountTable
-from forerun.worker.trees.held import HeldTree
+from forerun.worker.trees.held import HeldTree, check_copies
 from forerun.worker.trees.host_trees import IDLE_TIMEOUT_S, HostTrees, escape_surrogates
 from forerun.worker.trees.live import Host
 from forerun.worker.trees.overlaps import find_entry, list_other_names
@@ -105,12 +105,14 @@ class TreeProvider:
             find_copies = partial(self._find_copies, request, tree_ids)
             for tree in trees:
                 versions |= await tree.check_tree(request.submitted_at, find_copies)
+            if not await check_copies(shared_root.stubs.copies, self._calls):
+                raise ExecutionError(ErrorKind.TERMINATED, "this worker's cache was changed while the task ran")
             return record and replace(record, tool_set=encode_tool_set(ToolSet(versions, programs, tree_ids)))
 
         try:
             trees = [await self._bind_tree(*key) for key in keys]
             try:
-                shared_root = await self._get_root(request.job_key, trees, image_root)
+                shared_root = await self._get_root(request, trees, image_root)
                 request.set_root(shared_root.root)
                 yield check_trees
             except (ExecutionError, OSError) as error:
@@ -174,11 +176,13 @@ class TreeProvider:
                 copies.append((other_name, entry))
         return copies
 
-    async def _get_root(self, job_key: int, trees: list[BoundTree], image_root: str | None) -> SharedRoot:
-        plans = [tree.plan for tree in trees]
-        if not (root := self._roots.get(key := (job_key, image_root, *(plan.serial_number for plan in plans)))):
+    async def _get_root(self, request: ExecutionRequest, trees: list[BoundTree], image_root: str | None) -> SharedRoot:
+        plans, search_path = tuple(tree.plan for tree in trees), request.settings.environment.get("PATH", "")
+        key = request.job_key, image_root, search_path, *(plan.serial_number for plan in plans)
+        if not ((root := self._roots.get(key)) and await check_copies(root.stubs.copies, self._calls)):
             try:
-                root = self._roots[key] = await self._calls.run_call(SharedRoot, tuple(plans), image_root, self._cache)
+                root = await self._calls.run_call(SharedRoot, plans, image_root, search_path, self._cache)
+                self._roots[key] = root
             except OSError as error:
                 for tree in trees:
                     tree.tree.discard_plan(tree.plan)
