@@ -12,22 +12,18 @@ _AT_EXECFN = 31  # The entry of the auxiliary vector that points to the path tha
 _MAX_VECTOR_BYTES = 1024
 
 
-def record_program(pid: int, paths: dict[str, bool]) -> None:
-    """Call this at the exec stop of pid. It adds the path that the command has named, and a script's interpreter.
-
-    Each path maps to whether the command has named it.
-    """
+def record_program(pid: int, paths: set[str]) -> None:
+    """Call this at the exec stop of pid. It adds the path that the command has named, and a script's interpreter."""
     executable, name = os.readlink(f"/proc/{pid}/exe"), _read_named_path(pid)
     names = [name]
     if name != executable and not _is_executable_of(pid, name):
         interpreter = linux.read_process_file(pid, "cmdline").partition("\0")[0]
         names.append(interpreter if _is_executable_of(pid, interpreter) else executable)
-    for name, is_named in (each for each in zip(names, (True, False), strict=False) if each[0]):
+    for name in filter(None, names):
         directory, separator, suffix = name.rpartition("/../")  # A link before .. may lead anywhere.
         path = os.path.normpath(f"{os.path.realpath(f'{directory}/..')}/{suffix}" if separator else name)
         if len(paths) < _MAX_PROGRAM_COUNT and not path.startswith(_OMITTED_PREFIXES):
-            path = f"/{path.lstrip('/')}"
-            paths[path] = is_named or paths.get(path, False)
+            paths.add(f"/{path.lstrip('/')}")
 
 
 def _read_named_path(pid: int) -> str:

@@ -93,7 +93,6 @@ class ProcessResult(NamedTuple):
     peak_memory_mb: float = 0.0
     files: tuple[CollectedFile, ...] = ()  # In path order.
     programs: tuple[str, ...] = ()  # The absolute paths that were executed, and their interpreters, in order.
-    interpreters: tuple[str, ...] = ()  # Those of programs that only the first line of a script has named.
     freed_bytes: int = 0  # After "disk-full": in deleted files that the command or its supervisor had open.
     refused_bytes: int = 0  # After "disk-full": the length of a failed fallocate.
     is_over_quota: bool = False  # After "disk-full": a write failed although the disk reported free space.

@@ -120,7 +120,6 @@ class Supervisor:
             # Samples miss a short peak, and the kernel records only that of the largest process.
             round(max(self._tree.peak_memory_kb, self._max_rss_kb) / 1024, 1),
             programs=tuple(sorted(self._tracer.programs)),
-            interpreters=tuple(path for path, is_named in self._tracer.programs.items() if not is_named),
             freed_bytes=self._disk.deleted_files.measure_bytes() if outcome == "disk-full" else 0,
             refused_bytes=self._disk.refused_bytes,
             is_over_quota=self._disk.is_over_quota,

@@ -52,7 +52,7 @@ class Tracer:
     def __init__(self, launch: Launch, disk: DiskMonitor, shared_writes: SharedWriteDetector) -> None:
         """disk is checked before each call that may free space. If it is full, the thread stays stopped."""
         self.external_signals = ExternalSignals(launch.arguments)
-        self.programs: dict[str, bool] = {}  # See record_program.
+        self.programs: set[str] = set()  # See record_program.
         self._launch = launch
         self._pid_namespace = os.readlink("/proc/thread-self/ns/pid")
         self._tracees: set[int] = set()  # The threads that have had their first stop.

@@ -35,7 +35,6 @@ from forerun.worker.command.failure import classify_failure, format_failure
 from forerun.worker.command.images import hold_image, list_image_entries
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
 from forerun.worker.command.redirected_log import append_redirected_log
-from forerun.worker.command.search_path import check_search_path
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
 from forerun.worker.command.shell import replace_script
 from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, Stager, Staging, StagingMethod
@@ -184,8 +183,6 @@ class CommandRunner:
                 await self.startup_window.wait_until_passed()
             if shell_fds and result.outcome == "exited" and result.exit_status is not None:
                 return ProducedOutput(bytes([result.exit_status]), {})
-            if result.outcome == "exited":
-                await check_search_path(request, result)
             if _has_succeeded(result):
                 check_script_success(launch)
                 result = await supervisor.collect_outputs(result)

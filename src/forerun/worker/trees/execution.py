@@ -6,7 +6,7 @@ from functools import partial
 from itertools import takewhile
 
 from forerun.messages.worker import ErrorKind
-from forerun.tools.names import name_large_file, name_proxy
+from forerun.tools.names import describe_tree, name_large_file, name_proxy
 from forerun.tools.sets import Program
 from forerun.trees.manifest import Entry
 from forerun.worker.command.files import get_version
@@ -14,12 +14,13 @@ from forerun.worker.request import ExecutionError
 from forerun.worker.trees.cache import TreeCache
 from forerun.worker.trees.calls import BlockingCalls
 from forerun.worker.trees.content import hash_large_file, hash_version
-from forerun.worker.trees.held import HeldTree
+from forerun.worker.trees.held import HeldTree, check_copies
 from forerun.worker.trees.layout import build_view
-from forerun.worker.trees.live import LiveState, describe_tree
+from forerun.worker.trees.live import LiveState
 from forerun.worker.trees.plans import TreePlan, UnavailableTreeError, format_path
 from forerun.worker.trees.programs import describe_program, name_programs
 from forerun.worker.trees.scanner import Scan
+from forerun.worker.trees.search_path import Stubs
 from forerun.worker.trees.walk import read_status
 
 MAX_OPENED_FILE_COUNT = 100_000  # Of the large files of one mount, in one execution.
@@ -30,16 +31,17 @@ FindCopies = Callable[[str, bytes], Awaitable[list[tuple[str, Entry]]]]
 
 
 class SharedRoot:
-    """What the executions with equal plans and images share. Creating it blocks."""
+    """What the executions with equal plans, images and PATH share. Creating it blocks."""
 
-    def __init__(self, plans: Sequence[TreePlan], image_root: str | None, cache: TreeCache) -> None:
+    def __init__(self, plans: Sequence[TreePlan], image_root: str | None, search_path: str, cache: TreeCache) -> None:
         self._view = build_view(plans, image_root, cache)
-        self.root = self._view.build_root()
+        self.stubs = Stubs("" if image_root else search_path, self._view.build_root(), self._view.resolve_path, cache)
+        self.root = self.stubs.root
         self._image_root = image_root
         self._programs: dict[str, Program | None] = {}  # By path in the sandbox.
 
     async def describe_programs(self, paths: Sequence[str], calls: BlockingCalls) -> dict[str, Program]:
-        """Return ToolSet.programs. An image's digest stands for its programs. Raises TimeoutError."""
+        """Return ToolSet.programs. An image's digest stands for its programs. Raises TimeoutError or ExecutionError."""
         if self._image_root:
             return {}
         if new_paths := frozenset(paths).difference(self._programs):
@@ -47,6 +49,8 @@ class SharedRoot:
         return name_programs([program for path in paths if (program := self._programs[path])])
 
     def _describe_paths(self, paths: frozenset[str]) -> dict[str, Program | None]:
+        for path in sorted(paths):
+            self.stubs.check_program(path)
         return {path: describe_program(path, self._view) for path in paths}
 
 
@@ -82,7 +86,7 @@ class BoundTree:
                 versions |= await self._read_large_file(path, await find_copies(self.plan.name, path))
             await self._check_live_tree()
             await self._check_large_files([*paths, *self.plan.large_files])
-        if not await self.tree.check_copies(self.plan.copies):
+        if not await check_copies(self.plan.copies, self._calls):
             raise self._build_error("was changed in this worker's cache while the task ran")
         return {tool: version for tool, version in versions.items() if version}
 

@@ -9,11 +9,12 @@ from dataclasses import dataclass, field
 from functools import cached_property
 
 from forerun.job.format.paths import normalize_mount
+from forerun.tools.names import describe_tree
 from forerun.trees.manifest import Manifest, Part, get_parent, is_below
 from forerun.trees.versions import SYSTEM, TreeId
 from forerun.worker.trees.builder import MissingFileError, PartBuilder
 from forerun.worker.trees.cache import PartCopy, TreeCache
-from forerun.worker.trees.live import LiveState, describe_tree
+from forerun.worker.trees.live import LiveState
 from forerun.worker.trees.peers import Peers
 from forerun.worker.trees.roots import is_device_mount
 from forerun.worker.trees.sources import LocalFiles
