@@ -138,10 +138,12 @@ async def test_long_logs_and_job_lists_are_read_in_pages(tmp_path):
         assert [each.job for each in (await cluster.scheduler.watch_assignments(0)).jobs] == jobs[1:]
 
 
-async def restore_copy(cluster, job, job_id, summaries, pin_sets):
+async def restore_copy(cluster, job, job_id, summaries, pin_sets, trees=None):
     count = len(summaries)
     draft = replace(job, id=job_id, partition_count=count, group_count=100_000)
-    image = JobImage(Assignment(draft, [Ownership()] * count), summaries, [0] * count, pin_sets=pin_sets)
+    image = JobImage(
+        Assignment(draft, [Ownership()] * count, trees=trees or {}), summaries, [0] * count, pin_sets=pin_sets
+    )
     await cluster.client.restore_job(image, [[]] * count, compile_job(job.id).blobs)
     return await cluster.client.get_job_image(job_id)
 
@@ -152,8 +154,23 @@ async def test_job_with_many_pins_and_shared_groups_is_restored(tmp_path):
         pin_sets = {"": PinSet(b"".join(sorted(os.urandom(16) for _ in range(90_000))))}
         summaries = [PartitionSummary(committed_count=7, shared_groups=os.urandom(25_000))] * 32
         image = await restore_copy(cluster, await cluster.submit_job("job"), "copy", summaries, pin_sets)
-        assert image.pin_sets == pin_sets and {each.committed_count for each in image.summaries} == {7}
-        assert image.assignment.job.group_count is None
+        assert image.pin_sets == pin_sets and image.summaries == summaries
+
+
+@run_async
+async def test_job_with_a_mount_for_each_of_20000_samples_is_restored(tmp_path):
+    def create_id(path):
+        return TreeId(*(os.urandom(32) for _ in range(3)), ((b"", f"0:51:{path}".encode()),))
+
+    paths = [f"/data/runs/2027-01/sample-{index:05}" for index in range(20_000)]
+    trees = {path: TreePin((create_id(path), create_id(path)), ("worker-1", "worker-2")) for path in paths}
+    async with run_stores(tmp_path) as cluster:
+        job = await cluster.submit_job("job")
+        await restore_copy(cluster, job, "copy", [PartitionSummary()], {}, trees)
+        await cluster.restart_stores(*cluster.stores)
+        assert [
+            each.trees for each in (await cluster.scheduler.watch_assignments(0)).jobs if each.job.id == "copy"
+        ] == [trees]
 
 
 @run_async

@@ -60,6 +60,23 @@ class CreateJob(Struct, tag=True):
         return job
 
 
+class AddJobFragment(Struct, tag=True):
+    """A part of an encoded CreateJob that exceeds the size of one command, as it does with thousands of pins."""
+
+    job_id: str
+    index: int
+    data: bytes
+    digest: bytes = b""  # Of all parts, in the last one.
+
+    def execute(self, transaction: Transaction) -> JobRecord | None:
+        """The last one returns the result of CreateJob, or None if it must be sent again from the first."""
+        fragments = [*(transaction.get_record(tables.JOB_FRAGMENTS, self.job_id) or [])[: self.index], self.data]
+        transaction.put_record(tables.JOB_FRAGMENTS, self.job_id, None if self.digest else fragments)
+        if self.digest and sha256(data := b"".join(fragments)).digest() == self.digest:
+            return msgpack.decode(data, type=CreateJob).execute(transaction)
+        return None
+
+
 class CancelJob(Struct, tag=True):
     job: JobRecord
 
@@ -278,7 +295,7 @@ class PutWorkerRecord(Struct, tag=True):
         return None
 
 
-_JobCommand = CreateJob | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
+_JobCommand = CreateJob | AddJobFragment | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
 Command = _JobCommand | ClaimPartition | AppendEntry | SealEntries | RegisterIncarnation | PutWorkerRecord
 _COMMAND_DECODER: "msgpack.Decoder[Command]" = msgpack.Decoder(Command)
 

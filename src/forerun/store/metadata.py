@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping
+from hashlib import sha256
 from typing import TypeVar
 
 from msgspec import msgpack
@@ -24,6 +25,7 @@ from forerun.store.tool_pins import export_pin_sets, select_pin_sets
 
 T = TypeVar("T")
 
+_FRAGMENT_BYTES = MAX_VALUE_BYTES // 2
 MAX_PAGE_BYTES = 4 << 20
 
 
@@ -148,7 +150,7 @@ class Metadata(JobReader):
             Assignment(job, [Ownership()] * count), [PartitionSummary()] * count, [0] * count, pin_sets=pin_sets
         )
         command = commands.CreateJob(image, [[]] * count, deletion_revision, dict(acknowledgements))
-        return await self._records.run_command(command)
+        return await self._run_creation(command)
 
     async def restore_job(self, request: RestoreJob, acknowledgements: Acknowledgements) -> JobRecord | None:
         """Like create_job, for a job that has logs."""
@@ -157,9 +159,17 @@ class Metadata(JobReader):
         command = commands.CreateJob(
             image, request.segments, request.deletion_revision, dict(acknowledgements), request.replaced
         )
-        if len(msgpack.encode(command)) > MAX_VALUE_BYTES:
-            command = replace(command, image=_remove_status_data(image))
-        return await self._records.run_command(command)
+        return await self._run_creation(command)
+
+    async def _run_creation(self, command: commands.CreateJob) -> JobRecord | None:
+        if len(data := msgpack.encode(command)) <= MAX_VALUE_BYTES:
+            return await self._records.run_command(command)
+        job, offsets = None, range(0, len(data), _FRAGMENT_BYTES)
+        for index, offset in enumerate(offsets):
+            digest = sha256(data).digest() if offset == offsets[-1] else b""
+            job_id, fragment = command.image.assignment.job.id, data[offset : offset + _FRAGMENT_BYTES]
+            job = await self._records.run_command(commands.AddJobFragment(job_id, index, fragment, digest))
+        return job
 
     async def append_entry(self, request: AppendBatch, acknowledgements: Acknowledgements) -> bool:
         """Commit a batch. Return False if only an acknowledgement is outdated. Raises FencedError."""
@@ -223,10 +233,3 @@ def _build_append_command(request: AppendBatch, acknowledgements: Acknowledgemen
         dict(acknowledgements),
         request.generation,
     )
-
-
-def _remove_status_data(image: JobImage) -> JobImage:
-    """Return image without the large fields that only `status` and the dashboard read."""
-    assignment = replace(image.assignment, job=replace(image.assignment.job, group_count=None))
-    summaries = [replace(each, shared_groups=b"", committed_tasks=b"") for each in image.summaries]
-    return replace(image, assignment=assignment, summaries=summaries, history=b"")

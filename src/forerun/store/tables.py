@@ -29,6 +29,7 @@ LOG_STATES = Table("log-states", LogState)
 SEGMENTS = Table("segments", list[Segment])
 SEALABLE_LOGS = Table("sealable-logs", bool)
 LOG_ENTRIES = Table("log-entries", LogEntry)  # By format_entry_key.
+JOB_FRAGMENTS = Table("job-fragments", list[bytes])  # By job id: the start of an encoded CreateJob.
 INCARNATIONS = Table("incarnations", int)  # By store name.
 WORKER_RECORDS = Table("worker-records", tuple[int, bytes])  # By worker name: the revision of the write, and the value.
 # By the names below.

@@ -301,7 +301,9 @@ def _get_flag(cache_root: Path) -> ChangeFlag:
     """A process has one for each cache, because it cannot see its own locks."""
     with _flag_lock:
         if not (flag := _flags.get(cache_root)) or flag.is_set():
-            flag = _flags[cache_root] = ChangeFlag(cache_root / "flag")
+            name = f"flag-{os.stat('/proc/self/ns/pid').st_ino}"  # A process sees only the holders in its namespace.
+            (directory := cache_root / "files").mkdir(exist_ok=True)
+            flag = _flags[cache_root] = ChangeFlag(directory / name)
         return flag
 
 
