@@ -43,6 +43,7 @@ class BlobFiles(BlobDirectory):
 
     def __init__(self, root: Path) -> None:
         self.byte_count = 0
+        self.hashed_bytes = 0  # Of the files that were hashed for this process, here or by a supervisor.
         self._copies: dict[bytes, BlobCopy] = {}
         self._lock = threading.Lock()
         self._lending_lock = threading.Lock()  # Held during I/O.
@@ -90,6 +91,7 @@ class BlobFiles(BlobDirectory):
         """Hash the files of digests, and delete the corrupt ones."""
         for digest, copy in self.get_copies(digests).items():
             started_at = time.monotonic()
+            self.hashed_bytes += copy.size
             try:
                 if not self._is_intact(digest):
                     copy.is_unreadable = True
@@ -165,7 +167,8 @@ class BlobFiles(BlobDirectory):
         os.replace(path, f"{self.root}/{digest.hex()}")
         self._lent_paths.pop(digest, None)
         with suppress(FileNotFoundError):
-            self._register_file(digest, time.monotonic(), is_spare=is_spare)
+            size = self._register_file(digest, time.monotonic(), is_spare=is_spare).st_size
+            self.hashed_bytes += size
 
     def _register_file(
         self, digest: bytes, hashed_at: float, suspected_at: float = -math.inf, is_spare: bool = False

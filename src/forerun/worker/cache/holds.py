@@ -1,6 +1,7 @@
 """The task outputs and external files that a worker keeps until they are released, also across restarts."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
@@ -15,6 +16,8 @@ from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.hold_log import HoldEntry, HoldKey, HoldLog
 from forerun.worker.cache.packs import WRITE_DELAY_S
 from forerun.worker.cache.page_cache import write_back_file
+
+logger = logging.getLogger(__name__)
 
 _WRITEBACK_INTERVAL_S = 0.1  # The outputs of this interval share one switch to a thread.
 _EXTERNAL = -1  # The partition under which a job's external files are held. A prefix of the digest is the task.
@@ -97,6 +100,8 @@ class HoldTable:
             self._holds.pop((job_key, partition), None)
 
     def release_job(self, job_key: int) -> None:
+        if hashed_bytes := self._cache.directory.hashed_bytes:
+            logger.info("releasing the files of job key %d", job_key, extra={"hashed_bytes": hashed_bytes})
         for key in [key for key in self._holds if key[0] == job_key]:
             self.release_replicas(*key, [(each.task, each.digest) for each in self._holds[key]])
 
