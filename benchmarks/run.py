@@ -35,6 +35,7 @@ from typing import Any
 
 import msgspec
 import psutil
+from byte_meter import ByteMeter
 from fleet import Turnover, WorkerSeries, add_turnover_arguments, run_fleet
 from platformdirs import user_cache_path
 from timeline import Timeline
@@ -274,6 +275,7 @@ def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tupl
         size = {role: len(getattr(status, role)) for role in ("stores", "schedulers", "workers")}
         metrics: Metrics = {"cluster": size | {"slots": sum(worker.slots for worker in status.workers)}}
         run_earlier_nights(arguments, client)
+        byte_meter = ByteMeter(cluster) if cluster else None
         meter = ResourceMeter(cluster) if cluster else None
         timeline = Timeline(cluster.directory if cluster else job_file)
         job_id = client.submit(job_file, speculation=arguments.speculation == "on")
@@ -295,6 +297,8 @@ def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tupl
             metrics["drain_s"] = turnover.exit_durations_s if arguments.turnover == "drain" else None
         if meter:
             metrics |= meter.compute_metrics(report.task_count)
+        if byte_meter:
+            metrics |= byte_meter.compute_metrics(report.transferred_bytes > 0)
         if injector:
             metrics["fault"] = injector.compute_metrics(report)
         metrics["worker_states"] = Counter(worker.state for worker in client.get_status(ended_job_limit=0).workers)
