@@ -36,6 +36,11 @@ class BlobUnavailableError(ClusterUnavailableError):
         self.digests = list(digests)  # Those that no source supplied. Not sent over RPC.
         self.slow_sources = list(slow_sources)  # Addresses whose disk read timed out. Not sent over RPC.
 
+    @property
+    def is_confirmed(self) -> bool:
+        """Whether every source has reported digests as missing or corrupt."""
+        return bool(self.digests) and not (self.unreachable_sources or self.slow_sources)
+
 
 class FencedError(ForerunError):
     """The sink refused a write because the job's run or the partition's epoch has changed."""

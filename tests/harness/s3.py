@@ -3,6 +3,7 @@
 import json
 import os
 import secrets
+import socket
 import subprocess
 import tempfile
 import time
@@ -19,6 +20,18 @@ _START_TIMEOUT_S = 120
 _PORT_OPTIONS = [f"-{name}.port{kind}" for name in ("s3", "master", "volume", "filer") for kind in ("", ".grpc")]
 
 
+def create_environment(endpoint_url, access_key, secret_key):
+    return {
+        "AWS_ENDPOINT_URL": endpoint_url,
+        "AWS_ACCESS_KEY_ID": access_key,
+        "AWS_SECRET_ACCESS_KEY": secret_key,
+        "AWS_DEFAULT_REGION": "us-east-1",
+        "AWS_EC2_METADATA_DISABLED": "true",
+        "AWS_CONFIG_FILE": os.devnull,
+        "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+    }
+
+
 class S3Server:
     """client is a plain botocore client. environment configures a process for this server and no other."""
 
@@ -29,15 +42,7 @@ class S3Server:
         self.port = port
         self.endpoint_url = f"http://{LOOPBACK_HOST}:{port}"
         self.access_key, self.secret_key = f"key{secrets.token_hex(8)}", f"secret{secrets.token_hex(16)}"
-        self.environment = {
-            "AWS_ENDPOINT_URL": self.endpoint_url,
-            "AWS_ACCESS_KEY_ID": self.access_key,
-            "AWS_SECRET_ACCESS_KEY": self.secret_key,
-            "AWS_DEFAULT_REGION": "us-east-1",
-            "AWS_EC2_METADATA_DISABLED": "true",
-            "AWS_CONFIG_FILE": os.devnull,
-            "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
-        }
+        self.environment = create_environment(self.endpoint_url, self.access_key, self.secret_key)
         self.client = botocore.session.Session().create_client(
             "s3",
             region_name="us-east-1",
@@ -112,6 +117,19 @@ def _wait_until_writable(server, process, log_path):
             time.sleep(0.05)
 
 
+@pytest.fixture(scope="session", autouse=True)
+def isolate_from_aws():
+    """Hide the user's AWS configuration. The default endpoint is a port of this process that refuses connections."""
+    with pytest.MonkeyPatch.context() as patch, socket.socket() as unused:
+        unused.bind((LOOPBACK_HOST, 0))
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            patch.delenv(name)
+        endpoint_url = f"http://{LOOPBACK_HOST}:{unused.getsockname()[1]}"
+        for name, value in create_environment(endpoint_url, "unused-key", "unused-secret").items():
+            patch.setenv(name, value)
+        yield
+
+
 @pytest.fixture(scope="session")
 def s3_server(tmp_path_factory):
     with (
@@ -124,8 +142,6 @@ def s3_server(tmp_path_factory):
 @pytest.fixture
 def s3_bucket(s3_server, monkeypatch):
     """The name of an empty bucket. This process and those that it starts get the server's environment."""
-    for name in [name for name in os.environ if name.startswith("AWS_")]:
-        monkeypatch.delenv(name)
     for name, value in s3_server.environment.items():
         monkeypatch.setenv(name, value)
     name = s3_server.create_bucket()

@@ -33,9 +33,12 @@ ReuseOption = Annotated[
     list[str] | None, typer.Option(metavar="JOB_ID", help="Take over that job's identical results. May be repeated.")
 ]
 ReportOption = Annotated[Path | None, typer.Option("--report", metavar="FILE", help="Write the report as JSON.")]
-LedgerOption = Annotated[Path | None, typer.Option(metavar="FILE", help="Write one JSON line per commit record.")]
+LedgerOption = Annotated[
+    str | None, typer.Option(metavar="FILE", help="Write one JSON line per commit record. May be s3://.")
+]
 OutputDirectoryOption = Annotated[
-    Path | None, typer.Option("--output-dir", metavar="DIR", help="Write published files to DIR/<task id>/.")
+    str | None,
+    typer.Option("--output-dir", metavar="DIR", help="Write published files to DIR/<task id>/. May be s3://."),
 ]
 WorkersOption = Annotated[int | None, typer.Option(help="Worker processes, at least 2. Default: one a core, up to 8.")]
 SlotsOption = Annotated[int | None, typer.Option(help="Slots per worker. Default: the cores divided by the workers.")]

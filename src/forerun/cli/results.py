@@ -3,7 +3,6 @@
 import json
 import sys
 from functools import partial
-from pathlib import Path
 from typing import Annotated, BinaryIO
 
 import typer
@@ -14,6 +13,7 @@ from forerun.cli.output import print_lines
 from forerun.cli.reports import format_group_status, format_report
 from forerun.client.api import Client
 from forerun.errors import ForerunError, InvalidInputError
+from forerun.s3.locations import parse_path_or_location
 
 
 def export_results(
@@ -27,18 +27,21 @@ def export_results(
     ] = False,
     group: GroupOption = None,
     ro_crate: Annotated[
-        Path | None, typer.Option(metavar="DIR", help="Write --group as a Workflow Run RO-Crate.")
+        str | None,
+        typer.Option(metavar="DIR", help="Write --group as a Workflow Run RO-Crate. May be s3://."),
     ] = None,
     print_groups: Annotated[
         bool, typer.Option("--print-groups", help="Print a JSON line for each group once all of it is exported.")
     ] = False,
 ) -> None:
     """Export the results committed so far. Without an option that selects an output, print the ledger."""
-    if ro_crate and group is None:
+    locations = {"ledger": ledger, "output directory": output_directory, "ro crate": ro_crate}
+    outputs = [parse_path_or_location(name, value) for name, value in locations.items() if value is not None]
+    if ro_crate is not None and group is None:
         raise InvalidInputError("--ro-crate needs --group")
     if print_groups and group is not None:
         raise InvalidInputError("--print-groups cannot be combined with --group")
-    destination = ledger if ledger or output_directory or ro_crate or print_groups else sys.stdout.buffer
+    destination = ledger if outputs or print_groups else sys.stdout.buffer
     with Client(cluster) as client:
         if group is not None:
             _export_group(client, job_id, group, destination, output_directory, ro_crate, follow)
@@ -64,9 +67,9 @@ def _export_group(
     client: Client,
     job_id: str,
     group: str,
-    ledger: Path | BinaryIO | None,
-    output_directory: Path | None,
-    ro_crate: Path | None,
+    ledger: str | BinaryIO | None,
+    output_directory: str | None,
+    ro_crate: str | None,
     follow: bool,
 ) -> None:
     if follow:

@@ -1,5 +1,6 @@
 """forerun run: one job on a local cluster that exists for that job."""
 
+import asyncio
 import shlex
 import shutil
 import signal
@@ -25,7 +26,8 @@ from forerun.cli.options import (
 )
 from forerun.cli.output import print_lines
 from forerun.client.api import Client, generate_job_id, prepare_job
-from forerun.client.export.destinations import check_output_file, create_output_directory
+from forerun.client.export.destinations import check_output_file
+from forerun.client.export.locations import parse_destination, parse_ledger_location
 from forerun.client.submit.requirements import check_local_confinement, check_local_requirements
 from forerun.cluster.local import run_local_cluster
 from forerun.cluster.options import ClusterOptions
@@ -67,32 +69,36 @@ def run_job(
             holds_results = True
             del job  # Hundreds of megabytes for a large job.
             report = wait_and_report(client, job_id, report_path)
-            if ledger or output_directory:
+            if (ledger, output_directory) != (None, None):
                 client.export_results(job_id, ledger=ledger, output_directory=output_directory)
-            holds_results = report.state != "succeeded" or (has_commands and not output_directory)
+            holds_results = report.state != "succeeded" or (has_commands and output_directory is None)
     finally:
         if holds_results:
             print_lines(_describe_recovery(directory, job_id), sys.stderr)
         elif not cluster_directory:
             shutil.rmtree(directory, ignore_errors=True)
-    if not (holds_results or output_directory or cluster_directory):
+    if output_directory is None and not (holds_results or cluster_directory):
         print("The synthetic outputs were not kept; --output-dir exports them.", file=sys.stderr)
     exit_with_job_status(report)
 
 
 def _check_destinations(
-    job_file: Path, report: Path | None, ledger: Path | None, output_directory: Path | None, cluster: Path | None
+    job_file: Path, report: Path | None, ledger: str | None, output_directory: str | None, cluster: Path | None
 ) -> None:
-    paths = [path.resolve() for path in (job_file, report, ledger, output_directory, cluster) if path]
+    target = None if ledger is None else parse_ledger_location(ledger)
+    directory = None if output_directory is None else parse_destination("output directory", output_directory)
+    ledger_path = target.local_path if target else None
+    locations = job_file, report, ledger_path, directory and directory.get_location(), cluster
+    paths = [path.resolve() for path in locations if isinstance(path, Path)]
     if len(set(paths)) < len(paths):
         raise InvalidInputError("JOB_FILE, --report, --ledger, --output-dir and --cluster-dir must be different paths")
     if cluster and cluster.exists() and any(cluster.iterdir()):
         raise InvalidInputError(
             f"--cluster-dir {str(cluster)!r} is not empty; `forerun submit` uses an existing cluster"
         )
-    if output_directory:
-        create_output_directory(output_directory)
-    for path in filter(None, (report, ledger)):
+    for destination in filter(None, (directory, target.directory if target and not ledger_path else None)):
+        asyncio.run(destination.create_directory())
+    for path in filter(None, (report, ledger_path)):
         check_output_file(path)
 
 

@@ -1,7 +1,6 @@
 """forerun verify."""
 
 import sys
-from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -11,9 +10,10 @@ from forerun.client.export.verify import Verification, verify_ledger
 
 
 def verify_results(
-    ledger: Annotated[Path, typer.Option(metavar="FILE", help="A ledger from `forerun results` or `forerun run`.")],
+    ledger: Annotated[str, typer.Option(metavar="FILE", help="An exported ledger. May be s3://.")],
     output_directory: Annotated[
-        Path | None, typer.Option("--output-dir", metavar="DIR", help="Must hold exactly the published files.")
+        str | None,
+        typer.Option("--output-dir", metavar="DIR", help="Must hold exactly the published files. May be s3://."),
     ] = None,
     partial: Annotated[
         bool, typer.Option("--partial", help="Allow uncommitted tasks, as in the export of an unfinished job.")

@@ -37,6 +37,8 @@ MAX_PART_COUNT = 10_000
 _MAX_DELETED_KEYS = 1000
 
 _DEFAULT_EXPIRY_S = 3600
+_DIGEST_METADATA_NAME = "sha256"
+_WRITE_ONCE_METADATA_NAME = "write-once"
 _MAX_THREAD_COUNT = 32
 _COPY_CONCURRENCY = 4
 _THREAD_POOL = ThreadPool("s3-request", _MAX_THREAD_COUNT)
@@ -134,22 +136,22 @@ class S3Client:
 
         return await self._run("read", location, read_body)
 
-    async def put_object(self, location: S3Location, data: bytes, if_absent: bool = False) -> str:
+    async def put_object(self, location: S3Location, data: bytes, if_absent: bool = False, sha256: str = "") -> str:
         """Return the ETag. With if_absent, PreconditionFailedError can also mean that an earlier try succeeded."""
-        parameters = {"Key": location.key, "Body": data, "IfNoneMatch": "*" if if_absent else None}
-        return str(
-            (await self._call("write", location, "put_object", ContentMD5=_hash_md5(data), **parameters))["ETag"]
-        )
+        parameters = {"Key": location.key, "IfNoneMatch": "*" if if_absent else None, **_describe_digest(sha256)}
+        reply = await self._call("write", location, "put_object", Body=data, ContentMD5=hash_md5(data), **parameters)
+        return str(reply["ETag"])
 
-    async def copy_object(self, parts: Sequence[ObjectPart], destination: S3Location) -> None:
+    async def copy_object(self, parts: Sequence[ObjectPart], destination: S3Location, sha256: str = "") -> None:
         """Write the concatenation of parts, inside the server. All but the last need at least MIN_PART_BYTES."""
         if len(parts) == 1 and parts[0].size <= MAX_PART_BYTES:
+            parameters = {"MetadataDirective": "REPLACE", **_describe_source(parts[0]), **_describe_digest(sha256)}
             action = f"copy {parts[0].location} to"
-            await self._call(action, destination, "copy_object", Key=destination.key, **_describe_source(parts[0]))
+            await self._call(action, destination, "copy_object", Key=destination.key, **parameters)
             return
         ranges = [(part, byte_range) for part in parts for byte_range in _split_range(part.size)]
         etags = [""] * len(ranges)
-        upload_id = await self.start_upload(destination)
+        upload_id = await self.start_upload(destination, sha256)
 
         async def copy_range(index: int) -> None:
             part, byte_range = ranges[index]
@@ -165,9 +167,15 @@ class S3Client:
             await self.abort_upload(destination, upload_id)
             raise
 
-    async def start_upload(self, location: S3Location) -> str:
+    async def list_uploads(self, prefix: S3Location) -> list[tuple[str, str]]:
+        """Return the key and id of the first 1,000 multipart uploads that are neither completed nor aborted."""
+        reply = await self._call("list", prefix, "list_multipart_uploads", Prefix=prefix.key)
+        return [(upload["Key"], upload["UploadId"]) for upload in reply.get("Uploads", ())]
+
+    async def start_upload(self, location: S3Location, sha256: str = "") -> str:
         """Return the id of a multipart upload. Its object appears only with complete_upload."""
-        return str((await self._call("write", location, "create_multipart_upload", Key=location.key))["UploadId"])
+        parameters = {"Key": location.key, **_describe_digest(sha256)}
+        return str((await self._call("write", location, "create_multipart_upload", **parameters))["UploadId"])
 
     async def complete_upload(self, location: S3Location, upload_id: str, etags: Sequence[str]) -> None:
         parts = {"Parts": [{"PartNumber": number, "ETag": etag} for number, etag in enumerate(etags, start=1)]}
@@ -203,12 +211,16 @@ class S3Client:
     async def presign_put(
         self, location: S3Location, expires_s: int = _DEFAULT_EXPIRY_S, if_absent: bool = True
     ) -> PresignedRequest:
-        headers = {"If-None-Match": "*"} if if_absent else {}
-        return await self._presign(location, "put_object", headers, expires_s, IfNoneMatch=headers.get("If-None-Match"))
+        """With if_absent, the request replaces nothing, and its object has is_write_once."""
+        if not if_absent:
+            return await self._presign(location, "put_object", {}, expires_s)
+        headers = {"If-None-Match": "*", f"x-amz-meta-{_WRITE_ONCE_METADATA_NAME}": "true"}
+        metadata = {_WRITE_ONCE_METADATA_NAME: "true"}
+        return await self._presign(location, "put_object", headers, expires_s, IfNoneMatch="*", Metadata=metadata)
 
-    async def presign_part(self, location: S3Location, upload_id: str, index: int) -> PresignedRequest:
-        parameters = {"UploadId": upload_id, "PartNumber": index + 1}
-        return await self._presign(location, "upload_part", {}, _DEFAULT_EXPIRY_S, **parameters)
+    async def presign_part(self, location: S3Location, upload_id: str, index: int, md5: str) -> PresignedRequest:
+        parameters = {"UploadId": upload_id, "PartNumber": index + 1, "ContentMD5": md5}
+        return await self._presign(location, "upload_part", {"Content-MD5": md5}, _DEFAULT_EXPIRY_S, **parameters)
 
     async def _presign(
         self, location: S3Location, operation: str, headers: dict[str, str], expires_s: int, **parameters: object
@@ -261,20 +273,28 @@ def _omit_none(parameters: dict[str, object]) -> dict[str, object]:
     return {name: value for name, value in parameters.items() if value is not None}
 
 
-def _hash_md5(data: bytes) -> str:
+def hash_md5(data: bytes) -> str:
+    """Return the value of a Content-MD5 header."""
     return base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
 
 
 def _add_content_md5(request: Any, **_: object) -> None:
     """botocore sends a CRC32 instead since 1.36, which older compatible servers do not accept."""
     del request.headers["Content-MD5"]
-    request.headers["Content-MD5"] = _hash_md5(request.body)
+    request.headers["Content-MD5"] = hash_md5(request.body)
 
 
 def _build_object_info(key: str, size: int, fields: dict[str, Any]) -> ObjectInfo:
     version_id = None if fields.get("VersionId") == "null" else fields.get("VersionId")
     # A listing has milliseconds and a header does not.
-    return ObjectInfo(key, size, fields.get("ETag", ""), version_id, int(fields["LastModified"].timestamp()) * 10**9)
+    modified_ns = int(fields["LastModified"].timestamp()) * 10**9
+    metadata = {name.lower(): value for name, value in fields.get("Metadata", {}).items()}
+    sha256, is_write_once = metadata.get(_DIGEST_METADATA_NAME, ""), _WRITE_ONCE_METADATA_NAME in metadata
+    return ObjectInfo(key, size, fields.get("ETag", ""), version_id, modified_ns, sha256, is_write_once)
+
+
+def _describe_digest(sha256: str) -> dict[str, Any]:
+    return {"Metadata": {_DIGEST_METADATA_NAME: sha256} if sha256 else None}
 
 
 def _describe_source(part: ObjectPart) -> dict[str, Any]:

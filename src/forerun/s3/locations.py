@@ -1,10 +1,13 @@
 """Names of objects, and what is known about them."""
 
+import os
 import re
+from pathlib import Path
 
 from msgspec import Struct
 
 from forerun.errors import InvalidInputError
+from forerun.paths import parse_local_path
 
 MAX_KEY_BYTES = 1024
 
@@ -44,6 +47,9 @@ class ObjectInfo(Struct, frozen=True):
     etag: str  # Opaque, with its quotes.
     version_id: str | None  # None in listings, and if the version can be overwritten.
     modified_ns: int
+    # From the metadata, which listings lack and which a write by another program drops.
+    sha256: str = ""  # Attached by an export or a backup.
+    is_write_once: bool = False  # Written by a presigned request with if_absent.
 
 
 class ObjectPart(Struct, frozen=True):
@@ -78,3 +84,12 @@ def parse_location(text: str) -> S3Location:
     if scheme := _SCHEME_PATTERN.match(text):
         raise InvalidInputError(f"the scheme {scheme[0]} is not supported; expected s3://BUCKET/KEY")
     raise InvalidInputError(f"expected s3://BUCKET/KEY, not {text!r}")
+
+
+def parse_path_or_location(name: str, value: str | os.PathLike[str]) -> Path | S3Location:
+    """name is that of the parameter. A URL must be a str, because a Path has lost one of its slashes."""
+    if not (isinstance(value, str) and (scheme := _SCHEME_PATTERN.match(value))):
+        return parse_local_path(name, value)
+    if scheme[0] != "s3://":
+        raise InvalidInputError(f"{name}: expected a local path or s3://BUCKET/PREFIX; found the URL {scheme[0]}...")
+    return parse_location(value)

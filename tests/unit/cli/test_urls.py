@@ -11,7 +11,7 @@ from forerun.job.compile.compiler import compile_tasks
 from forerun.paths import parse_local_path
 from tests.harness.support import run_forerun
 
-URL = "s3://bucket/night"
+URL = "gs://bucket/night"
 
 
 @pytest.fixture(autouse=True)
@@ -35,13 +35,16 @@ def test_every_path_parameter_of_every_command_refuses_a_url():
                 with pytest.raises(InvalidInputError, match="found the URL"):
                     command(**{name: [Path("night"), Path(URL)] if "list[" in annotation else Path(URL)})
                 checked_names.add((command.__name__, name))
-    assert {("export_results", "output_directory"), ("start_cluster", "directory")} <= checked_names
+    assert {("export_results", "cluster"), ("start_cluster", "directory")} <= checked_names
 
 
 @pytest.mark.parametrize(
     "arguments",
     [
         ["results", "job", "--cluster", "cluster", "--output-dir", URL],
+        ["results", "job", "--cluster", "cluster", "--ledger", URL],
+        ["results", "job", "--cluster", "cluster", "--group", "a", "--ro-crate", URL],
+        ["verify", "--ledger", "ledger", "--output-dir", URL],
         ["cluster", "up", URL],
         ["wdl", "workflow.wdl", "--input", URL],
     ],

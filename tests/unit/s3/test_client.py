@@ -91,6 +91,9 @@ def test_a_conditional_upload_replaces_nothing_and_its_condition_is_signed(clien
     with pytest.raises(PermanentS3Error, match="403"):
         send_chunks(PresignedRequest(request.url, {}, request.name), 20_000_000, [bytes(20_000_000)])
     assert run(client.read_object(root.join("k"))) == b"old"
+    assert run(client.head_object(root.join("k"))).is_write_once
+    run(client.put_object(root.join("k"), b"new"))
+    assert not run(client.head_object(root.join("k"))).is_write_once
 
 
 @pytest.mark.parametrize("size", [2, 3, 4])

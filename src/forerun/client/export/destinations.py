@@ -1,5 +1,6 @@
 """Checks of the paths to which a client writes."""
 
+import hashlib
 import os
 import tempfile
 from pathlib import Path
@@ -40,3 +41,10 @@ def describe_broken_link(path: Path) -> str | None:
         except OSError as error:
             return f"cannot follow the symbolic link {str(link)!r} to {os.readlink(link)!r}: {error.strerror}"
     return None
+
+
+def has_digest(path: str | Path, hex_digest: str) -> bool:
+    if not os.path.isfile(path):
+        return False
+    with open(path, "rb", buffering=0) as file:
+        return hashlib.file_digest(file, "sha256").hexdigest() == hex_digest

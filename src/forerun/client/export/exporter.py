@@ -8,9 +8,10 @@ from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 from forerun.blocking import run_blocking
-from forerun.client.export.files import open_file_exporter
+from forerun.client.export.files import Destination, open_file_exporter
 from forerun.client.export.ledger import LINE_PREFIX, LedgerEntry, encode_entries
-from forerun.client.export.ledger_file import LedgerAppender, append_to_ledger, replace_ledger
+from forerun.client.export.ledger_file import LedgerAppender, append_to_ledger
+from forerun.client.export.locations import LedgerLocation, LedgerTarget
 from forerun.client.reading.commits import Commits, iterate_commits
 from forerun.errors import InvalidInputError
 from forerun.sink.client import SinkClient
@@ -27,8 +28,8 @@ class ExportProgress(NamedTuple):
 async def export_results(
     sink: SinkClient,
     job: JobRecord,
-    ledger: Path | BinaryIO | None,
-    output_directory: Path | None,
+    ledger: LedgerTarget,
+    output_directory: Destination | None,
     follow: bool,
     track_groups: bool,
 ) -> AsyncGenerator[ExportProgress, None]:
@@ -45,15 +46,17 @@ async def export_results(
         exporter = None
         if output_directory:
             exporter = await stack.enter_async_context(open_file_exporter(sink, job, output_directory, follow))
-        is_atomic = isinstance(ledger, Path) and not follow
+        is_atomic = isinstance(ledger, LedgerLocation) and not follow
         writer: BinaryIO | LedgerAppender | None
-        if not isinstance(ledger, Path):
+        if not isinstance(ledger, LedgerLocation):
             writer = ledger
         elif is_atomic:
-            writer = stack.enter_context(replace_ledger(ledger))
+            writer = await stack.enter_async_context(ledger.directory.replace_ledger(ledger.name))
+        elif ledger.local_path is None:
+            raise InvalidInputError(f"cannot append to the object {str(ledger)!r}; follow with a local ledger")
         else:
-            writer = stack.enter_context(append_to_ledger(ledger))
-            existing_lines = await _recover_ledger(sink, job, writer, ledger)
+            writer = stack.enter_context(append_to_ledger(ledger.local_path))
+            existing_lines = await _recover_ledger(sink, job, writer, ledger.local_path)
         async for commits in iterate_commits(sink, job, follow, ledger is None, track_groups):
             released_groups += commits.released_groups
             record_count += commits.record_count

@@ -1,164 +1,122 @@
-"""Atomic, durable writes of published files."""
+"""Writes published files to a destination, in concurrent batches."""
 
-import os
-from collections import defaultdict
-from collections.abc import AsyncIterator, Mapping
-from contextlib import asynccontextmanager, suppress
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from hashlib import sha256
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, Protocol
 
-from forerun.atomic import sync_paths
-from forerun.blocking import run_blocking
-from forerun.client.export.staging import StagingArea, open_staging_area
-from forerun.client.export.verify import has_digest
 from forerun.client.retry import add_outage_retries
-from forerun.errors import BlobUnavailableError, ForerunError, InvalidInputError
-from forerun.job.format.paths import STAGING_DIRECTORY_NAME, find_path_violation, iterate_ancestors
+from forerun.concurrency import cancel_tasks
+from forerun.errors import BlobUnavailableError, ForerunError
+from forerun.job.format.paths import STAGING_DIRECTORY_NAME, find_path_violation
 from forerun.outputs import OutputFile
 from forerun.sink.client import SinkClient
 from forerun.sink.records import JobRecord
 from forerun.text import join_names
 
 MAX_STAGED_FILES = 10_000
-MAX_STAGED_BYTES = 1 << 30
+MAX_STAGED_BYTES = 256 << 20
+_CONCURRENT_BATCHES = 4
+
+Batch = list[tuple[str, OutputFile]]  # With paths relative to the destination.
+# Returns once each file has its name, is checked and is durable. Calls may overlap.
+BatchWriter = Callable[[Batch], Awaitable[None]]
+BlobDownloader = Callable[[Mapping[Path, bytes]], Awaitable[None]]
 
 
-class _StagedFile(NamedTuple):
-    name: str  # In its staging directory. An empty directory has no entry there.
-    relative_path: str
-    file: OutputFile
+class Destination(Protocol):
+    """A local directory or a prefix in a bucket. A file appears only when it is complete. Paths are relative."""
+
+    def get_location(self) -> Path | str:
+        """Return the directory, or the s3:// URL with a final slash."""
+
+    def join(self, directory: str) -> "Destination": ...
+
+    async def create_directory(self) -> None:
+        """Raise an error at once if the destination is unusable."""
+
+    def open_writer(
+        self, sink: SinkClient, job: JobRecord, download_blobs: BlobDownloader
+    ) -> AbstractAsyncContextManager[BatchWriter]: ...
+
+    def replace_ledger(self, path: str) -> AbstractAsyncContextManager[BinaryIO]:
+        """Yield a file that replaces the ledger at path if the block completes."""
+
+    def fetch_file(self, path: str) -> AbstractAsyncContextManager[Path]:
+        """Yield a local path that has the content of path, or does not exist."""
+
+    async def list_names(self) -> set[str]:
+        """Return the names of the files and directories directly inside. A ledger's lock file is among them."""
+
+    async def write_file(self, path: str, data: bytes) -> None: ...
+
+    async def delete_file(self, path: str) -> None: ...
 
 
 class FileExporter:
-    """Stages published files, and renames them into place in groups once they are checked and durable."""
-
-    def __init__(
-        self, sink: SinkClient, job: JobRecord, output_directory: Path, staging_area: StagingArea, follow: bool
-    ) -> None:
-        self.lost_paths: list[str] = []  # Of the files that no store has. The others are still exported.
+    def __init__(self, write_batch: BatchWriter, follow: bool) -> None:
+        self.lost_paths: list[str] = []  # Of the files that the sink has lost. The others are still exported.
+        self._write_batch = write_batch
         self._follow = follow
-        self._download_blobs = add_outage_retries(sink.blobs.download_blobs, follow)
-        self._output_directory = output_directory
-        self._staging_area = staging_area
-        # With one time for all files of a job, no index is older than its data, whichever task or export wrote them.
-        self._mtime = int(job.submitted_at)
-        self._downloads: dict[Path, bytes] = {}  # Staging path -> digest.
-        self._staged: defaultdict[Path, list[_StagedFile]] = defaultdict(list)  # By staging directory.
-        self._staged_count = self._staged_bytes = 0
-        self._unsynced_paths: set[str] = set()  # Relative to output_directory.
-        self._digests_by_inode: dict[tuple[int, int], bytes] = {}  # Of the files that this export wrote or kept.
+        self._batch: Batch = []
+        self._batch_bytes = 0
+        self._writes: set[asyncio.Task[None]] = set()
 
     async def add_files(self, files_by_task: Mapping[str, list[OutputFile]]) -> None:
         """Start to export the files. Once flush returns, they are in place and durable, or in lost_paths."""
         for task_id, files in files_by_task.items():
             for file in files:
-                await self._stage_file(_join_export_path(task_id, file.path), file)
-                if self._staged_count >= MAX_STAGED_FILES or self._staged_bytes >= MAX_STAGED_BYTES:
-                    await self.flush()
+                self._batch.append((_join_export_path(task_id, file.path), file))
+                self._batch_bytes += file.size
+                if len(self._batch) >= MAX_STAGED_FILES or self._batch_bytes >= MAX_STAGED_BYTES:
+                    await self._start_batch(_CONCURRENT_BATCHES - 1)
 
     async def flush(self) -> None:
-        lost_digests = await self._download_files()
-        staged, self._staged = self._staged, defaultdict(list)
-        for entries in staged.values() if lost_digests else ():
-            self.lost_paths += [each.relative_path for each in entries if each.file.digest in lost_digests]
-            entries[:] = [each for each in entries if each.file.digest not in lost_digests]
-        await run_blocking(self._install_files, staged)
-        paths = [self._output_directory / path for path in self._unsynced_paths]
-        await run_blocking(sync_paths, list(filter(Path.exists, paths)) if lost_digests else paths)
-        self._unsynced_paths.clear()
-        self._staged_count = self._staged_bytes = 0
+        await self._start_batch(0)
+
+    async def cancel_writes(self) -> None:
+        await cancel_tasks(self._writes)
 
     def check_lost_files(self) -> None:
         if self.lost_paths:
-            names = join_names(list(map(repr, self.lost_paths)))
-            raise BlobUnavailableError(f"no store has an intact copy of {names}; the other files were exported")
+            names = join_names(list(map(repr, sorted(self.lost_paths))))
+            raise BlobUnavailableError(f"the sink has no intact copy of {names}; the other files were exported")
 
-    async def _download_files(self) -> set[bytes]:
-        """Return the digests that every store has reported as missing or corrupt."""
-        downloads, self._downloads, lost_digests = self._downloads, {}, set[bytes]()
-        while downloads:
+    async def _start_batch(self, max_pending_count: int) -> None:
+        if self._batch:
+            self._writes.add(asyncio.create_task(self._write_available_files(self._batch)))
+            self._batch, self._batch_bytes = [], 0
+        while len(self._writes) > max_pending_count:
+            for write in (await asyncio.wait(self._writes, return_when=asyncio.FIRST_COMPLETED))[0]:
+                self._writes.remove(write)
+                write.result()
+
+    async def _write_available_files(self, batch: Batch) -> None:
+        while batch:
             try:
-                await self._download_blobs(downloads)
-                break
+                return await self._write_batch(batch)
             except BlobUnavailableError as error:
-                if self._follow or error.unreachable_sources or error.slow_sources or not error.digests:
+                if self._follow or not error.is_confirmed:
                     raise
-                lost_digests.update(error.digests)
-                downloads = {
-                    path: each for path, each in downloads.items() if not (each in lost_digests or path.exists())
-                }
-        return lost_digests
-
-    async def _stage_file(self, relative_path: str, file: OutputFile) -> None:
-        path = self._output_directory / relative_path
-        self._unsynced_paths.update(".", iterate_ancestors(relative_path))
-        if path.exists() and await run_blocking(self._keep_existing_file, file, path):
-            self._unsynced_paths.add(relative_path)  # Its writer may not have flushed it.
-            return
-        directory, name = self._staging_area.get_directory(relative_path.rpartition("/")[0]), str(self._staged_count)
-        if file.data is None:
-            self._downloads[directory / name] = file.digest
-        elif not file.is_directory:
-            (directory / name).write_bytes(check_inline_data(file, file.data))
-        self._staged[directory].append(_StagedFile(name, relative_path, file))
-        self._staged_count += 1
-        self._staged_bytes += file.size
-
-    def _keep_existing_file(self, file: OutputFile, path: Path) -> bool:
-        """Correct the modification time of path and return True, or return False if it must be replaced."""
-        if file.is_directory:
-            return path.is_dir()
-        status = path.stat()
-        if bool(status.st_mode & 0o100) != file.executable or not has_digest(path, file.digest.hex()):
-            return False
-        if status.st_mtime != self._mtime:
-            if path.is_symlink() or status.st_nlink > 1 or status.st_uid != os.geteuid():
-                return False
-            os.utime(path, (status.st_atime, self._mtime))
-        self._digests_by_inode[status.st_dev, status.st_ino] = file.digest
-        return True
-
-    def _install_files(self, staged: dict[Path, list[_StagedFile]]) -> None:
-        files: dict[Path, _StagedFile] = {}  # By staging path.
-        for staging_directory, entries in staged.items():
-            # The directory was created under the umask, which cannot be read without a race between threads.
-            status = staging_directory.stat()
-            for entry in entries:
-                if not entry.file.is_directory:
-                    files[path := staging_directory / entry.name] = entry
-                    os.chmod(path, status.st_mode & (0o777 if entry.file.executable else 0o666))
-                    os.utime(path, (status.st_mtime, self._mtime))
-        sync_paths(files)
-        relative_paths = [entry.relative_path for entries in staged.values() for entry in entries]
-        # In sorted order, a parent precedes its children. os.makedirs would recurse once for each segment.
-        for directory in sorted({each for path in relative_paths for each in iterate_ancestors(path)}):
-            (self._output_directory / directory).mkdir(exist_ok=True)
-        for path, (_, relative_path, file) in files.items():
-            self._replace_file(str(path), os.path.join(self._output_directory, relative_path), file.digest)
-
-    def _replace_file(self, staging_path: str, path: str, digest: bytes) -> None:
-        with suppress(FileNotFoundError):
-            status = os.lstat(path)
-            if self._digests_by_inode.pop((status.st_dev, status.st_ino), digest) != digest and status.st_nlink == 1:
-                raise InvalidInputError(
-                    f"cannot export {path!r}: it would overwrite another result of this job, because two directories "
-                    "are links to the same one, or because the filesystem ignores case"
-                )
-        status = os.stat(staging_path)
-        os.replace(staging_path, path)
-        self._digests_by_inode[status.st_dev, status.st_ino] = digest
+                lost_digests = set(error.digests)
+            self.lost_paths += [path for path, file in batch if file.digest in lost_digests]
+            batch = [(path, file) for path, file in batch if file.digest not in lost_digests]
 
 
 @asynccontextmanager
 async def open_file_exporter(
-    sink: SinkClient, job: JobRecord, output_directory: Path, follow: bool = False
+    sink: SinkClient, job: JobRecord, destination: Destination, follow: bool = False
 ) -> AsyncIterator[FileExporter]:
-    """Yield the only exporter to output_directory, and flush it if the block completes."""
-    with open_staging_area(output_directory) as staging_area:
-        exporter = FileExporter(sink, job, output_directory, staging_area, follow)
-        yield exporter
-        await exporter.flush()
+    """Yield an exporter, and flush it if the block completes."""
+    async with destination.open_writer(sink, job, add_outage_retries(sink.blobs.download_blobs, follow)) as write_batch:
+        exporter = FileExporter(write_batch, follow)
+        try:
+            yield exporter
+            await exporter.flush()
+        finally:
+            await exporter.cancel_writes()
         exporter.check_lost_files()
 
 

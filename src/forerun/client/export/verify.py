@@ -1,18 +1,17 @@
 """Checks a ledger and its exported files without a cluster."""
 
-import hashlib
+import asyncio
 import os
 import re
-import stat
 import zlib
 from codecs import BOM_UTF8
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import chain
-from pathlib import Path
 
-from forerun.client.export.destinations import describe_broken_link
+from forerun.blocking import raise_if_cancelled, run_blocking
+from forerun.client.export.comparison import check_files
 from forerun.client.export.ledger import (
     DIGEST_INPUT_PREFIX,
     VERSION_WITHOUT_DOMAINS,
@@ -22,12 +21,12 @@ from forerun.client.export.ledger import (
     compute_record_digest,
     decode_entry,
 )
-from forerun.client.export.ledger_file import get_lock_path
+from forerun.client.export.locations import LedgerLocation, parse_ledger_location
+from forerun.client.loop_thread import call_outside_loop
 from forerun.compression import open_decompressed
 from forerun.errors import InvalidInputError
-from forerun.job.format.paths import STAGING_DIRECTORY_NAME, iterate_ancestors
 from forerun.outputs import OMITTED_DIGEST, combine_input_digests, compute_listing_digest
-from forerun.paths import parse_local_path
+from forerun.s3.locations import parse_path_or_location
 
 MAX_EXAMPLES_PER_KIND = 20
 
@@ -64,20 +63,25 @@ def verify_ledger(
 
     If output_directory is given, it must hold exactly the published files. With partial, tasks may be absent from the
     ledger unless a committed task reads them, as in the export of a job that has not succeeded. The ledger of one
-    group needs only the tasks of its scope, and only that group's files.
+    group needs only the tasks of its scope, and only that group's files. Both may be s3:// URLs.
     """
-    ledger = parse_local_path("ledger", ledger)
-    directory = None if output_directory is None else parse_local_path("output_directory", output_directory)
+    location = parse_ledger_location(ledger)
+    directory = None if output_directory is None else parse_path_or_location("output_directory", output_directory)
     checker = _LedgerChecker()
-    try:
-        with open_decompressed(ledger) as lines:
-            checker.check_lines(chain([lines.readline().removeprefix(BOM_UTF8)], lines))
+    verification = checker.verification
+
+    async def check_export() -> None:
+        await checker.check_ledger(location)
         checker.check_completeness(partial)
         if directory is not None:
-            _check_files(directory, ledger, checker.published_files, checker.verification)
+            files = checker.published_files
+            verification.file_count = await check_files(directory, location, files, verification.add_difference)
+
+    try:
+        call_outside_loop(lambda: asyncio.run(check_export()))
     except (OSError, EOFError, zlib.error) as error:
         raise InvalidInputError(f"cannot verify: {error}") from error
-    return checker.verification
+    return verification
 
 
 class _LedgerChecker:
@@ -89,8 +93,16 @@ class _LedgerChecker:
         self._deferred: list[LedgerEntry] = []  # Entries that precede one of their inputs.
         self._omissions: dict[str, str] = {}  # Omitted input -> a task that ran without it.
 
-    def check_lines(self, lines: Iterable[bytes]) -> None:
+    async def check_ledger(self, location: LedgerLocation) -> None:
+        async with location.directory.fetch_file(location.name) as path:
+            if location.local_path is None and not path.exists():
+                raise InvalidInputError(f"cannot verify: {location} does not exist")
+            with open_decompressed(path) as lines:
+                await run_blocking(self._check_lines, chain([lines.readline().removeprefix(BOM_UTF8)], lines))
+
+    def _check_lines(self, lines: Iterable[bytes]) -> None:
         for line_number, line in enumerate(lines, 1):
+            raise_if_cancelled()
             try:
                 check_unique_keys(line, entry := decode_entry(line))
                 self._check_entry(entry)
@@ -193,57 +205,3 @@ class _LedgerChecker:
         known = {match[0]: bytes.fromhex(match[1]) for match in matches if match[0] not in self._digests}
         known.update(dict.fromkeys(entry.omitted_inputs or (), OMITTED_DIGEST))
         return [known.get(input_id) or self._digests[input_id] for input_id in entry.inputs]
-
-
-def _check_files(
-    output_directory: Path, ledger: Path, expected_files: dict[str, ListedFile], verification: Verification
-) -> None:
-    # Only paths found in the directory are opened, so a ledger cannot direct a read outside of it.
-    expected_directories = {ancestor for path in expected_files for ancestor in iterate_ancestors(path)}
-    own_paths = [
-        os.path.relpath(path, output_directory.resolve()) for path in (ledger.resolve(), get_lock_path(ledger))
-    ]
-    found_paths = set(_list_files(output_directory, expected_directories)).difference(own_paths)
-    for path in sorted(expected_files.keys() - found_paths):
-        verification.add_difference("missing directory" if path.endswith("/") else "missing file", repr(path))
-    for path in sorted(found_paths):
-        if path.endswith("/"):
-            continue
-        file, full_path = expected_files.get(path), os.path.join(output_directory, path)
-        verification.file_count += file is not None
-        if file and has_digest(full_path, file.digest.hex()):
-            if file.executable and not os.stat(full_path).st_mode & stat.S_IXUSR:
-                verification.add_difference("altered file", f"{path!r} is not executable")
-        elif broken_link := describe_broken_link(Path(full_path)):
-            verification.add_difference("altered file" if file else "extra file", broken_link)
-        elif file:
-            verification.add_difference("altered file", f"the SHA-256 of {path!r} is not {file.digest.hex()}")
-        else:
-            verification.add_difference("extra file", repr(path))
-
-
-def _list_files(directory: Path, expected_directories: set[str]) -> Iterator[str]:
-    """Yield the relative path of everything under directory, with a final "/" for a directory.
-
-    As in an export, a symbolic link is followed if it stands for one of expected_directories, so no loop is entered.
-    """
-    prefixes = [""]
-    while prefixes:
-        prefix = prefixes.pop()
-        for entry in list(os.scandir(directory / prefix)):
-            path = prefix + entry.name
-            is_expected = path in expected_directories
-            if not (
-                os.path.isdir(entry) if is_expected and entry.is_symlink() else entry.is_dir(follow_symlinks=False)
-            ):
-                yield path
-            elif is_expected or entry.name != STAGING_DIRECTORY_NAME:
-                yield f"{path}/"
-                prefixes.append(f"{path}/")
-
-
-def has_digest(path: str | Path, hex_digest: str) -> bool:
-    if not os.path.isfile(path):
-        return False
-    with open(path, "rb", buffering=0) as file:
-        return hashlib.file_digest(file, "sha256").hexdigest() == hex_digest

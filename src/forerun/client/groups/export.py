@@ -1,15 +1,14 @@
 """Writes one group's files, ledger and RO-Crate."""
 
+import re
 import zlib
-from contextlib import ExitStack
+from contextlib import AsyncExitStack
 from pathlib import Path
-from typing import BinaryIO
 
-from forerun.atomic import open_atomically
-from forerun.client.export.destinations import create_output_directory
-from forerun.client.export.files import open_file_exporter
+from forerun.client.export.files import Destination, open_file_exporter
 from forerun.client.export.ledger import decode_entry, encode_entries
-from forerun.client.export.ledger_file import get_lock_path, replace_ledger
+from forerun.client.export.ledger_file import get_lock_path
+from forerun.client.export.locations import LedgerLocation, LedgerTarget
 from forerun.client.groups import crate
 from forerun.client.groups.ancestry import GroupLedger
 from forerun.compression import open_decompressed
@@ -17,56 +16,67 @@ from forerun.errors import ForerunError, InvalidInputError
 from forerun.sink.client import SinkClient
 from forerun.sink.records import JobRecord
 
+_SCRIPT_NAME = re.compile(r"[0-9]{3,}\.sh")
+
 
 async def write_group(
     sink: SinkClient,
     job: JobRecord,
     content: GroupLedger,
-    ledger: Path | BinaryIO | None,
-    output_directory: Path | None,
+    ledger: LedgerTarget,
+    output_directory: Destination | None,
+    resume: bool = False,
 ) -> None:
-    """A ledger path is replaced atomically after the files are durable. It may lie in output_directory."""
+    """A ledger file is replaced atomically after the files are durable. It may lie in output_directory.
+
+    With resume, one that holds anything else is refused.
+    """
+    if resume and isinstance(ledger, LedgerLocation):
+        async with ledger.directory.fetch_file(ledger.name) as path:
+            if path.is_file() and not _is_ledger_of(path, job.id, content):
+                raise InvalidInputError(
+                    f"cannot resume {str(ledger)!r}: it has lines that are not from group {content.group!r} "
+                    f"of job {job.id!r}"
+                )
     if output_directory:
-        create_output_directory(output_directory)
-    with ExitStack() as stack:
-        writer = stack.enter_context(replace_ledger(ledger)) if isinstance(ledger, Path) else ledger
+        await output_directory.create_directory()
+    async with AsyncExitStack() as stack:
+        if isinstance(ledger, LedgerLocation):
+            ledger = await stack.enter_async_context(ledger.directory.replace_ledger(ledger.name))
         if output_directory:
             async with open_file_exporter(sink, job, output_directory) as exporter:
                 await exporter.add_files(content.published_files)
-        if writer:
-            writer.write(encode_entries(content.entries))
-            writer.flush()
+        if ledger:
+            ledger.write(encode_entries(content.entries))
+            ledger.flush()
 
 
-async def write_crate(sink: SinkClient, job: JobRecord, content: GroupLedger, directory: Path) -> None:
+async def write_crate(sink: SinkClient, job: JobRecord, content: GroupLedger, directory: Destination) -> None:
     """The ledger is written first and marks the directory as this group's. The metadata file, last, completes it."""
     if content.uncommitted_count:
         raise ForerunError(
             f"cannot write an RO-Crate: group {content.group!r} is not released; "
             f"{content.uncommitted_count:,} of its tasks are not committed"
         )
-    create_output_directory(directory)
-    ledger = directory / crate.LEDGER_NAME
-    with replace_ledger(ledger) as writer:
-        is_empty = {path.name for path in directory.iterdir()} <= {get_lock_path(ledger).name}
-        if not (is_empty or (ledger.is_file() and ledger.stat().st_size and is_ledger_of(ledger, job.id, content))):
+    await directory.create_directory()
+    async with directory.replace_ledger(crate.LEDGER_NAME) as writer, directory.fetch_file(crate.LEDGER_NAME) as ledger:
+        is_empty = await directory.list_names() <= {get_lock_path(ledger).name}
+        if not (is_empty or (ledger.is_file() and ledger.stat().st_size and _is_ledger_of(ledger, job.id, content))):
             raise InvalidInputError(
-                f"cannot write an RO-Crate to {str(directory)!r}: it is neither empty nor the crate of group "
-                f"{content.group!r} of job {job.id!r}"
+                f"cannot write an RO-Crate to {str(directory.get_location())!r}: it is neither empty nor the crate "
+                f"of group {content.group!r} of job {job.id!r}"
             )
         writer.write(encode_entries(content.entries))
-    await write_group(sink, job, content, None, directory / crate.RESULTS_DIRECTORY)
+    await write_group(sink, job, content, None, directory.join(crate.RESULTS_DIRECTORY))
     documents = crate.create_documents(job, content)
-    for path in directory.glob(f"{crate.SCRIPTS_DIRECTORY}/[0-9][0-9][0-9]*.sh"):  # Its command may be redacted now.
-        if path.stem.isdecimal() and str(path.relative_to(directory)) not in documents:
-            path.unlink()
-    for name, data in documents.items():
-        (directory / name).parent.mkdir(exist_ok=True)
-        with open_atomically(directory / name) as file:
-            file.write(data)
+    for name in filter(_SCRIPT_NAME.fullmatch, await directory.join(crate.SCRIPTS_DIRECTORY).list_names()):
+        if (path := f"{crate.SCRIPTS_DIRECTORY}/{name}") not in documents:  # Its command may be redacted now.
+            await directory.delete_file(path)
+    for path, data in documents.items():
+        await directory.write_file(path, data)
 
 
-def is_ledger_of(path: Path, job_id: str, content: GroupLedger) -> bool:
+def _is_ledger_of(path: Path, job_id: str, content: GroupLedger) -> bool:
     """Return whether every line at path is from an export of this group. A deleted job may have had the same id."""
     commits = {entry.id: (entry.digest, entry.committed_at) for entry in content.entries}
     try:

@@ -1,0 +1,115 @@
+"""Compares the files in a directory or under a prefix with those that a ledger lists."""
+
+import os
+import stat
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from forerun.blocking import CHUNK_BYTES, raise_if_cancelled, run_blocking
+from forerun.client.export.destinations import describe_broken_link, has_digest
+from forerun.client.export.ledger import ListedFile
+from forerun.client.export.ledger_file import get_lock_path
+from forerun.client.export.locations import LedgerLocation
+from forerun.concurrency import run_for_each
+from forerun.job.format.paths import STAGING_DIRECTORY_NAME, iterate_ancestors
+from forerun.machine import get_core_count
+from forerun.s3.locations import S3Location
+
+# The path of a directory ends in "/". An expected file that is present has the way in which it differs, or "".
+_Findings = dict[str, str]
+
+
+async def check_files(
+    directory: Path | S3Location,
+    ledger: LedgerLocation,
+    expected_files: dict[str, ListedFile],
+    add_difference: Callable[[str, str], None],
+) -> int:
+    """Return the number of files that were compared. Only paths that the directory has are read."""
+    if isinstance(directory, Path):
+        findings = await _inspect_directory(directory, ledger.local_path, expected_files)
+    else:
+        findings = await _inspect_prefix(directory, str(ledger), expected_files)
+    for path in sorted(expected_files.keys() - findings.keys()):
+        add_difference("missing directory" if path.endswith("/") else "missing file", repr(path))
+    file_paths = sorted(path for path in findings if not path.endswith("/"))
+    for path in file_paths:
+        if path not in expected_files:
+            add_difference("extra file", findings[path] or repr(path))
+        elif findings[path]:
+            add_difference("altered file", findings[path])
+    return len(expected_files.keys() & file_paths)
+
+
+async def _inspect_prefix(location: S3Location, ledger_url: str, expected_files: dict[str, ListedFile]) -> _Findings:
+    """Objects have no modes."""
+    from forerun.s3.prefix import CONCURRENT_REQUESTS, S3Prefix  # Imports botocore.
+
+    prefix = S3Prefix(location)
+    await prefix.check_access()
+    objects = {path: info for path, info in (await prefix.list_files()).items() if f"{prefix}{path}" != ledger_url}
+    findings = dict.fromkeys(filter(None, objects), "")
+
+    async def hash_object(path: str) -> None:
+        digest = expected_files[path].digest
+        for _ in range(2):  # The network may have damaged the first read.
+            if await prefix.read_file(objects[path]) == digest:
+                return
+        findings[path] = _describe_mismatch(path, digest)
+
+    await run_for_each(hash_object, findings.keys() & expected_files.keys(), CONCURRENT_REQUESTS)
+    return findings
+
+
+async def _inspect_directory(directory: Path, ledger: Path | None, expected_files: dict[str, ListedFile]) -> _Findings:
+    expected_directories = {ancestor for path in expected_files for ancestor in iterate_ancestors(path)}
+    findings = dict.fromkeys(_list_files(directory, expected_directories), "")
+    for own_path in (ledger.resolve(), get_lock_path(ledger)) if ledger else ():
+        findings.pop(os.path.relpath(own_path, directory.resolve()), None)
+    large_paths = []
+
+    def inspect_file(path: str) -> None:
+        file, full_path = expected_files.get(path), os.path.join(directory, path)
+        if file and has_digest(full_path, file.digest.hex()):
+            if file.executable and not os.stat(full_path).st_mode & stat.S_IXUSR:
+                findings[path] = f"{path!r} is not executable"
+        else:
+            mismatch = _describe_mismatch(path, file.digest) if file else ""
+            findings[path] = describe_broken_link(Path(full_path)) or mismatch
+
+    def inspect_small_files() -> None:
+        """Several threads would only contend for the GIL."""
+        for path in [path for path in findings if not path.endswith("/")]:
+            raise_if_cancelled()
+            if os.lstat(os.path.join(directory, path)).st_size > CHUNK_BYTES:
+                large_paths.append(path)
+            else:
+                inspect_file(path)
+
+    await run_blocking(inspect_small_files)
+    await run_for_each(lambda path: run_blocking(inspect_file, path), large_paths, get_core_count())
+    return findings
+
+
+def _describe_mismatch(path: str, digest: bytes) -> str:
+    return f"the SHA-256 of {path!r} is not {digest.hex()}"
+
+
+def _list_files(directory: Path, expected_directories: set[str]) -> Iterator[str]:
+    """Yield the relative path of everything under directory, with a final "/" for a directory.
+
+    As in an export, a symbolic link is followed if it stands for one of expected_directories, so no loop is entered.
+    """
+    prefixes = [""]
+    while prefixes:
+        prefix = prefixes.pop()
+        for entry in list(os.scandir(directory / prefix)):
+            path = prefix + entry.name
+            is_expected = path in expected_directories
+            if not (
+                os.path.isdir(entry) if is_expected and entry.is_symlink() else entry.is_dir(follow_symlinks=False)
+            ):
+                yield path
+            elif is_expected or entry.name != STAGING_DIRECTORY_NAME:
+                yield f"{path}/"
+                prefixes.append(f"{path}/")
