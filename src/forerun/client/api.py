@@ -11,10 +11,11 @@ from subprocess import CompletedProcess
 from typing import TYPE_CHECKING, BinaryIO, Self
 
 from forerun.client.export.exporter import export_results
-from forerun.client.export.files import check_inline_data, open_file_exporter
+from forerun.client.export.files import Destination, check_inline_data, open_file_exporter
 from forerun.client.export.ledger import LedgerEntry
+from forerun.client.export.locations import LedgerTarget, parse_destination, parse_ledger_location
 from forerun.client.groups.ancestry import GroupLedger, read_group_ledger
-from forerun.client.groups.export import is_ledger_of, write_crate, write_group
+from forerun.client.groups.export import write_crate, write_group
 from forerun.client.groups.status import GroupStatus, get_group_status, wait_for_group
 from forerun.client.loop_thread import LoopThread, call_outside_loop
 from forerun.client.reading.catalog import JobCatalog
@@ -310,9 +311,9 @@ class Client:
             return self._loop.run(self._sink.read_blob(file.digest))
         return check_inline_data(file, file.data)
 
-    def export_result(self, result: Result, output_directory: StrPath) -> Path:
-        """Stream one task's published files to output_directory/<task id>/, and return that directory."""
-        directory = parse_local_path("output_directory", output_directory)
+    def export_result(self, result: Result, output_directory: StrPath) -> Path | str:
+        """Stream one task's published files to output_directory/<task id>/, and return that Path or s3:// URL."""
+        directory = parse_destination("output_directory", output_directory)
         directories = result.record.directories if result.record.published else None
 
         async def export_files() -> None:
@@ -322,7 +323,7 @@ class Client:
                 )
 
         self._loop.run(export_files())
-        return directory / result.id
+        return directory.join(result.id).get_location()
 
     def export_results(
         self,
@@ -366,14 +367,10 @@ class Client:
         for that, the group must be released. With resume, a ledger file that holds anything else is refused.
         """
         target, directory = _parse_destinations(ledger, output_directory)
-        crate_directory = None if ro_crate is None else parse_local_path("ro_crate", ro_crate)
+        crate_directory = None if ro_crate is None else parse_destination("ro_crate", ro_crate)
         index = self._open_index(job_id)
         job, content = index.catalog.job, self._loop.run(read_group_ledger(index, group))
-        if resume and isinstance(target, Path) and target.is_file() and not is_ledger_of(target, job.id, content):
-            raise InvalidInputError(
-                f"cannot resume {str(target)!r}: it has lines that are not from group {group!r} of job {job.id!r}"
-            )
-        self._loop.run(write_group(self._sink, job, content, target, directory))
+        self._loop.run(write_group(self._sink, job, content, target, directory, resume))
         if crate_directory is not None:
             self._loop.run(write_crate(self._sink, job, content, crate_directory))
         return content
@@ -409,9 +406,9 @@ class Client:
 
 def _parse_destinations(
     ledger: StrPath | BinaryIO | None, output_directory: StrPath | None
-) -> tuple[Path | BinaryIO | None, Path | None]:
-    destination = parse_local_path("ledger", ledger) if isinstance(ledger, str | os.PathLike) else ledger
-    return destination, None if output_directory is None else parse_local_path("output_directory", output_directory)
+) -> tuple[LedgerTarget, Destination | None]:
+    target = parse_ledger_location(ledger) if isinstance(ledger, str | os.PathLike) else ledger
+    return target, None if output_directory is None else parse_destination("output_directory", output_directory)
 
 
 @contextmanager

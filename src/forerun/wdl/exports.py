@@ -9,7 +9,7 @@ from typing import BinaryIO, cast
 
 from forerun.atomic import sync_path
 from forerun.client.api import Client, generate_job_id
-from forerun.client.export.verify import has_digest
+from forerun.client.export.destinations import has_digest
 
 _LEDGER_NAME, _CALLS_NAME, _ARCHIVES_NAME = "ledger.jsonl", "calls", "previous"
 

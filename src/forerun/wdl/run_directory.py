@@ -12,8 +12,7 @@ from msgspec import Struct
 
 from forerun.atomic import open_atomically, sync_path
 from forerun.client.api import generate_job_id
-from forerun.client.export.destinations import create_output_directory
-from forerun.client.export.verify import has_digest
+from forerun.client.export.destinations import create_output_directory, has_digest
 from forerun.errors import InvalidInputError
 from forerun.locks import hold_lock_file
 from forerun.wdl.host_paths import MAX_SAMPLE_SHEET_BYTES
