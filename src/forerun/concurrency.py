@@ -91,6 +91,24 @@ async def run_for_each(function: Callable[[T], Awaitable[object]], items: Iterab
     await run_until_all(*(consume_items() for _ in range(min(concurrency, len(items)))))
 
 
+async def call_concurrently(function: Callable[[T], Awaitable[object]], items: Collection[T], concurrency: int) -> None:
+    """Unlike run_for_each, this waits for the cancelled calls, which may use what the caller then releases."""
+    remaining = iter(items)
+
+    async def call_remaining() -> None:
+        for item in remaining:
+            await function(item)
+
+    if len(items) < 2:
+        return await call_remaining()
+    try:
+        async with asyncio.TaskGroup() as task_group:
+            for _ in range(min(len(items), concurrency)):
+                task_group.create_task(call_remaining())
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None
+
+
 def split_batches(items: Iterable[T], batch_size: int) -> list[list[T]]:
     items = list(items)
     return [items[start : start + batch_size] for start in range(0, len(items), batch_size)]

@@ -152,7 +152,7 @@ def test_changed_file_is_read_as_submitted_if_stored_and_fails_if_in_place(clien
         job.add_command(
             name, "cat {file} > out", file=File(path, in_place=name != "stored"), inputs=[gate], outputs="out"
         )
-    job_id = client.submit(job)
+    job_id, mtime_ns = client.submit(job), path.stat().st_mtime_ns
     for name in ("stored", "in-place"):
         (tmp_path / name).write_text("modified")
     flag.touch()
@@ -160,6 +160,7 @@ def test_changed_file_is_read_as_submitted_if_stored_and_fails_if_in_place(clien
     assert failure.id == "in-place"
     assert f"{str(path)!r} changed after submission" in failure.message
     path.write_text("in-place")
+    os.utime(path, ns=(0, mtime_ns))
     client.retry(job_id)
     assert wait_for_results(client, job_id) == {"stored": "stored", "in-place": "in-place"}
 

@@ -1,5 +1,6 @@
 """A worker that computes or reads wrongly is remembered and fails no task, and healthy workers are not blamed."""
 
+import os
 import signal
 
 import pytest
@@ -26,15 +27,20 @@ def create_in_place_readers(path, task_ids, *statements):
 
 
 @pytest.mark.usefixtures("require_mount_namespaces")
-def test_worker_that_misreads_an_in_place_file_fails_no_task(open_cluster, tmp_path):
+@pytest.mark.parametrize("damaged_mtime_s", [1, 2])
+def test_worker_that_misreads_an_in_place_file_fails_no_task(open_cluster, tmp_path, damaged_mtime_s):
+    """Each task has a file of its own, because a worker copies a shared one from other workers."""
     reads, damaged = tmp_path / "reads", tmp_path / "damaged"
-    reads.write_text("ACGT")
-    damaged.write_text("ACGA")
+    for directory, text, mtime_s in (reads, "ACGT", 1), (damaged, "ACGA", damaged_mtime_s):
+        directory.mkdir()
+        for name in [*TASK_IDS, "last"]:
+            (directory / name).write_text(text)
+            os.utime(directory / name, (0, mtime_s))
     with open_cluster(worker_count=3) as cluster:
         (bad_worker,) = cluster.add_workers(1, prefix=build_bind_prefix(damaged, reads))
         cluster.wait_until_ready()
-        tasks = create_in_place_readers(reads, TASK_IDS) + create_in_place_readers(reads, ["last"], BARRIER)
-        job = SubmittedJob(cluster, tasks)
+        tasks = [task for name in TASK_IDS for task in create_in_place_readers(reads / name, [name])]
+        job = SubmittedJob(cluster, tasks + create_in_place_readers(reads / "last", ["last"], BARRIER))
         job.wait_for_commits(len(TASK_IDS))
         job.wait_while_running(
             lambda report: bad_worker in " ".join(list_suspected_workers(cluster) + report.wait_reasons)
@@ -50,11 +56,13 @@ def test_in_place_file_that_changed_for_every_worker_fails_its_tasks_and_blames_
     with open_cluster() as cluster:
         with cluster.keep_paused(*cluster.workers):
             job = SubmittedJob(cluster, create_in_place_readers(reads, TASK_IDS))
+            mtime_ns = reads.stat().st_mtime_ns
             reads.write_text("ACGA")
         report = job.run_to_end("failed")
         assert [str(reads) in failure.message for failure in report.failures] == [True] * len(TASK_IDS)
         assert list_suspected_workers(cluster) == []
         reads.write_text("ACGT")
+        os.utime(reads, ns=(0, mtime_ns))
         job.run_command("retry", job.id)
         job.run_to_end()
 

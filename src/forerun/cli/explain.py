@@ -74,7 +74,7 @@ def _format_definition(explanation: Explanation) -> Iterator[str]:
         yield from ["tools:", *lines]
     if sources := explanation.external_files:
         yield f"external files: {len(sources):,}"
-        rows = [(name, source.path or "", source.digest) for name, source in sources.items()]
+        rows = [(name, source.path or "", source.digest or "not verified yet") for name, source in sources.items()]
         yield from _format_first_rows(("NAME", "PATH", "DIGEST"), rows)
     if explanation.files:
         yield f"output files: {len(explanation.files):,}"

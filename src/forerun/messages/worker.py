@@ -13,6 +13,7 @@ from msgspec import Meta, Struct
 
 from forerun.job.format.spec import SourceTask
 from forerun.lineage.tags import TASK_MASK
+from forerun.messages.sources import FindSource, SourceAdvice, SourceReport
 from forerun.messages.trees import FromWorkerTrees, ToWorkerTrees
 from forerun.outputs import MAX_INLINE_BYTES, FileSet, Output, compute_output_digest
 from forerun.sink.records import CommandRecord
@@ -23,6 +24,7 @@ PRIMARY = 0
 AUDIT = 1
 RECOMPUTE = 2  # Reproduces the lost output of a verified attempt.
 COMPARE = 3  # Describes how two outputs differ.
+HASH = 4  # Reads a task's sources for reuse. Its output is their digests.
 
 # The *horizon* is the work that is queued behind a slot. It covers a round trip, and lets frames carry many messages.
 MIN_HORIZON_S = 0.2
@@ -329,7 +331,7 @@ class ErrorKind(IntEnum):
     WORKER_FAULT = 4  # A full disk or another fault of the worker.
     OUT_OF_SPACE = 5  # The task filled a disk that has room without it.
     MOUNT_CHANGED = 6  # A mount is missing, or its fingerprint changed during the execution.
-    BAD_IN_PLACE_FILE = 7  # An in-place file is unreadable here, or differs from its digest at submission.
+    BAD_IN_PLACE_FILE = 7  # A source is unreadable here, or has changed since the submission.
     TERMINATED = 8  # The command got a SIGTERM, SIGINT or SIGHUP that the worker did not send.
 
 
@@ -479,7 +481,15 @@ class Pong(Message):
 
 
 CacheMessage = (
-    Release | Replicate | Recheck | GetToolVersions | EndedJobs | DrainProgress | HandoverProgress | ToWorkerTrees
+    Release
+    | Replicate
+    | Recheck
+    | GetToolVersions
+    | EndedJobs
+    | DrainProgress
+    | HandoverProgress
+    | ToWorkerTrees
+    | SourceAdvice
 )
 ToWorker = (
     DefinePartition
@@ -512,4 +522,6 @@ FromWorker = (
     | EarlyOffers
     | GenerationConflict
     | FromWorkerTrees
+    | FindSource
+    | SourceReport
 )

@@ -9,6 +9,7 @@ from forerun.lineage.tasks import COMMITTED, SUPERSEDED, VERIFIED, WAITING
 from forerun.messages.peer import Envelope, StepMessage
 from forerun.messages.worker import (
     AUDIT,
+    HASH,
     PRIMARY,
     Contained,
     DefinePartition,
@@ -48,7 +49,7 @@ class PartitionReactor:
         self._reboots = RebootChecks(self.parts.rollbacks)
         self._survey = StepSurvey(claim.partition, self.parts, instructions)
         plan = stored.reuse_plan
-        self._reuse = ResultReuse(claim, plan, self.parts, stored.has_reused_commits) if plan else None
+        self._reuse = ResultReuse(claim, plan, self.parts, instructions, stored.has_reused_commits) if plan else None
 
     # Launches
 
@@ -168,6 +169,9 @@ class PartitionReactor:
             self._add_holds(site.worker, executions, results)
         refused = []
         for execution, result in unrecorded:
+            if execution and execution.role == HASH and self._reuse:
+                self._reuse.accept_digests(execution.attempt, result.output)
+                continue
             if execution and execution.role > AUDIT:
                 self._accept_recomputation(execution.attempt, site, result)
                 continue
@@ -194,7 +198,7 @@ class PartitionReactor:
             output = result.output
             if type(output) is FileSet and output.list_blob_digests():
                 self.add_replica(result.attempt_id & TASK_MASK, compute_output_digest(output), worker, True)
-            for blob in self.list_blob_inputs(execution.attempt) if execution else ():
+            for blob in self.list_blob_inputs(execution.attempt) if execution and execution.role != HASH else ():
                 task, digest, _ = blob.unpack_fields()
                 self.parts.replicas.add_hold(task, digest, worker, is_complete=True)
 
@@ -223,6 +227,7 @@ class PartitionReactor:
             else:
                 value = parts.outputs.get_output(attempt.vertex)
                 has_equal_files = isinstance(value, FileSet) and value.files == audit_files.files
+                has_equal_files &= attempt.source_digests == attempt.audit_source_digests
             if attempt.digest == attempt.audit_digest and attempt.input_digest and has_equal_files:
                 passed.append(attempt)
                 if audit_files is not None:
@@ -259,7 +264,9 @@ class PartitionReactor:
             parts.failures.handle_wrong_recomputation(attempt, site, digest)
 
     def accept_error(self, site: Site, execution: EndedExecution, failure: Failure) -> None:
-        if any(self.parts.tools.remove_void_executions(site, [execution], [failure])):
+        if execution.role == HASH and self._reuse:
+            self._reuse.accept_digests(execution.attempt, b"")
+        elif any(self.parts.tools.remove_void_executions(site, [execution], [failure])):
             self.parts.failures.handle_error(execution.attempt, execution.role, site, failure)
 
     def count_executions(self, started_count: int, stale_count: int) -> None:

@@ -26,6 +26,7 @@ from forerun.messages.peer import (
     Subscribe,
     Superseded,
 )
+from forerun.messages.sources import FindSource, SourceReport
 from forerun.messages.trees import HeldTrees, TreeListing, Trees
 from forerun.messages.worker import (
     Cancel,
@@ -68,6 +69,7 @@ from forerun.scheduler.ownership import MIN_WORKER_COUNT, OwnershipTracker
 from forerun.scheduler.partitions import OwnedPartitions
 from forerun.scheduler.reports import apply_inventory, apply_report
 from forerun.scheduler.routing import PeerOutbox
+from forerun.scheduler.sources import SourceTracker
 from forerun.scheduler.tool_shortages import ToolShortages
 from forerun.sink.protocol import Pins, PinTools
 from forerun.sink.records import Assignments, Heartbeat
@@ -98,6 +100,7 @@ class Scheduler:
         self._replicator = Replicator(tables, active)
         self._preemptor = Preemptor(tables, active)
         self._early_starter = EarlyStarter(tables)
+        self._sources = SourceTracker(tables.outbox.queue_message)
         self._handover = HandoverPlanner()
         self._position = sorted(scheduler_names).index(name) / len(scheduler_names)
         self._peer_rotation = count()
@@ -168,6 +171,8 @@ class Scheduler:
                     registry.tools.record_answer(worker.site, message)
                 case RetainedJobs(job_keys) if self.reaches_stores:
                     self.tables.outbox.queue_message(name, _find_ended_jobs(self.partitions.assignments, job_keys))
+                case FindSource() | SourceReport():
+                    self._sources.receive_message(worker, message, now)
                 case EarlyOffers(offers):
                     self._early_starter.record_offers(name, offers, now)
                 case Confinement(error):

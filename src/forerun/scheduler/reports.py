@@ -98,7 +98,7 @@ def _record_worker_fault(tables: PlacementTables, worker: Worker, attempt: Attem
     elif failure.failed_sources and not failure.unreachable_sources:
         return  # Every holder and store has answered, so the input is lost.
     elif failure.kind is ErrorKind.INPUT_UNAVAILABLE and not any(failure.failed_sources.values()):
-        tables.registry.back_off(worker, "it cannot read from the stores")
+        tables.registry.back_off(worker, "it cannot read from the stores or from a source")
 
 
 def apply_inventory(

@@ -4,6 +4,7 @@ import os
 from collections.abc import Mapping
 
 from forerun.errors import InvalidInputError
+from forerun.job.compile.sources import hash_file
 from forerun.wdl.host_paths import HostPaths
 
 
@@ -12,9 +13,9 @@ class InputVersions:
         self._host_paths = host_paths
         self._snapshot_paths = host_paths.snapshot_paths  # A copy's name is its SHA-256.
         self._source_files: dict[str, set[str]] = {}  # The paths at or below each staged path.
-        self._digests: dict[str, bytes] = {}  # Of each staged file.
+        self._digests: dict[str, bytes | str] = {}  # Of each staged file; its version if it is read in place.
 
-    def add_source(self, source_path: str, digests: Mapping[str, bytes]) -> None:
+    def add_source(self, source_path: str, digests: Mapping[str, bytes | str]) -> None:
         """Record the files that a job stages. Raises InvalidInputError if another version was seen."""
         changed_paths = self._source_files.setdefault(source_path, set(digests)) ^ digests.keys()
         for path, digest in digests.items():
@@ -34,8 +35,12 @@ class InputVersions:
         return {path: os.path.basename(copy_path) for path, copy_path in self._snapshot_paths.items()}
 
     def _differs_from_snapshot(self, path: str) -> bool:
-        snapshot_path = self._snapshot_paths.get(path)
-        return snapshot_path is not None and os.path.basename(snapshot_path) != self._digests[path].hex()
+        if (snapshot_path := self._snapshot_paths.get(path)) is None:
+            return False
+        if isinstance(digest := self._digests[path], str):
+            content = hash_file(path)
+            digest = content.digest if str(content.mtime_ns) == digest else b""
+        return os.path.basename(snapshot_path) != digest.hex()
 
 
 def _create_change_error(path: str) -> InvalidInputError:

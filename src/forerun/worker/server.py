@@ -17,8 +17,10 @@ from msgspec.structs import replace
 
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.machine import retain_transfer_buffers
+from forerun.messages.sources import SourceAdvice
 from forerun.messages.worker import (
     COMPARE,
+    HASH,
     CacheMessage,
     Confinement,
     Draining,
@@ -94,6 +96,7 @@ class WorkerServer:
         self._loop = asyncio.get_running_loop()
         self._timer = PreciseTimer(self._run_step)
         self._connections: dict[str, Connection] = {}
+        executor.sources.advisor.set_schedulers(self._connections, self._send_reply)
         self._requests: dict[AcceptedExecution, tuple[asyncio.Task[None], _QueuedSlot]] = {}
 
     get_time = staticmethod(time.monotonic)
@@ -141,7 +144,8 @@ class WorkerServer:
             async with self._executor.redact_errors(request):
                 if execution.dispatch.role == COMPARE:
                     raise ExecutionError(ErrorKind.PERMANENT, await self._executor.describe_difference(request))
-                result = await self._executor.run_request(request)
+                run = self._executor.hash_sources if execution.dispatch.role == HASH else self._executor.run_request
+                result = await run(request)
         except ExecutionError as error:
             if error.kind is ErrorKind.WORKER_FAULT:
                 logger.error("cannot execute task %s: %s", request.spec.id, error)
@@ -190,6 +194,8 @@ class WorkerServer:
             self._handover.record_progress(scheduler, message, time.monotonic())
         elif isinstance(message, HandoverProgress):
             self._handover.record_job_progress(message, time.monotonic())
+        elif isinstance(message, SourceAdvice):
+            self._executor.sources.advisor.receive_advice(message)
         else:
             self._file_requests.handle_message(scheduler, message)
 

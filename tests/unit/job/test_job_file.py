@@ -222,12 +222,12 @@ def test_external_files_are_hashed_once(tmp_path, monkeypatch):
         ExternalFile("d/bin/tool", digests[tool], 4, True),
         ExternalFile("d/t.bed", digests[bed], 3),
     ]
-    assert b.spec.files == [ExternalFile("r", digests[reads], 5, False, str(reads)), ExternalFile("t", digests[bed], 3)]
+    assert b.spec.files == [ExternalFile("r", b"", 5, False, str(reads)), ExternalFile("t", digests[bed], 3)]
     assert s.spec.as_file
     assert job.files == {digests[bed]: bed, digests[tool]: tool}
     assert job.manifest.file_digests == sorted(job.files)
-    assert sorted(hashed_paths) == sorted(map(str, digests))
-    reads.write_bytes(b"other")
+    assert sorted(hashed_paths) == sorted(map(str, (bed, tool)))
+    os.utime(reads, (0, 0))
     assert compile_job_file(path, 1).manifest.content_digest != job.manifest.content_digest
 
 

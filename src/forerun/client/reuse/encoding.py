@@ -41,7 +41,9 @@ def attach_plans(
     """Return compiled with one ReusePlan per partition, or unchanged if every task will run and may have any output."""
     if selection.preview.run_count == len(job) and not required_digests:
         return compiled
-    compiled = replace_fields(compiled, pin_sets={"": PinSet(pack_pins(trees.file_pins))})
+    compiled = replace_fields(
+        compiled, pin_sets={"": PinSet(pack_pins(trees.file_pins | selection.source_checks.pins))}
+    )
 
     def encode_plan(partition: int) -> tuple[bytes, bytes]:
         plan = _build_plan(job, partition, sources, trees, selection)
@@ -141,6 +143,9 @@ def _build_plan(
         origins=origins,
         workers=pack_column(gather_column([each.workers for each in sources]) + site_offsets),
         auditors=pack_column(gather_column([each.auditors for each in sources]) + site_offsets),
+        source_digests={
+            task - start: digests for task, digests in selection.source_checks.digests.items() if start <= task < stop
+        },
         job_ids=job_ids,
         sites=list(chain.from_iterable(each.sites for each in sources)),
     )

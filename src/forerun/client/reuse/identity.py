@@ -27,6 +27,7 @@ FIELD_REASONS = {
     "mtimes_ns": Reason.NONE,
     "mtime_order": Reason.FILE_ORDER,
     "declared_files": Reason.NONE,  # The paths as submitted.
+    "sources": Reason.NONE,  # Their versions. See rehashing.py.
     "as_file": Reason.NONE,  # The plan converts the output.
     "mtime_ranks": Reason.SANDBOX,
     "real_mtimes": Reason.SANDBOX,
@@ -53,6 +54,7 @@ class Comparison:
 
     rows: Array  # The source's result for the task with the same id, or -1.
     reasons: Array  # Reason.NONE if that result is a candidate.
+    earlier_keys: dict[int, list[bytes]]  # Of a task's sources in the earlier job, unless its spec is the same.
 
 
 def compare_jobs(job: JobGraph, source: SourceJob, trees: TreeComparison) -> Comparison:
@@ -75,13 +77,19 @@ def compare_jobs(job: JobGraph, source: SourceJob, trees: TreeComparison) -> Com
     inputs = RaggedArray(job.inputs.lengths, counterparts[job.inputs.values])
     add_reason(tasks[~inputs.compare_rows(tasks, earlier.inputs, counterparts[tasks])], Reason.INPUTS)
     may_differ = job.is_command & (job.settings != earlier.settings)
+    earlier_keys: dict[int, list[bytes]] = {}
+
+    def compare_task(task: int, earlier_spec: TaskSpec) -> Reason:
+        if isinstance(earlier_spec, CommandSpec) and earlier_spec.sources:
+            earlier_keys[task] = [each.key for each in earlier_spec.sources]
+        return _compare_definitions(job, job.decode_spec(task), earlier, earlier_spec)
+
     for partition, (start, end) in enumerate(pairwise(earlier.manifest.partition_starts)):
         tasks = np.flatnonzero((counterparts >= start) & (counterparts < end))
         specs = earlier.decompress_specs(partition)
         changed = tasks[~job.specs.compare_rows(tasks, specs, counterparts[tasks] - start) | may_differ[tasks]]
         earlier_specs = (decode_spec(specs.get_row(row).data) for row in (counterparts[changed] - start).tolist())
-        pairs = zip(map(job.decode_spec, changed.tolist()), earlier_specs, strict=True)
-        add_reason(changed, [_compare_definitions(job, spec, earlier, earlier_spec) for spec, earlier_spec in pairs])
+        add_reason(changed, list(map(compare_task, changed.tolist(), earlier_specs)))
 
     commands = np.flatnonzero((reasons == Reason.NONE) & job.is_command)
     add_reason(_select_reordered_inputs(job, commands, earlier, counterparts), Reason.FILE_ORDER)
@@ -89,7 +97,7 @@ def compare_jobs(job: JobGraph, source: SourceJob, trees: TreeComparison) -> Com
     add_reason(tasks[~source.has_domains[rows[tasks]]], Reason.SANDBOX)
     if len(commands := tasks[job.is_command[tasks]]):
         add_reason(commands, trees.compare_results(job, commands, source, rows[commands]))
-    return Comparison(rows, reasons)
+    return Comparison(rows, reasons, earlier_keys)
 
 
 def _match_ids(job: JobGraph, earlier: JobGraph) -> Array:

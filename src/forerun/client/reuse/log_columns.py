@@ -48,6 +48,7 @@ class LogColumns:
         self.logs_digests: defaultdict[bytes, int] = defaultdict(count(1).__next__, {b"": 0})
         self.reused_from: dict[str, array[int]] = {job_id: array("i")}
         self.has_domains = bytearray()  # False in version 1 of the format.
+        self.has_sources = bytearray()
         self.is_committed = bytearray()
         self._domains: dict[str, str] = {}
         self._name_indices: dict[str, int] = {}
@@ -78,11 +79,17 @@ class LogColumns:
         for data, tasks in batch.tool_sets.items():
             tool_sets |= dict.fromkeys(tasks, encode_tool_set(add_audit_trees(decode_tool_set(data), batch.trees)))
         sizes, template_indices, logs_digest_indices = (array("i", bytes(4 * len(batch.tasks))) for _ in range(3))
+        has_sources = bytearray(len(batch.tasks))
         for row in [row for row, flag in enumerate(is_short) if not flag and batch.outputs[row] is not None]:
             details = ResultDetails(batch.outputs[row])
             if record := batch.commands.get(task := batch.tasks[row]):
                 details = ResultDetails(
-                    details.output, record.duration_s, record.cpu_s, record.peak_memory_mb, record.logs_index
+                    details.output,
+                    record.duration_s,
+                    record.cpu_s,
+                    record.peak_memory_mb,
+                    record.logs_index,
+                    source_digests=record.source_digests,
                 )
                 template = replace(
                     record,
@@ -92,12 +99,16 @@ class LogColumns:
                     tool_set=tool_sets.get(task, b""),
                     logs_digest=b"",
                     logs_index=0,
+                    started_at=0,
+                    source_digests=(),
                 )
                 template_indices[row] = self.templates[template]
+                has_sources[row] = bool(record.source_digests)
                 logs_digest_indices[row] = self.logs_digests[record.logs_digest]
             self.details += (data := encode_details(details))
             sizes[row] = len(data)
         self.detail_sizes += sizes
+        self.has_sources += has_sources
         self.template_indices += template_indices
         self.logs_digest_indices += logs_digest_indices
 

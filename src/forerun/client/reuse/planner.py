@@ -9,6 +9,7 @@ from forerun.client.reuse.graph import JobGraph, compute_closure
 from forerun.client.reuse.identity import compare_jobs
 from forerun.client.reuse.log_columns import INLINE, NOT_KEPT, ON_WORKERS
 from forerun.client.reuse.preview import DESCRIPTIONS, Reason, ReusePreview, RunReason
+from forerun.client.reuse.rehashing import SourceChecks, plan_source_checks
 from forerun.client.reuse.sources import SourceJob
 from forerun.client.reuse.trees import TreeComparison
 from forerun.job.arrays import Array, compute_offsets, sort_indices
@@ -25,15 +26,23 @@ class Selection:
     is_certain: Array  # By task index: it descends from no task that will run.
     flags: Array  # Of ReusePlan.flags, by task index.
     preview: ReusePreview
+    source_checks: SourceChecks
 
 
-def select_candidates(job: JobGraph, sources: list[SourceJob], trees: TreeComparison) -> Selection:
-    """Of several candidates that read the same inputs, that of the first source is taken."""
+def select_candidates(
+    job: JobGraph, sources: list[SourceJob], trees: TreeComparison, is_continuation: bool = False
+) -> Selection:
+    """Of several candidates that read the same inputs, that of the first source is taken.
+
+    is_continuation is as in plan_source_checks.
+    """
+    earlier_keys = []
     shape = len(sources), len(job)
     rows, reasons, locations = np.empty(shape, np.int32), np.empty(shape, np.uint8), np.zeros(shape, np.uint8)
     for index, source in enumerate(sources):
         comparison = compare_jobs(job, source, trees)
         rows[index], reasons[index] = comparison.rows, comparison.reasons
+        earlier_keys.append(comparison.earlier_keys)
         locations[index, comparison.rows >= 0] = source.locations[comparison.rows[comparison.rows >= 0]]
     is_published, is_gone = job.flags & PUBLISH_FLAG > 0, locations == NOT_KEPT
 
@@ -46,12 +55,15 @@ def select_candidates(job: JobGraph, sources: list[SourceJob], trees: TreeCompar
 
     # A recomputation of a command's input gives a file, whose size only a kept output can confirm.
     exclude_candidates(is_gone & (is_published | job.has_command_consumer), Reason.OUTPUT_GONE)
+    candidate_rows = np.where(reasons == Reason.NONE, rows, -1)
+    checks = plan_source_checks(job, sources, candidate_rows, earlier_keys, is_continuation)
+    exclude_candidates(checks.is_excluded, Reason.FILES)
     if len(sources) > 1:
         exclude_candidates(_find_outranked(job, sources, rows, reasons == Reason.NONE), Reason.INPUT_CONTENT)
     lacks_bytes = ~find_tasks(~is_gone)
     will_run = compute_closure(~find_tasks(), lambda tasks: _select_tasks(job.list_inputs(tasks), lacks_bytes))
     exclude_candidates(will_run, Reason.OUTPUT_GONE)
-    may_change = compute_closure(will_run, job.list_consumers)
+    may_change = compute_closure(will_run | checks.has_new_version, job.list_consumers)
 
     # The sink lacks the bytes of an *evictable* result. If they are needed and gone, its task runs, with any output.
     is_evictable = find_tasks(locations != INLINE) & ~is_published & (job.consumers.lengths > 0)
@@ -73,7 +85,7 @@ def select_candidates(job: JobGraph, sources: list[SourceJob], trees: TreeCompar
     is_hub = job.flags & HUB_FLAG > 0
     readers = job.list_consumers(np.flatnonzero(is_hub & (job.levels <= MAX_AWAITED_LEVEL) & ~may_change))
     flags[readers[~is_hub[readers] & ~may_change[readers]]] |= VERIFIED_INPUTS_FLAG
-    return Selection(np.where(reasons == Reason.NONE, rows, -1), ~may_change, flags, preview)
+    return Selection(np.where(reasons == Reason.NONE, rows, -1), ~may_change, flags, preview, checks)
 
 
 def _select_tasks(tasks: Array, mask: Array) -> Array:

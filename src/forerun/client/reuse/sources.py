@@ -33,6 +33,7 @@ class SourceJob:
         is_released = (graph.flags[tasks] & PUBLISH_FLAG > 0) & _move_column(parts, "is_committed").view(np.bool_)
         self.locations[is_released & (self.locations == ON_WORKERS)] = IN_SINK
         self.has_domains = _move_column(parts, "has_domains").view(np.bool_)
+        self.has_sources = _move_column(parts, "has_sources").view(np.bool_)
 
         self.short_outputs = _move_column(parts, "short_outputs").view(SHORT_OUTPUT_TYPE)
         self.has_short_output = _move_column(parts, "has_short_output").view(np.bool_)
@@ -50,6 +51,9 @@ class SourceJob:
         for job_id, reused_tasks in (item for part in parts for item in part.reused_from.items()):
             self.origins[self.rows[np.asarray(reused_tasks)]] = len(self.job_ids)
             self.job_ids.append(job_id)
+
+    def decode_source_digests(self, row: int) -> tuple[bytes, ...]:
+        return decode_details(self.details.get_row(row).data).source_digests
 
     def decode_output(self, row: int) -> Output | None:
         if self.has_short_output[row]:

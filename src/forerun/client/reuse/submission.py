@@ -37,7 +37,7 @@ def plan_reuse(
     sources = [loop.run(_load_source(monitor.sink, record)) for record in records]
     job = JobGraph(compiled.manifest, compiled.blobs)
     trees = TreeComparison(loop.run(query_donors(monitor, job, sources)), ignores_system=keeps_programs)
-    selection = select_candidates(job, sources, trees)
+    selection = select_candidates(job, sources, trees, is_continuation=keeps_programs)
     preview = loop.run(explain_changes(monitor, trees, selection.preview))
     return attach_plans(compiled, job, sources, trees, selection, required_digests), preview
 

@@ -1,14 +1,19 @@
-"""Refuses a job that would wait forever, because a local cluster cannot gain other workers."""
+"""Refuses a job that would wait forever: a local cluster cannot gain other workers, nor a store credentials."""
 
 import os
 from collections.abc import Callable
+from contextlib import closing
 
 from forerun.cluster.options import ClusterSize
+from forerun.config import ClusterConfig
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.job.compile.compiler import CompiledJob
 from forerun.job.format.spec import decode_settings
 from forerun.machine import ARCHITECTURE
+from forerun.messages.sources import CheckSources
 from forerun.messages.status import WorkerStatus
+from forerun.s3.locations import parse_location
+from forerun.sink.pool import StorePool
 
 
 def check_local_requirements(job: CompiledJob, size: ClusterSize) -> None:
@@ -35,6 +40,13 @@ def check_image_architectures(job: CompiledJob) -> None:
                 f"image: {str(job.files[digest])!r} is built for the architecture {' and '.join(summary.ids)}, "
                 f"but this machine is {ARCHITECTURE}"
             )
+
+
+async def check_source_access(config: ClusterConfig, urls: list[str]) -> None:
+    """Raise InvalidInputError unless the stores reach one of urls in each bucket."""
+    request = CheckSources(list({parse_location(url).bucket: url for url in urls}.values()))
+    with closing(StorePool(config)) as stores:
+        await stores.run_on_majority(lambda link: link.client.call(request, type(None), None))
 
 
 def check_local_confinement(job: CompiledJob, list_workers: Callable[[], list[WorkerStatus]]) -> None:

@@ -12,6 +12,7 @@ from forerun.job.format.paths import INPUTS_DIRECTORY, find_path_violation
 from forerun.job.format.patterns import PathPattern
 from forerun.job.format.schema import FileSource
 from forerun.paths import parse_local_path
+from forerun.s3.locations import is_url, parse_location
 
 _Item = TypeVar("_Item")
 
@@ -83,7 +84,9 @@ def describe_pattern_use(pattern: str) -> str:
 def create_source(file: File | str | os.PathLike[str]) -> FileSource:
     path, in_place = (file.path, file.in_place) if isinstance(file, File) else (file, False)
     text = os.fspath(path)
-    if text[:1] not in ("", "/"):  # An empty path stays empty, so that the compiler refuses it.
+    if is_url(text):
+        parse_location(text)
+    elif text[:1] not in ("", "/"):  # An empty path stays empty, so that the compiler refuses it.
         parse_local_path("file", text)
         text = os.path.join(os.getcwd(), text)  # abspath would resolve ".." before symbolic links.
     return FileSource(text, in_place)

@@ -28,7 +28,7 @@ from forerun.job.compile.partitioning import choose_partition_count, create_layo
 from forerun.job.compile.table import TaskTable, build_table
 from forerun.job.format.codec import encode_group_names
 from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, NETWORK_FLAG, PUBLISH_FLAG
-from forerun.job.format.manifest import MANIFEST_FORMAT, JobManifest
+from forerun.job.format.manifest import MANIFEST_FORMAT, SOURCE_URLS_FORMAT, JobManifest
 from forerun.job.format.paths import is_reserved_mount, normalize_mount
 from forerun.job.format.reader import read_blocks, read_job, split_blocks
 from forerun.job.format.schema import ParsedHeader
@@ -59,7 +59,7 @@ class CompiledJob:
     manifest: JobManifest
     manifest_digest: bytes
     blobs: dict[bytes, bytes]  # By SHA-256; includes the manifest.
-    files: dict[bytes, Path]  # External files by SHA-256, except those that are read in place.
+    files: dict[bytes, Path]  # External files by SHA-256, except those of sources.
     has_commands: bool
     max_cpus: int
     max_memory_mb: int
@@ -67,6 +67,7 @@ class CompiledJob:
     compute_expanded_digest: Callable[[], bytes] | None = field(default=None, compare=False)
     pin_sets: dict[str, PinSet] = field(default_factory=dict)  # Of the results that it reuses.
     get_source_digests: DigestLookup | None = field(default=None, compare=False)
+    source_urls: list[str] = field(default_factory=list)  # Its objects and prefixes.
 
     def has_content(self, content_digest: bytes) -> bool:
         """Return whether a stored job with content_digest, of any release, is this job."""
@@ -185,6 +186,9 @@ def _compile_table(
             digest, file_blobs[digest] = _pair_with_digest(VARIABLES_FORMAT.encode(table.variables))
             variables_file = ExternalFile("variables", digest, len(file_blobs[digest]))
             stored_settings = structs.replace(stored_settings, variables_file=variables_file)
+        urls_digest = b""
+        if resolver.urls:
+            urls_digest, file_blobs[urls_digest] = _pair_with_digest(SOURCE_URLS_FORMAT.encode(resolver.urls))
         manifest = JobManifest(
             name=header.name,
             content_digest=content_digest.result(),
@@ -198,6 +202,7 @@ def _compile_table(
             step_names=table.steps.names,
             group_names_digest=group_names_digest,
             may_omit_inputs=bool(table.max_failed_inputs.any()),
+            source_urls_digest=urls_digest,
         )
     finally:
         executor.shutdown(cancel_futures=True)
@@ -213,6 +218,7 @@ def _compile_table(
         *requirements,
         compute_expanded_digest,
         get_source_digests=resolver.create_digest_lookup(),
+        source_urls=resolver.urls,
     )
 
 

@@ -1,16 +1,18 @@
-"""Hashes the external files of command tasks, and writes their digests into the tasks' specs."""
+"""Writes the external files of command tasks into their specs: stored ones by digest, and sources by version."""
 
 import os
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, Future
 from functools import cache, lru_cache, partial
+from hashlib import sha256
 from pathlib import Path
 
-from msgspec import structs
+from msgspec import msgpack, structs
 
-from forerun.errors import InvalidInputError
+from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.job.arrays import RaggedArray
-from forerun.job.compile.manifest_builder import HashedDirectory, merge_orders
+from forerun.job.compile.manifest_builder import HashedDirectory, build_file, merge_orders
 from forerun.job.compile.parser import FileItems
 from forerun.job.compile.sources import FileContent, SourceEntry, UnreadableFileError, hash_files, list_source
 from forerun.job.compile.splicing import SpecSplicer
@@ -19,28 +21,36 @@ from forerun.job.format import limits
 from forerun.job.format.directories import prefix_names
 from forerun.job.format.paths import find_path_violation
 from forerun.job.format.schema import FileSource, LineError, quote_value
-from forerun.job.format.spec import CommandSpec, DeclaredFile, ExternalDirectory, ExternalFile
+from forerun.job.format.spec import CommandSpec, DeclaredFile, ExternalDirectory, ExternalFile, Source
+from forerun.job.format.versions import is_immutable
+from forerun.s3.locations import is_url
 
 # Starts the upload of a large file, given its digest, path and size. Called from several threads.
 FileListener = Callable[[bytes, Path, int], Future[None]]
-# Given a source's path as submitted, returns the SHA-256 of each file at or below that path.
-DigestLookup = Callable[[str], dict[str, bytes]]
+# Given a path as submitted, returns the SHA-256 of each stored file at or below it, and the version of any other.
+DigestLookup = Callable[[str], dict[str, bytes | str]]
 
 MAX_INLINE_ENTRY_COUNT = 16  # A larger directory has a manifest.
+_SOURCE_KEY_BYTES = 16
 
 
 class FileResolver:
-    """Lists and hashes each distinct source of one job once."""
+    """Lists each distinct path of one job once, and hashes the stored files."""
 
     def __init__(self, table: TaskTable) -> None:
         self.paths: dict[bytes, Path] = {}  # By SHA-256, for the stores.
         self.manifests: dict[bytes, bytes] = {}  # Likewise.
         self._table = table
         self._declarations = [(items, rows) for (items, _), rows in table.file_declarations.items()]
+        self.urls = sorted(
+            {source.path for items, _ in self._declarations for _, source in items if is_url(source.path)}
+        )
         self._listings: dict[str, list[SourceEntry]] = {}
         self._contents: dict[str, FileContent] = {}
         self._directories: dict[FileSource, HashedDirectory] = {}
         self._directory_mtimes: dict[str, dict[str, int]] = {}
+        self._keys: dict[str, bytes] = {}  # Source.key by the path as submitted.
+        self._use_counts = Counter[bytes]()  # By key.
         self._merge_orders = lru_cache(maxsize=64)(merge_orders)
         self._unresolved_specs = table.specs
 
@@ -63,7 +73,7 @@ class FileResolver:
             placeholders = [
                 ExternalFile(f"{name}//", each.content_digest, 0) for name, each in self._list_large_directories(items)
             ]
-            spec.files = resolved_spec.files + placeholders
+            spec.files, spec.sources = resolved_spec.files + placeholders, resolved_spec.sources
             identifying.append(splicer.encode_fields(index, spec))
         self._table.specs = splicer.join_specs(complete)
         return splicer.join_specs(identifying)
@@ -95,6 +105,8 @@ class FileResolver:
         first_rows: dict[FileSource, int] = {}
         resolve_directory = cache(os.path.realpath)
         total_count = 0
+        if self.urls:
+            self._list_objects()
         for items, rows in self._declarations:
             file_count = 0
             for _, source in items:
@@ -107,6 +119,8 @@ class FileResolver:
                         )
                     except (InvalidInputError, OSError, ValueError) as error:
                         raise self._create_read_error(rows[0], source.path, error) from error
+                if source.in_place:
+                    self._add_source(source.path, rows)
                 file_count += (count := len(self._listings[source.path]))
                 total_count += len(rows) * (count if count <= MAX_INLINE_ENTRY_COUNT else 1)
             if file_count > limits.MAX_FILE_COUNT:
@@ -117,33 +131,54 @@ class FileResolver:
                 raise self._table.create_error(rows[0], f"files: {reason}; name a directory instead of its files")
         return first_rows
 
+    def _list_objects(self) -> None:
+        from forerun.job.compile.objects import list_objects  # Only a job with URLs pays for importing botocore.
+
+        try:
+            listings = list_objects(self.urls)
+        except UnreadableFileError as error:
+            row = min(
+                rows[0] for items, rows in self._declarations if any(each.path == error.path for _, each in items)
+            )
+            line_error = self._table.create_error(row, f"files: {error}")
+            if isinstance(error.__cause__, ClusterUnavailableError):
+                raise ClusterUnavailableError(str(line_error)) from error
+            raise line_error from error
+        for url, listing in listings.items():
+            self._listings[url], self._directory_mtimes[url] = listing
+
+    def _add_source(self, path: str, rows: list[int]) -> None:
+        if path not in self._keys:
+            for entry in () if is_url(path) else self._listings[path]:
+                if entry.version and not os.access(entry.path, os.R_OK):
+                    raise self._create_read_error(rows[0], entry.path, PermissionError("Permission denied"))
+            self._keys[path] = sha256(msgpack.encode(self._listings[path])).digest()[:_SOURCE_KEY_BYTES]
+        self._use_counts[self._keys[path]] += len(rows)
+
     def _hash_sources(
         self, first_rows: dict[FileSource, int], executor: Executor, listener: FileListener | None
     ) -> None:
         sizes: dict[str, int] = {}
         rows: dict[str, int] = {}
-        stored_paths: dict[str, None] = {}
         for source, row in first_rows.items():
-            for suffix, path, size in self._listings[source.path]:
-                if not suffix.endswith("/"):
-                    sizes[path] = size
-                    rows.setdefault(path, row)
-                    if not source.in_place:
-                        stored_paths[path] = None
+            for entry in () if source.in_place else self._listings[source.path]:
+                if not entry.suffix.endswith("/"):
+                    sizes[entry.path] = entry.size
+                    rows.setdefault(entry.path, row)
 
         def notify_listener(path: str, content: FileContent) -> Future[None] | None:
-            return listener(content.digest, Path(path), content.size) if listener and path in stored_paths else None
+            return listener(content.digest, Path(path), content.size) if listener else None
 
         try:
             self._contents = hash_files(sizes, executor, notify_listener)
         except UnreadableFileError as error:
             raise self._create_read_error(rows[error.path], error.path, error) from error
-        for path in stored_paths:
+        for path in sizes:
             self.paths.setdefault(self._contents[path].digest, Path(path))
         for source in first_rows:
             if (entries := self._listings[source.path])[0].suffix:
                 self._directories[source] = HashedDirectory(
-                    entries, self._directory_mtimes[source.path], self._contents, source.in_place
+                    entries, self._directory_mtimes[source.path], None if source.in_place else self._contents
                 )
                 if len(entries) > MAX_INLINE_ENTRY_COUNT:
                     self.manifests[self._directories[source].manifest_digest] = self._directories[source].manifest
@@ -156,9 +191,9 @@ class FileResolver:
         files, declared_files, mtimes_ns = [], [], {}
         for name, source in sorted(items):
             if (directory := self._directories.get(source)) is None:
-                path = self._listings[source.path][0].path
-                digest, size, executable, mtimes_ns[name] = self._contents[path]
-                files.append(ExternalFile(name, digest, size, executable, path if source.in_place else None))
+                entry = self._listings[source.path][0]
+                file, mtimes_ns[name] = build_file(name, entry, None if source.in_place else self._contents)
+                files.append(file)
                 declared_files.append(DeclaredFile(name, source.path))
                 continue
             if violation := find_path_violation(longest_name := f"{name}/{directory.longest_name}"):
@@ -172,6 +207,7 @@ class FileResolver:
             spec,
             files=sorted(files, key=lambda file: file.name),
             declared_files=declared_files,
+            sources=[self._build_source(name, source) for name, source in sorted(items) if source.in_place],
             directories=[
                 ExternalDirectory(name, each.manifest_digest, len(each.manifest)) for name, each in directories
             ],
@@ -182,12 +218,24 @@ class FileResolver:
             ),
         )
 
+    def _build_source(self, name: str, source: FileSource) -> Source:
+        key = self._keys[source.path]
+        is_shared = self._use_counts[key] > 1
+        if directory := self._directories.get(source):
+            versions = directory.versions if len(directory.files) <= MAX_INLINE_ENTRY_COUNT else []
+            return Source(name, key, versions, False, is_shared)
+        version = self._listings[source.path][0].version
+        return Source(name, key, [version], is_immutable(version), is_shared)
+
     def _create_read_error(self, row: int, path: str, error: Exception) -> LineError:
         return self._table.create_error(row, f"files: cannot read {quote_value(path)}: {error}")
 
 
 def _get_source_digests(
     listings: dict[str, list[SourceEntry]], contents: dict[str, FileContent], source_path: str
-) -> dict[str, bytes]:
+) -> dict[str, bytes | str]:
     files = (entry for entry in listings.get(source_path, ()) if not entry.suffix.endswith("/"))
-    return {source_path + file.suffix: contents[file.path].digest for file in files}
+    return {
+        source_path + file.suffix: contents[file.path].digest if file.path in contents else file.version
+        for file in files
+    }

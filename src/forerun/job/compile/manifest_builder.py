@@ -11,7 +11,7 @@ from msgspec import msgpack
 
 from forerun.job.arrays import Array, mark_run_starts
 from forerun.job.compile.sources import FileContent, SourceEntry
-from forerun.job.format.directories import DIRECTORY_FORMAT, DirectoryManifest
+from forerun.job.format.directories import DIRECTORY_FORMAT, DirectoryManifest, format_listing
 from forerun.job.format.spec import ExternalFile
 
 _ORDER_DIGEST_BYTES = 16
@@ -32,37 +32,46 @@ class MtimeOrder(NamedTuple):
         return sha256(msgpack.encode((self.digest, positions))).digest()[:_ORDER_DIGEST_BYTES]
 
 
+def build_file(name: str, entry: SourceEntry, contents: Mapping[str, FileContent] | None) -> tuple[ExternalFile, int]:
+    """Return a regular file and its modification time. contents is None for a Source."""
+    if contents is None:
+        return ExternalFile(name, b"", entry.size, entry.executable, entry.path), entry.mtime_ns
+    digest, size, executable, mtime_ns = contents[entry.path]
+    return ExternalFile(name, digest, size, executable), mtime_ns
+
+
 class HashedDirectory:
-    """The hashed entries of one directory."""
+    """The entries of one directory. contents is None for a Source."""
 
     def __init__(
         self,
         entries: Sequence[SourceEntry],
         directory_mtimes: Mapping[str, int],
-        contents: Mapping[str, FileContent],
-        in_place: bool,
+        contents: Mapping[str, FileContent] | None,
     ) -> None:
         self.files: list[ExternalFile] = []
-        self.mtimes_ns = dict(directory_mtimes)  # As in DirectoryManifest.
-        for suffix, path, _ in sorted(entries):
-            if suffix.endswith("/"):
-                self.files.append(ExternalFile(suffix[1:], path.encode(), 0))
-            else:
-                digest, size, executable, mtime_ns = contents[path]
-                self.files.append(ExternalFile(suffix[1:], digest, size, executable, path if in_place else None))
-                self.mtimes_ns[suffix] = mtime_ns
+        self.mtimes_ns = dict(directory_mtimes)  # This and versions are as in DirectoryManifest.
+        self.versions: list[str] = []
+        for entry in sorted(entries):
+            if entry.suffix.endswith("/"):
+                self.files.append(ExternalFile(entry.suffix[1:], entry.path.encode(), 0))
+                continue
+            file, self.mtimes_ns[entry.suffix] = build_file(entry.suffix[1:], entry, contents)
+            self.files.append(file)
+            if contents is None:
+                self.versions.append(entry.version)
         names = [file.name.removesuffix("/").encode() for file in self.files]
         self.longest_name = max(names, key=len).decode()
-        self.listing_digest = sha256("".join(map(_format_listing_entry, self.files)).encode()).digest()
+        self.listing_digest = None if contents is None else sha256(format_listing(self.files)).digest()
 
     @cached_property
     def content_digest(self) -> bytes:
-        """Unlike listing_digest, this covers the paths of in-place files."""
+        """For a Source, this covers the locations and sizes of its files, but not their versions."""
         return sha256(msgpack.encode(self.files)).digest()
 
     @cached_property
     def manifest(self) -> bytes:
-        return DIRECTORY_FORMAT.encode(DirectoryManifest(self.files, self.mtimes_ns))
+        return DIRECTORY_FORMAT.encode(DirectoryManifest(self.files, self.mtimes_ns, versions=self.versions))
 
     @cached_property
     def manifest_digest(self) -> bytes:
@@ -80,10 +89,3 @@ def merge_orders(directories: tuple[HashedDirectory, ...]) -> MtimeOrder:
     mtimes = mtimes[mark_run_starts(mtimes)]
     parts = [each.digest + mtimes.searchsorted(each.mtimes).astype("<i4").tobytes() for each in orders]
     return MtimeOrder(mtimes, sha256(b"".join(parts)).digest())
-
-
-def _format_listing_entry(file: ExternalFile) -> str:
-    """docs/job-file.md defines this form, so that a reader of the ledger can recompute a directory's digest."""
-    if file.is_directory:
-        return f"{file.name}\0{file.link_target or ''}\0"
-    return f"{file.name}\0{file.digest.hex()}{'*' * file.executable}\0"

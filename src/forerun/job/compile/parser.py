@@ -34,6 +34,7 @@ from forerun.job.format.schema import (
 )
 from forerun.job.format.spec import CommandSpec, OutputRule, SyntheticSpec, encode_command, list_output_rules
 from forerun.json_keys import check_repeated_keys
+from forerun.s3.locations import is_url
 
 PUBLISH_UNSET = 2
 DECLARED_STEP_PREFIX = "/"  # No id, and so no derived name, starts with it.
@@ -211,10 +212,7 @@ class _Columns:
                     (task.timeout_s, task.image, task.mounts, task.environment, task.entrypoint, task.network)
                 )
                 if (key := later_fields + _encode_spec(task.files)) not in self._file_declarations:
-                    items = tuple(
-                        (name, FileSource(source) if isinstance(source, str) else source)
-                        for name, source in task.files.items()
-                    )
+                    items = tuple((name, _normalize_source(source)) for name, source in task.files.items())
                     self._file_declarations[key] = (items, later_fields), []
                 self._file_declarations[key][1].append(index)
 
@@ -373,3 +371,9 @@ def _validate_working_directory(outputs: tuple[str | OutputRule, ...], file_name
                 raise ValueError(f"{field}: {quote_value(path)} uses the reserved directory {INPUTS_DIRECTORY!r}")
     if overlap := find_overlap([*(rule.path for rule in rules if not rule.is_pattern), *file_names]):
         raise ValueError(f"{quote_value(overlap[0])} and {quote_value(overlap[1])} overlap in `outputs` and `files`")
+
+
+def _normalize_source(source: str | FileSource) -> FileSource:
+    """An object is always read in place."""
+    source = FileSource(source) if isinstance(source, str) else source
+    return FileSource(source.path, True) if is_url(source.path) else source

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from forerun.job.format import limits
 from forerun.job.format.paths import find_path_violation
 from forerun.job.format.schema import quote_value
+from forerun.job.format.versions import format_file_version
 from forerun.paths import parse_local_path
 
 HASH_BLOCK_BYTES = 1 << 20
@@ -25,6 +26,9 @@ class SourceEntry(NamedTuple):
     suffix: str  # Of its name: empty if the source is a file, and ending in "/" for a directory.
     path: str  # The real path of a file, the target of a link to a directory, or empty for an empty directory.
     size: int = 0
+    executable: bool = False
+    mtime_ns: int = 0
+    version: str = ""  # See job/format/versions.py.
 
 
 class FileContent(NamedTuple):
@@ -54,7 +58,7 @@ def list_source(
     full_path = os.path.join(base_directory, path)
     if stat.S_ISREG((status := os.lstat(full_path.rstrip("/") or "/")).st_mode):
         directory, name = os.path.split(full_path.rstrip("/"))
-        entries = [SourceEntry("", os.path.join(resolve_directory(directory), name), status.st_size)]
+        entries = [_build_entry("", os.path.join(resolve_directory(directory), name), status)]
     else:
         walk = _walk_files("", _resolve_path(full_path), (), directory_mtimes)
         entries = list(islice(walk, limits.MAX_FILE_COUNT + 1))
@@ -117,6 +121,11 @@ def hash_file(path: str, cancelled: threading.Event | None = None) -> FileConten
     return FileContent(digest.digest(), size, bool(before.st_mode & stat.S_IXUSR), _get_mtime_ns(before))
 
 
+def _build_entry(suffix: str, path: str, status: os.stat_result) -> SourceEntry:
+    is_executable = bool(status.st_mode & stat.S_IXUSR)
+    return SourceEntry(suffix, path, status.st_size, is_executable, _get_mtime_ns(status), format_file_version(status))
+
+
 def _get_mtime_ns(status: os.stat_result) -> int:
     return max(-_MAX_MTIME_NS, min(status.st_mtime_ns, _MAX_MTIME_NS))
 
@@ -129,7 +138,7 @@ def _walk_files(
     if stat.S_ISDIR(status.st_mode):
         directory_mtimes[suffix] = _get_mtime_ns(status)
     if stat.S_ISREG(status.st_mode):
-        yield SourceEntry(suffix, real_path, status.st_size)
+        yield _build_entry(suffix, real_path, status)
     elif not stat.S_ISDIR(status.st_mode):
         raise ValueError(f"{real_path!r} is neither a regular file nor a directory")
     elif children := sorted((each.name, each.path, each.is_symlink()) for each in os.scandir(real_path)):

@@ -62,7 +62,8 @@ class StoredNames(Struct):
 # Version 2 has no compressed column and no group numbers.
 # Its specs have no OutputRule, no empty directory and no ExternalDirectory.
 # Version 3 has no remote_levels and no step_indices, and its commands have at most 14 fields.
-GRAPH_FORMAT = StoredFormat("partition-graph", 4, StoredGraph, oldest_version=2)
+# Version 4 has no Source.
+GRAPH_FORMAT = StoredFormat("partition-graph", 5, StoredGraph, oldest_version=2)
 NAMES_FORMAT = StoredFormat("partition-names", 3, StoredNames, oldest_version=2)
 
 _COMPRESSION_SAMPLE_SIZE = 4096

@@ -1,7 +1,7 @@
 """The manifest of an external directory: one blob that every task which names the directory shares."""
 
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec import Struct, structs
 
@@ -18,9 +18,28 @@ class DirectoryManifest(Struct):
     # Of each file, link and directory, by what its name adds to the directory's: "" for that itself, or else "/a/b".
     mtimes_ns: dict[str, int] = {}
     mtime_ranks: list[int] = []  # Only in version 1: for each of files, from 1; 0 for a directory.
+    versions: list[str] = []  # Of a Source's regular files. Since version 3.
 
 
-DIRECTORY_FORMAT = StoredFormat("directory-manifest", 2, DirectoryManifest, oldest_version=1)
+DIRECTORY_FORMAT = StoredFormat("directory-manifest", 3, DirectoryManifest, oldest_version=1)
+
+
+def format_listing(files: Iterable[ExternalFile]) -> bytes:
+    """docs/job-file.md defines this form, so that a reader of the ledger can recompute a directory's digest."""
+    return "".join(map(_format_listing_entry, files)).encode()
+
+
+def parse_listing(listing: bytes) -> list[bytes]:
+    """Return the digests of the regular files."""
+    fields = listing.decode().split("\0")
+    pairs = zip(fields[:-1:2], fields[1::2], strict=True)
+    return [bytes.fromhex(value.removesuffix("*")) for name, value in pairs if not name.endswith("/")]
+
+
+def _format_listing_entry(file: ExternalFile) -> str:
+    if file.is_directory:
+        return f"{file.name}\0{file.link_target or ''}\0"
+    return f"{file.name}\0{file.digest.hex()}{'*' * file.executable}\0"
 
 
 def prefix_names(directory_name: str, files: Sequence[ExternalFile]) -> list[ExternalFile]:

@@ -21,6 +21,7 @@ class JobManifest(Struct, frozen=True):
     step_names: list[str] = []  # Sorted. Not stored before version 3.
     group_names_digest: bytes = b""  # StoredNames with the whole job's groups and no task. Likewise.
     may_omit_inputs: bool = True  # False if no task has max_failed_inputs. Likewise.
+    source_urls_digest: bytes = b""  # One of file_digests: the job's objects and prefixes, in SOURCE_URLS_FORMAT.
 
     @property
     def task_count(self) -> int:
@@ -36,3 +37,4 @@ class JobManifest(Struct, frozen=True):
 
 
 MANIFEST_FORMAT = StoredFormat("job-manifest", 3, JobManifest, oldest_version=1)
+SOURCE_URLS_FORMAT = StoredFormat("source-urls", 1, list[str])

@@ -13,6 +13,8 @@ class ResultDetails(Struct, array_like=True, omit_defaults=True, gc=False):
     cpu_s: float = 0
     peak_memory_mb: float = 0
     logs_index: int = 0
+    started_at: float = 0  # Only release 2a12099 used this.
+    source_digests: tuple[bytes, ...] = ()
 
 
 encode_details = msgpack.Encoder().encode

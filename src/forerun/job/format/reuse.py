@@ -48,6 +48,8 @@ class ReusePlan(Struct):
     reuse_digests: dict[str, list[bytes]] = {}
     mount_fingerprints: dict[str, bytes] = {}  # Up to version 5, instead of reuse_digests.
     required_digests: dict[int, bytes] = {}  # By own vertex. The task fails if it is verified with another output.
+    # By vertex: the digest that each of its sources must have, by index. Workers hash those again. Since version 6.
+    source_digests: dict[int, dict[int, bytes]] = {}
 
 
 REPLACED_RESULT_MESSAGE = (

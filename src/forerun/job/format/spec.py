@@ -1,6 +1,6 @@
 """What a worker needs to execute a task. Schedulers forward these as opaque MessagePack bytes."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 from msgspec import Struct, msgpack, structs
 
@@ -9,6 +9,8 @@ from forerun.images.summary import ImageSummary
 
 # Raise this with any change to what a command can observe in its sandbox. Results of another version are not reused.
 SANDBOX_VERSION = 4
+
+SOURCE_PIN_PREFIX = "source "
 
 
 class SyntheticSpec(Struct, array_like=True, tag=0, gc=False):
@@ -24,16 +26,16 @@ class SyntheticSpec(Struct, array_like=True, tag=0, gc=False):
 
 
 class ExternalFile(Struct, array_like=True, frozen=True):
-    """A file from outside the job, identified by its SHA-256 at submission.
+    """A file from outside the job, identified by its SHA-256.
 
     If name ends in "/", it is an empty directory, or a symbolic link to another directory of the same source.
     """
 
     name: str  # Relative path in the working directory.
-    digest: bytes  # For a link, its relative target.
+    digest: bytes  # For a link, its relative target. Empty for a file of a Source, until a worker has read it.
     size: int
     executable: bool = False
-    shared_path: str | None = None  # Workers copy it from this absolute path; None if the stores hold the content.
+    shared_path: str | None = None  # Workers copy it from this absolute path or URL; None if the stores hold it.
 
     @property
     def is_directory(self) -> bool:
@@ -72,6 +74,24 @@ class DeclaredFile(Struct, array_like=True, frozen=True):
     directory_digest: bytes | None = None  # Of a directory's listing. The digest of a file is in CommandSpec.files.
 
 
+class Source(Struct, array_like=True, frozen=True):
+    """An item of a task's "files" field that only workers read: an in-place file or directory, an object or a prefix.
+
+    Its *digest* is that of the file, or of the directory's listing. See journal/sources.md.
+    """
+
+    name: str
+    key: bytes  # Identifies the locations, sizes and versions of its files.
+    versions: list[str]  # Of its regular files in CommandSpec.files. A directory with a manifest has them there.
+    is_immutable: bool = False  # Its key determines its content.
+    is_shared: bool = False  # The job names it more than once, so it has a pin.
+    pin: bytes = b""  # A prefix of its digest. Set by a scheduler, after an execution has read other content.
+
+    @property
+    def pin_name(self) -> str:
+        return SOURCE_PIN_PREFIX + self.key.hex()
+
+
 class OutputRule(Struct, array_like=True, frozen=True):
     """An output that is optional or a pattern. A required, literal output is a str."""
 
@@ -108,11 +128,20 @@ class CommandSpec(Struct, array_like=True, tag=1):
     directory_contents: list[bytes] = []  # For each of directories, a digest of its entries without their times.
     inverts_entrypoint: bool = False  # The task's `entrypoint` is the opposite of the job's.
     network: bool = False  # The command has the host's network. Its task has NETWORK_FLAG.
+    sources: list[Source] = []  # Sorted by name. Up to partition-graph 4, the client hashed in-place files.
     # Append new fields here, each with a default that is false.
 
-    def list_declared_files(self) -> list[tuple[str, str, bytes]]:
-        """Return the name, the path as submitted and the digest of each of declared_files."""
+    def get_declared_path(self, name: str) -> str:
+        return next(each.path for each in self.declared_files if each.name == name)
+
+    def list_declared_files(self, source_digests: Sequence[bytes] = ()) -> list[tuple[str, str, bytes]]:
+        """Return the name, the path as submitted and the digest of each of declared_files.
+
+        source_digests is as in CommandRecord. Without it, the digest of a source is empty.
+        """
         digests = {file.name: file.digest for file in self.files}
+        for source, digest in zip(self.sources, source_digests or [b""] * len(self.sources), strict=True):
+            digests[source.name] = digest
         return [(each.name, each.path, each.directory_digest or digests[each.name]) for each in self.declared_files]
 
 

@@ -21,7 +21,7 @@ BYTES_PER_FILE = 128  # This much of a CommandRecord counts as one file.
 def count_row_files(attempt: Attempt) -> int:
     if (record := attempt.command) is None:
         return attempt.file_count
-    byte_count = len(record.stdout) + len(record.stderr) + len(record.tool_set)
+    byte_count = len(record.stdout) + len(record.stderr) + len(record.tool_set) + sum(map(len, record.source_digests))
     return attempt.file_count + FILES_PER_COMMAND + byte_count // BYTES_PER_FILE
 
 

@@ -76,6 +76,7 @@ class CandidateTable:
                 peak_memory_mb=details.peak_memory_mb,
                 logs_digest=plan.logs_digests[self._logs_digest_indices[row]],
                 logs_index=details.logs_index,
+                source_digests=details.source_digests,
             )
         return Result(plan.other_outputs.get(row, details.output), command)
 

@@ -14,10 +14,11 @@ from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.job.format.reuse import DIGEST_TYPE, UNNEEDED_FLAG, VERIFIED_INPUTS_FLAG, ReusePlan
 from forerun.lineage.tags import TASK_BITS
 from forerun.lineage.tasks import VERIFIED, WAITING
-from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
+from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
 from forerun.partition.components import Components
-from forerun.partition.interfaces import Claim
+from forerun.partition.interfaces import Claim, Instructions
 from forerun.partition.reuse.candidates import CandidateTable, Match, Result
+from forerun.partition.reuse.rehashing import SourceRehasher
 from forerun.partition.state.attempts import CLOSED, REPORTED, Attempt
 from forerun.sink.records import TreePin
 
@@ -28,7 +29,9 @@ BULK_SPEEDUP = 8  # This many tasks in bulk count as one match.
 
 
 class ResultReuse:
-    def __init__(self, claim: Claim, plan: ReusePlan, parts: Components, is_final: bool) -> None:
+    def __init__(
+        self, claim: Claim, plan: ReusePlan, parts: Components, instructions: Instructions, is_final: bool
+    ) -> None:
         """is_final says that a reused result has committed, perhaps without its bytes, so the job relies on plan."""
         self._is_final = is_final
         self._key = claim.key
@@ -47,6 +50,7 @@ class ResultReuse:
         self._are_trees_pinned = False
         self._unmatched: list[int] = []  # Entries are validated when they are taken.
         self._is_offered = bytearray(parts.tasks.task_count)  # See offer_earlier_copies.
+        self._rehasher = SourceRehasher(plan.source_digests, parts, instructions)
         parts.recovery.set_reuse_hooks(self)
         parts.commits.set_attempt_factory(self._create_verified_attempts)
 
@@ -62,8 +66,12 @@ class ResultReuse:
     def offer_tasks(self, runnable: list[int]) -> None:
         """Keep the tasks that have candidates for the next tick, and pass the others to the ready queue."""
         has_candidates = self._has_candidates
-        self._unmatched += [vertex for vertex in runnable if has_candidates[vertex]]
+        self._unmatched += self._rehasher.select_confirmed([vertex for vertex in runnable if has_candidates[vertex]])
         self._offer_for_execution([vertex for vertex in runnable if not has_candidates[vertex]])
+
+    def accept_digests(self, attempt: Attempt, output: Output) -> None:
+        """Apply the end of an execution with the role HASH. output is empty after an error."""
+        self._rehasher.record_digests(attempt, output if isinstance(output, bytes) else b"")
 
     def _offer_for_execution(self, vertices: list[int]) -> None:
         parts = self._parts
@@ -91,7 +99,10 @@ class ResultReuse:
 
     def run_tick(self, now: float) -> None:
         parts, budget = self._parts, ceil(MAX_MATCHES_PER_TICK * (1 if self._plan.is_urgent else BACKGROUND_SHARE))
-        self.offer_tasks(parts.take_runnable())
+        confirmed, changed = self._rehasher.take_decided()
+        for vertex in changed:
+            self.discard_candidates(vertex)
+        self.offer_tasks(parts.take_runnable() + confirmed + changed)
         while self._unmatched and budget > 0 and self._are_trees_pinned and parts.commits.allows_launches:
             vertices = self._unmatched[: budget * BULK_SPEEDUP]
             others = self._verify_in_bulk(vertices) if len(vertices) >= MIN_BULK_COUNT else vertices

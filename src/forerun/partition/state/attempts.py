@@ -32,7 +32,7 @@ AWAITS_PRIMARY = 1
 AWAITS_AUDIT = 2
 AWAITS_BOTH = 3
 CLOSED = 4
-PHASE_BITS = (AWAITS_PRIMARY, AWAITS_AUDIT, AWAITS_PRIMARY, AWAITS_PRIMARY)  # By role.
+PHASE_BITS = (AWAITS_PRIMARY, AWAITS_AUDIT, AWAITS_PRIMARY, AWAITS_PRIMARY, AWAITS_PRIMARY)  # By role.
 
 
 class Requirements(Struct, frozen=True, eq=False, gc=False):
@@ -59,7 +59,7 @@ class Attempt(Struct, gc=False, eq=False):
     launched_at: float = 0
     requirements: Requirements = DEFAULT_REQUIREMENTS
     phase: int = AWAITS_BOTH
-    role: int = PRIMARY  # An *auxiliary* attempt has the role RECOMPUTE or COMPARE, no audit and no lineage.
+    role: int = PRIMARY  # An *auxiliary* attempt has the role RECOMPUTE, COMPARE or HASH, no audit and no lineage.
     # The rest describes the accepted results.
     worker: Site | None = None
     auditor: Site | None = None
@@ -75,10 +75,15 @@ class Attempt(Struct, gc=False, eq=False):
     file_count: int = 0  # From then on.
     command: CommandRecord | None = None
     audit_tool_set: bytes = b""
+    audit_source_digests: tuple[bytes, ...] = ()
     reused_from: str = ""  # The job that ran the two executions, if it is another one.
     original_number: int = 0  # The attempt's number in that job.
     held_error_sites: dict[int, Site] | None = None  # By role. Placement treats a held error like a result.
     is_logged: bool = False  # As a revocable row.
+
+    @property
+    def source_digests(self) -> tuple[bytes, ...]:
+        return self.command.source_digests if self.command else ()
 
     def mark_logged(self) -> None:
         self.is_logged = True
@@ -223,6 +228,7 @@ class AttemptTable:
                     attempt.audit_digest, attempt.audit_files = compute_output_digest(output), output
                     if result.command:
                         attempt.audit_tool_set = result.command.tool_set
+                        attempt.audit_source_digests = result.command.source_digests
                 elif partner is None:
                     attempt.unhashed_audit = output
                 elif output == primary_outputs[attempt.vertex]:

@@ -1,14 +1,15 @@
 """Compares what a partition's executions saw with the job's pins.
 
 An execution that saw another version is *void*: it is repeated, and counts neither for nor against its task and its
-worker. An attempt gets its verdict only once the large mounted files that both executions opened are pinned.
+worker. An attempt gets its verdict only once the large mounted files that both executions opened, and its shared
+sources, are pinned.
 """
 
 from collections.abc import Mapping, Sequence
 from typing import Literal
 
 from forerun.job.format.graph import COMMAND_FLAG, PartitionGraph
-from forerun.job.format.spec import CommandSpec, JobSettings, decode_spec, get_task_settings
+from forerun.job.format.spec import SOURCE_PIN_PREFIX, CommandSpec, JobSettings, decode_spec, get_task_settings
 from forerun.messages.worker import AUDIT, Failure, Result
 from forerun.partition.failures.retries import MAX_HISTORY_LENGTH, Site, format_note
 from forerun.partition.failures.rollbacks import Rollbacks
@@ -16,6 +17,7 @@ from forerun.partition.interfaces import Instructions
 from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable, EndedExecution
 from forerun.partition.state.specs import SpecTable
 from forerun.partition.tools.pins import JobPins
+from forerun.partition.tools.sources import SourceSpecs
 from forerun.sink.records import CommitBatch, TreePin
 from forerun.tools.names import describe_tool
 from forerun.tools.sets import decode_tool_set
@@ -36,6 +38,7 @@ class ToolChecks:
         self.settings = settings
         self.held_attempts: dict[Attempt, list[str]] = {}  # With the large files whose pins their verdicts await.
         self.void_notes: dict[int, list[str]] = {}  # By vertex. A TaskHistory would count against the worker.
+        self.sources = SourceSpecs(specs)
         self._specs = specs
         self._attempts = attempts
         self._rollbacks = rollbacks
@@ -113,16 +116,20 @@ class ToolChecks:
             name in pins and pins[name].versions[execution.role == AUDIT] == each.version
             for name, each in tool_set.trees.items()
         )
-        if has_pinned_trees and not self._report_conflicts(site, attempt, tool_set.versions):
+        versions = tool_set.versions | self.sources.map_versions(attempt.vertex, outcome.command.source_digests)
+        if has_pinned_trees and not self._report_conflicts(site, attempt, versions):
             return False
         self._instructions.request_executions([attempt], execution.role)
         return True
 
     def _check_attempt(self, attempt: Attempt) -> bool:
         assert attempt.command and attempt.worker and attempt.auditor
+        if attempt.source_digests != attempt.audit_source_digests:
+            return True  # Its audit fails.
+        sources = self.sources.map_versions(attempt.vertex, attempt.source_digests)
         observed = [
-            (attempt.worker, decode_tool_set(attempt.command.tool_set).versions),
-            (attempt.auditor, decode_tool_set(attempt.audit_tool_set).versions),
+            (attempt.worker, decode_tool_set(attempt.command.tool_set).versions | sources),
+            (attempt.auditor, decode_tool_set(attempt.audit_tool_set).versions | sources),
         ]
         if sum(self._report_conflicts(site, attempt, versions) for site, versions in observed):
             if attempt.phase != CLOSED:
@@ -149,7 +156,9 @@ class ToolChecks:
         """Return whether an execution that saw those versions of large files is void."""
         if conflicts := self.pins.list_conflicts(versions):
             notes = self.void_notes.setdefault(attempt.vertex, [])
-            notes.append(format_note(attempt.id, [site], f"saw another version of the {describe_tool(min(conflicts))}"))
+            files = [file for file in conflicts if not file.startswith(SOURCE_PIN_PREFIX)]
+            subject = describe_tool(min(files)) if files else self.sources.describe_pin(attempt.vertex, conflicts[0])
+            notes.append(format_note(attempt.id, [site], f"saw another version of the {subject}"))
             del notes[:-MAX_HISTORY_LENGTH]
-            self.pins.record_versions(site, {file: versions[file] for file in conflicts})
+            self.pins.record_versions(site, {file: versions[file] for file in files})
         return bool(conflicts)

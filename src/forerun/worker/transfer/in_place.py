@@ -1,4 +1,4 @@
-"""Copies in-place files from a shared filesystem into the cache, hashing the bytes that it writes."""
+"""Reads in-place files from a shared filesystem."""
 
 import os
 import stat
@@ -9,37 +9,47 @@ from pathlib import Path
 from forerun.blobs.files import PartialFile
 from forerun.blocking import CHUNK_BYTES, raise_if_cancelled
 from forerun.job.format.spec import ExternalFile
+from forerun.job.format.versions import format_file_version
 from forerun.messages.worker import ErrorKind
+from forerun.s3.locations import is_url
 from forerun.worker.cache.blob_files import BlobFiles
 from forerun.worker.command.files import drop_cached_pages
 from forerun.worker.request import ExecutionError
 
 
+def read_in_place_file(file: ExternalFile, version: str | None, private_paths: list[Path]) -> Iterator[bytes]:
+    """Yield the content within a run_blocking call. Raises ExecutionError unless it had version from start to end."""
+    return _read_chunks(file, _resolve_path(file, private_paths), version)
+
+
 def copy_in_place_files(files: list[ExternalFile], blobs: BlobFiles, private_paths: list[Path]) -> None:
-    """Raise ExecutionError if a file differs from its size or digest at submission. Blocks."""
+    """Copy files whose digests are known, or raise ExecutionError if one has another. Blocks."""
     for file in files:
-        real_path = _resolve_path(file, private_paths)
         with PartialFile(blobs.temporary_directory) as copy:
             copy.append_chunk(b"")
-            for chunk in _read_chunks(file, real_path):
+            for chunk in read_in_place_file(file, None, private_paths):
                 copy.append_chunk(chunk)
-            if copy.get_digest() != file.digest:
-                drop_cached_pages(str(real_path))
-                raise _build_change_error(file)
+            _check_digest(file, copy.get_digest())
             blobs.move_file(file.digest, copy.path)
 
 
 def check_in_place_file(file: ExternalFile, private_paths: list[Path]) -> None:
     """Like copy_in_place_files, but uses no disk space."""
-    real_path, hasher = _resolve_path(file, private_paths), sha256()
-    for chunk in _read_chunks(file, real_path):
+    hasher = sha256()
+    for chunk in read_in_place_file(file, None, private_paths):
         hasher.update(chunk)
-    if hasher.digest() != file.digest:
-        drop_cached_pages(str(real_path))
-        raise _build_change_error(file)
+    _check_digest(file, hasher.digest())
+
+
+def _check_digest(file: ExternalFile, digest: bytes) -> None:
+    if digest != file.digest:
+        drop_cached_pages(str(file.shared_path))
+        raise _build_change_error(file, None)
 
 
 def _resolve_path(file: ExternalFile, private_paths: list[Path]) -> Path:
+    if is_url(str(file.shared_path)):  # The next execution reads the object again.
+        raise ExecutionError(ErrorKind.WORKER_FAULT, f"the worker's copy of {file.shared_path!r} was damaged")
     real_path = Path(os.path.realpath(str(file.shared_path)))
     if private_path := next((each for each in private_paths if real_path.is_relative_to(each)), None):
         reason = f"cannot read {file.shared_path!r}: {str(private_path)!r} holds the cluster's keys or data"
@@ -47,23 +57,34 @@ def _resolve_path(file: ExternalFile, private_paths: list[Path]) -> Path:
     return real_path
 
 
-def _read_chunks(file: ExternalFile, path: Path) -> Iterator[bytes]:
+def _read_chunks(file: ExternalFile, path: Path, version: str | None) -> Iterator[bytes]:
+    def check_status(status: os.stat_result, size: int) -> None:
+        has_size = stat.S_ISREG(status.st_mode) and status.st_size == size == file.size
+        if not has_size or version not in (None, format_file_version(status)):
+            raise _build_change_error(file, version)
+
     try:
         with open(path, "rb", buffering=0, opener=lambda name, flags: os.open(name, flags | os.O_NONBLOCK)) as source:
-            status = os.fstat(source.fileno())
-            if not stat.S_ISREG(status.st_mode) or status.st_size != file.size:
-                raise _build_change_error(file)
-            while chunk := source.read(min(file.size + 1, CHUNK_BYTES)):
+            check_status(os.fstat(source.fileno()), file.size)
+            size = 0
+            while size <= file.size and (chunk := source.read(min(file.size + 1, CHUNK_BYTES))):
                 raise_if_cancelled()
+                size += len(chunk)
                 yield chunk
+            check_status(os.fstat(source.fileno()), size)
     except OSError as error:
         reason = f"cannot read in-place file {file.shared_path!r}: {error.strerror}"
         raise ExecutionError(ErrorKind.BAD_IN_PLACE_FILE, reason) from error
 
 
-def _build_change_error(file: ExternalFile) -> ExecutionError:
+def _build_change_error(file: ExternalFile, version: str | None) -> ExecutionError:
+    if version is None:
+        identity = f"SHA-256 {file.digest.hex()}. Restore it"
+    else:
+        seconds, nanoseconds = divmod(int(version), 10**9)
+        identity = f"the modification time @{seconds}.{nanoseconds:09}. Restore it with that time"
     return ExecutionError(
         ErrorKind.BAD_IN_PLACE_FILE,
-        f"in-place file {file.shared_path!r} changed after submission, when it had {file.size:,} bytes and SHA-256 "
-        f"{file.digest.hex()}. Restore it and retry the job, or submit a new job.",
+        f"in-place file {file.shared_path!r} changed after submission, when it had {file.size:,} bytes and {identity} "
+        "and retry the job, or submit a new job.",
     )

@@ -1,21 +1,20 @@
 """Brings an execution's inputs and external files into the cache, and checks that they stayed intact."""
 
-import asyncio
 import math
 from collections import Counter, deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from hashlib import sha256
 from itertools import accumulate, chain
 from pathlib import Path
-from typing import TypeVar
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.files import DiskFullError, run_disk_io
 from forerun.blobs.pieces import PieceServer
 from forerun.blocking import run_blocking
+from forerun.concurrency import call_concurrently
 from forerun.config import ClusterConfig
 from forerun.errors import BlobUnavailableError
 from forerun.job.format.spec import ExternalFile
@@ -34,8 +33,6 @@ _MAX_CONCURRENT_FETCHES = 16  # Per execution.
 _MAX_DESCRIBED_FAILURES = 16
 _MAX_IDLE_PEERS = 160  # A scheduler's share of a large cluster. A TLS handshake costs as much as ten small fetches.
 
-K = TypeVar("K")
-V = TypeVar("V")
 # By input index, why its sources and then the stores did not supply it.
 _Failures = dict[int, tuple[BlobUnavailableError, ...]]
 
@@ -95,7 +92,7 @@ class InputFetcher:
         self._private_paths = [path.resolve() for path in private_paths]
         self._transferred_bytes: Counter[PartitionKey] = Counter()
         self._cache = cache
-        self._admission = SpaceAdmission(cache)
+        self.admission = SpaceAdmission(cache)
         self._is_worker = config.role is Role.WORKER  # `forerun debug` fetches as a client, and serves no peers.
         self._own_address = own_address
         self._worker_client = BlobClient(config.credentials, Role.WORKER, max_idle_connections=_MAX_IDLE_PEERS)
@@ -115,7 +112,7 @@ class InputFetcher:
         After an error in the block the blobs are hashed again. If one is damaged, a WORKER_FAULT replaces the error.
         """
         cache = self._cache
-        admission = self._admission.admit_execution(plan.files if slot else {}, plan.copied_bytes, slot or Slot())
+        admission = self.admission.admit_execution(plan.files if slot else {}, plan.copied_bytes, slot or Slot())
         async with admission as end_fetch, cache.hold_blobs(plan.files):
             cache.suspect_blobs(await cache.find_changed_blobs(cache.directory.get_copies(plan.files)))
             await cache.hash_suspect_blobs(plan.files)
@@ -219,8 +216,12 @@ class InputFetcher:
                 failures.update((index, errors) for index in inputs if not self._cache.contains_blobs(inputs[index]))
 
         if len(plan.by_sources) > _MAX_CONCURRENT_FETCHES:
-            await _call_concurrently(fetch_batch, self._batch_by_peer(plan))
-        await _call_concurrently(fetch_from_sources, plan.by_sources)
+            await call_concurrently(
+                lambda item: fetch_batch(*item), self._batch_by_peer(plan).items(), _MAX_CONCURRENT_FETCHES
+            )
+        await call_concurrently(
+            lambda item: fetch_from_sources(*item), plan.by_sources.items(), _MAX_CONCURRENT_FETCHES
+        )
         return failures
 
     def _batch_by_peer(self, plan: InputPlan) -> dict[str, list[bytes]]:
@@ -298,22 +299,6 @@ class InputFetcher:
                 ) from None
             finally:
                 count_bytes(sum(map(self._cache.blobs.get_size, digests)))
-
-
-async def _call_concurrently(function: Callable[[K, V], Awaitable[None]], arguments: dict[K, V]) -> None:
-    """Unlike run_for_each, this waits for the cancelled calls, which may write blobs only while those are held."""
-    remaining = iter(arguments.items())
-
-    async def call_remaining() -> None:
-        for key, value in remaining:
-            await function(key, value)
-
-    try:
-        async with asyncio.TaskGroup() as task_group:
-            for _ in range(min(len(arguments), _MAX_CONCURRENT_FETCHES)):
-                task_group.create_task(call_remaining())
-    except ExceptionGroup as errors:
-        raise errors.exceptions[0] from None
 
 
 def _build_plan(key: PartitionKey, inputs: Sequence[Output], external_files: Sequence[ExternalFile]) -> InputPlan:
