@@ -174,6 +174,10 @@ class Client:
 
                 check_local_requirements(compiled, self._local_size)
                 check_local_confinement(compiled, lambda: self.get_status(ended_job_limit=0).workers)
+            if compiled.source_urls:
+                from forerun.client.submit.requirements import check_source_access
+
+                self._loop.run(check_source_access(self._config, compiled.source_urls))
             if sources:
                 compiled, preview = self._plan_reuse(prepared, sources)
                 if on_preview:

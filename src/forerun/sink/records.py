@@ -54,7 +54,7 @@ class Counters(Struct):
 
 
 class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
-    """What a worker observed of one execution of a command. The audit compares none of it."""
+    """What a worker observed of one execution of a command. The audit compares only source_digests."""
 
     duration_s: float
     cpu_s: float
@@ -69,6 +69,9 @@ class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
     tool_set: bytes = b""  # An encoded ToolSet.
     logs_digest: bytes = b""  # In a stored batch: the blob with both streams. See command_logs.py.
     logs_index: int = 0
+    started_at: float = 0  # Only release 2a12099 used this and the next.
+    is_unreplayable: bool = False
+    source_digests: tuple[bytes, ...] = ()  # For each of CommandSpec.sources. Since commit-batch 8.
 
 
 Commands = dict[int, CommandRecord]

@@ -38,6 +38,7 @@ from forerun.store.metadata import Metadata
 from forerun.store.ordering.service import OrderingService
 from forerun.store.recovery.service import RecoveryService
 from forerun.store.sealing import seal_continuously
+from forerun.store.source_urls import SourceSigner
 from forerun.store.upgrade.reader import load_legacy_copy
 
 RequestT = TypeVar("RequestT", bound=Struct)
@@ -92,6 +93,7 @@ class _Store:
         ordering.register_handlers(self.server)
         self._recovery.register_handlers(self.server)
         self._blobs.register_handlers(self.server)
+        SourceSigner(node.name, self._records.get_records, self._blobs.read_blobs).register_handlers(self.server)
         self._register_node_handlers()
         self._register_client_handlers()
         self._register_scheduler_handlers()

@@ -36,6 +36,7 @@ from forerun.worker.synthetic.large import SyntheticTaskRunner
 from forerun.worker.synthetic.small import SmallTaskRunner
 from forerun.worker.transfer.inputs import InputFetcher, InputPlan, list_output_files, plan_inputs
 from forerun.worker.transfer.manifests import ManifestCache
+from forerun.worker.transfer.sources import SourceResolver
 from forerun.worker.trees.provider import CheckTrees, TreeProvider
 from forerun.worker.trees.walk import CACHE_MARKER
 
@@ -76,6 +77,7 @@ class Executor:
         self._address = self._node.get_advertised_address(self._listener.port)
         self._manifests = ManifestCache(self._cache)
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address, private_paths)
+        self.sources = SourceResolver(self._config, self._cache, self._fetcher, self._hold_files, private_paths)
         self.small_tasks = SmallTaskRunner(self._cache, self.holds, self._fetcher, self._address)
         self._command_runner = CommandRunner(self._cache, scratch_root)
         self._synthetic_runner = SyntheticTaskRunner(self._cache)
@@ -99,6 +101,10 @@ class Executor:
             plan = await self._hold_inputs(request.partition_key, request.input_tasks, request.inputs, [])
             plan.allow_packs(math.inf)
             return await self._execute_task(request, plan, self._synthetic_runner.run_task(request))
+        if spec.sources:
+            async with self._convert_errors(), self.sources.hold_sources(request) as (spec, digests):
+                result = await self.run_request(replace(request, spec=spec))
+            return replace(result, command=result.command and replace(result.command, source_digests=digests))
         request = replace(request, settings=(settings := get_task_settings(request.settings, spec)))
         layouts = []
         async with self._convert_errors():
@@ -113,6 +119,10 @@ class Executor:
         if not method.has_overlay:
             plan.require_copies()
         return await self._execute_task(request, plan, self._command_runner.run_task(request, layouts, method))
+
+    async def hash_sources(self, request: ExecutionRequest) -> ExecutionResult:
+        async with self._convert_errors():
+            return ExecutionResult(await self.sources.hash_sources(request), b"")
 
     async def check_confinement(self) -> str:
         """Return why this worker cannot run commands, or an empty string if it can."""
@@ -202,6 +212,7 @@ class Executor:
         digests = self.holds.list_blob_digests(job_key, partition, tasks)
         self._cache.suspect_blobs(digests + self.holds.list_external_digests(job_key))
         self._manifests.clear()
+        self.sources.forget_contents()
 
         async def hash_outputs() -> None:
             async with self._cache.hold_blobs(digests):
@@ -215,6 +226,7 @@ class Executor:
         self.holds.release_job(job_key)
         self.trees.release_job(job_key)
         self._manifests.clear()
+        self.sources.forget_contents()
         self._fetcher.forget_job(job_key)
 
     def release_job_for_space(self, job_keys: list[int]) -> None:
@@ -238,6 +250,7 @@ class Executor:
         self._server.close()
         await self.small_tasks.close()
         await self._fetcher.close()
+        self.sources.reader.close()
         await self._background_tasks.cancel_tasks()
         await self.trees.close()
         await self._cache.packs.close()

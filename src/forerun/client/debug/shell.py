@@ -216,12 +216,16 @@ class _Session:
 
     async def _create_request(self, task: int, inputs: list[int]) -> ExecutionRequest:
         graph = await self._load_graph(task)
-        vertex = task - graph.first_task
+        vertex, spec = task - graph.first_task, read_spec(graph, task)
+        if isinstance(spec, CommandSpec) and task in self._rows and (record := self._rows[task].record):
+            spec.sources = [
+                replace(each, pin=pin) for each, pin in zip(spec.sources, record.source_digests, strict=True)
+            ]
         return ExecutionRequest(
             job_key=self._catalog.job.key,
             partition=0,
             task=task,
-            spec=read_spec(graph, task),
+            spec=spec,
             settings=self._catalog.settings,
             inputs=[self._outputs[each] for each in inputs],
             input_tasks=inputs,

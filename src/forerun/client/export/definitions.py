@@ -30,7 +30,7 @@ def read_spec(graph: PartitionGraph, task: int) -> TaskSpec:
 def describe_command(
     graph: PartitionGraph, task: int, job_settings: JobSettings, batch: CommitBatch, record: CommandRecord | None
 ) -> Definition:
-    """batch and record come from the task's row. A mount whose digest they lack has the value ""."""
+    """batch and record come from the task's row. A mount or source whose digest they lack has the value ""."""
     spec = read_spec(graph, task)
     assert isinstance(spec, CommandSpec)
     settings = get_task_settings(job_settings, spec)
@@ -56,7 +56,7 @@ def describe_command(
             if tree.version != versions[name]
         },
     )
-    files = {name: ExternalSource(path, digest.hex()) for name, path, digest in _list_sources(spec)}
+    files = {name: ExternalSource(path, digest.hex()) for name, path, digest in _list_sources(spec, record)}
     return Definition(spec.command, files, tools)
 
 
@@ -68,8 +68,8 @@ def _hash_large_files(tool_set: ToolSet) -> dict[str, str]:
     return {mount: sha256(listing).digest()[:VERSION_BYTES].hex() for mount, listing in listings.items()}
 
 
-def _list_sources(spec: CommandSpec) -> Sequence[tuple[str, str | None, bytes]]:
+def _list_sources(spec: CommandSpec, record: CommandRecord | None) -> Sequence[tuple[str, str | None, bytes]]:
     """partition-graph 2 has no declared files, only the regular files that they expand to."""
-    return spec.list_declared_files() or [
+    return spec.list_declared_files(record.source_digests if record else ()) or [
         (file.name, file.shared_path, file.digest) for file in spec.files if not file.is_directory
     ]

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from forerun.job.format.graph import COMMAND_FLAG
 from forerun.lineage.tags import TASK_BITS, TASK_MASK
 from forerun.lineage.tasks import TaskTable
-from forerun.messages.worker import COMPARE, PRIMARY, RECOMPUTE, ErrorKind, Failure
+from forerun.messages.worker import COMPARE, HASH, PRIMARY, RECOMPUTE, ErrorKind, Failure
 from forerun.outputs import FileSet, Output
 from forerun.partition.commit.pipeline import CommitPipeline
 from forerun.partition.commit.planner import CommitPlanner
@@ -33,6 +33,7 @@ from forerun.partition.state.attempts import AWAITS_BOTH, CLOSED, Attempt, Attem
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.specs import SpecTable
 from forerun.partition.state.steps import StepTable
+from forerun.partition.tools.sources import describe_differing_sources
 from forerun.sink.records import CommandRecord, TaskFailure
 
 # The errors that a corrupt input can cause.
@@ -91,8 +92,10 @@ class FailureHandler:
         vertex, worker, auditor = attempt.vertex, attempt.worker, attempt.auditor
         assert worker and auditor
         observations = [
-            _build_observation(worker, attempt.input_digest, attempt.digest, primary_output),
-            _build_observation(auditor, attempt.input_digest, attempt.audit_digest, attempt.audit_files),
+            _build_observation(worker, attempt.input_digest, attempt.digest, primary_output, attempt.source_digests),
+            _build_observation(
+                auditor, attempt.input_digest, attempt.audit_digest, attempt.audit_files, attempt.audit_source_digests
+            ),
         ]
         history = self._attempts.get_history(vertex)
         history.add_note(attempt.id, [worker, auditor], "failed its audit")
@@ -120,8 +123,10 @@ class FailureHandler:
             f"The task never agreed with its audit in {history.mismatch_count} "
             f"attempts on verified inputs; the last ran on {attempt.worker.worker} and {attempt.auditor.worker}."
         )
+        if cause := describe_differing_sources(self._specs, attempt):
+            message += f"\n{cause}"
         failure = _build_failure(attempt, attempt.worker.worker, message, attempt.command)
-        if not isinstance(primary_output, FileSet) or attempt.audit_files is None:
+        if cause or not isinstance(primary_output, FileSet) or attempt.audit_files is None:
             self._stop_task(attempt)
             return self._attribution.add_failure(attempt.vertex, failure)
         self._comparisons[attempt.vertex] = _Comparison(failure, [primary_output, attempt.audit_files])
@@ -155,7 +160,9 @@ class FailureHandler:
         assert verified.worker
         if self._tasks.flags[vertex := verified.vertex] & COMMAND_FLAG and not verified.reused_from:
             output = self._outputs.get_output(vertex)
-            observation = _build_observation(verified.worker, verified.input_digest, verified.digest, output)
+            observation = _build_observation(
+                verified.worker, verified.input_digest, verified.digest, output, verified.source_digests
+            )
             history = self._attempts.histories[vertex]
             if history.take_unjudged_mismatches(observation):
                 self._steps.record_failed_audits(
@@ -172,7 +179,9 @@ class FailureHandler:
         for site, role in history.blamable_sites.items() if len(domains) == 1 else ():
             if site not in (verified.worker, verified.auditor):
                 self._instructions.record_blame(site, verified.auditor if role == PRIMARY else verified.worker, None)
-        signature = _compute_signature(verified.digest, self._outputs.get_output(verified.vertex))
+        signature = _compute_signature(
+            verified.digest, self._outputs.get_output(verified.vertex), verified.source_digests
+        )
         observation = Observation(verified.worker, verified.input_digest, verified.digest, signature)
         if history.is_explained_by_one_domain(observation):
             for index, each in enumerate(history.observations):
@@ -326,6 +335,8 @@ class FailureHandler:
             self._end_comparison(attempt.vertex, message)
         elif attempt.role == RECOMPUTE:
             self._abandon_recomputation(attempt.vertex, message)
+        elif attempt.role == HASH:
+            self._instructions.withdraw_executions([self._attempts.close_auxiliary(attempt.vertex)], None)
         else:
             self._fail_task(attempt, _build_failure(attempt, "", message, None))
 
@@ -359,9 +370,11 @@ def _build_failure(attempt: Attempt, worker: str, message: str, command: Command
     return TaskFailure(attempt.id & TASK_MASK, attempt.id >> TASK_BITS, worker, message, command=command)
 
 
-def _build_observation(site: Site, input_digest: bytes, digest: bytes, output: Output | None = None) -> Observation:
-    return Observation(site, input_digest, digest, _compute_signature(digest, output))
+def _build_observation(
+    site: Site, input_digest: bytes, digest: bytes, output: Output | None = None, sources: tuple[bytes, ...] = ()
+) -> Observation:
+    return Observation(site, input_digest, digest, _compute_signature(digest, output, sources))
 
 
-def _compute_signature(digest: bytes, output: Output | None) -> bytes:
-    return sha256(digest + msgpack.encode(output.files)).digest() if isinstance(output, FileSet) else digest
+def _compute_signature(digest: bytes, output: Output | None, sources: tuple[bytes, ...]) -> bytes:
+    return sha256(digest + msgpack.encode((output.files, sources))).digest() if isinstance(output, FileSet) else digest

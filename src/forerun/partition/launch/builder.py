@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG, PartitionGraph
 from forerun.lineage.tasks import TaskTable
-from forerun.messages.worker import AUDIT, COMPARE, PRIMARY, RECOMPUTE, DefinePartition, DispatchEntry
+from forerun.messages.worker import AUDIT, COMPARE, HASH, PRIMARY, RECOMPUTE, DefinePartition, DispatchEntry
 from forerun.outputs import MAX_INLINE_BYTES, compute_output_digest
 from forerun.partition.failures.handler import FailureHandler
 from forerun.partition.failures.recovery import Recovery
@@ -82,6 +82,11 @@ class DispatchBuilder:
             if role == AUDIT and (entry := audit_entries.pop(vertex, None)) and entry.attempt_id == attempt.id:
                 entries.append(entry)
                 continue
+            if role == HASH:
+                entries.append(
+                    DispatchEntry(attempt.id, attempt.hubs, self._tools.sources.read_hashed_spec(vertex), [])
+                )
+                continue
             input_vertices = edges[offsets[vertex] : offsets[vertex + 1]]
             inputs, is_inline = [], True
             for input_vertex in input_vertices:
@@ -93,6 +98,8 @@ class DispatchBuilder:
             if has_remote_inputs[vertex]:
                 remote_attempts = [numbers[each] for each in input_vertices if each >= task_count]
             spec = specs[spec_offsets[vertex] : spec_offsets[vertex + 1]]
+            if vertex in self._tools.void_notes:
+                spec = self._tools.sources.read_pinned_spec(vertex, self._tools.pins)
             limit, input_tasks = inline_bytes[flags[vertex]], None
             if role > AUDIT or not is_inline:
                 if role == RECOMPUTE:
