@@ -4,12 +4,12 @@ import ctypes
 import struct
 
 from forerun.sandbox import linux, seccomp
-from forerun.sandbox.linux import ORIG_RAX, R8, R10, RAX, RDI, RDX, RIP, RSI
+from forerun.sandbox.linux import ORIG_RAX, R8, R10, RAX, RCX, RDI, RDX, RIP, RSI
 from forerun.sandbox.transfers import Call
 
-_RBP, _RBX, _R9, _RCX = 4, 5, 8, 11
+_RBP, _RBX, _R9 = 4, 5, 8
 _NATIVE_REGISTERS = (RDI, RSI, RDX, R10, R8, _R9)
-_I386_REGISTERS = (_RBX, _RCX, RDX, RSI, RDI, _RBP)
+_I386_REGISTERS = (_RBX, RCX, RDX, RSI, RDI, _RBP)
 # By the number on x86-64, that on i386.
 _I386_NUMBERS = {0: 3, 1: 4, 17: 180, 19: 145, 20: 146, 40: 187, 44: 369, 45: 371, 46: 370, 47: 372, 275: 313}
 _I386_NUMBERS |= {18: 181, 295: 333, 296: 334, 299: 337, 307: 345, 318: 355, 326: 377, 327: 378, 328: 379}

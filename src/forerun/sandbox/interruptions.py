@@ -10,7 +10,7 @@ from typing import Literal, NamedTuple
 
 from forerun.sandbox import linux, transfers
 from forerun.sandbox.call_conventions import prepare_call, read_blocked_call, read_call
-from forerun.sandbox.linux import ORIG_RAX, RAX
+from forerun.sandbox.linux import ORIG_RAX, PTRACE_INTERRUPT, RAX
 from forerun.sandbox.process_tree import is_signal_ignored, read_field, read_process_id
 from forerun.sandbox.signal_recipients import SentSignal
 from forerun.sandbox.transfers import Call
@@ -19,7 +19,6 @@ _ERESTARTSYS = 512  # Restarts a call only for a handler with SA_RESTART.
 _ERESTARTNOHAND = 514  # Restarts the call, unless a handler runs first.
 _RAISED_BY_WRITES = (signal.SIGPIPE, signal.SIGXFSZ)  # These mean that the rest cannot be written.
 _TRAPPING_SIGNALS = (signal.SIGCONT, signal.SIGKILL)  # These stop every thread by themselves.
-PTRACE_INTERRUPT = 0x4207
 # Linux does not keep the remaining time of these calls.
 _RELATIVE_WAITS = (128, 208, 220, 232, 281, 441)  # sigtimedwait, io_getevents, semtimedop and those of epoll.
 _SOCKET_WAITS = (0, 1, 19, 20, 40, *range(42, 48), 275, 288, 299, 307)  # connect, accept, sending and receiving.

@@ -4,6 +4,7 @@ import ctypes
 import errno
 import fcntl
 import os
+import signal
 import socket
 import struct
 from array import array
@@ -39,9 +40,12 @@ _CAPABILITY_VERSION_3 = 0x2008_0522
 _SIOCSIFFLAGS = 0x8914
 _IFF_UP = 1
 _SYS_SECCOMP, _SECCOMP_SET_MODE_FILTER, _FILTER_SPEC_ALLOW, _FILTER_NEW_LISTENER = 317, 1, 0x4, 0x8
+INSTALL_FILTER_CALL = _SYS_SECCOMP, _SECCOMP_SET_MODE_FILTER, _FILTER_SPEC_ALLOW  # Without the last argument.
 
 _PTRACE_GETREGS, _PTRACE_SETREGS = 12, 13
-R10, R8, RAX, RDX, RSI, RDI, ORIG_RAX, RIP, CS, RSP = 7, 9, 10, 12, 13, 14, 15, 16, 17, 19  # Indices on x86-64.
+PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT, PTRACE_EVENT_EXEC = 24, 0x4206, 0x4207, 4
+SYSCALL_STOP = signal.SIGTRAP | 0x80
+R10, R8, RAX, RCX, RDX, RSI, RDI, ORIG_RAX, RIP, CS, RSP = 7, 9, 10, 11, 12, 13, 14, 15, 16, 17, 19  # On x86-64.
 SYSCALL_INSTRUCTION_BYTES = 2
 REGISTER_COUNT = 27
 NATIVE_CODE_SEGMENT = 0x33
@@ -53,6 +57,7 @@ _OPEN_WITHOUT_LINKS = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 4)  # A str
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.process_vm_readv.argtypes = (*(ctypes.c_long, ctypes.c_char_p) * 2, ctypes.c_long, ctypes.c_long)
 _libc.ptrace.argtypes = [ctypes.c_long] * 4
+SYSCALL_FUNCTION = ctypes.cast(_libc.syscall, ctypes.c_void_p).value or 0  # The address of syscall(3).
 
 
 def _call_libc(name: str, *arguments: int | str | bytes | None) -> int:
@@ -69,6 +74,14 @@ def _call_libc(name: str, *arguments: int | str | bytes | None) -> int:
 
 def _build_error(call: str) -> OSError:
     return OSError(error_number := ctypes.get_errno(), f"{call}: {os.strerror(error_number)}")
+
+
+def get_address(buffer: "array[int]") -> int:
+    return buffer.buffer_info()[0]
+
+
+def clone_process(function_address: int, stack_pointer: int, flags: int, argument: int) -> int:
+    return _call_libc("clone", function_address, stack_pointer, flags, argument)
 
 
 def unshare_namespaces(flags: int) -> None:
@@ -133,7 +146,7 @@ def may_have_quota(fd: int) -> bool:
     buffer = array("B", bytes(_QUOTA_INFO_BYTES))
     for quota_type in (_USER_QUOTA, _GROUP_QUOTA):
         try:
-            _call_libc("syscall", _SYS_QUOTACTL_FD, fd, _Q_GETINFO | quota_type, 0, buffer.buffer_info()[0])
+            _call_libc("syscall", _SYS_QUOTACTL_FD, fd, _Q_GETINFO | quota_type, 0, get_address(buffer))
         except OSError as error:
             if error.errno == errno.ESRCH:
                 continue
@@ -157,7 +170,7 @@ def enable_loopback() -> None:
 def install_filter(program: bytes, has_listener: bool = False) -> int:
     """With has_listener, return the descriptor of the filter's notifications."""
     buffer = array("B", program)
-    header = struct.pack("HP", len(program) // 8, buffer.buffer_info()[0])
+    header = struct.pack("HP", len(program) // 8, get_address(buffer))
     flags = _FILTER_SPEC_ALLOW | _FILTER_NEW_LISTENER * has_listener
     return _call_libc("syscall", _SYS_SECCOMP, _SECCOMP_SET_MODE_FILTER, flags, header)
 
@@ -169,7 +182,7 @@ def create_signalfd(signal_number: int) -> int:
 
 def write_memory(pid: int, address: int, data: bytes) -> None:
     buffer = array("B", data)
-    local, remote = (struct.pack("PN", start, len(data)) for start in (buffer.buffer_info()[0], address))
+    local, remote = (struct.pack("PN", start, len(data)) for start in (get_address(buffer), address))
     _call_libc("process_vm_writev", pid, local, 1, remote, 1, 0)
 
 
@@ -191,13 +204,13 @@ def call_ptrace(request: int, pid: int, address: int, data: int) -> None:
 
 def read_registers(pid: int) -> list[int]:
     buffer = array("q", [0]) * REGISTER_COUNT
-    call_ptrace(_PTRACE_GETREGS, pid, 0, buffer.buffer_info()[0])
+    call_ptrace(_PTRACE_GETREGS, pid, 0, get_address(buffer))
     return buffer.tolist()
 
 
 def write_registers(pid: int, registers: list[int]) -> None:
     buffer = array("q", registers)
-    call_ptrace(_PTRACE_SETREGS, pid, 0, buffer.buffer_info()[0])
+    call_ptrace(_PTRACE_SETREGS, pid, 0, get_address(buffer))
 
 
 def is_native_call(registers: list[int]) -> bool:
@@ -207,7 +220,7 @@ def is_native_call(registers: list[int]) -> bool:
 def read_memory(pid: int, address: int, size: int) -> bytes:
     """Return size bytes, which are zeros from the first unmapped page on."""
     buffer = array("B", bytes(size))
-    local, remote = _VECTOR.pack(buffer.buffer_info()[0], size), _VECTOR.pack(address, size)
+    local, remote = _VECTOR.pack(get_address(buffer), size), _VECTOR.pack(address, size)
     if _libc.process_vm_readv(pid, local, 1, remote, 1, 0) < 0:
         raise _build_error("process_vm_readv")
     return buffer.tobytes()

@@ -28,8 +28,8 @@ from forerun.sandbox.protocol import (
     ProcessResult,
     encode_message,
 )
+from forerun.sandbox.spawning import CannotSuperviseError
 from forerun.sandbox.supervisor import Supervisor
-from forerun.sandbox.tracing import CannotSuperviseError
 from forerun.sandbox.trees import copy_tree, create_tree, remove_directory
 
 _TIOCSCTTY = 0x540E
@@ -49,8 +49,9 @@ def serve_worker(arguments: list[str]) -> None:
     except OSError as error:
         sys.exit(str(error))
     gc.freeze()  # A collection in a supervisor would copy the pages that it shares with the launcher.
-    # The launcher is PID 1, so a signal that it does not handle cannot end it.
-    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    # The launcher and each supervisor are PID 1, which no signal without a handler ends. Commands inherit the default.
+    for signal_number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
+        signal.signal(signal_number, signal.SIG_DFL)
     signal.signal(signal.SIGCHLD, _reap_supervisors)
     with socket.socket(fileno=os.dup(sys.stdin.fileno())) as worker_socket, suppress(ConnectionError):
         with open(os.devnull, "rb") as null_device:

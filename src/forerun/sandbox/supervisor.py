@@ -26,7 +26,6 @@ _MAX_PIPE_BYTES = 1 << 20
 _SAMPLE_INTERVAL_S = 0.1
 # After a failure, lets `exec 2> >(tee log >&2)` pass the error message on.
 _FAILURE_GRACE_PERIOD_S = 0.5
-_IGNORED_SIGNALS = [int(each) for each in signal.valid_signals() if signal.getsignal(each) == signal.SIG_IGN]
 
 
 class Supervisor:
@@ -74,11 +73,14 @@ class Supervisor:
         self._tails = {stdout_reader: b"", stderr_reader: b""}
         for fd in (self._worker_fd, self._wakeup_fd, *self._tails):
             self._poller.register(fd, select.POLLIN)
-        standard_fds = [os.open(os.devnull, os.O_RDONLY), stdout_writer, stderr_writer]
         os.chdir(self._launch.working_directory)
+        null_fd = os.open(os.devnull, os.O_RDONLY)
+        for index, fd in enumerate((null_fd, stdout_writer, stderr_writer)):  # This thread has its own descriptors.
+            os.dup2(fd, index)
         if not self._is_shell:
-            self._script_pid = self._tracer.load_program(lambda: _prepare_process(standard_fds))
-        for fd in standard_fds:
+            self._script_pid = self._tracer.load_program()
+        for index, fd in enumerate((stdout_writer, stderr_writer), start=1):
+            os.dup2(null_fd, index)
             os.close(fd)
 
     def run_script(self) -> ProcessResult:
@@ -155,7 +157,6 @@ class Supervisor:
             self._launch.arguments,
             self._launch.environment,
             file_actions=[(os.POSIX_SPAWN_DUP2, fd, index) for index, fd in enumerate(self._shell_fds)],
-            setsigdef=_IGNORED_SIGNALS,
             setsigmask=(),
         )
         for fd in self._shell_fds:
@@ -245,15 +246,6 @@ class Supervisor:
             os.kill(os.getpid(), signal.SIGCHLD)  # The next poll must return at once.
             return True
         return False
-
-
-def _prepare_process(standard_fds: list[int]) -> None:
-    for index, fd in enumerate(standard_fds):
-        os.dup2(fd, index)
-    os.setpgid(0, 0)
-    for signal_number in _IGNORED_SIGNALS:
-        signal.signal(signal_number, signal.SIG_DFL)
-    signal.pthread_sigmask(signal.SIG_SETMASK, ())
 
 
 def _signal_descendants() -> None:

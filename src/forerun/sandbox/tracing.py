@@ -14,36 +14,26 @@ from forerun.sandbox.disk_space import DiskMonitor
 from forerun.sandbox.external_signals import SIGINFO, ExternalSignals
 from forerun.sandbox.ignored_timers import IgnoredTimers
 from forerun.sandbox.interruptions import (
-    PTRACE_INTERRUPT,
     InterruptedCalls,
     may_be_interrupted,
     trap_other_threads,
     trap_recipients,
     trap_writers_of_parent,
 )
-from forerun.sandbox.linux import ORIG_RAX, RAX
+from forerun.sandbox.linux import ORIG_RAX, PTRACE_EVENT_EXEC, PTRACE_INTERRUPT, PTRACE_SYSCALL, RAX, SYSCALL_STOP
 from forerun.sandbox.programs import record_program
 from forerun.sandbox.protocol import Launch
 from forerun.sandbox.shared_writes import SharedWriteDetector
 from forerun.sandbox.signal_recipients import SIGNAL_INDICES, read_sent_signal
 from forerun.sandbox.space_calls import SPACE_CALLS, prepare_closing, start_space_call
+from forerun.sandbox.spawning import spawn_tracee
 from forerun.sandbox.transfers import Call
 
-_CONTINUE, _SYSCALL, _SET_OPTIONS, _GET_EVENT_MESSAGE, _SEIZE, _LISTEN = 7, 24, 0x4200, 0x4201, 0x4206, 0x4208
+_CONTINUE, _SET_OPTIONS, _GET_EVENT_MESSAGE, _LISTEN = 7, 0x4200, 0x4201, 0x4208
 _OPTIONS = 0x9F  # PTRACE_O_TRACE: SYSGOOD, FORK, VFORK, CLONE, EXEC and SECCOMP.
 _TRACE_EXIT = 0x40
-_EVENT_FORK, _EVENT_VFORK, _EVENT_CLONE, _EVENT_EXEC, _EVENT_EXIT, _EVENT_SECCOMP, _EVENT_STOP = 1, 2, 3, 4, 6, 7, 128
-_SYSCALL_STOP = signal.SIGTRAP | 0x80
+_EVENT_FORK, _EVENT_VFORK, _EVENT_CLONE, _EVENT_EXIT, _EVENT_SECCOMP, _EVENT_STOP = 1, 2, 3, 6, 7, 128
 _RED_ZONE_BYTES = 128  # A function may keep data this far below its stack pointer.
-_MAX_ERROR_BYTES = 4096
-_REMEDY = (
-    "set the sysctl kernel.yama.ptrace_scope to 0 or 1, run the worker under no debugger, and let its container or "
-    "systemd unit use ptrace, process_vm_readv and seccomp"
-)
-
-
-class CannotSuperviseError(OSError):
-    """The host does not let the supervisor filter and trace its child."""
 
 
 class Tracer:
@@ -66,43 +56,11 @@ class Tracer:
         self._call_start_times: dict[int, float] = {}  # By thread.
         self._deferred_stops: dict[int, int] = {}  # By thread, the wait status of a stop while a signal is being sent.
 
-    def load_program(self, prepare: Callable[[], object]) -> int:
-        """Fork a tracee that calls prepare and executes launch.arguments. Returns its id.
-
-        It stays stopped before the program's first instruction, until start_program. Raises OSError.
-        """
-        (status_reader, status_writer), (start_reader, start_writer) = os.pipe(), os.pipe()
-        if (pid := os.fork()) == 0:
-            try:
-                os.close(start_writer)
-                prepare()
-                linux.set_process_option(linux.PR_SET_DUMPABLE, 1)  # The supervisor itself must not be.
-                linux.install_filter(seccomp.FILTERS[self._launch.memory_mb > 0, self._stops_closing])
-                os.write(status_writer, b"\0")
-                if os.read(start_reader, 1):
-                    os.execve(self._launch.arguments[0], self._launch.arguments, self._launch.environment)
-            except (OSError, ValueError) as error:
-                os.write(status_writer, os.fsencode(str(error))[:_MAX_ERROR_BYTES])
-            finally:
-                os._exit(1)
-        os.close(status_writer)
-        os.close(start_reader)
-        with open(status_reader, "rb", 0) as status_file, open(start_writer, "wb", 0) as start_file:
-            if not (message := status_file.read(_MAX_ERROR_BYTES)):
-                raise OSError("its process was killed")
-            if message != b"\0":
-                raise CannotSuperviseError(f"cannot install a seccomp filter ({os.fsdecode(message)}); {_REMEDY}")
-            try:
-                linux.call_ptrace(_SEIZE, pid, 0, _OPTIONS | _TRACE_EXIT * self._stops_closing)
-                linux.read_memory(pid, id(self), 1)
-            except OSError as error:
-                raise CannotSuperviseError(f"cannot trace a child process ({error.strerror}); {_REMEDY}") from error
-            self._tracees.add(pid)
-            start_file.write(b"\0")
-            while (wait_status := os.waitpid(pid, 0)[1]) >> 16 != _EVENT_EXEC and os.WIFSTOPPED(wait_status):
-                self.resume_tracee(pid, wait_status)
-            if not os.WIFSTOPPED(wait_status):
-                raise OSError(os.fsdecode(status_file.readall()) or "its process was killed")
+    def load_program(self) -> int:
+        """Return the id of a tracee with launch.arguments, which stays stopped until start_program. Raises OSError."""
+        program = seccomp.FILTERS[self._launch.memory_mb > 0, self._stops_closing]
+        options = _OPTIONS | _TRACE_EXIT * self._stops_closing
+        self._tracees.add(pid := spawn_tracee(self._launch.arguments, self._launch.environment, program, options))
         with suppress(OSError):
             record_program(pid, self.programs)
         return pid
@@ -136,19 +94,19 @@ class Tracer:
                 request = _CONTINUE if event != _EVENT_STOP or signal_number == signal.SIGTRAP else _LISTEN
                 if os.readlink(f"/proc/{pid}/ns/pid") != self._pid_namespace:
                     _trace_exit(pid)
-            elif signal_number == _SYSCALL_STOP and pid in self._interrupted_calls:
-                request = _SYSCALL if self._interrupted_calls.continue_transfer(pid) else _CONTINUE
-            elif signal_number == _SYSCALL_STOP:
+            elif signal_number == SYSCALL_STOP and pid in self._interrupted_calls:
+                request = PTRACE_SYSCALL if self._interrupted_calls.continue_transfer(pid) else _CONTINUE
+            elif signal_number == SYSCALL_STOP:
                 self._handle_call_stop(pid)
             elif event == _EVENT_SECCOMP and pid in self._interrupted_calls:
-                request = _SYSCALL
+                request = PTRACE_SYSCALL
             elif event == _EVENT_SECCOMP:
                 if not self._start_call(pid):
                     return
             elif event in (_EVENT_FORK, _EVENT_VFORK, _EVENT_CLONE):
                 self._has_threads |= event == _EVENT_CLONE
                 self.external_signals.record_fork(pid, _read_event_message(pid))
-            elif event == _EVENT_EXEC:
+            elif event == PTRACE_EVENT_EXEC:
                 if self._has_threads and (former_id := _read_event_message(pid)) != pid:
                     self.forget_tracee(former_id)  # It has taken its leader's id.
                 self._forget_calls(pid)
@@ -160,7 +118,7 @@ class Tracer:
                 if self._stops_closing:
                     prepare_closing(pid, self._disk)
             elif event == _EVENT_STOP and signal_number == signal.SIGTRAP:
-                request = _SYSCALL if self._interrupted_calls.handle_signal(pid, 0) else _CONTINUE
+                request = PTRACE_SYSCALL if self._interrupted_calls.handle_signal(pid, 0) else _CONTINUE
             elif event == _EVENT_STOP:
                 request = _LISTEN
                 self._interrupted_calls.cancel_transfer(pid)
@@ -170,7 +128,7 @@ class Tracer:
                 if not self.external_signals.check_delivery(pid, signal_number):
                     delivered_signal = 0
                 if self._interrupted_calls.handle_signal(pid, delivered_signal):
-                    request, delivered_signal = _SYSCALL, 0
+                    request, delivered_signal = PTRACE_SYSCALL, 0
         self._resume_thread(pid, request, delivered_signal)
 
     def _start_call(self, pid: int) -> bool:
@@ -264,7 +222,7 @@ class Tracer:
             or pid in self._ignored_timers
             or signals.may_read_signalfd(pid)
         ):
-            request = _SYSCALL
+            request = PTRACE_SYSCALL
         try:
             linux.call_ptrace(request, pid, 0, delivered_signal)
         except OSError as error:
