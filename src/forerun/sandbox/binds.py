@@ -3,6 +3,7 @@
 import os
 import stat
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 
 from forerun.images.paths import resolve_path
@@ -12,7 +13,7 @@ from forerun.sandbox.protocol import GENERATED_CONFIGURATION, Mount
 from forerun.sandbox.trees import write_file
 
 
-def add_mounts(root: str, mounts: list[Mount], execution_directory: str, inodes: dict[str, int]) -> None:
+def add_mounts(root: str, mounts: Iterable[Mount], execution_directory: str, inodes: dict[str, int]) -> None:
     """Bind each of mounts below the host's path root. inodes is as in Root. Raises OSError or ValueError."""
     mount_points = [("", False)]  # In the order of their mounting, with whether each shows a source.
     for source, destination in mounts:

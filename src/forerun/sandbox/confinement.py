@@ -12,15 +12,19 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from forerun.sandbox import linux
 from forerun.sandbox.binds import add_mounts, write_resolver_files
 from forerun.sandbox.machine_size import MachineFiles
-from forerun.sandbox.protocol import ROOT_NAME, Launch
+from forerun.sandbox.protocol import ROOT_NAME, Launch, Mount
+from forerun.sandbox.root import list_outer_destinations
+from forerun.sandbox.templates import Templates
 
 # The launcher covers this directory with a tmpfs. Every host has it, and no mount of a command lies below it.
-_TEMPLATE = "/dev/pts"
-_ROOT = f"{_TEMPLATE}/root"
+_BASE = "/dev/pts"
+_ROOT = f"{_BASE}/root"
+_TEMPLATES = f"{_BASE}/templates"
 _MEMORY = f"{_ROOT}/dev/shm"
 
 # What a command can leave in a network namespace, such as a connection in TIME_WAIT, shows in these files of /proc.
@@ -52,11 +56,12 @@ class Confinement:
         with open("/proc/sys/kernel/cap_last_cap", "rb") as file:
             for capability in range(int(file.read()) + 1):
                 linux.set_process_option(linux.PR_CAPBSET_DROP, capability)
-        linux.mount_filesystem("tmpfs", _TEMPLATE)
-        for name in ("root", "dev"):
-            os.mkdir(f"{_TEMPLATE}/{name}")
-        _create_device_directory(f"{_TEMPLATE}/dev")
-        self.machine_files = MachineFiles(f"{_TEMPLATE}/machine")
+        linux.mount_filesystem("tmpfs", _BASE)
+        for name in ("root", "dev", "templates"):
+            os.mkdir(f"{_BASE}/{name}")
+        _create_device_directory(f"{_BASE}/dev")
+        self.machine_files = MachineFiles(f"{_BASE}/machine")
+        self._templates = Templates(_TEMPLATES)
 
     def fork_supervisor(self) -> int:
         """Like os.fork, but the child is PID 1 of a new PID namespace."""
@@ -68,6 +73,9 @@ class Confinement:
         if not self._has_network:
             linux.unshare_namespaces(linux.CLONE_NEWNET)
             linux.enable_loopback()
+        linux.unshare_namespaces(linux.CLONE_NEWNS)  # Its executions assemble their roots here, one at a time.
+        self._mount_namespace_fd = os.open("/proc/self/ns/mnt", os.O_RDONLY)
+        linux.mount_filesystem("tmpfs", _TEMPLATES)
         linux.enter_namespace(self._empty_namespace_fd)  # /proc/1/mounts is world-readable.
         self._initial_state = self._read_state()
         linux.set_process_option(linux.PR_SET_DUMPABLE, 0)  # A command cannot trace this process or open its files.
@@ -93,9 +101,8 @@ class Confinement:
 
     def create_sandbox(self) -> None:
         """In an execution's thread, prepare what does not depend on the command."""
-        linux.unshare_namespaces(linux.CLONE_FS | linux.CLONE_FILES)
+        linux.unshare_namespaces(linux.CLONE_FS | linux.CLONE_FILES | linux.CLONE_NEWIPC)
         linux.enter_namespace(self._mount_namespace_fd)
-        linux.unshare_namespaces(linux.CLONE_NEWNS | linux.CLONE_NEWIPC)
 
     def mount_root(self, launch: Launch) -> None:
         """Mount the staged root over launch.layers."""
@@ -115,20 +122,31 @@ class Confinement:
 
     def enter_sandbox(self, launch: Launch) -> None:
         """Add launch.mounts, and give up the host's files and all capabilities."""
-        linux.mount_filesystem("proc", f"{_ROOT}/proc")
-        resolver_mounts = write_resolver_files(launch.directory) if self._has_network else []
-        system_mounts, process_mounts = self.machine_files.create_files(launch)
-        add_mounts(_ROOT, system_mounts + launch.mounts + resolver_mounts, launch.directory, dict(launch.inodes))
-        for source, destination in process_mounts:
-            linux.bind_tree(source, _ROOT + destination)
+        machine = self._templates.get_path(
+            (launch.cpus, launch.memory_mb), partial(self.machine_files.create_files, launch)
+        )
+        self.machine_files.open_statistics(launch, machine)
+        linux.bind_tree(f"{machine}/proc", f"{_ROOT}/proc")
+        mounts = [(f"{machine}/sys", "/sys"), *self._list_system_mounts(launch), *launch.mounts]
+        mounts += write_resolver_files(launch.directory) if self._has_network else []
+        add_mounts(_ROOT, mounts, launch.directory, dict(launch.inodes))
         # This covers /proc, where the root user needs no capability to change the kernel's settings.
         linux.restrict_tree(_ROOT, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV)
         linux.clear_mount_attributes(_ROOT, linux.MOUNT_ATTR_RDONLY)
-        linux.bind_tree(f"{_TEMPLATE}/dev", f"{_ROOT}/dev")
+        linux.bind_tree(f"{_BASE}/dev", f"{_ROOT}/dev")
         linux.mount_filesystem("devpts", f"{_ROOT}/dev/pts", "ptmxmode=0666,mode=620")
         linux.mount_filesystem("tmpfs", _MEMORY)
         self._enter_root()
         linux.drop_capabilities()
+
+    def _list_system_mounts(self, launch: Launch) -> list[Mount]:
+        """Return the outermost of launch.system_mounts, from a template in which they contain the others."""
+        if not (mounts := launch.system_mounts):
+            return []
+        path = self._templates.get_path(
+            (launch.system_key, mounts), lambda path: add_mounts(path, mounts, path, dict(launch.inodes))
+        )
+        return [(path + destination, destination) for destination in list_outer_destinations(mounts)]
 
     def _read_state(self) -> list[object]:
         """Return what a command can change in its supervisor."""
@@ -144,6 +162,7 @@ class Confinement:
         pivot_root would visit every thread of the host while it holds the lock that all mount calls need.
         """
         root_fd = linux.clone_tree(_ROOT)
+        linux.detach_tree(_ROOT)
         linux.enter_namespace(self._empty_namespace_fd)
         linux.unshare_namespaces(linux.CLONE_NEWNS)
         linux.attach_tree(root_fd, "/")
@@ -155,9 +174,9 @@ def _create_empty_namespace() -> int:
     """Enter a new mount namespace whose only mount is an empty, read-only and private tmpfs. Returns its descriptor."""
     linux.unshare_namespaces(linux.CLONE_NEWNS)
     namespace_fd = os.open("/proc/self/ns/mnt", os.O_RDONLY)
-    linux.mount_filesystem("tmpfs", _TEMPLATE)
-    linux.restrict_tree(_TEMPLATE, linux.MOUNT_ATTR_RDONLY)
-    linux.replace_root(_TEMPLATE)
+    linux.mount_filesystem("tmpfs", _BASE)
+    linux.restrict_tree(_BASE, linux.MOUNT_ATTR_RDONLY)
+    linux.replace_root(_BASE)
     return namespace_fd
 
 

@@ -119,6 +119,10 @@ def attach_tree(tree_fd: int, destination: str) -> None:
     _call_libc("syscall", _SYS_MOVE_MOUNT, tree_fd, "", _AT_FDCWD, destination, _MOVE_MOUNT_F_EMPTY_PATH)
 
 
+def detach_tree(path: str) -> None:
+    _call_libc("umount2", path, _MNT_DETACH)
+
+
 def restrict_tree(path: str, attributes: int) -> None:
     """Atomically set attributes on every mount at or below path, and stop later mounts from propagating there."""
     _set_mount_attributes(path, _AT_RECURSIVE, attributes, 0, _MS_PRIVATE)
@@ -137,7 +141,7 @@ def replace_root(path: str) -> None:
     """Make the mount at path the root of the mount namespace, and detach the old root."""
     os.chdir(path)
     _call_libc("pivot_root", ".", ".")
-    _call_libc("umount2", ".", _MNT_DETACH)
+    detach_tree(".")
     os.chdir("/")
 
 

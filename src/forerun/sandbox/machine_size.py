@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 
 from forerun.sandbox import linux, seccomp
-from forerun.sandbox.protocol import Launch, Mount
+from forerun.sandbox.protocol import Launch
 from forerun.sandbox.transfers import Call
 from forerun.sandbox.trees import write_file
 
@@ -27,7 +27,7 @@ class MachineFiles:
 
     def __init__(self, directory: str) -> None:
         self._directory = directory
-        os.makedirs(f"{directory}/private")
+        os.mkdir(directory)
         self._processor_fields = _read_fields("/proc/cpuinfo")
         self._memory_fields = _read_fields("/proc/meminfo")
         self._boot_time = int(time.time() - time.clock_gettime(time.CLOCK_BOOTTIME))
@@ -37,21 +37,25 @@ class MachineFiles:
                 if cache.name.startswith("index"):
                     self._caches[cache.name] = _read_directory(cache.path)
 
-    def create_files(self, launch: Launch) -> tuple[list[Mount], list[Mount]]:
-        """In an execution's mount namespace, return the mounts for /sys and those for /proc."""
+    def create_files(self, launch: Launch, directory: str) -> None:
+        """In a supervisor, fill directory with the trees `sys` and `proc` for launch.cpus and launch.memory_mb."""
         if not os.path.isdir(shared := f"{self._directory}/{launch.cpus}"):
             _write_files(temporary := f"{shared}-{os.urandom(8).hex()}", self._build_processor_files(launch.cpus))
             with suppress(OSError):  # Another supervisor was faster.
                 os.rename(temporary, shared)
-        linux.mount_filesystem("tmpfs", private := f"{self._directory}/private", "mode=755")
-        _write_files(private, self._build_memory_files(launch))
-        os.mkdir(f"{private}/{_PROCESSOR_DIRECTORY}")
-        self._cpus, self._statistics_fd = launch.cpus, os.open(f"{private}/stat", os.O_CREAT | os.O_WRONLY, 0o444)
-        self.update_statistics()
-        process_mounts = [(f"{shared}/cpuinfo", "/proc/cpuinfo"), (f"{private}/stat", "/proc/stat")]
-        if launch.memory_mb:
-            process_mounts.append((f"{private}/meminfo", "/proc/meminfo"))
-        return [(f"{private}/sys", "/sys"), (f"{shared}/cpu", f"/{_PROCESSOR_DIRECTORY}")], process_mounts
+        _write_files(directory, self._build_memory_files(launch))
+        os.mknod(f"{directory}/stat", 0o444)
+        for name in _PROCESSOR_DIRECTORY, "proc":
+            os.mkdir(f"{directory}/{name}")
+        linux.bind_tree(f"{shared}/cpu", f"{directory}/{_PROCESSOR_DIRECTORY}")
+        linux.mount_filesystem("proc", f"{directory}/proc")
+        linux.bind_tree(f"{shared}/cpuinfo", f"{directory}/proc/cpuinfo")
+        for name in ("stat", "meminfo") if launch.memory_mb else ("stat",):
+            linux.bind_tree(f"{directory}/{name}", f"{directory}/proc/{name}")
+
+    def open_statistics(self, launch: Launch, directory: str) -> None:
+        """Call this in an execution's thread, whose end closes the file. directory is as in create_files."""
+        self._cpus, self._statistics_fd = launch.cpus, os.open(f"{directory}/stat", os.O_WRONLY)
 
     def update_statistics(self) -> None:
         """Call this periodically. Monitors divide by the growth of the times in /proc/stat, which are all idle."""

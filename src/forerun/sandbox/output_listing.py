@@ -144,7 +144,7 @@ class OutputLister:
         )
 
     def _list_mount_points(self) -> list[str]:
-        return [os.path.realpath(destination) for _, destination in self._launch.mounts]
+        return [os.path.realpath(destination) for _, destination in (*self._launch.system_mounts, *self._launch.mounts)]
 
     def _describe_working_directory(self) -> str:
         names = self._list_names("", self._work)

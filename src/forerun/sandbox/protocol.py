@@ -71,7 +71,7 @@ class Launch(NamedTuple):
     cpus: int
     memory_mb: int  # 0 means no limit.
     idle_timeout_s: float  # For the processes that outlive the script.
-    mounts: list[Mount]  # In order.
+    mounts: list[Mount]  # In order, after system_mounts.
     directory: str  # The execution's, on the host. The supervisor creates it.
     entries: list[Entry]  # Below ROOT_NAME, parents first.
     layers: list[str]  # Of an overlay, from the top, relative to the parent of directory. If empty, there is none.
@@ -80,6 +80,8 @@ class Launch(NamedTuple):
     shared_paths: tuple[str, ...] = ()  # In the sandbox: the staged files that lie in layers.
     copied_root: str = ""  # On the host: an image that is no layer. It is copied wherever entries have nothing.
     inodes: tuple[tuple[str, int], ...] = ()  # As in Root.
+    system_mounts: tuple[Mount, ...] = ()  # The first Root.system_bind_count binds.
+    system_key: int = 0  # As in Root.
 
 
 class ProcessResult(NamedTuple):

@@ -18,6 +18,10 @@ class Root(NamedTuple):
     binds: tuple[Mount, ...] = ()
     links: tuple[tuple[str, str], ...] = ()  # (Absolute path, target), such as ("/bin", "usr/bin").
     inodes: tuple[tuple[str, int], ...] = ()  # (Source of a bind, its st_ino), where a rename could replace the source.
+    # A supervisor mounts this many of the first binds once, for all roots in which they and system_key are equal. So
+    # system_key must change whenever one of their sources or mount points may have been replaced.
+    system_bind_count: int = 0
+    system_key: int = 0
 
 
 @lru_cache(maxsize=64)
@@ -31,6 +35,15 @@ def list_root_entries(root: Root) -> tuple[Entry, ...]:
             covered_paths.append(destination)
             directories.append(destination)
     return *list_directory_entries(directories), *((path[1:], stat.S_IFLNK, link, None) for path, link in root.links)
+
+
+@lru_cache(maxsize=8)
+def list_outer_destinations(mounts: tuple[Mount, ...]) -> list[str]:
+    destinations: list[str] = []
+    for _, destination in mounts:
+        if not is_inside(destination, *destinations):
+            destinations.append(destination)
+    return destinations
 
 
 def list_directory_entries(paths: Iterable[str]) -> list[Entry]:

@@ -1,5 +1,6 @@
 """The trees of one execution: its root before it starts, and afterwards the proof that none of them has changed."""
 
+import os
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
@@ -9,6 +10,7 @@ from forerun.messages.worker import ErrorKind
 from forerun.tools.names import describe_tree, name_large_file, name_proxy
 from forerun.tools.sets import Program
 from forerun.trees.manifest import Entry
+from forerun.trees.versions import SYSTEM
 from forerun.worker.command.files import get_version
 from forerun.worker.request import ExecutionError
 from forerun.worker.trees.cache import TreeCache
@@ -37,6 +39,10 @@ class SharedRoot:
         self._view = build_view(plans, image_root, cache)
         self.stubs = Stubs("" if image_root else search_path, self._view.build_root(), self._view.resolve_path, cache)
         self.root = self.stubs.root
+        for plan in filter(lambda plan: plan.name == SYSTEM, plans):
+            binds = {(os.fsdecode(source), os.fsdecode(path)) for source, path in plan.binds}
+            count = max((index + 1 for index, bind in enumerate(self.root.binds) if bind in binds), default=0)
+            self.root = self.root._replace(system_bind_count=count, system_key=plan.serial_number)
         self._image_root = image_root
         self._programs: dict[str, Program | None] = {}  # By path in the sandbox.
 
