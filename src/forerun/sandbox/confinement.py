@@ -5,6 +5,7 @@ view. A supervisor is PID 1 of a nested PID namespace. Each of its executions is
 capabilities and the view before it starts the command. See journal/command-confinement.md and journal/large-worker.md.
 """
 
+import fcntl
 import os
 import resource
 import stat
@@ -89,11 +90,11 @@ class Confinement:
         results: list[bool] = []
         (thread := threading.Thread(target=lambda: results.append(function()))).start()
         join_thread(thread)
-        with suppress(ProcessLookupError):
-            while True:  # The kernel is still unmounting.
-                time.sleep(_THREAD_POLL_INTERVAL_S)
-                os.kill(thread.native_id or 0, 0)
         fd = os.open("sys/kernel/ns_last_pid", os.O_WRONLY, dir_fd=self._proc_fd)
+        with suppress(ProcessLookupError):
+            while True:  # The kernel is still unmounting. Unlike kill, this fails only once the thread's id is free.
+                time.sleep(_THREAD_POLL_INTERVAL_S)
+                fcntl.fcntl(fd, fcntl.F_SETOWN, thread.native_id or 0)
         os.write(fd, b"1")
         os.close(fd)
         is_small = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss <= _MAX_REUSED_SIZE_KB
