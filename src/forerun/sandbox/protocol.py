@@ -81,7 +81,7 @@ class Launch(NamedTuple):
     copied_root: str = ""  # On the host: an image that is no layer. It is copied wherever entries have nothing.
     inodes: tuple[tuple[str, int], ...] = ()  # As in Root.
     system_mounts: tuple[Mount, ...] = ()  # The first Root.system_bind_count binds.
-    system_key: int = 0  # As in Root.
+    system_key: tuple[int, ...] = ()  # As in Root.
 
 
 class ProcessResult(NamedTuple):

@@ -21,7 +21,7 @@ class Root(NamedTuple):
     # A supervisor mounts this many of the first binds once, for all roots in which they and system_key are equal. So
     # system_key must change whenever one of their sources or mount points may have been replaced.
     system_bind_count: int = 0
-    system_key: int = 0
+    system_key: tuple[int, ...] = ()
 
 
 @lru_cache(maxsize=64)

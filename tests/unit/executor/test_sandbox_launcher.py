@@ -8,6 +8,7 @@ import pytest
 
 from forerun.sandbox import launcher as process
 from tests.unit.executor.harness import count_processes, create_command, create_sleep_command
+from tests.unit.executor.tree_files import write_file
 
 
 def get_launcher(worker):
@@ -140,3 +141,29 @@ def test_nested_namespaces_work_and_reach_no_mount_of_the_host(worker):
         test "$(ls -A /..)" = "$(ls -A /)" && test -d /../forerun
     '"""
     assert worker.read_stdout(command).split() == ["mounted", "locked", "refused"]
+
+
+def test_supervisor_shows_each_command_its_own_machine_size(harness, worker):
+    """There are more sizes than a supervisor keeps, and some return."""
+    supervisors = set()
+    for cpus, memory_mb in [(1 + index % 3, 100 * (index % 5)) for index in range(20)] + [(1, 0), (2, 400)]:
+        command = f"{PRINT_SUPERVISOR}; grep -c ^cpu /proc/stat; nproc --all; cat /sys/fs/cgroup/memory.max"
+        *supervisor, line_count, cpu_count, limit = worker.read_stdout(command, cpus=cpus, memory_mb=memory_mb).split()
+        assert (int(line_count), int(cpu_count), limit) == (cpus + 1, cpus, str(memory_mb << 20 or "max"))
+        supervisors.add(tuple(supervisor))
+        wait_for_supervisors(harness, worker)
+    assert len(supervisors) == 1
+
+
+def test_supervisor_shows_a_system_directory_that_has_replaced_an_earlier_one(harness, system_root):
+    worker = harness.start_worker()
+    for version in "1", "2", "3":
+        system_root.rename(system_root.with_name(f"old-{version}"))
+        write_file(system_root / "version", version)
+        assert worker.read_stdout(f"cat {system_root}/version") == version
+        wait_for_supervisors(harness, worker)
+
+
+def test_shell_starts_with_default_signals_and_only_the_standard_descriptors(worker):
+    command = "grep -E '^Sig(Blk|Ign)' /proc/self/status | cut -f 2; cut -d ' ' -f 5 /proc/$$/stat; ls /proc/self/fd"
+    assert worker.read_stdout(command).split() == ["0" * 16, "0" * 16, "3", "0", "1", "2", "3"]

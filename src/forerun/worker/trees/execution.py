@@ -42,7 +42,8 @@ class SharedRoot:
         for plan in filter(lambda plan: plan.name == SYSTEM, plans):
             binds = {(os.fsdecode(source), os.fsdecode(path)) for source, path in plan.binds}
             count = max((index + 1 for index, bind in enumerate(self.root.binds) if bind in binds), default=0)
-            self.root = self.root._replace(system_bind_count=count, system_key=plan.serial_number)
+            key = plan.serial_number, *(os.stat(copy.root).st_ino for copy in self.stubs.copies)  # Those come first.
+            self.root = self.root._replace(system_bind_count=count, system_key=key)
         self._image_root = image_root
         self._programs: dict[str, Program | None] = {}  # By path in the sandbox.
 
