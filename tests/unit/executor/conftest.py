@@ -61,7 +61,7 @@ def system_root(harness, tmp_path, monkeypatch):
     build_root = RootView.build_root
 
     def add_programs(view):
-        binds, _, inodes = build_root(view)
+        binds, _, inodes, *_ = build_root(view)
         return Root(build_trial_root().binds * any(path == "/etc" for _, path in binds) + binds, (), inodes)
 
     monkeypatch.setattr(RootView, "build_root", add_programs)
