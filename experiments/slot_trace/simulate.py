@@ -1,0 +1,126 @@
+"""Run panel or lab on the real state machines in simulated time, with the delays that analyze.py measures.
+
+python -m experiments.slot_trace.simulate panel --workers 6 --slots 16 --seeds 5201 1 2
+"""
+
+import argparse
+import logging
+import random
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from statistics import mean
+from unittest.mock import patch
+
+import numpy as np
+
+from experiments.slots.simulate import sort_tasks
+from experiments.slots.unchecked import disable_checks
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.compile.partitioning import choose_partition_count
+from forerun.outputs import FileSet
+from forerun.workloads.generate import WORKLOADS, TaskFactory
+from tests.simulation.executor import Executor
+from tests.simulation.jobs import Program, make_command
+from tests.simulation.scenarios import start_cluster, sum_counter
+from tests.simulation.worker import WorkerOptions, WorkerProcess
+
+INTERVAL_S = 0.25
+
+
+def build_tasks(arguments, seed):
+    tasks = WORKLOADS[arguments.name][0](TaskFactory(random.Random(seed), 0.01, "sleep_ms"), arguments.samples)
+    lines = []
+    for task in sort_tasks(list(tasks)):
+        work = task.pop("synthetic")
+        program = Program(duration_s=(work["sleep_ms"] + arguments.extra_ms) / 1000, output_bytes=work["output_bytes"])
+        if arguments.independent:
+            task["inputs"] = [each for each in task["inputs"] if not each.startswith(("batch", "panel"))]
+        if not (arguments.independent and task["id"].startswith(("batch", "panel"))):
+            lines.append(make_command(task.pop("id"), task.pop("inputs"), program, **task))
+    return lines
+
+
+def run_night(arguments, seed):
+    logging.disable()
+    hold_inputs, transferred, totals, sizes = Executor.hold_inputs, Counter(), Counter(), {}
+
+    def delay_inputs(executor, request):
+        files = [file for value in request.inputs if isinstance(value, FileSet) for file in value.files]
+        sizes.update((file.digest, file.size) for file in files)
+        size = sum(file.size for file in files if file.data is None and file.digest not in executor.blobs)
+        transferred[executor] += size
+        totals["transferred_gb"] += size / 1e9
+        yield from hold_inputs(executor, request)
+        yield arguments.staging_ms / 1000 + (size and 0.01 + size / 100e6)
+
+    workers = [WorkerOptions(f"host-{index}", arguments.slots, 100_000) for index in range(arguments.workers)]
+    with (
+        disable_checks(),
+        patch.object(Executor, "hold_inputs", delay_inputs),
+        patch.object(WorkerProcess, "take_transferred_bytes", lambda worker, _: transferred.pop(worker.executor, 0)),
+        patch("tests.simulation.executor.COLLECTION_DURATION_S", arguments.finishing_ms / 1000),
+        patch.object(Executor, "release_holds", release_holds),
+        patch.object(Executor, "release_inputs", lambda *_: None),
+        patch("tests.simulation.jobs.compile_tasks", partial(compile_with_order, arguments.order)),
+    ):
+        cluster = start_cluster(workers, scheduler_count=arguments.schedulers, step_delay_s=0.002)
+        tasks = build_tasks(arguments, seed)
+        partition_count = choose_partition_count(len(tasks), arguments.schedulers)
+        job = cluster.submit_job(
+            tasks, partition_count=partition_count, audit_failure_rate=arguments.failure_rate, injection_seed=seed
+        )
+        busy_counts, release_times, peak_bytes = [], {}, 0
+        reports = [task for task in job.tasks if task.id.endswith("/report")]
+        while job.is_running:
+            cluster.run_for(INTERVAL_S)
+            busy_counts.append(sum(each.hello.slots - each.slots._free_slots for each in cluster.list_workers()))
+            for task in reports:
+                if task.committed_output is not None:
+                    release_times.setdefault(task, len(busy_counts) * INTERVAL_S)
+            if len(busy_counts) % 8 == 0:
+                held = (sizes.get(digest, 0) for each in cluster.list_workers() for digest in each.executor.blobs)
+                peak_bytes = max(peak_bytes, sum(held))
+    metrics = {
+        "night_s": len(busy_counts) * INTERVAL_S,
+        "busy_s": sum(busy_counts) * INTERVAL_S / arguments.workers / arguments.slots,
+        "p50_release_s": np.median(list(release_times.values())),
+        "extra_percent": 100 * (sum_counter(job, "attempt_count") / len(tasks) - 1),
+        "peak_held_gb": peak_bytes / 1e9,
+        **totals,
+    }
+    return metrics, [round(each.mean()) for each in np.array_split(np.array(busy_counts), 24)]
+
+
+def compile_with_order(order, lines, header, **options):
+    return compile_tasks(lines, header=header | ({"order": order} if order else {}), **options)
+
+
+def release_holds(executor, keys):
+    """The simulator's own version takes time in proportion to all holds."""
+    for key in keys:
+        executor.blobs -= executor.holds.pop(key, set())
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("name", choices=["panel", "lab"])
+    for name, default in {"samples": 400, "workers": 6, "slots": 16, "schedulers": 8}.items():
+        parser.add_argument(f"--{name}", type=int, default=default)
+    for name, default in {"extra-ms": 10, "staging-ms": 20, "finishing-ms": 20, "failure-rate": 0.005}.items():
+        parser.add_argument(f"--{name}", type=float, default=default)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[5201])
+    parser.add_argument("--order", choices=["makespan", "groups"])
+    parser.add_argument("--independent", action="store_true", help="without the joins of several samples")
+    arguments = parser.parse_args()
+    values = defaultdict(list)
+    with ProcessPoolExecutor(len(arguments.seeds)) as pool:
+        for metrics, busy_counts in pool.map(partial(run_night, arguments), arguments.seeds):
+            print(*(f"{value:.1f}" for value in metrics.values()), "busy slots", *busy_counts)
+            for name, value in metrics.items():
+                values[name].append(value)
+    print(*(f"{name}={mean(each):.1f}" for name, each in values.items()))
+
+
+if __name__ == "__main__":
+    main()
