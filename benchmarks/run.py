@@ -66,6 +66,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     Workload.add_arguments(parser)
     parser.add_argument("--speculation", choices=["on", "off"], default="on")
+    parser.add_argument("--order", choices=["makespan", "groups"])
     for name in ("workers", "slots", "schedulers", "stores"):
         parser.add_argument(f"--{name}", type=int, help="as in `forerun cluster up`")
     location = parser.add_mutually_exclusive_group()
@@ -278,7 +279,7 @@ def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tupl
         byte_meter = ByteMeter(cluster) if cluster else None
         meter = ResourceMeter(cluster) if cluster else None
         timeline = Timeline(cluster.directory if cluster else job_file)
-        job_id = client.submit(job_file, speculation=arguments.speculation == "on")
+        job_id = client.submit(job_file, speculation=arguments.speculation == "on", order=arguments.order)
         injector = FaultInjector(arguments, cluster, client, meter) if arguments.fault else None
         if injector:
             injector.start()

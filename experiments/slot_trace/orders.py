@@ -41,7 +41,9 @@ def compute_ranks(graph, order, sample_count):
 
     @cache
     def get_path(index):
-        return 1 + max((get_path(each) + JOIN_LEVELS * (len(inputs[each]) >= 32) for each in consumers[index]), default=0)
+        return 1 + max(
+            (get_path(each) + JOIN_LEVELS * (len(inputs[each]) >= 32) for each in consumers[index]), default=0
+        )
 
     @cache
     def get_position(index):

@@ -26,6 +26,7 @@ from tests.simulation.scenarios import start_cluster, sum_counter
 from tests.simulation.worker import WorkerOptions, WorkerProcess
 
 INTERVAL_S = 0.25
+MAX_PARTITION_COUNT = 16
 
 
 def build_tasks(arguments, seed):
@@ -71,19 +72,22 @@ def run_night(arguments, seed):
             tasks, partition_count=partition_count, audit_failure_rate=arguments.failure_rate, injection_seed=seed
         )
         busy_counts, release_times, peak_bytes = [], {}, 0
-        reports = [task for task in job.tasks if task.id.endswith("/report")]
+        log_lengths = Counter()
         while job.is_running:
             cluster.run_for(INTERVAL_S)
             busy_counts.append(sum(each.hello.slots - each.slots._free_slots for each in cluster.list_workers()))
-            for task in reports:
-                if task.committed_output is not None:
-                    release_times.setdefault(task, len(busy_counts) * INTERVAL_S)
+            for partition, log in enumerate(job.logs):
+                for task in (job.tasks[index] for batch in log[log_lengths[partition] :] for index in batch.tasks):
+                    if task.id.endswith("/report"):
+                        release_times[task] = len(busy_counts) * INTERVAL_S
+                log_lengths[partition] = len(log)
             if len(busy_counts) % 8 == 0:
                 held = (sizes.get(digest, 0) for each in cluster.list_workers() for digest in each.executor.blobs)
                 peak_bytes = max(peak_bytes, sum(held))
     metrics = {
         "night_s": len(busy_counts) * INTERVAL_S,
         "busy_s": sum(busy_counts) * INTERVAL_S / arguments.workers / arguments.slots,
+        "p99_work_s": np.searchsorted(np.cumsum(busy_counts), 0.99 * sum(busy_counts)) * INTERVAL_S,
         "p50_release_s": np.median(list(release_times.values())),
         "extra_percent": 100 * (sum_counter(job, "attempt_count") / len(tasks) - 1),
         "peak_held_gb": peak_bytes / 1e9,
@@ -98,8 +102,10 @@ def compile_with_order(order, lines, header, **options):
 
 def release_holds(executor, keys):
     """The simulator's own version takes time in proportion to all holds."""
-    for key in keys:
-        executor.blobs -= executor.holds.pop(key, set())
+    for job_key, partition, task, digest in keys:
+        blobs = executor.holds.pop((job_key, partition, task, digest), set())
+        if not any((job_key, other, task, digest) in executor.holds for other in range(MAX_PARTITION_COUNT)):
+            executor.blobs -= blobs
 
 
 def main():

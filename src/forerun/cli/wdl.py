@@ -12,7 +12,7 @@ import msgspec
 import typer
 
 from forerun.atomic import open_atomically
-from forerun.cli.options import PriorityOption, ReuseOption
+from forerun.cli.options import OrderOption, PriorityOption, ReuseOption
 from forerun.cli.progress import show_progress
 from forerun.client.api import Client
 from forerun.client.export.destinations import check_output_file
@@ -46,6 +46,7 @@ def run_workflow(
     ] = None,
     reuse: ReuseOption = None,
     priority: PriorityOption = 0,
+    order: OrderOption = None,
 ) -> None:
     """Run a WDL workflow. Repeating a failed or interrupted command continues its run."""
     if not find_spec("WDL"):
@@ -73,6 +74,7 @@ def run_workflow(
             postprocess=scripts,
             reuse=reuse or (),
             priority=priority,
+            order=order,
             on_progress=handle_report,
         )
     text = json.dumps({"outputs": result.outputs, "dir": str(result.directory)}, indent=2)

@@ -15,13 +15,16 @@ from forerun.partition.state.attempts import Attempt
 class QueueDriver:
     """Runs the ReadyQueue of one partition by task id. Tasks whose id starts with "remote" are in another."""
 
-    def __init__(self, inputs_by_id, speculation=True, get_fields=lambda _: {"step": "step"}, durations_s=None):
+    def __init__(
+        self, inputs_by_id, speculation=True, get_fields=lambda _: {"step": "step"}, durations_s=None, order="makespan"
+    ):
         tasks = [
             {"id": task_id, "inputs": inputs} | (fields if "command" in fields else {"synthetic": {}} | fields)
             for task_id, inputs in inputs_by_id.items()
             for fields in [get_fields(task_id)]
         ]
-        job = compile_tasks(tasks, partitions=[int(task_id.startswith("remote")) for task_id in inputs_by_id])
+        partitions = [int(task_id.startswith("remote")) for task_id in inputs_by_id]
+        job = compile_tasks(tasks, header={"order": order}, partitions=partitions)
         graph = decode_graph(job.blobs[job.manifest.graph_digests[0]])
         self.ids = decode_names(job.blobs[job.manifest.names_digests[0]]).ids
         self.vertices = {task_id: vertex for vertex, task_id in enumerate(self.ids)}
@@ -37,9 +40,9 @@ class QueueDriver:
         self.now = 0.0
         self.launched = {}  # Attempts by task id.
 
-    def record_durations(self, durations_s):
+    def record_durations(self, durations_s, output=b""):
         vertices = list(map(self.vertices.get, durations_s))
-        self.costs.record_outputs(vertices, list(durations_s.values()), [b""] * len(vertices))
+        self.costs.record_outputs(vertices, list(durations_s.values()), [output] * len(vertices))
         self.costs.record_verdicts(vertices, [8.0] * len(vertices))
         self.costs.refresh_estimates()
 
@@ -249,3 +252,20 @@ def test_short_branch_that_reads_a_commands_output_launches_with_the_long_one():
     inputs_by_id |= {"long3": ["long2"]}
     partition = QueueDriver(inputs_by_id, get_fields=lambda _: {"step": "step", "command": ":", "outputs": ["output"]})
     assert set(partition.run_tasks(audit=True)[:3]) == {"bam", "long0", "short"}
+
+
+def order_samples(task_s, output_size=0, **options):
+    """Return the launches of 80 samples of 8 tasks, whose verdicts take 8 s and are too slow for waves."""
+    durations_s = dict.fromkeys(create_chain("s0", 8), task_s)
+    driver = QueueDriver(create_chains(80, 8), get_fields=get_sample_fields, durations_s=durations_s, **options)
+    driver.record_durations(durations_s, bytes(output_size))
+    driver.queue.update_ranks()
+    driver.record_unrelated_verdicts(1, 0, turnaround_s=100)
+    return driver.run_tasks(audit=True, duration_s=0.1)
+
+
+def test_ordered_groups_finish_in_turn_and_leave_time_between_their_tasks():
+    order = order_samples(0.1, order="groups")
+    assert [task_id for task_id in order if task_id.endswith("-7")] == [f"s{index}-7" for index in range(80)]
+    assert order.index("s40-7") < 0.6 * len(order)
+    assert order.index("s40-7") - order.index("s40-6") >= 5

@@ -60,7 +60,8 @@ class ReadyQueue:
         self.paths = self._ranking.paths
         self._costs = costs
         self._costs_version = costs.version
-        self._wave_count = MAX_WAVE_COUNT
+        self._is_ordered = len(graph.positions) > 0
+        self._wave_count = 1 if self._is_ordered else MAX_WAVE_COUNT
         self._level_count = int((graph.levels + graph.heights).max()) + 1
         self._wave_count = self._count_waves(WAVE_WIDTH_MARGIN)
         self._launch_count = 0
@@ -153,8 +154,8 @@ class ReadyQueue:
             launched += self._select_launchable(vertices)
         self._tasks.open_attempts(launched)
         self._launch_count += len(launched)
-        if launched and self._wave_count > 1:
-            self._merge_short_waves(now)
+        if launched and (self._wave_count > 1 or (self._is_ordered and self._wave_count)):
+            self._apply_launch_rate(now)
         return launched
 
     def _select_launchable(self, dequeued: list[int]) -> list[int]:
@@ -198,12 +199,13 @@ class ReadyQueue:
         if self._ranking.apply_costs():
             self.buckets.set_ranks(self._ranking.compute_ranks(self._wave_count))
 
-    def _merge_short_waves(self, now: float) -> None:
+    def _apply_launch_rate(self, now: float) -> None:
         """Halve the wave count unless an average level of a wave keeps the slots busy until its audits return."""
         self._first_launch_at = min(self._first_launch_at, now)
         launch_rate = self._launch_count / (now - self._first_launch_at or inf)
         min_width = max(WAVE_WIDTH_MARGIN * self._tasks.live_count, launch_rate * self.estimates.max_turnaround_s)
-        if (wave_count := self._count_waves(min_width)) < self._wave_count:
+        has_moved = launch_rate and self._ranking.apply_job_duration(self._tasks.task_count / launch_rate)
+        if (wave_count := self._count_waves(min_width)) < self._wave_count or has_moved:
             self._wave_count = wave_count
             self.buckets.set_ranks(self._ranking.compute_ranks(wave_count))
 
