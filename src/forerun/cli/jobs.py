@@ -12,6 +12,7 @@ from forerun.cli.options import (
     GroupOption,
     JobFileArgument,
     JobIdArgument,
+    OrderOption,
     PriorityOption,
     ReportOption,
     ReuseOption,
@@ -38,6 +39,7 @@ def submit_job(
     job_id: Annotated[str | None, typer.Option(metavar="ID", help="Makes the command safe to repeat.")] = None,
     speculation: SpeculationOption = Switch.ON,
     priority: PriorityOption = 0,
+    order: OrderOption = None,
     reuse: ReuseOption = None,
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Print how many tasks would run and why, and submit nothing.")
@@ -57,6 +59,7 @@ def submit_job(
                 job_id=job_id,
                 speculation=speculation is Switch.ON,
                 priority=priority,
+                order=order,
                 reuse=reuse or (),
                 on_preview=lambda preview: print_lines(preview.format_lines(), sys.stderr),
             )

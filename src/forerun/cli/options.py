@@ -3,7 +3,7 @@
 import math
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
@@ -29,6 +29,10 @@ ClusterOption = Annotated[
 ]
 SpeculationOption = Annotated[Switch, typer.Option(help="With off, a task starts only when its inputs are verified.")]
 PriorityOption = Annotated[int, typer.Option(metavar="N", help="A job with a higher priority gets free slots first.")]
+OrderOption = Annotated[
+    Literal["makespan", "groups"] | None,
+    typer.Option(help="With groups, samples finish one after another. Replaces the header's order."),
+]
 ReuseOption = Annotated[
     list[str] | None, typer.Option(metavar="JOB_ID", help="Take over that job's identical results. May be repeated.")
 ]

@@ -15,6 +15,7 @@ from forerun.cli.jobs import exit_with_job_status, wait_and_report
 from forerun.cli.options import (
     JobFileArgument,
     LedgerOption,
+    OrderOption,
     OutputDirectoryOption,
     ReportOption,
     SchedulersOption,
@@ -41,6 +42,7 @@ def run_job(
     schedulers: SchedulersOption = None,
     stores: StoresOption = None,
     speculation: SpeculationOption = Switch.ON,
+    order: OrderOption = None,
     report_path: ReportOption = None,
     ledger: LedgerOption = None,
     output_directory: OutputDirectoryOption = None,
@@ -53,7 +55,7 @@ def run_job(
     The cluster's data is kept unless the job succeeded and its files were exported or are synthetic.
     """
     options = ClusterOptions(workers=workers, slots=slots, schedulers=schedulers, stores=stores)
-    job = prepare_job(job_file, options.resolve_defaults().schedulers)
+    job = prepare_job(job_file, options.resolve_defaults().schedulers, order=order)
     _check_destinations(job_file, report_path, ledger, output_directory, cluster_directory)
     options = options.fit_task(job.compiled.max_cpus, job.compiled.max_memory_mb)
     check_local_requirements(job.compiled, options.resolve_defaults())

@@ -45,6 +45,7 @@ from forerun.sink.records import JobRecord, JobState
 if TYPE_CHECKING:
     from forerun.job.builder.job import Job
     from forerun.job.compile.compiler import CompiledJob, Listeners
+    from forerun.job.format.schema import Order
 
 StrPath = str | os.PathLike[str]
 
@@ -63,14 +64,16 @@ class PreparedJob:
     required_digests: dict[str, bytes] = field(default_factory=dict)
 
 
-def prepare_job(job: "Job | StrPath", scheduler_count: int, listeners: "Listeners | None" = None) -> PreparedJob:
+def prepare_job(
+    job: "Job | StrPath", scheduler_count: int, listeners: "Listeners | None" = None, order: "Order | None" = None
+) -> PreparedJob:
     from forerun.job.compile.compiler import compile_job_file  # Only a submission pays for importing the compiler.
 
     started_at = time.monotonic()
     if isinstance(job, str | os.PathLike):
-        compiled = compile_job_file(parse_local_path("job", job), scheduler_count, listeners)
+        compiled = compile_job_file(parse_local_path("job", job), scheduler_count, listeners, order)
     else:
-        compiled = job.compile(scheduler_count, listeners)
+        compiled = job.compile(scheduler_count, listeners, order)
     return PreparedJob(compiled, time.monotonic() - started_at)
 
 
@@ -147,6 +150,7 @@ class Client:
         job_id: str | None = None,
         speculation: bool = True,
         priority: int = 0,
+        order: "Order | None" = None,
         reuse: str | Sequence[str] = (),
         on_preview: Callable[[ReusePreview], object] | None = None,
     ) -> str:
@@ -156,7 +160,7 @@ class Client:
         It issues a UserWarning if the existing job has other options, has failed or was cancelled.
 
         reuse names earlier jobs whose identical results are taken over. on_preview then receives the result of
-        preview_reuse before anything is submitted.
+        preview_reuse before anything is submitted. order replaces that of the job's header.
         """
         job_id = generate_job_id() if job_id is None else job_id
         check_job_id(job_id)
@@ -167,7 +171,7 @@ class Client:
         with ExitStack() as stack:
             is_new = reuse and not self._loop.run(self._sink.find_job(job_id))
             sources = self._prepare_reuse(reuse) if is_new else []
-            prepared, upload_key = self._prepare_submission(job, job_id, not reuse, stack)
+            prepared, upload_key = self._prepare_submission(job, job_id, order, not reuse, stack)
             started_at, compiled = time.time() - prepared.compile_s, prepared.compiled
             if self._local_size:
                 from forerun.client.submit.requirements import check_local_confinement, check_local_requirements
@@ -202,7 +206,12 @@ class Client:
         return self._plan_reuse(prepared, sources)[1]
 
     def _prepare_submission(
-        self, job: "Job | StrPath | PreparedJob", job_id: str, starts_early: bool, stack: ExitStack
+        self,
+        job: "Job | StrPath | PreparedJob",
+        job_id: str,
+        order: "Order | None",
+        starts_early: bool,
+        stack: ExitStack,
     ) -> tuple[PreparedJob, bytes]:
         """Compile job, uploading each large file as soon as it is hashed. Also return JobRecord.upload_key.
 
@@ -220,7 +229,7 @@ class Client:
         listeners = Listeners(
             lambda *file: self._loop.start(uploader.upload_file(*file)), start_sources if starts_early else None
         )
-        return prepare_job(job, self.scheduler_count, listeners), uploader.upload_key
+        return prepare_job(job, self.scheduler_count, listeners, order), uploader.upload_key
 
     def _prepare_reuse(self, job_ids: str | Sequence[str]) -> list[JobRecord]:
         """Call this before the compilation, whose threads would otherwise keep as much memory as the plans need."""

@@ -23,7 +23,7 @@ from forerun.client.status.report import Report
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.job.compile.parser import Chunk, parse_chunk
 from forerun.job.format.reuse import REPLACED_RESULT_MESSAGE
-from forerun.job.format.schema import LineError
+from forerun.job.format.schema import LineError, Order
 from forerun.outputs import compute_output_digest
 from forerun.wdl.calls import CallOptions, TaskLine
 from forerun.wdl.document import Invocation
@@ -58,7 +58,10 @@ class FailedCall(NamedTuple):
 class JobSeries:
     """The constructor expands the workflow without any result. expansion is always the latest one."""
 
-    def __init__(self, invocation: Invocation, options: CallOptions, directory: RunDirectory) -> None:
+    def __init__(
+        self, invocation: Invocation, options: CallOptions, directory: RunDirectory, order: Order | None = None
+    ) -> None:
+        self._order = order
         self._invocation, self._options, self._directory = invocation, options, directory
         self._is_local = options.max_size is not None
         self._publications, self._labels = Publications(), LabelTable()
@@ -262,7 +265,7 @@ class JobSeries:
         with open_atomically(job_file := self._directory.path / "job.jsonl") as file:
             file.writelines([json.encode(header), b"\n", *_encode_lines(lines)])
         job = replace(
-            prepare_job(job_file, client.scheduler_count),
+            prepare_job(job_file, client.scheduler_count, order=self._order),
             keeps_programs=keeps_programs,
             required_digests=self._required_digests,
         )

@@ -17,6 +17,7 @@ from forerun.client.status.report import Report
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.state import STATE_FILE_NAME, read_state
 from forerun.errors import ForerunError, InvalidInputError
+from forerun.job.format.schema import Order
 from forerun.paths import parse_local_path
 from forerun.wdl.calls import CallOptions
 from forerun.wdl.document import Invocation, describe_error
@@ -59,6 +60,7 @@ def run_wdl(
     postprocess: Mapping[str, str] | None = None,
     reuse: str | Sequence[str] = (),
     priority: int = 0,
+    order: Order | None = None,
     on_progress: Callable[[Report], object] | None = None,
 ) -> WdlResult:
     """Run the workflow or the lone task in the WDL file at path, in a new directory under directory.
@@ -90,7 +92,7 @@ def run_wdl(
             max_size=None if client else (local_size.slots, local_size.memory_mb),
             in_place_paths=lambda file: in_place and not file.startswith(f"{run.path}/"),
         )
-        series = JobSeries(invocation, options, run)
+        series = JobSeries(invocation, options, run, order)
         if series.expansion.errors:
             raise InvalidInputError(_format_errors(series.expansion.errors))
         if images:

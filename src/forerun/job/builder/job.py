@@ -18,7 +18,16 @@ from forerun.job.builder.values import File, Task, Value, create_source, list_it
 from forerun.job.compile.compiler import CompiledJob, Listeners, compile_blocks
 from forerun.job.format.paths import normalize_output
 from forerun.job.format.reader import split_blocks
-from forerun.job.format.schema import Header, HeaderLine, Injection, OutputEntry, Synthetic, TaskLine, quote_value
+from forerun.job.format.schema import (
+    Header,
+    HeaderLine,
+    Injection,
+    Order,
+    OutputEntry,
+    Synthetic,
+    TaskLine,
+    quote_value,
+)
 from forerun.outputs import SYNTHETIC_FILE_NAME
 from forerun.paths import parse_local_path
 
@@ -187,6 +196,7 @@ class Job(TaskGroup):
         seed: int = 0,
         image: str | os.PathLike[str] | None = None,
         entrypoint: bool | None = None,
+        order: Order | None = None,
     ) -> None:
         header = Header(
             name=name,
@@ -196,6 +206,7 @@ class Job(TaskGroup):
             confined=confined,
             image=UNSET if image is None else create_source(image).path,
             entrypoint=entrypoint,
+            order=UNSET if order is None else order,
         )
         super().__init__(_JobState(header), None)
 
@@ -213,9 +224,11 @@ class Job(TaskGroup):
         with open_atomically(path) as file:
             file.write(gzip.compress(lines, 1, mtime=0) if has_gzip_name(path) else lines)
 
-    def compile(self, scheduler_count: int = 1, listeners: Listeners | None = None) -> CompiledJob:
+    def compile(
+        self, scheduler_count: int = 1, listeners: Listeners | None = None, order: Order | None = None
+    ) -> CompiledJob:
         """Validate and compile the job. The line numbers in an InvalidInputError are those that write produces."""
-        return compile_blocks(split_blocks(self._state.lines), Path(), scheduler_count, listeners)
+        return compile_blocks(split_blocks(self._state.lines), Path(), scheduler_count, listeners, order)
 
 
 def _separate_tools(values: dict[str, Value], template: Template, **keywords: Any) -> dict[str, Any]:

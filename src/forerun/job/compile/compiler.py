@@ -9,7 +9,7 @@ from functools import partial
 from hashlib import sha256
 from itertools import chain, islice
 from pathlib import Path
-from typing import Any, NamedTuple, ParamSpec, TypeVar
+from typing import Any, NamedTuple, ParamSpec, TypeVar, get_args
 
 import numpy as np
 from msgspec import json, msgpack, structs
@@ -20,6 +20,7 @@ from forerun.job.compile.analysis import DEFAULT_HUB_REACH, Traversal, find_cycl
 from forerun.job.compile.early_start import SourceListener, find_first_sources, list_sources
 from forerun.job.compile.encoder import JobAnalysis, PartitionEncoder
 from forerun.job.compile.external_files import DigestLookup, FileListener, FileResolver
+from forerun.job.compile.group_order import compute_positions
 from forerun.job.compile.groups import number_groups
 from forerun.job.compile.images import ImagePinner
 from forerun.job.compile.parser import PUBLISH_UNSET, ToolDeclaration
@@ -31,7 +32,7 @@ from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, NETWORK
 from forerun.job.format.manifest import MANIFEST_FORMAT, SOURCE_URLS_FORMAT, JobManifest
 from forerun.job.format.paths import is_reserved_mount, normalize_mount
 from forerun.job.format.reader import read_blocks, read_job, split_blocks
-from forerun.job.format.schema import ParsedHeader
+from forerun.job.format.schema import Order, ParsedHeader
 from forerun.job.format.spec import VARIABLES_FORMAT, ExternalFile, JobSettings, decode_settings, encode_settings
 from forerun.machine import get_core_count
 from forerun.sink.records import PinSet
@@ -86,21 +87,31 @@ class _InlineExecutor(Executor):
 
 
 def compile_job_file(
-    path: str | os.PathLike[str], scheduler_count: int, listeners: Listeners | None = None
+    path: str | os.PathLike[str], scheduler_count: int, listeners: Listeners | None = None, order: Order | None = None
 ) -> CompiledJob:
     """Validate and compile the job file at path, or raise InvalidInputError."""
     path = Path(path)
-    return compile_blocks(read_blocks(path), path.parent, scheduler_count, listeners)
+    return compile_blocks(read_blocks(path), path.parent, scheduler_count, listeners, order)
 
 
 def compile_blocks(
-    blocks: Iterable[bytes], base_directory: Path, scheduler_count: int, listeners: Listeners | None = None
+    blocks: Iterable[bytes],
+    base_directory: Path,
+    scheduler_count: int,
+    listeners: Listeners | None = None,
+    order: Order | None = None,
 ) -> CompiledJob:
-    """Compile the job file that blocks form. Paths of external files are relative to base_directory."""
+    """Compile the job file that blocks form. Paths of external files are relative to base_directory.
+
+    order replaces the header's.
+    """
+    if order not in (None, *get_args(Order)):
+        raise InvalidInputError(f"order must be one of {list(get_args(Order))}; found {order!r}")
     if scheduler_count < 1:
         raise InvalidInputError(f"scheduler_count must be at least 1; found {scheduler_count}")
     on_file, on_sources = listeners or Listeners()
     header, table = _load_table(blocks, on_sources)
+    header.order = order or header.order
     partition_count = choose_partition_count(len(table), scheduler_count)
     return _compile_table(header, table, base_directory, partition_count, DEFAULT_HUB_REACH, on_file)
 
@@ -159,11 +170,15 @@ def _compile_table(
         resolver = FileResolver(table)
         specs = resolver.resolve_files(base_directory, executor, listener)
         files, directory_blobs = resolver.paths | images.paths, resolver.manifests
-        compute_digest = partial(_compute_content_digest, header.name, settings, table)
+        compute_digest = partial(_compute_content_digest, header, settings, table)
         content_digest = executor.submit(compute_digest, lambda: [specs.values.data])
         executor.submit(lambda: table.specs.offsets)
+        positions: Array = np.empty(0, np.uint16)
+        if header.order == "groups":
+            forward.result()  # Refuse a cycle.
+            positions = compute_positions(table.inputs, table.groups, backward.result().depths)
         if isinstance(partitions, int):
-            layout = partition_tasks(table.inputs, table.groups, forward, backward, partitions, executor)
+            layout = partition_tasks(table.inputs, table.groups, forward, backward, partitions, executor, positions)
         else:
             layout = create_layout(np.arange(len(table), dtype=np.int32), np.array(partitions, np.int32))
         encoder, indices = PartitionEncoder(table, layout), range(len(layout.starts) - 1)
@@ -172,7 +187,9 @@ def _compile_table(
         compressed = [executor.submit(encoder.compress_specs, index) for index in indices]
         name_results = executor.map(lambda index: _pair_with_digest(encoder.encode_names(index)), indices)
         levels = forward.result().depths
-        analysis = JobAnalysis(levels, backward.result().depths, flags.result(), groups.result(), list(inputs))
+        analysis = JobAnalysis(
+            levels, backward.result().depths, flags.result(), groups.result(), list(inputs), positions
+        )
         graphs = dict(
             executor.map(
                 lambda index: _pair_with_digest(encoder.encode_graph(index, analysis, compressed[index])), indices
@@ -267,7 +284,7 @@ def _compute_flags(table: TaskTable, backward: Traversal, hub_reach: int) -> Arr
 
 
 def _compute_content_digest(
-    name: str, settings: bytes, table: TaskTable, iterate_specs: Callable[[], Iterable[bytes | memoryview]]
+    header: ParsedHeader, settings: bytes, table: TaskTable, iterate_specs: Callable[[], Iterable[bytes | memoryview]]
 ) -> bytes:
     """Return a digest that depends on neither the JSON formatting nor the partition count."""
     columns: list[Array] = [table.inputs.lengths, table.inputs.values, table.groups]
@@ -276,7 +293,9 @@ def _compute_content_digest(
         columns.append(table.max_failed_inputs)
     if table.steps.has_declared:
         columns += [table.steps.indices, np.frombuffer(msgpack.encode(table.steps.names), np.uint8)]
-    digest = sha256(msgpack.encode((name, settings, [sum(map(len, iterate_specs())), *map(len, columns)])))
+    if header.order == "groups":
+        columns.append(np.frombuffer(b"groups", np.uint8))
+    digest = sha256(msgpack.encode((header.name, settings, [sum(map(len, iterate_specs())), *map(len, columns)])))
     for part in iterate_specs():
         digest.update(part)
     for column in columns:

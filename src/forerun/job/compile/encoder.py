@@ -35,6 +35,7 @@ class JobAnalysis(Struct, frozen=True):
     flags: Array
     groups: GroupNumbers
     inputs: list[PartitionInputs]  # By partition.
+    positions: Array  # Empty unless the job's order is "groups".
 
 
 class PartitionEncoder:
@@ -100,6 +101,7 @@ class PartitionEncoder:
             group_numbers=pack_column(groups.by_task[start:end]),
             group_partition_counts=pack_column(groups.partition_counts),
             step_indices=pack_column(table.steps.indices[rows]),
+            positions=pack_column(analysis.positions[rows] if len(analysis.positions) else analysis.positions),
         )
         return GRAPH_FORMAT.encode(stored)
 

@@ -6,7 +6,8 @@
 2. A *unit* is a largest cluster that is still small beside a partition. Units are never split.
 3. Units that span the same levels form a *stratum*. Each stratum is cut, in that order, into one range of equal weight
    per partition, so every partition has work at every level. Strata with too few units to divide are pooled and cut
-   together, which splits a long chain into a few ranges instead of alternating its tasks.
+   together, which splits a long chain into a few ranges instead of alternating its tasks. In the order "groups", the
+   units are dealt in turn instead, so that every partition has a part of the first groups.
 4. A task with far more consumers than inputs, such as a reference, moves to a partition that reads it.
 5. Each partition lists its tasks by descending height. That is roughly the order of their launches, so its scheduler
    reads its arrays sequentially.
@@ -14,6 +15,7 @@
 
 from collections.abc import Iterator
 from concurrent.futures import Executor, Future
+from heapq import heapreplace
 
 import numpy as np
 from msgspec import Struct
@@ -82,10 +84,11 @@ def partition_tasks(
     backward: Future[Traversal],
     partition_count: int,
     executor: Executor,
+    positions: Array,
 ) -> Layout:
     """Try initial clusterings until one gives an acceptable cut, and return the layout of the best.
 
-    The traversals may still be running: clustering usually needs neither.
+    The traversals may still be running: clustering usually needs neither. positions is by row, as in PartitionGraph.
     """
     task_count = len(inputs)
     if task_count < MIN_CLUSTERED_TASK_COUNT:
@@ -105,10 +108,12 @@ def partition_tasks(
         # A producer's output is sent once per partition, so its edges share one unit of cost.
         is_crossing = partitions.take(inputs.values) != partitions.repeat(inputs.lengths)
         cost = (1 / consumer_counts.take(inputs.values[is_crossing])).sum() / task_count
-        results.append((cost, order, partitions))
+        results.append((cost, order, unit_starts, partitions))
         if cost <= ACCEPTABLE_CUT_COST:
             break
-    _, order, partitions = min(results, key=lambda result: result[0])
+    _, order, unit_starts, partitions = min(results, key=lambda result: result[0])
+    if len(positions):
+        partitions[order] = _deal_units(unit_starts, positions.take(order), partition_count)
     _move_shared_tasks(inputs, consumer_counts, partitions)
     heights = backward.result().depths
     return create_layout(order.take(sort_indices(heights.max() - heights.take(order))), partitions)
@@ -198,4 +203,15 @@ def _cut_strata(unit_starts: Array, levels: Array, partition_count: int) -> Arra
     if weights[0] * partition_count * MIN_UNITS_PER_PARTITION <= len(levels):
         # The pool is too light to unbalance a partition. Each of its units, typically a join, follows its predecessor.
         partitions = partitions[np.maximum.accumulate(np.where(strata > 0, np.arange(len(units)), 0))]
+    return partitions.repeat(sizes)
+
+
+def _deal_units(unit_starts: Array, positions: Array, partition_count: int) -> Array:
+    """Give each unit, from the first that is due, to the partition with the fewest tasks."""
+    sizes = np.diff(unit_starts, append=len(positions))
+    partitions, loads = np.empty(len(sizes), np.int32), [(0, partition) for partition in range(partition_count)]
+    units = np.maximum.reduceat(positions, unit_starts).argsort(kind="stable")
+    for unit, size in zip(units.tolist(), sizes[units].tolist(), strict=True):
+        task_count, partitions[unit] = loads[0]
+        heapreplace(loads, (task_count + size, loads[0][1]))
     return partitions.repeat(sizes)

@@ -51,6 +51,7 @@ class StoredGraph(Struct):
     group_partition_counts: Column = _EMPTY_COLUMN
     remote_levels: Column | None = None
     step_indices: Column = _EMPTY_COLUMN
+    positions: Column = _EMPTY_COLUMN
 
 
 class StoredNames(Struct):
@@ -138,6 +139,7 @@ def decode_graph(data: bytes) -> PartitionGraph:
         group_numbers=unpack_column(stored.group_numbers),
         group_partition_counts=unpack_column(stored.group_partition_counts, np.uint16),
         step_indices=unpack_column(stored.step_indices, np.uint16),
+        positions=unpack_column(stored.positions, np.uint16),
     )
 
 

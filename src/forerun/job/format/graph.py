@@ -15,6 +15,7 @@ HUB_FLAG = 2
 COMMAND_FLAG = 4
 EARLY_FLAG = 8  # The task may have started before the job's size was known.
 NETWORK_FLAG = 16  # A command with the host's network. It starts only on committed inputs, and is never reused.
+LAST_POSITION = 0xFFFF
 
 
 @dataclass(frozen=True)
@@ -46,6 +47,8 @@ class PartitionGraph:
     group_partition_counts: NDArray[np.uint16]
     # Into JobManifest.step_names, by own task. Readers of an older format fill both from derive_stored_steps.
     step_indices: NDArray[np.uint16]
+    # By own task: the share of the grouped tasks that precede the first group that needs it, up to LAST_POSITION.
+    positions: NDArray[np.uint16]  # Empty unless the job's order is "groups".
 
 
 class PartitionNames(Struct):

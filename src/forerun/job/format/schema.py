@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, ValidationError, json
 
@@ -23,6 +23,7 @@ UNCONFINED_REMEDY = (
 
 Milliseconds = Annotated[float, Meta(ge=0, le=limits.MAX_DURATION_S * 1000)]
 Name = Annotated[str, Meta(max_length=limits.MAX_NAME_LENGTH)]
+Order = Literal["makespan", "groups"]
 
 
 class Injection(Struct, forbid_unknown_fields=True, omit_defaults=True, frozen=True):
@@ -39,6 +40,7 @@ class Header(Struct, forbid_unknown_fields=True):
     confined: bool = True  # False is refused.
     image: str | UnsetType = UNSET
     entrypoint: bool | None = None
+    order: Order | UnsetType = UNSET  # The default is "makespan".
 
 
 class ParsedHeader(Header):
