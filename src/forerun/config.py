@@ -47,6 +47,7 @@ class ClusterConfig(Struct, frozen=True, kw_only=True):
     schedulers: Annotated[list[Member], Meta(min_length=1)]
     credentials: Credentials
     etcd_credentials: EtcdCredentials | None = None  # Stores only. In the file, paths are relative to the file.
+    bucket: str = ""  # s3://BUCKET/PREFIX/, which holds the large blobs. Only stores have its credentials.
     path: Path | None = None  # The file that this was loaded from. Commands must not see it.
 
     def get_member(self, name: str) -> Member:

@@ -8,6 +8,7 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from forerun import Client
+from forerun.cluster.provision import add_bucket
 from forerun.worker.cache.packs import PackStore
 from tests.faults.checker import find_violations, summarize_history
 from tests.faults.history import HistoryFile
@@ -30,8 +31,12 @@ def build_bind_prefix(source, target):
 
 
 class FaultCluster(ProcessCluster):
-    def __init__(self, directory, network, store_count=3, scheduler_count=2, worker_count=4, tmpfs_nodes=()):
+    def __init__(
+        self, directory, network, store_count=3, scheduler_count=2, worker_count=4, tmpfs_nodes=(), bucket=None
+    ):
         super().__init__(directory, network, store_count, scheduler_count)
+        if bucket:
+            add_bucket(self.config_directory, bucket)
         self.workers = []
         self._define_workers(worker_count)
         for name in tmpfs_nodes:

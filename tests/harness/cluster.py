@@ -68,9 +68,10 @@ class ProcessCluster:
             command += ["--data-dir", self.directory / "data" / name, *launch.options]
             if role == "store" and bootstrap:
                 command.append("--bootstrap")
+            environment = {key: each for key, each in os.environ.items() if role == "store" or "AWS_" not in key}
             with self.network.enter_host(name), open(self.directory / f"{name}.log", "ab") as log:
                 self.processes[name] = subprocess.Popen(
-                    command, cwd=REPOSITORY, stdout=log, stderr=log, start_new_session=True
+                    command, cwd=REPOSITORY, env=environment, stdout=log, stderr=log, start_new_session=True
                 )
             self._started_names.add(name)
 

@@ -271,6 +271,12 @@ class SchedulerProcess(Process):
         check_checkpoints(self._sink.jobs[claim.job.key], request)
         self._start_operation(claim, self._sync_checkpoints(claim, store_index, request))
 
+    def has_bucket(self):
+        return False
+
+    def get_bucket_error(self, claim):
+        return ""
+
     def count_stores(self):
         return len(self._cluster.checkpoint_stores)
 

@@ -10,7 +10,7 @@ from forerun.cli.options import DiskOption, SchedulersOption, SlotsOption, Store
 from forerun.cluster.certificates import DEFAULT_VALIDITY_DAYS
 from forerun.cluster.local import READY_TIMEOUT_S, LocalCluster
 from forerun.cluster.options import ClusterOptions
-from forerun.cluster.provision import create_cluster_files, issue_certificates
+from forerun.cluster.provision import add_bucket, create_cluster_files, issue_certificates
 from forerun.cluster.readiness import wait_for_rejoin
 from forerun.config import load_cluster_config
 from forerun.errors import InvalidInputError
@@ -22,6 +22,9 @@ app = typer.Typer(help="Start and stop a local cluster, or configure a multi-mac
 
 Directory = Annotated[Path, typer.Argument(metavar="DIR", help="The cluster directory.")]
 ValidDaysOption = Annotated[int, typer.Option(min=1, max=3650, help="Days until the certificates expire.")]
+BucketOption = Annotated[
+    str | None, typer.Option(metavar="s3://BUCKET/PREFIX", help="Keep large files there, instead of on the stores.")
+]
 
 
 @app.command("up")
@@ -33,6 +36,7 @@ def start_cluster(
     stores: StoresOption = None,
     memory_mb: Annotated[int | None, typer.Option(help="Memory for tasks, per worker.")] = None,
     disk_mb: DiskOption = None,
+    bucket: BucketOption = None,
     corrupt_rate: Annotated[
         list[str] | None, typer.Option(metavar="WORKER=RATE", help="Stand-in: corrupt this share of its executions.")
     ] = None,
@@ -53,6 +57,7 @@ def start_cluster(
         disk_mb=disk_mb,
         corrupt_rates=_parse_worker_values("--corrupt-rate", corrupt_rate),
         slowdowns=_parse_worker_values("--slowdown", slowdown),
+        bucket=bucket,
     )
     size = LocalCluster(directory).start(options, timeout)
     print(
@@ -86,12 +91,21 @@ def initialize_cluster(
     store: Annotated[list[str], typer.Option(metavar="HOST[:PORT]", help="A store. Repeat 3 or 5 times.")],
     scheduler: Annotated[list[str], typer.Option(metavar="HOST[:PORT]", help="A scheduler. Repeat for each.")],
     valid_days: ValidDaysOption = DEFAULT_VALIDITY_DAYS,
+    bucket: BucketOption = None,
 ) -> None:
     """Write the configuration and certificates of a multi-machine cluster, and list its nodes."""
-    create_cluster_files(directory, store, scheduler, valid_days)
+    create_cluster_files(directory, store, scheduler, valid_days, bucket=bucket)
     config = load_cluster_config(directory)
     for member in config.stores + config.schedulers:
         print(member.name, member.address)
+
+
+@app.command("add-bucket")
+def add_cluster_bucket(
+    directory: Directory, bucket: Annotated[str, typer.Argument(metavar="s3://BUCKET/PREFIX")]
+) -> None:
+    """Keep the large files of later jobs in a bucket. Copy the new files to the nodes, and restart the stores first."""
+    add_bucket(directory, bucket)
 
 
 @app.command("renew")

@@ -18,7 +18,7 @@ from forerun.cluster.node import LaunchRequest
 from forerun.cluster.options import ClusterOptions, ClusterSize, list_worker_names
 from forerun.cluster.ports import LOOPBACK_HOST, is_port_free, reserve_ports
 from forerun.cluster.processes import STOP_TIMEOUT_S, is_node_running, spawn_module, stop_nodes
-from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files, is_directory_unused
+from forerun.cluster.provision import PORTS_PER_STORE, add_bucket, create_cluster_files, is_directory_unused
 from forerun.cluster.readiness import wait_for_schedulers, wait_for_stores
 from forerun.cluster.state import STATE_FILE_NAME, ClusterState, NodeEntry, get_node_paths, lock_directory, read_state
 from forerun.config import NodeConfig, encode_json, load_cluster_config
@@ -63,17 +63,19 @@ class LocalCluster:
             if not (self.directory / STATE_FILE_NAME).exists():
                 if is_directory_unused(self.directory):
                     (self.directory / _CREATION_MARKER_NAME).touch()
-                self._write_state(ClusterState(size=size, nodes=self._define_nodes(size)))
+                self._write_state(ClusterState(size=size, nodes=self._define_nodes(size, options.bucket)))
             (self.directory / _CREATION_MARKER_NAME).unlink(missing_ok=True)
             size = read_state(self.directory).size
             for name in ("data", "logs"):
                 (self.directory / name).mkdir(mode=0o700, exist_ok=True)
         for name, value in asdict(options).items():
-            if value not in (None, getattr(size, name)):
+            if name != "bucket" and value not in (None, getattr(size, name)):
                 raise InvalidInputError(
                     f"the cluster in {self.directory} has {name}={getattr(size, name)}, not {value}; "
                     "omit the option or use a new directory"
                 )
+        if options.bucket is not None:
+            self._add_bucket(options.bucket)
         return size
 
     def start(self, options: ClusterOptions | None = None, timeout_s: float = READY_TIMEOUT_S) -> ClusterSize:
@@ -151,7 +153,14 @@ class LocalCluster:
                 node.pid = None
             self._write_state(state)
 
-    def _define_nodes(self, size: ClusterSize) -> list[NodeEntry]:
+    def _add_bucket(self, bucket: str) -> None:
+        with lock_directory(self.directory):
+            is_running = any(map(is_node_running, read_state(self.directory).nodes))
+            if is_running and not load_cluster_config(self.directory).bucket:
+                raise InvalidInputError(f"stop the cluster in {self.directory} with `cluster down` to add --bucket")
+            add_bucket(self.directory, bucket)
+
+    def _define_nodes(self, size: ClusterSize, bucket: str | None) -> list[NodeEntry]:
         store_port_count = size.stores * PORTS_PER_STORE
         ports = reserve_ports(self.directory, store_port_count + size.schedulers + size.workers)
         addresses = [format_address(LOOPBACK_HOST, port) for port in ports]
@@ -160,6 +169,7 @@ class LocalCluster:
             addresses[:store_port_count:PORTS_PER_STORE],
             addresses[store_port_count : -size.workers],
             may_overwrite=(self.directory / _CREATION_MARKER_NAME).exists(),
+            bucket=bucket,
         )
         config = load_cluster_config(self.directory)
         workers = zip(list_worker_names(size.workers), addresses[-size.workers :], strict=True)
@@ -185,7 +195,13 @@ class LocalCluster:
         try:
             for node in nodes:
                 node.launch_id = os.urandom(8).hex()
-                child = spawn_module("forerun.cluster.node", [node.role, node.name], node.stderr_file, node.launch_id)
+                child = spawn_module(
+                    "forerun.cluster.node",
+                    [node.role, node.name],
+                    node.stderr_file,
+                    node.launch_id,
+                    has_aws_variables=node.role == Role.STORE,
+                )
                 assert child.stdin is not None
                 node.pid = child.pid
                 pipes.append(child.stdin)

@@ -44,6 +44,7 @@ class ClusterOptions(Struct, frozen=True, kw_only=True):
     disk_mb: int | None = None  # Per worker.
     corrupt_rates: Mapping[str, float] | None = None  # Worker name -> NodeConfig.corrupt_rate.
     slowdowns: Mapping[str, float] | None = None  # Worker name -> NodeConfig.slowdown.
+    bucket: str | None = None  # s3://BUCKET/PREFIX. An existing cluster without one gains it.
 
     def resolve_defaults(self) -> ClusterSize:
         """Raises InvalidInputError for a value out of range."""

@@ -19,8 +19,15 @@ _POLL_INTERVAL_S = 0.02
 _LAUNCH_ID_VARIABLE = "FORERUN_LAUNCH_ID"
 
 
-def spawn_module(module: str, arguments: list[str], stderr_file: Path, launch_id: str = "") -> subprocess.Popen[bytes]:
+def spawn_module(
+    module: str, arguments: list[str], stderr_file: Path, launch_id: str = "", has_aws_variables: bool = False
+) -> subprocess.Popen[bytes]:
     """Run a Python module in a new session, with a pipe as its stdin."""
+    environment = {
+        name: value
+        for name, value in os.environ.items()
+        if has_aws_variables or not name.startswith("AWS_") or name == "AWS_CA_BUNDLE"
+    }
     with open(os.open(stderr_file, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as stderr:
         return subprocess.Popen(
             [sys.executable, "-P", "-m", module, *arguments],
@@ -28,7 +35,7 @@ def spawn_module(module: str, arguments: list[str], stderr_file: Path, launch_id
             stdout=stderr,
             stderr=stderr,
             bufsize=0,
-            env={**os.environ, "OPENBLAS_NUM_THREADS": "1", _LAUNCH_ID_VARIABLE: launch_id},
+            env={**environment, "OPENBLAS_NUM_THREADS": "1", _LAUNCH_ID_VARIABLE: launch_id},
             start_new_session=True,
         )
 

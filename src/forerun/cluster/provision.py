@@ -7,6 +7,7 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 
 from forerun.atomic import open_atomically
+from forerun.cluster.bucket import check_bucket, normalize_bucket_url
 from forerun.cluster.certificates import (
     DEFAULT_VALIDITY_DAYS,
     Authority,
@@ -45,6 +46,7 @@ class _ClusterDefinition(Struct, kw_only=True):
     schedulers: list[Member]
     authority: Authority
     etcd_authority: Authority
+    bucket: str = ""
 
 
 def create_cluster_files(
@@ -53,6 +55,7 @@ def create_cluster_files(
     schedulers: list[str],
     validity_days: int = DEFAULT_VALIDITY_DAYS,
     may_overwrite: bool = False,
+    bucket: str | None = None,
 ) -> None:
     """Define a new cluster in directory, which must be absent or empty unless may_overwrite is set.
 
@@ -69,8 +72,11 @@ def create_cluster_files(
         ],
         authority=create_authority(f"forerun {cluster_id}"),
         etcd_authority=create_authority(f"forerun {cluster_id} etcd"),
+        bucket="" if bucket is None else normalize_bucket_url(bucket),
     )
     _check_ports(definition.stores + definition.schedulers)
+    if definition.bucket:
+        check_bucket(definition.bucket)
     try:
         directory.mkdir(parents=True, exist_ok=True)
         if not (may_overwrite or is_directory_unused(directory)):
@@ -80,6 +86,20 @@ def create_cluster_files(
     except OSError as error:
         raise InvalidInputError(f"cannot create a cluster in {directory}: {error.strerror}") from error
     issue_certificates(directory, validity_days)
+
+
+def add_bucket(directory: Path, bucket: str) -> None:
+    """Name bucket in the files of an existing cluster. A node uses it from its next start."""
+    definition, url = read_json_file(directory / AUTHORITY_FILE_NAME, _ClusterDefinition), normalize_bucket_url(bucket)
+    if definition.bucket not in ("", url):
+        raise InvalidInputError(f"the cluster in {directory} keeps its files in {definition.bucket}, not in {url}")
+    paths = [get_config_path(directory, role) for role in Role]
+    configs = {path: config for path in paths if (config := read_json_file(path, ClusterConfig)).bucket != url}
+    if configs:
+        check_bucket(url)
+        write_json_file(directory / AUTHORITY_FILE_NAME, replace(definition, bucket=url))
+    for path, config in configs.items():
+        write_json_file(path, replace(config, bucket=url))
 
 
 def is_directory_unused(directory: Path) -> bool:
@@ -108,6 +128,7 @@ def issue_certificates(directory: Path, validity_days: int = DEFAULT_VALIDITY_DA
             schedulers=definition.schedulers,
             credentials=issue_credentials(definition.authority, role, [TLS_SERVER_NAME], validity_days),
             etcd_credentials=etcd_files if role == Role.STORE else None,
+            bucket=definition.bucket,
         )
         write_json_file(get_config_path(directory, role), config)
 

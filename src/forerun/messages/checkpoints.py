@@ -9,6 +9,7 @@ class Checkpoint(Struct, array_like=True, gc=False):
     attempt_id: int  # Earlier releases stored the task index, which reads as attempt number 0.
     sizes: dict[bytes, int]  # By blob digest.
     sources: list[str]  # Blob addresses of workers.
+    objects: list[str] = []  # Only in a store's manifest: those that hold the large blobs, which sizes then omits.
 
 
 class SyncCheckpoints(Struct, tag=True):

@@ -104,6 +104,12 @@ class Instructions(Protocol):
 
     def count_stores(self) -> int: ...
 
+    def has_bucket(self) -> bool:
+        """Return whether large blobs go to a bucket instead of the stores."""
+
+    def get_bucket_error(self) -> str:
+        """Return why a copy of the partition waits for the bucket, or an empty string."""
+
     def count_idle_slots(self) -> int: ...
 
 

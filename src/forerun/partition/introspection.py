@@ -81,7 +81,9 @@ def _count_levels(parts: Components) -> LevelCounts:
 def _list_wait_reasons(parts: Components, now: float) -> Iterator[str]:
     """The sentences hold no counts of the partition, so that a client can merge equal ones."""
     yield from islice(parts.failures.describe_stalls(), MAX_LISTED_STALLS)
-    if parts.commits.in_flight and now - parts.commits.appended_at > SLOW_COMMIT_S:
+    if bucket_error := parts.publisher.get_bucket_error():
+        yield f"Commits wait for the bucket: {bucket_error}"
+    elif parts.commits.in_flight and now - parts.commits.appended_at > SLOW_COMMIT_S:
         yield "A commit waits for a majority of stores."
     if parts.recovery.absent.awaited:
         yield "Tasks wait for outputs that only absent nodes hold, until that has cost as much as redoing them."
@@ -93,7 +95,7 @@ def _list_wait_reasons(parts: Components, now: float) -> Iterator[str]:
     if parts.publisher.is_short_of_space():
         yield "Commits wait for space on the stores. They continue once space is added or other jobs are deleted."
     elif parts.publisher.requested:
-        yield "Verified outputs are being copied to the stores."
+        yield f"Verified outputs are being copied to the {'bucket' if parts.publisher.has_bucket else 'stores'}."
     if parts.tasks.live_count and not parts.tasks.running_count:
         yield "Results wait for audits."
 

@@ -49,6 +49,10 @@ class SchedulerEffects(Protocol):
 
     def count_stores(self) -> int: ...
 
+    def has_bucket(self) -> bool: ...
+
+    def get_bucket_error(self, claim: Claim) -> str: ...
+
     def pin_tools(self, request: PinTools) -> None:
         """Answered by Scheduler.confirm_pins."""
 

@@ -137,6 +137,12 @@ class PartitionRouter:
     def count_stores(self) -> int:
         return self._effects.count_stores()
 
+    def has_bucket(self) -> bool:
+        return self._effects.has_bucket()
+
+    def get_bucket_error(self) -> str:
+        return self._effects.get_bucket_error(self._claim)
+
     def count_idle_slots(self) -> int:
         return self._tables.loads.count_idle_slots()
 

@@ -48,6 +48,7 @@ from forerun.scheduler.stored_outputs import store_outputs
 from forerun.scheduler.tree_queries import TreeQueries
 from forerun.sink.blob_protocol import OversizedBlobError
 from forerun.sink.client import SinkClient
+from forerun.sink.objects.publisher import ObjectPublisher
 from forerun.sink.protocol import STATUS_INTERVAL_S, PinTools
 
 P = ParamSpec("P")
@@ -100,6 +101,7 @@ class SchedulerServer:
             sink, self._workers.by_name, lambda: core.partitions.assignments.generation
         )
         self._preloader = Preloader(sink, self._build_partition)
+        self._objects: dict[Claim, ObjectPublisher] = {}
         self._operations: dict[PartitionKey, set[asyncio.Task[None]]] = {}
         self._has_jobs = asyncio.Event()
         self._is_step_scheduled = False
@@ -243,7 +245,7 @@ class SchedulerServer:
 
     def append_batch(self, claim: Claim, append: Append) -> None:
         # Not cancelled with its partition, so that the stores refuse and count the append of a replaced owner.
-        self._tasks.create_task(self._append_batch(claim, append))
+        self._tasks.create_task(self._append_batch(claim, append, self._get_objects(claim)))
 
     def publish_blobs(
         self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes], is_required: bool
@@ -256,6 +258,18 @@ class SchedulerServer:
     def count_stores(self) -> int:
         return len(self._config.stores)
 
+    def has_bucket(self) -> bool:
+        return bool(self._config.bucket)
+
+    def get_bucket_error(self, claim: Claim) -> str:
+        return self._objects[claim].get_error() if claim in self._objects else ""
+
+    def _get_objects(self, claim: Claim) -> ObjectPublisher | None:
+        if self.has_bucket() and claim not in self._objects:
+            fence = claim.generation, claim.partition, claim.ownership.epoch
+            self._objects[claim] = self._sink.blobs.create_publisher(claim.job.key, *fence)
+        return self._objects.get(claim)
+
     def pin_tools(self, request: PinTools) -> None:
         self._tasks.create_task(self._pin_tools(request))
 
@@ -265,6 +279,7 @@ class SchedulerServer:
         )
 
     def unload_partition(self, claim: Claim) -> None:
+        self._objects.pop(claim, None)
         for task in self._operations.pop(claim.key, ()):
             task.cancel()
 
@@ -298,8 +313,12 @@ class SchedulerServer:
         stored = await read_partition(self._sink, claim, _LOADER)
         return await self._loop.run_in_executor(_LOADER, self._core.partitions.build_partition, claim, stored)
 
-    async def _append_batch(self, claim: Claim, append: Append) -> None:
+    async def _append_batch(self, claim: Claim, append: Append, objects: ObjectPublisher | None) -> None:
         try:
+            names = {}
+            if objects:
+                names = await objects.store_objects(append.published, append.retained_digests)
+                objects.forget_cuts(append.freed_digests)
             await self._sink.append_batch(
                 claim.job,
                 claim.partition,
@@ -313,6 +332,7 @@ class SchedulerServer:
                 append.retained_digests,
                 append.freed_digests,
                 logs=append.logs,
+                objects=names,
             )
         except ForerunError as error:
             logger.warning("partition %d of job %s cannot commit: %s", claim.partition, claim.job.id, error)
@@ -331,6 +351,9 @@ class SchedulerServer:
     async def _publish_blobs(
         self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes], is_required: bool
     ) -> None:
+        if objects := self._get_objects(claim):
+            blobs = await objects.take_large_blobs(blobs, retained_digests, is_check=batch_id == CHECK_BATCH_ID)
+            retained_digests = retained_digests.intersection(blobs)
         unavailable_digests, refused_digests, errors = list[bytes](), retained_digests, {}
         try:
             sizes = {digest: blobs[digest][0] for digest in retained_digests}

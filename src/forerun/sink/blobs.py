@@ -5,7 +5,7 @@ import errno
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Container, Iterable, Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
@@ -40,6 +40,10 @@ from forerun.sink.blob_protocol import (
     get_submission_bucket,
     is_result_bucket,
 )
+from forerun.sink.objects.names import MIN_OBJECT_BYTES
+from forerun.sink.objects.publisher import ObjectPublisher, Publication
+from forerun.sink.objects.reader import ObjectReader
+from forerun.sink.objects.submission import ObjectUpload, is_large_file
 from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool, retry_operation, retry_write
 from forerun.sink.records import JobRecord
 from forerun.sink.upload_chains import UploadChains
@@ -47,7 +51,6 @@ from forerun.sink.uploads import EarlyUploader, hold_request
 from forerun.text import format_bytes
 
 T = TypeVar("T")
-Publication = Mapping[bytes, tuple[int, Sequence[str]]]  # Digest -> size, and addresses of the workers that hold it.
 
 # Up to this size, blobs travel inside the request to one store, which forwards them.
 MAX_INLINE_BLOB_BYTES = 2 << 20
@@ -57,12 +60,22 @@ _STREAM_COUNT = 4  # A stream idles while its receiver hashes and flushes a blob
 _BLOB_STALL_TIMEOUT_S = 5.0
 
 
+class _SmallFileUploader(EarlyUploader):
+    async def upload_file(self, digest: bytes, path: Path, size: int) -> None:
+        if size < MIN_OBJECT_BYTES:
+            await super().upload_file(digest, path, size)
+
+
 class SinkBlobs:
-    def __init__(self, credentials: Credentials, pool: StorePool, outage_timeout_s: float) -> None:
+    def __init__(
+        self, credentials: Credentials, pool: StorePool, outage_timeout_s: float, has_bucket: bool = False
+    ) -> None:
+        self._has_bucket = has_bucket
         self._pool = pool
         self._outage_timeout_s = outage_timeout_s
         self._blob_client = BlobClient(credentials, Role.STORE, _BLOB_STALL_TIMEOUT_S)
         self._chains = UploadChains(credentials)
+        self.objects = ObjectReader(self._blob_client, self._list_sources, self._has_bucket, outage_timeout_s)
 
     def close(self) -> None:
         self._blob_client.close()
@@ -76,8 +89,13 @@ class SinkBlobs:
     async def read_blobs(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         """Return the checked content of each digest. The caller bounds their total size."""
         blobs: dict[bytes, bytes] = {}
+
+        async def read_from_stores(batch: list[bytes]) -> None:
+            blobs.update(await self._pool.run_on_any(partial(self._read_batch, batch)))
+
         for batch in split_batches(digests, MAX_BATCH_BLOBS):  # A failover repeats one batch at most.
-            blobs |= await self._retry_read(partial(self._pool.run_on_any, partial(self._read_batch, batch)))
+            while batch := [digest for digest in batch if digest not in blobs]:  # A failed read returns no blob.
+                await self._retry_read(partial(self.objects.read_blobs, batch, blobs, read_from_stores))
         return blobs
 
     async def download_blobs(self, digests: Mapping[Path, bytes]) -> None:
@@ -86,9 +104,12 @@ class SinkBlobs:
         for path, digest in digests.items():
             paths[digest].append(path)
 
+        async def download_from_stores(batch: list[bytes]) -> None:
+            await self._blob_client.download_blobs({each: paths[each] for each in batch}, self._list_sources())
+
         async def download_batch(batch: list[bytes]) -> None:
             try:
-                await self._blob_client.download_blobs({each: paths[each] for each in batch}, self._list_sources())
+                await self.objects.download_blobs({each: paths[each] for each in batch}, download_from_stores)
             except DiskFullError as error:  # The client's own disk.
                 raise OSError(errno.ENOSPC, str(error)) from error
 
@@ -108,7 +129,16 @@ class SinkBlobs:
             raise errors[0]
 
     def create_uploader(self, job_id: str) -> EarlyUploader:
-        return EarlyUploader(self._pool, self._blob_client, self._chains, job_id)
+        uploader_type = _SmallFileUploader if self._has_bucket else EarlyUploader
+        return uploader_type(self._pool, self._blob_client, self._chains, job_id)
+
+    def open_upload(self) -> AbstractContextManager[ObjectUpload | None]:
+        """Yield None unless the cluster has a bucket."""
+        upload = ObjectUpload(self._pool, self.objects, self._outage_timeout_s)
+        return closing(upload) if self._has_bucket else nullcontext()
+
+    def create_publisher(self, job_key: int, generation: int, partition: int, epoch: int) -> ObjectPublisher:
+        return ObjectPublisher(self._pool, job_key, generation, partition, epoch)
 
     def hold_uploads(self, job_id: str, bucket_key: bytes) -> AbstractContextManager[None]:
         """Keep the stores from collecting the uploads of a job that they have not recorded yet."""
@@ -160,6 +190,8 @@ class SinkBlobs:
         """Make each of a job's blobs intact on a majority, and return whether a majority lacked one."""
         bucket = get_submission_bucket(job.id, job.bucket_key)
         bucket = get_staging_bucket(bucket) if are_retained else bucket
+        if self._has_bucket and not job.key:  # Its creation uploads these to the bucket.
+            blobs = await asyncio.to_thread(lambda: {key: blobs[key] for key in blobs if not is_large_file(blobs[key])})
         incomplete, is_any_lost = await self._find_incomplete_blobs(job, blobs)
         if incomplete:
             upload = partial(self._upload_blobs, bucket, incomplete, get_result_bucket(job))

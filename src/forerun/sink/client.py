@@ -3,26 +3,28 @@
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
-from contextlib import AbstractAsyncContextManager, ExitStack, suppress
+from collections.abc import Awaitable, Callable, Container, Mapping, Sequence
+from contextlib import AbstractAsyncContextManager, ExitStack, nullcontext, suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from forerun.config import ClusterConfig
-from forerun.errors import ClusterUnavailableError, InvalidInputError
+from forerun.errors import ClusterUnavailableError, FencedError, InvalidInputError
+from forerun.job.format.manifest import MANIFEST_FORMAT
 from forerun.messages.status import SchedulerStatus
 from forerun.sink import protocol
 from forerun.sink.blob_protocol import BlobSet, MissingUploadError
 from forerun.sink.blobs import SinkBlobs, can_send_inline
 from forerun.sink.command_logs import has_inline_logs, split_logs
-from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT, PublishedList
+from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT, SEGMENT_FORMAT, PublishedList
 from forerun.sink.heartbeats import AgedHeartbeats, merge_heartbeats
 from forerun.sink.job_ids import check_job_id
+from forerun.sink.objects.submission import ObjectUpload
 from forerun.sink.pool import OUTAGE_TIMEOUT_S, StoreLink, StorePool, retry_write
 from forerun.sink.protocol import JobImage, JobProgress, LogEntry, Segment
 from forerun.sink.records import (
@@ -33,6 +35,7 @@ from forerun.sink.records import (
     Ownership,
     PartitionSummary,
     StoreStatus,
+    SubmittedObjects,
 )
 
 if TYPE_CHECKING:
@@ -52,7 +55,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
     def __init__(self, config: ClusterConfig, outage_timeout_s: float = OUTAGE_TIMEOUT_S) -> None:
         self.config = config
         self._pool = StorePool(config, outage_timeout_s)
-        self.blobs = SinkBlobs(config.credentials, self._pool, outage_timeout_s)
+        self.blobs = SinkBlobs(config.credentials, self._pool, outage_timeout_s, bool(config.bucket))
         self._heartbeats: dict[str, Heartbeat] = {}
         self._assignment_revision = 0
 
@@ -75,16 +78,16 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
     ) -> JobRecord:
         """Return once a majority has recorded the job. started_at is the time.time() at which submit_s begins."""
 
-        def build_request(staged: BlobSet, deletion_revision: int) -> protocol.SubmitJob:
+        def build_request(staged: BlobSet, revision: int, objects: SubmittedObjects | None) -> protocol.SubmitJob:
             draft = _build_job_record(job_id, compiled, speculation, time.time() - started_at)
-            return protocol.SubmitJob(
-                replace(draft, priority=priority, upload_key=upload_key), staged, deletion_revision, compiled.pin_sets
-            )
+            job = replace(draft, priority=priority, upload_key=upload_key, objects=objects)
+            return protocol.SubmitJob(job, staged, revision, compiled.pin_sets)
 
         blobs: dict[bytes, bytes | Path] = {**compiled.files, **compiled.blobs}
         reused_digests = [digest for digest in compiled.manifest.file_digests if digest not in blobs]
         bucket_key = upload_key or compiled.manifest_digest
-        job = await self._create_job(job_id, bucket_key, blobs, build_request, reused_digests)
+        with self.blobs.open_upload() as upload:
+            job = await self._create_job(job_id, bucket_key, blobs, build_request, upload, (), reused_digests)
         if not compiled.has_content(job.content_digest):
             raise InvalidInputError(f"job id {job_id!r} already belongs to a job with different content")
         return job
@@ -96,14 +99,24 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         blobs: Mapping[bytes, bytes | Path],
         replaced: protocol.JobVersion | None = None,
         retained: Mapping[bytes, bytes | Path] | None = None,
+        upload: ObjectUpload | None = None,
     ) -> JobRecord:
         """Create a job with existing logs, unless a job other than replaced has its id. Return the job with that id.
 
         retained must hold the blobs that it refers to only until it succeeds, and blobs all others.
+        Both may omit what upload has taken. FencedError then says that the stores have given that up.
         """
-        job, build_request = image.assignment.job, partial(protocol.RestoreJob, image, segments, replaced=replaced)
-        replaced_key = replaced[0].key if replaced else 0
-        return await self._create_job(job.id, job.bucket_key, blobs, build_request, (), replaced_key, retained)
+        job, replaced_key = image.assignment.job, replaced[0].key if replaced else 0
+
+        def build_request(staged: BlobSet, revision: int, objects: SubmittedObjects | None) -> protocol.RestoreJob:
+            assignment = replace(image.assignment, job=replace(job, objects=objects))
+            return protocol.RestoreJob(replace(image, assignment=assignment), segments, staged, revision, replaced)
+
+        with nullcontext(upload) if upload else self.blobs.open_upload() as upload:
+            metadata_digests = await asyncio.to_thread(_list_metadata_digests, job, segments, blobs) if upload else ()
+            return await self._create_job(
+                job.id, job.bucket_key, blobs, build_request, upload, metadata_digests, (), replaced_key, retained
+            )
 
     async def cancel_job(self, job_id: str) -> JobRecord:
         """Stop a running job: nothing commits after this returns. A job that has ended is left as it is."""
@@ -296,11 +309,13 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         retained_digests: frozenset[bytes] = frozenset(),
         freed_digests: Sequence[bytes] = (),
         logs: bytes = b"",
+        objects: Mapping[bytes, str] | None = None,
     ) -> None:
         """Commit batch as entry log_index (the first is 0) of a partition's log. Outlasts outages.
 
         index comes from LogIndexer. retained_digests are those of published that stay only until the job succeeds,
         or until the freed_digests of this partition list them. logs comes from split_logs.
+        objects has the names of those of published that are in the bucket.
         Raises FencedError, or BlobUnavailableError if no source has a published blob. Neither commits the batch.
         """
         blobs: dict[bytes, bytes] = {}
@@ -310,6 +325,9 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             return digest
 
         digests = PublishedList(sorted(published.keys() - retained_digests), sorted(retained_digests), [*freed_digests])
+        if objects or job.objects:
+            digests = replace(digests, objects=sorted((objects or {}).values()), job_key=job.key)
+        stored = {digest: each for digest, each in published.items() if digest not in (objects or ())}
         list_digest = add_blob(PUBLISHED_LIST_FORMAT.encode(digests)) if published or freed_digests else None
         failure_digest = add_blob(BATCH_FORMAT.encode(_extract_failures(batch))) if batch.failures else None
         if not logs and any(map(has_inline_logs, batch.commands.values())):
@@ -320,7 +338,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         entry = LogEntry(add_blob(BATCH_FORMAT.encode(batch)), list_digest, failure_digest, logs_digest, index_digest)
 
         async def append_once() -> None:
-            staged = await self.blobs.stage_commit(job, blobs, published, retained_digests)
+            staged = await self.blobs.stage_commit(job, blobs, stored, retained_digests)
             staged.shareable = logs_digest
             request = protocol.AppendBatch(job, partition, ownership, log_index, entry, summary, staged, generation)
             await self._pool.call_any(request, None)
@@ -352,15 +370,23 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         job_id: str,
         bucket_key: bytes,
         blobs: Mapping[bytes, bytes | Path],
-        build_request: Callable[[BlobSet, int], protocol.SubmitJob | protocol.RestoreJob],
+        build_request: Callable[[BlobSet, int, SubmittedObjects | None], protocol.SubmitJob | protocol.RestoreJob],
+        upload: ObjectUpload | None,
+        metadata_digests: Container[bytes],
         reused_digests: Sequence[bytes] = (),
         replaced_key: int = 0,
         retained: Mapping[bytes, bytes | Path] | None = None,
     ) -> JobRecord:
-        """Return the job that has job_id, which is the new one unless the id was taken."""
+        """Return the job that has job_id, which is the new one unless the id was taken.
+
+        upload takes the large files, apart from metadata_digests.
+        """
         check_job_id(job_id)
+        retained = retained or {}
         staged: BlobSet | None = None
         job: JobRecord | None = None
+        names: dict[bytes, str] = {}
+        may_restart = upload is not None and not upload.has_objects
         preparation = protocol.PrepareSubmission(job_id, replaced_key)
         with ExitStack() as stack:
             if reused_digests or retained or not can_send_inline(blobs):
@@ -369,13 +395,29 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
                 reply: JobRecord | int = await self._pool.call_any(preparation, JobRecord | int)
                 if isinstance(reply, JobRecord):
                     return reply
+                if upload:
+                    files = {
+                        key: each for key, each in (*blobs.items(), *retained.items()) if key not in metadata_digests
+                    }
+                    previous_names, names = names, await upload.stage_objects(files, reused_digests)
+                    staged = staged if names == previous_names else None
+                objects, object_list = upload.encode_names(names) if upload and names else (None, {})
                 staged = staged or await self.blobs.stage_submission(
-                    job_id, bucket_key, blobs, reused_digests, retained
+                    job_id,
+                    bucket_key,
+                    {key: each for key, each in blobs.items() if key not in names} | object_list,
+                    [each for each in reused_digests if each not in names],
+                    {key: each for key, each in retained.items() if key not in names},
                 )
                 try:
-                    job = await self._pool.call_any(build_request(staged, reply), JobRecord | None)
+                    job = await self._pool.call_any(build_request(staged, reply, objects), JobRecord | None)
                 except MissingUploadError:
                     staged = None
+                except FencedError:
+                    if not (upload and may_restart):
+                        raise
+                    upload.restart()
+                    names, staged = {}, None
             return job
 
     async def _change_job(self, build_request: Callable[[JobRecord], Struct], job_id: str) -> JobRecord | None:
@@ -404,6 +446,21 @@ def _build_job_record(job_id: str, compiled: "CompiledJob", speculation: bool, s
         group_count=manifest.group_count,
         group_names_digest=manifest.group_names_digest,
     )
+
+
+def _list_metadata_digests(
+    job: JobRecord, segments: list[list[Segment]], blobs: Mapping[bytes, bytes | Path]
+) -> set[bytes]:
+    """Return the blobs that stores and schedulers parse, and that therefore stay on the stores whatever their size."""
+
+    def read_blob(digest: bytes) -> bytes:
+        return content if isinstance(content := blobs[digest], bytes) else content.read_bytes()
+
+    manifest = MANIFEST_FORMAT.decode(read_blob(job.manifest_digest))
+    digests = {segment.digest for log in segments for segment in log}
+    entries = [entry for digest in digests for entry in SEGMENT_FORMAT.decode(read_blob(digest))]
+    digests.update(digest for entry in entries for digest in astuple(entry) if digest)
+    return digests.union([job.manifest_digest], replace(manifest, file_digests=[]).list_blob_digests())
 
 
 def _extract_failures(batch: CommitBatch) -> CommitBatch:

@@ -4,7 +4,7 @@ from collections.abc import Container
 from typing import Any
 
 from msgspec import Raw, Struct, field, msgpack
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from forerun.formats import StoredFormat
 from forerun.outputs import Output
@@ -26,11 +26,18 @@ class PublishedList(Struct):
     freed: list[bytes] = []  # The partition no longer retains these, even if retained has them. Version 2 has none.
     # Written only by 2a12099, whose stores could evict the other retained blobs. None means all of retained.
     pinned: list[bytes] | None = None
+    # The objects that hold some of published and retained, which the stores then lack. From version 5 on.
+    objects: list[str] = []
+    job_key: int = 0  # Of the writer, if it or its submission has objects.
+
+    def list_objects(self, job_key: int) -> list[str]:
+        """A restored job has another key, and its submission names the objects of its earlier entries."""
+        return self.objects if job_key == self.job_key else []
 
 
 BATCH_FORMAT = StoredFormat("commit-batch", 8, CommitBatch, oldest_version=1)
 _ANY_PUBLISHED_LIST: Any = PublishedList | list[bytes]
-PUBLISHED_LIST_FORMAT = StoredFormat[PublishedList | list[bytes]]("published-list", 4, _ANY_PUBLISHED_LIST, 1)
+PUBLISHED_LIST_FORMAT = StoredFormat[PublishedList | list[bytes]]("published-list", 5, _ANY_PUBLISHED_LIST, 1)
 SEGMENT_FORMAT = StoredFormat("log-segment", 2, list[LogEntry], oldest_version=1)
 
 _ENCODED_BATCH_FORMAT = BATCH_FORMAT.change_type(_EncodedBatch)
@@ -43,7 +50,7 @@ def decode_published_list(data: bytes, job: JobRecord) -> PublishedList:
     value = PUBLISHED_LIST_FORMAT.decode(data)
     if isinstance(value, list):
         return PublishedList(value, [])
-    return PublishedList(value.published, []) if job.state == "succeeded" else value
+    return replace(value, retained=[], freed=[], pinned=None) if job.state == "succeeded" else value
 
 
 def decode_batch_in_part(data: bytes, tasks: Container[int]) -> CommitBatch:

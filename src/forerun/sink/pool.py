@@ -130,6 +130,10 @@ class StorePool:
     def rank_links(self) -> list[StoreLink]:
         return sorted(self._preference, key=lambda link: link.is_suspected)
 
+    def demote_link(self, link: StoreLink) -> None:
+        self._preference.remove(link)
+        self._preference.append(link)
+
     @overload
     async def call_any(self, request: Struct, reply_type: type[T]) -> T: ...
     @overload
@@ -168,8 +172,7 @@ class StorePool:
                         finally:
                             del task  # Its exception would form a reference cycle with this frame.
                     failures[link.name] = str(task.exception())
-                    self._preference.remove(link)
-                    self._preference.append(link)
+                    self.demote_link(link)
                     retry_times[link] = time.monotonic() + STORE_RETRY_INTERVAL_S / 2
         finally:
             discard_tasks(attempts)

@@ -194,6 +194,13 @@ class PartitionSummary(Struct):
     verified_count: int = 0  # Tasks with a revocable row.
 
 
+class SubmittedObjects(Struct, frozen=True, array_like=True):
+    """The objects in the cluster's bucket that hold a job's submitted, reused or restored files."""
+
+    owner: str  # Of those that its client uploaded.
+    list_digest: bytes  # An object-list.
+
+
 class JobRecord(Struct, frozen=True):
     """A submitted job."""
 
@@ -214,6 +221,8 @@ class JobRecord(Struct, frozen=True):
     group_count: int | None = None  # None if the partitions do not count the released groups.
     group_names_digest: bytes = b""  # As in the manifest, which a search through all jobs need not read.
     client_time: float | None = None  # The submitting client's clock, shortly before submitted_at.
+    objects: SubmittedObjects | None = None
+    has_expired_files: bool = False  # The job keeps only its logs.
 
     @property
     def input_time(self) -> float:
@@ -285,6 +294,7 @@ class StoreStatus(Struct, frozen=True):
     etcd_bytes: int = 0
     disk: DiskUsage = DiskUsage()
     set_aside_paths: list[str] = []  # On the store's machine: the copies that its history does not contain.
+    bucket_problem: str = ""
 
     @property
     def is_serving(self) -> bool:

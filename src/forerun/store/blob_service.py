@@ -46,6 +46,7 @@ from forerun.store.cut_space import CutSpace
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.disk.write_queue import DiskError
 from forerun.store.maintenance.service import Maintenance
+from forerun.store.objects.service import ObjectService
 from forerun.store.receivers.table import ReceiverTable
 from forerun.store.replica import Replica
 
@@ -68,6 +69,7 @@ class BlobService:
         self._describe_record_problem = describe_record_problem
         self._delayed_operations = BackgroundTasks()
         self._pool = pool
+        self._objects: ObjectService | None = None
         self._catalog = catalog
         self._storage = BlobStorage(node.data_dir / "blobs")
         self.space = self._storage.space
@@ -86,7 +88,14 @@ class BlobService:
         )
         self.space.set_cache(self._checkpoints.cache)
         self.space.has_reclaimable_files = self._has_reclaimable_files
+        self.is_job_held = self._maintenance.freed_blobs.is_held
+        self.is_checkpoint_needed = self._checkpoints.is_object_needed
+        self.list_checkpoint_objects = self._checkpoints.cache.list_objects
         self._checks = asyncio.create_task(self._storage.run_checks())  # Blobs are served in every state.
+
+    def use_bucket(self, objects: ObjectService) -> None:
+        self._objects = objects
+        self._checkpoints.write_object = objects.write_checkpoint
 
     @property
     def has_caught_up(self) -> bool:
@@ -239,7 +248,10 @@ class BlobService:
 
     async def _verify_blobs(self, request: VerifyBlobs) -> set[bytes]:
         missing = await self._storage.verify_blobs(request.bucket, request.digests)
-        return await self._storage.verify_blobs(get_retained_bucket(request.bucket), missing)
+        missing = await self._storage.verify_blobs(get_retained_bucket(request.bucket), missing)
+        if missing and self._objects:
+            missing -= await self._objects.select_present_digests(get_bucket_job_key(request.bucket), missing)
+        return missing
 
     async def _check_space(self, request: CheckSpace) -> None:
         try:

@@ -35,6 +35,8 @@ from forerun.store.etcd.directories import MemberDirectories
 from forerun.store.etcd.process import find_etcd
 from forerun.store.histories import HistoryService
 from forerun.store.metadata import Metadata
+from forerun.store.objects.bucket import Bucket, open_bucket
+from forerun.store.objects.service import ObjectService, register_refusals
 from forerun.store.ordering.service import OrderingService
 from forerun.store.recovery.service import RecoveryService
 from forerun.store.sealing import seal_continuously
@@ -57,6 +59,7 @@ async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
     with suppress(OSError):
         await asyncio.to_thread(MemberDirectories(node.data_dir).vacate_full_disk)
     async with AsyncExitStack() as stack:
+        bucket = await stack.enter_async_context(open_bucket(config))
         load_legacy = partial(load_legacy_copy, MemberDirectories(node.data_dir))
         ordering = OrderingService(
             config, node, program, config.etcd_credentials, commands.execute_command, load_legacy
@@ -64,7 +67,7 @@ async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
         stack.push_async_callback(ordering.close)
         pool = StorePool(config)
         stack.callback(pool.close)
-        store = _Store(config, node, pool, ordering)
+        store = _Store(config, node, pool, ordering, bucket)
         stack.callback(store.close)
         listener = Listener(node.listen_address, config.credentials, store.server.get_acceptors(), store.accept_stream)
         stack.callback(listener.close)
@@ -73,7 +76,9 @@ async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
 
 
 class _Store:
-    def __init__(self, config: ClusterConfig, node: NodeConfig, pool: StorePool, ordering: OrderingService) -> None:
+    def __init__(
+        self, config: ClusterConfig, node: NodeConfig, pool: StorePool, ordering: OrderingService, bucket: Bucket | None
+    ) -> None:
         self.server = RpcServer()
         self._config = config
         self._node = node
@@ -85,6 +90,12 @@ class _Store:
             config, node, pool, self._metadata, ordering.exchange.excluded_stores, ordering.describe_disk_problem
         )
         self.accept_stream = self._blobs.receivers.accept_stream
+        self._objects = bucket and ObjectService(config, node, bucket, pool, self._records, self._metadata, self._blobs)
+        if self._objects:
+            self._objects.register_handlers(self.server)
+            self._blobs.use_bucket(self._objects)
+        else:
+            register_refusals(self.server, node.name)
         self._coordinator = Coordinator(self._blobs, self._metadata)
         self._heartbeats = HeartbeatTable()
         self.histories = HistoryService(config, ordering.records, self._store_index)
@@ -101,6 +112,8 @@ class _Store:
     def close(self) -> None:
         self.server.close()
         self._blobs.close()
+        if self._objects:
+            self._objects.close()
 
     async def serve_requests(self) -> NoReturn:
         self._is_serving = True
@@ -113,6 +126,7 @@ class _Store:
                 follow_deletions(self._records, self._blobs.request_collection),
                 self.histories.write_continuously(),
                 self._recovery.list_copies_continuously(),
+                *([self._objects.run_maintenance(self._is_leader)] if self._objects else ()),
             )
         finally:
             self._is_serving = False
@@ -129,6 +143,7 @@ class _Store:
             Sample("store_set_aside_copies", "Copies of other histories on disk.", len(self._recovery.set_aside_paths)),
             *self._ordering.get_samples(),
             *self._blobs.get_samples(),
+            *(self._objects.get_samples() if self._objects else ()),
         ]
 
     def _register_node_handlers(self) -> None:
@@ -214,6 +229,10 @@ class _Store:
     def _is_ready(self) -> bool:
         return self._get_reported_state()[0] == "ready"
 
+    async def _is_leader(self) -> bool:
+        status = await self._ordering.get_etcd_status()
+        return status is not None and status.is_leader
+
     async def _get_status(self) -> StoreStatus:
         status = await self._ordering.get_etcd_status() if self._is_serving else None
         is_leader, etcd_bytes = (status.is_leader, status.database_bytes) if status else (False, 0)
@@ -225,6 +244,7 @@ class _Store:
             etcd_bytes,
             self._blobs.space.get_usage(),
             self._recovery.set_aside_paths,
+            self._objects.describe_problem() if self._objects else "",
         )
 
     async def _get_job(self, request: protocol.GetJob) -> protocol.JobProgress:

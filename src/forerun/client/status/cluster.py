@@ -78,6 +78,7 @@ def build_cluster_status(
                 Notice("no-sandbox", text)
                 for text in describe_confinement_errors({each.name: each.confinement_error for each in workers})
             ),
+            *_list_bucket_notices(stores),
             *_list_space_notices(stores),
             *_list_slowness_notices(workers),
             *describe_certificates(expiry_times),
@@ -129,6 +130,11 @@ def _list_slowness_notices(workers: Sequence[WorkerStatus]) -> Iterator[Notice]:
         names = ", ".join(f"{name} ({slow[name]})" for name in list(slow)[:MAX_NAMED_SLOW_WORKERS])
         rest = f" and {len(slow) - MAX_NAMED_SLOW_WORKERS:,} more" * (len(slow) > MAX_NAMED_SLOW_WORKERS)
         yield Notice("slow", f"{len(slow):,} slow worker{'s' * (len(slow) > 1)}: {names}{rest}", list(slow))
+
+
+def _list_bucket_notices(stores: Sequence[StoreStatus]) -> Iterator[Notice]:
+    if problems := {store.name: store.bucket_problem for store in stores if store.bucket_problem}:
+        yield Notice("bucket", f"The bucket fails: {min(problems.values())}", list(problems))
 
 
 def _list_space_notices(stores: Sequence[StoreStatus]) -> Iterator[Notice]:

@@ -24,7 +24,7 @@ _TEMPLATES: dict[IncidentKind, str] = {
 
 
 class Notice(Struct, frozen=True):
-    kind: IncidentKind | Literal["failures", "low-space", "slow", "set-aside", "certificate", "no-sandbox"]
+    kind: IncidentKind | Literal["failures", "low-space", "slow", "set-aside", "certificate", "no-sandbox", "bucket"]
     text: str
     nodes: list[str] = []
     started_at: float | None = None  # None if it is not known yet.

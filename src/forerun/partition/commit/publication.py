@@ -14,8 +14,10 @@ from forerun.partition.failures.recovery import Recovery
 from forerun.partition.interfaces import Instructions, PublishedBlobs, Replicas
 from forerun.partition.state.durability import Durability
 from forerun.partition.state.outputs import BlobOutput, OutputTable
+from forerun.sink.objects.names import MIN_OBJECT_BYTES
 
 MAX_PUBLICATIONS_IN_FLIGHT = 2  # Of results, and as many of cuts. Small outputs pass while a large one is copied.
+MAX_BUCKET_PUBLICATIONS_IN_FLIGHT = 32  # One connection to a bucket may carry less than 100 MB/s.
 MAX_PUBLICATION_BLOBS = 2048
 MAX_PUBLICATION_BYTES = 64 << 20
 
@@ -52,6 +54,9 @@ class Publisher:
         self.stalled: set[int] = set()
         self.refused: set[int] = set()
         self.errors: dict[int, str] = {}  # For those of refused that exceed the stores' disks.
+        self.has_bucket = instructions.has_bucket()
+        self.get_bucket_error = instructions.get_bucket_error
+        self._max_in_flight = MAX_BUCKET_PUBLICATIONS_IN_FLIGHT if self.has_bucket else MAX_PUBLICATIONS_IN_FLIGHT
         self._tasks = tasks
         self._outputs = outputs
         self._cut_table = cuts
@@ -70,7 +75,9 @@ class Publisher:
         return len(self.requested) > len(self.stalled) + len(self.refused) + len(self._retried)
 
     def is_short_of_space(self) -> bool:
-        sizes = [copy.output.size for batch in self._results.in_flight.values() for copy in batch.values()]
+        copies = [copy for batch in self._results.in_flight.values() for copy in batch.values()]
+        sizes = [size for copy in copies for size, _ in copy.blobs.values()]
+        sizes = [size for size in sizes if size < MIN_OBJECT_BYTES] if self.has_bucket else sizes
         available_bytes = self._checkpoints.query_available_bytes() if sizes else None
         return bool(self.refused or self._retried or (available_bytes is not None and sum(sizes) > available_bytes))
 
@@ -107,7 +114,7 @@ class Publisher:
 
     def start_batches(self) -> None:
         for lane in self._results, self._cuts:
-            while lane.queue and len(lane.in_flight) < MAX_PUBLICATIONS_IN_FLIGHT:
+            while lane.queue and len(lane.in_flight) < self._max_in_flight:
                 if batch := self._take_batch(lane):
                     lane.in_flight[batch_id := next(self._batch_ids)] = batch
                     blobs = {digest: location for each in batch.values() for digest, location in each.blobs.items()}

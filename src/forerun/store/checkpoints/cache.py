@@ -7,14 +7,18 @@ from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from forerun.atomic import sync_existing_paths
 from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.files import run_disk_io
 from forerun.errors import ForerunError
 from forerun.formats import StoredFormat
 from forerun.messages.checkpoints import Checkpoint
+from forerun.sink.objects.names import parse_name, try_parse_name
 
-MANIFEST_FORMAT = StoredFormat("checkpoint-manifest", 1, tuple[int, list[Checkpoint]])  # The int is the job's key.
+# The int is the job's key.
+MANIFEST_FORMAT = StoredFormat("checkpoint-manifest", 2, tuple[int, list[Checkpoint]], oldest_version=1)
 
 # Writes and flushes blobs from the given workers in the directory, and returns the digests that none of them supplied.
 BlobFetcher = Callable[[dict[bytes, list[str]], BlobDirectory], Awaitable[set[bytes]]]
@@ -23,6 +27,7 @@ BlobFetcher = Callable[[dict[bytes, list[str]], BlobDirectory], Awaitable[set[by
 class _Entry(NamedTuple):
     digests: tuple[bytes, ...]
     manifest: Path
+    objects: tuple[str, ...]
 
 
 class CheckpointCache:
@@ -35,11 +40,13 @@ class CheckpointCache:
         self.directory: BlobDirectory | None = None  # Created on demand, so that a store starts on a full disk.
         self.unreadable_digests: set[bytes] = set()  # Their files stay, but a new copy replaces them.
         self._root = root
+        self._objects: dict[bytes, list[str]] = {}  # By digest, the name in each entry that has it.
         self._reference_counts: Counter[bytes | Path] = Counter()  # Of blobs and manifests.
         self._ended_keys: set[int] = set()  # Any other job may be running.
         self._ended_entry_counts: dict[int, int] = {}
         self._ended_bytes = 0
         self._unread_manifests: list[Path] = []  # Those of the previous process that had a read error.
+        self._is_restored = False
         self._lock = asyncio.Lock()  # A file gains no reference while it is being deleted.
 
     async def open_directory(self) -> BlobDirectory:
@@ -49,6 +56,7 @@ class CheckpointCache:
                 directory, manifests, file_digests, unread = await run_disk_io(self._read_files)
                 for path, (job_key, checkpoints) in manifests.items():
                     complete = [each for each in checkpoints if file_digests.issuperset(each.sizes)]
+                    complete = [each for each in complete if all(map(try_parse_name, each.objects))]
                     self._add_entries(job_key, complete, path, await _measure_files(directory, complete, path))
                 self.directory, self._unread_manifests = directory, unread
                 # An unread manifest may list any of the blobs.
@@ -58,6 +66,14 @@ class CheckpointCache:
     async def restore_checkpoints(self) -> None:
         if self._unread_manifests or (self.directory is None and await run_disk_io(self._root.exists)):
             await self.open_directory()
+        self._is_restored = True
+
+    def list_objects(self, digest: bytes) -> list[str]:
+        return self._objects.get(digest, [])
+
+    @property
+    def is_restored(self) -> bool:
+        return self._is_restored and not self._unread_manifests
 
     async def add_checkpoints(self, job_key: int, checkpoints: list[Checkpoint], fetch_blobs: BlobFetcher) -> None:
         directory, manifest = await self.open_directory(), self._root / f"{os.urandom(12).hex()}.manifest"
@@ -72,9 +88,7 @@ class CheckpointCache:
                 key: each for key, each in sources.items() if key not in self.sizes or key in self.unreadable_digests
             }
             missing = await fetch_blobs(fetched, directory)
-            complete = [
-                Checkpoint(each.attempt_id, each.sizes, []) for each in checkpoints if missing.isdisjoint(each.sizes)
-            ]
+            complete = [replace(each, sources=[]) for each in checkpoints if missing.isdisjoint(each.sizes)]
             await run_disk_io(manifest.write_bytes, MANIFEST_FORMAT.encode((job_key, complete)))
             await run_disk_io(sync_existing_paths, [manifest, directory.root, self._root, self._root.parent])
             self.unreadable_digests -= fetched.keys() - missing
@@ -95,6 +109,10 @@ class CheckpointCache:
         dropped = [entries.pop(attempt_id) for attempt_id in entries.keys() & attempt_ids]
         if not entries:
             self.jobs.pop(job_key, None)
+        for name in (name for entry in dropped for name in entry.objects):
+            self._objects[digest := parse_name(name).digest].remove(name)
+            if not self._objects[digest]:
+                del self._objects[digest]
         digests = [digest for entry in dropped for digest in entry.digests]
         await asyncio.shield(self._release_files([*digests, *(entry.manifest for entry in dropped)]))
 
@@ -158,7 +176,9 @@ class CheckpointCache:
     ) -> None:
         for checkpoint in checkpoints:
             if checkpoint.attempt_id not in (entries := self.jobs.setdefault(job_key, {})):
-                entries[checkpoint.attempt_id] = _Entry(tuple(checkpoint.sizes), manifest)
+                entries[checkpoint.attempt_id] = _Entry(tuple(checkpoint.sizes), manifest, tuple(checkpoint.objects))
+                for name in checkpoint.objects:
+                    self._objects.setdefault(parse_name(name).digest, []).append(name)
                 files: list[bytes | Path] = [manifest, *checkpoint.sizes]
                 for file in files:
                     self._reference_counts[file] += 1

@@ -3,11 +3,13 @@
 import asyncio
 import logging
 from array import array
-from collections import defaultdict
-from collections.abc import Callable, Mapping
-from contextlib import suppress
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import NoReturn
+
+from msgspec.structs import replace
 
 from forerun.atomic import sync_existing_paths
 from forerun.blobs.client import BlobClient
@@ -19,6 +21,7 @@ from forerun.blobs.server import BlobSource
 from forerun.concurrency import run_for_each, split_batches
 from forerun.errors import BlobUnavailableError, ForerunError
 from forerun.messages.checkpoints import HeldCheckpoints, SyncCheckpoints
+from forerun.sink.objects.names import MIN_OBJECT_BYTES, parse_name
 from forerun.store.catalog import Catalog
 from forerun.store.checkpoints.cache import CheckpointCache
 from forerun.store.disk.reader import HANG_TIMEOUT_S
@@ -31,6 +34,10 @@ MAX_JOB_CHECKPOINTS = 1 << 20  # On one store. Keeps a listing near 8 MiB, and w
 _BLOCK_BYTES = 4096  # For admission. The cache measures the files that have arrived.
 _FILES_PER_WRITE = 16  # Each takes a flush, for which other writers may wait.
 _CONCURRENT_PULLS = 8  # For each request. A publication has four times as many, and so most of the bandwidth.
+_BUCKET_FREE_BYTES = 1 << 60
+
+# Takes a job's key, and a blob's digest, size and sources. Returns the name of its object, or None after a failure.
+ObjectWriter = Callable[[int, bytes, int, Sequence[str]], Awaitable[str | None]]
 
 
 class _FlushingTarget:
@@ -62,12 +69,14 @@ class CheckpointService:
         get_reserve_bytes: Callable[[], int] = lambda: 0,
     ) -> None:
         self.cache = CheckpointCache(root)
+        self.write_object: ObjectWriter | None = None  # Set if the cluster has a bucket.
         self._sink_blobs = sink_blobs
         self._worker_client = worker_client
         self._window = window
         self._get_allowance = get_allowance
         self._get_reserve_bytes = get_reserve_bytes
         self._arriving_bytes = 0
+        self._arriving_digests: Counter[bytes] = Counter()  # Of objects.
         self._lost_digests: set[bytes] = set()  # Reading threads add to it.
         self._suspect_digests: set[bytes] = set()  # Likewise. They had a read error.
 
@@ -82,9 +91,11 @@ class CheckpointService:
             if lost_digests:
                 await cache.drop_blobs(lost_digests.copy())
             await cache.drop_checkpoints(request.job_key, request.dropped)
-            await self._add_checkpoints(request)
+            async with self._move_into_bucket(request) as remainder:
+                await self._add_checkpoints(remainder)
             if self._count_free_entries(request.job_key):
                 free_bytes = self._count_free_bytes(request.job_key)
+                free_bytes = _BUCKET_FREE_BYTES if self.write_object and free_bytes > 0 else free_bytes
         except (OSError, DiskFullError) as error:
             logger.warning("cannot write checkpoints: %s", error)
         attempt_ids = array("q", cache.list_readable_attempts(request.job_key)).tobytes()
@@ -92,6 +103,44 @@ class CheckpointService:
         return HeldCheckpoints(
             attempt_ids, max(free_bytes, 0), available_bytes, reserve_bytes=self._get_reserve_bytes()
         )
+
+    def is_object_needed(self, name: str) -> bool:
+        digest = parse_name(name).digest
+        return not self.cache.is_restored or digest in self._arriving_digests or name in self.cache.list_objects(digest)
+
+    @asynccontextmanager
+    async def _move_into_bucket(self, request: SyncCheckpoints) -> AsyncIterator[SyncCheckpoints]:
+        """Yield request with objects for its large blobs, and without the checkpoints for which that has failed."""
+        if (write_object := self.write_object) is None:
+            yield request
+            return
+        large_blobs = {
+            digest: (size, each.sources)
+            for each in request.added
+            for digest, size in each.sizes.items()
+            if size >= MIN_OBJECT_BYTES
+        }
+        names = {}
+
+        async def write_blob(digest: bytes) -> None:
+            if name := await write_object(request.job_key, digest, *large_blobs[digest]):
+                names[digest] = name
+
+        self._arriving_digests.update(large_blobs.keys())
+        try:
+            await run_for_each(write_blob, large_blobs, _CONCURRENT_PULLS)
+            added = [
+                replace(
+                    each,
+                    sizes={digest: size for digest, size in each.sizes.items() if digest not in large_blobs},
+                    objects=[names[digest] for digest in each.sizes if digest in large_blobs],
+                )
+                for each in request.added
+                if all(digest in names for digest in each.sizes if digest in large_blobs)
+            ]
+            yield replace(request, added=added)
+        finally:
+            self._arriving_digests -= Counter(large_blobs.keys())
 
     async def collect_continuously(self, catalog: Catalog) -> NoReturn:
         """A failed or cancelled job keeps its checkpoints for `retry`, until their space is needed."""

@@ -24,6 +24,9 @@ class FreedBlobs:
         finally:
             self._hold_counts -= Counter([bucket])
 
+    def is_held(self, bucket: str) -> bool:
+        return bucket in self._hold_counts
+
     async def delete_blobs(self, job: JobRecord, retained: RetainedBlobFollower) -> None:
         """Bring retained up to date, and delete its freed_digests."""
         bucket, storage = get_result_bucket(job), self._storage

@@ -1,5 +1,6 @@
-"""Enumerates the blobs that a job refers to, in bounded batches."""
+"""Enumerates the blobs that a job refers to, in bounded batches, apart from those in the cluster's S3 bucket."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from functools import cached_property
 
@@ -9,10 +10,12 @@ from forerun.concurrency import split_batches
 from forerun.job.format.manifest import MANIFEST_FORMAT
 from forerun.sink.blob_protocol import get_owning_bucket, get_result_bucket, get_retained_bucket, get_submission_bucket
 from forerun.sink.formats import decode_published_list
+from forerun.sink.objects.names import parse_digests
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import JobRecord
 from forerun.sink.retained import LISTS_PER_READ, BlobLoader, RetainedBlobFollower
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Catalog
+from forerun.store.objects.references import read_submitted_names
 
 # Takes a bucket and digests that belong in it. Returns those that no store holds.
 Visitor = Callable[[str, list[bytes]], Awaitable[set[bytes]]]
@@ -57,7 +60,14 @@ class ReferenceCursor:
         bucket, digest = get_submission_bucket(job.id, job.bucket_key), job.manifest_digest
         if not await visit(bucket, [digest]):
             manifest = MANIFEST_FORMAT.decode((await self._read_blobs([digest]))[0])
-            await visit(bucket, manifest.list_blob_digests())
+            if job.objects and await visit(bucket, [job.objects.list_digest]):
+                return
+            object_digests = await self._read_submitted_digests(job)
+            await visit(bucket, [each for each in manifest.list_blob_digests() if each not in object_digests])
+
+    async def _read_submitted_digests(self, job: JobRecord) -> set[bytes]:
+        names = await read_submitted_names(job, self._read_blobs)
+        return await asyncio.to_thread(parse_digests, names) if names else set()
 
     async def _visit_entries(self, job: JobRecord, entries: list[LogEntry], visit: Visitor) -> None:
         bucket = get_result_bucket(job)
@@ -65,6 +75,13 @@ class ReferenceCursor:
         lost = await visit(bucket, [digest for entry in entries for digest in astuple(entry) if digest])
         for batch in split_batches((digest for digest in list_digests if digest not in lost), LISTS_PER_READ):
             lists = [decode_published_list(data, job) for data in await self._read_blobs(batch)]
-            await visit(bucket, [digest for each in lists for digest in each.published])
-            if retained := list(dict.fromkeys(digest for each in lists for digest in each.retained)):
+            is_restored = job.objects and any(each.job_key != job.key for each in lists)
+            object_digests = await self._read_submitted_digests(job) if is_restored else set()
+            published, retained = list[bytes](), list[bytes]()
+            for each in lists:
+                own_digests = parse_digests(each.list_objects(job.key)) if each.job_key == job.key else object_digests
+                published += (digest for digest in each.published if digest not in own_digests)
+                retained += (digest for digest in each.retained if digest not in own_digests)
+            await visit(bucket, published)
+            if retained := list(dict.fromkeys(retained)):
                 await visit(get_retained_bucket(bucket), await self.retained.select_unfreed(job, retained))

@@ -1,0 +1,71 @@
+"""Moves the chunks of one object through presigned requests."""
+
+import asyncio
+import random
+import time
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from hashlib import sha256
+
+from forerun.concurrency import run_for_each
+from forerun.s3.errors import TransientS3Error
+from forerun.s3.locations import PresignedRequest
+from forerun.s3.transfer import download_range, upload_chunks
+from forerun.sink.objects.names import OBJECT_CHUNK_BYTES, list_chunk_ranges
+
+_CONCURRENT_CHUNKS = 4
+_MIN_RETRY_DELAY_S = 0.1
+_MAX_RETRY_DELAY_S = 5.0
+_READ_BACK_TIMEOUT_S = 2.0  # Without progress. A dropped connection should not cost the whole upload.
+
+
+async def wait_before_retry(outage_started_at: float) -> None:
+    """Sleep for a random share of the time since outage_started_at, which is a time.monotonic()."""
+    delay_s = min(max(time.monotonic() - outage_started_at, _MIN_RETRY_DELAY_S), _MAX_RETRY_DELAY_S)
+    await asyncio.sleep(delay_s * random.uniform(0.5, 1))
+
+
+async def write_chunks(
+    requests: Sequence[PresignedRequest], size: int, read_range: Callable[[int, int], Iterable[memoryview]]
+) -> None:
+    """Send each request once: a failed one may still take effect. read_range takes an offset and a size."""
+
+    async def write_chunk(chunk: tuple[PresignedRequest, tuple[int, int]]) -> None:
+        request, (offset, chunk_size) = chunk
+        await upload_chunks(request, chunk_size, read_range(offset, chunk_size))
+
+    await run_for_each(write_chunk, zip(requests, list_chunk_ranges(size), strict=True), _CONCURRENT_CHUNKS)
+
+
+async def read_chunks(
+    requests: Sequence[PresignedRequest],
+    size: int,
+    consume: Callable[[memoryview], object],
+    outage_timeout_s: float,
+    sign_again: Callable[[], Awaitable[Sequence[PresignedRequest]]] | None = None,
+) -> None:
+    """Call consume, in a thread, with each byte once and in order. Raises S3Error."""
+    offset, outage = 0, None
+
+    def consume_and_count(data: memoryview) -> None:
+        nonlocal offset
+        consume(data)
+        offset += len(data)
+
+    while offset < size:
+        index, chunk_offset = divmod(offset, OBJECT_CHUNK_BYTES)
+        byte_count = min(OBJECT_CHUNK_BYTES - chunk_offset, size - offset)
+        try:
+            await download_range(requests[index], chunk_offset, byte_count, consume_and_count)
+        except TransientS3Error:
+            if outage is None or outage[0] != offset:
+                outage = offset, time.monotonic()
+            elif time.monotonic() - outage[1] >= outage_timeout_s:
+                raise
+            await wait_before_retry(outage[1])
+            requests = await sign_again() if sign_again else requests
+
+
+async def hash_chunks(requests: Sequence[PresignedRequest], size: int) -> bytes:
+    hasher = sha256()
+    await read_chunks(requests, size, hasher.update, _READ_BACK_TIMEOUT_S)
+    return hasher.digest()

@@ -1,0 +1,104 @@
+"""The requests for objects. Each is safe to send more than once."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from forerun.blobs.protocol import Digest
+from forerun.errors import ClusterUnavailableError
+from forerun.formats import StoredFormat
+from forerun.s3.locations import PresignedRequest
+from forerun.sink.blob_protocol import DigestBatch
+from forerun.sink.objects.names import ObjectOrigin
+
+OBJECT_LIST_FORMAT = StoredFormat("object-list", 1, list[str])
+
+UploadOwner = Annotated[str, Meta(pattern=r"\Aupload-[0-9a-f]{32}\Z")]
+ObjectSize = Annotated[int, Meta(gt=0, le=1 << 42)]  # The signed requests of one object fit a frame.
+Domain = tuple[str, str]  # NodeConfig.host and kernel_id.
+
+
+class BucketUnavailableError(ClusterUnavailableError):
+    """The bucket failed a request or damaged its bytes. Nothing is known to be lost."""
+
+
+# Requests to a store.
+
+
+class FindObjects(Struct, tag=True):
+    """Answered by the name of one object for each digest that has any, apart from excluded_names."""
+
+    digests: DigestBatch
+    excluded_names: list[str] = []
+
+
+class SignReads(Struct, tag=True):
+    """Answered by a PresignedRequest for each chunk."""
+
+    name: str
+
+
+class StoreObject(Struct, tag=True):
+    """Answered by the name of an intact object that an entry of origin may list, or None if no source has the blob."""
+
+    origin: ObjectOrigin
+    digest: Digest
+    size: ObjectSize
+    sources: list[str]  # Blob addresses of workers.
+
+
+class CheckObject(Struct, tag=True):
+    """Answered by whether a log names an intact object with digest."""
+
+    digest: Digest
+
+
+class ShareObjects(Struct, tag=True):
+    """Like FindObjects, for those that a submission may name if no job has been deleted since before this request."""
+
+    digests: DigestBatch
+    checks_presence: bool  # The client could upload the blobs again.
+
+
+class SignUpload(Struct, tag=True):
+    """Answered by a new name, and by a PresignedRequest that writes each chunk."""
+
+    owner: UploadOwner
+    digest: Digest
+    size: ObjectSize
+
+
+class HoldObjectUpload(Struct, tag=True):
+    """Never answered. The upload does not count as abandoned until the caller cancels this or disconnects."""
+
+    owner: UploadOwner
+
+
+class IsUploadHeld(Struct, tag=True):
+    owner: str
+
+
+class SelectGarbage(Struct, tag=True):
+    """Answered by those of the owner's objects that this store would delete."""
+
+    owner: str
+    names: list[str]
+
+
+# Requests of a store to a worker. An S3Error is the bucket's fault.
+
+
+class UploadChunks(Struct, tag=True):
+    """Answered by the worker's Domain, or by None if it cannot read the blob."""
+
+    digest: Digest
+    size: int
+    requests: list[PresignedRequest]
+
+
+class HashChunks(Struct, tag=True):
+    """Answered by the SHA-256 of the chunks, or by None if the worker is in excluded_domain."""
+
+    size: int
+    requests: list[PresignedRequest]
+    excluded_domain: Domain | None

@@ -1,0 +1,138 @@
+"""Puts the large files of one submission into the bucket, unless an existing job has them there."""
+
+import asyncio
+import time
+from collections.abc import Collection, Mapping
+from functools import partial
+from hashlib import sha256
+from pathlib import Path
+
+from forerun.blobs.files import hash_file
+from forerun.blobs.protocol import MAX_BATCH_BLOBS
+from forerun.blocking import run_blocking
+from forerun.concurrency import run_for_each, split_batches
+from forerun.errors import InvalidInputError
+from forerun.s3.errors import PermanentS3Error, TransientS3Error
+from forerun.s3.locations import PresignedRequest
+from forerun.s3.transfer import read_file_range
+from forerun.sink.objects.chunks import wait_before_retry, write_chunks
+from forerun.sink.objects.names import MIN_OBJECT_BYTES, create_upload_owner, parse_name
+from forerun.sink.objects.protocol import (
+    OBJECT_LIST_FORMAT,
+    BucketUnavailableError,
+    HoldObjectUpload,
+    ShareObjects,
+    SignUpload,
+)
+from forerun.sink.objects.reader import ObjectReader
+from forerun.sink.pool import StorePool
+from forerun.sink.records import SubmittedObjects
+from forerun.sink.uploads import hold_request
+
+_CONCURRENT_FILES = 16
+_MIN_TRY_COUNT = 3  # One try of a large file can take longer than outage_timeout_s.
+
+
+class ObjectUpload:
+    def __init__(self, pool: StorePool, reader: ObjectReader, outage_timeout_s: float) -> None:
+        self.owner = create_upload_owner()
+        self._pool = pool
+        self._reader = reader
+        self._outage_timeout_s = outage_timeout_s
+        self._uploaded_names: dict[bytes, str] = {}
+        self._hold: asyncio.Task[None] | None = None
+
+    @property
+    def has_objects(self) -> bool:
+        return bool(self._uploaded_names)
+
+    def encode_names(self, names: Mapping[bytes, str]) -> tuple[SubmittedObjects, dict[bytes, bytes]]:
+        """Return the value for JobRecord.objects, and the blob that it refers to."""
+        if any(parse_name(name).digest != digest for digest, name in names.items()):
+            raise InvalidInputError("the name of an object was damaged in this process")
+        digest = sha256(data := OBJECT_LIST_FORMAT.encode(sorted(names.values()))).digest()
+        return SubmittedObjects(self.owner, digest), {digest: data}
+
+    def close(self) -> None:
+        if self._hold is not None:
+            self._hold.cancel()
+
+    def restart(self) -> None:
+        """Forget what was uploaded, after the stores have closed the upload."""
+        self.close()
+        self.owner, self._uploaded_names, self._hold = create_upload_owner(), {}, None
+
+    async def stage_objects(
+        self, files: Mapping[bytes, bytes | Path], reused_digests: Collection[bytes]
+    ) -> dict[bytes, str]:
+        """Return the names of the objects. Call this again for each deletion_revision, which fences the shared ones."""
+        sizes = await run_blocking(_measure_large_files, files)
+        names = await self._share_objects(reused_digests, False)
+        names |= await self._share_objects(sizes.keys() - self._uploaded_names.keys(), True)
+        await self.upload_files({digest: files[digest] for digest in sizes.keys() - names.keys()})
+        return names | self._uploaded_names
+
+    async def upload_files(self, files: Mapping[bytes, bytes | Path]) -> set[bytes]:
+        """Upload the large ones of files, and return their digests."""
+        sizes = await run_blocking(_measure_large_files, files)
+
+        async def upload_file(digest: bytes) -> None:
+            path = files[digest]
+            assert isinstance(path, Path)
+            self._hold = self._hold or asyncio.create_task(hold_request(self._pool, HoldObjectUpload(self.owner)))
+            try:
+                self._uploaded_names[digest] = await self._upload_file(digest, path, sizes[digest])
+            except OSError as error:
+                raise InvalidInputError(f"cannot read a file for its upload: {error}") from error
+
+        missing = sizes.keys() - self._uploaded_names.keys()
+        await run_for_each(upload_file, sorted(missing, key=lambda digest: -sizes[digest]), _CONCURRENT_FILES)
+        return set(sizes)
+
+    async def _share_objects(self, digests: Collection[bytes], checks_presence: bool) -> dict[bytes, str]:
+        names: dict[bytes, str] = {}
+        for batch in split_batches(digests, MAX_BATCH_BLOBS):
+            reply = await self._pool.call_any(ShareObjects(batch, checks_presence), dict[bytes, str])
+            names.update((parse_name(name).digest, name) for name in reply.values())
+        return names
+
+    async def _upload_file(self, digest: bytes, path: Path, size: int) -> str:
+        """The client reads the object back itself, because a cluster need not have a worker yet."""
+        outage_started_at, try_count = None, 0
+        while True:
+            name: str
+            request = SignUpload(self.owner, digest, size)
+            name, requests = await self._pool.call_any(request, tuple[str, list[PresignedRequest]])
+            try:
+                await write_chunks(requests, size, partial(read_file_range, path))
+                hasher = sha256()
+                await self._reader.read_object(name, hasher.update)
+                if hasher.digest() == digest:
+                    return name
+                await _check_file(digest, path)
+                failure = f"the bucket returned other bytes than those of {path} for {requests[0].name}"
+            except TransientS3Error as error:
+                failure = str(error)
+            except PermanentS3Error:
+                await _check_file(digest, path)
+                raise
+            outage_started_at, try_count = outage_started_at or time.monotonic(), try_count + 1
+            if try_count >= _MIN_TRY_COUNT and time.monotonic() - outage_started_at >= self._outage_timeout_s:
+                raise BucketUnavailableError(failure)
+            await wait_before_retry(outage_started_at)
+
+
+def is_large_file(content: bytes | Path) -> bool:
+    try:
+        return isinstance(content, Path) and content.stat().st_size >= MIN_OBJECT_BYTES
+    except OSError:  # Its upload to the stores reports that.
+        return False
+
+
+def _measure_large_files(files: Mapping[bytes, bytes | Path]) -> dict[bytes, int]:
+    return {key: each.stat().st_size for key, each in files.items() if isinstance(each, Path) and is_large_file(each)}
+
+
+async def _check_file(digest: bytes, path: Path) -> None:
+    if (await run_blocking(hash_file, path))[0] != digest:
+        raise InvalidInputError(f"an external file changed during the submission: {path}")

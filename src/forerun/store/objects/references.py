@@ -1,0 +1,54 @@
+"""Derives the objects that a job needs from its submission and its logs."""
+
+import asyncio
+from collections import defaultdict
+
+from forerun.errors import BlobUnavailableError
+from forerun.sink.formats import PublishedList
+from forerun.sink.objects.names import parse_name
+from forerun.sink.objects.protocol import OBJECT_LIST_FORMAT
+from forerun.sink.records import JobRecord
+from forerun.sink.retained import BlobLoader, RetainedBlobFollower
+from forerun.store.catalog import MAX_PAGE_ENTRIES, Catalog
+
+
+async def read_submitted_names(job: JobRecord, read_blobs: BlobLoader) -> list[str]:
+    if job.objects is None or job.has_expired_files:
+        return []
+    return await asyncio.to_thread(OBJECT_LIST_FORMAT.decode, (await read_blobs([job.objects.list_digest]))[0])
+
+
+class ObjectFollower(RetainedBlobFollower):
+    """The caller may empty added_names and freed_names, so that only the unfreed cuts stay in memory."""
+
+    def __init__(self, job_key: int, catalog: Catalog, read_blobs: BlobLoader) -> None:
+        super().__init__(catalog.read_logs, read_blobs, MAX_PAGE_ENTRIES)
+        self.added_names: set[str] = set()
+        self.freed_names: set[str] = set()  # No entry lists one of them again.
+        self._job_key = job_key
+        self._has_read_submission = False
+        self._cut_names: defaultdict[tuple[int, bytes], set[str]] = defaultdict(set)  # By partition and digest.
+
+    async def read_changes(self, job: JobRecord) -> None:
+        """Advance to the end of the logs, which may be newer than job."""
+        if not self._has_read_submission:
+            self.added_names.update(await read_submitted_names(job, self._read_blobs))
+            self._has_read_submission = True
+        if not await self.apply_new_entries(job):
+            raise BlobUnavailableError(f"cannot read the lists of the objects of job {job.id!r}")
+        if job.state == "succeeded":
+            for key in list(self._cut_names):
+                self._free_cut(key)
+
+    def apply_list(self, partition: int, listed: PublishedList) -> None:
+        for name in listed.list_objects(self._job_key):
+            self.added_names.add(name)
+            if not (parsed := parse_name(name)).origin.is_permanent:
+                self._cut_names[partition, parsed.digest].add(name)
+        for digest in listed.freed:
+            self._free_cut((partition, digest))
+
+    def _free_cut(self, key: tuple[int, bytes]) -> None:
+        names = self._cut_names.pop(key, set())
+        self.added_names -= names
+        self.freed_names |= names

@@ -1,0 +1,237 @@
+"""Serves the requests for objects. A store without a bucket finds none, and refuses to write any."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from contextlib import suppress
+from typing import NoReturn, Protocol
+
+from forerun.blobs.client import BlobClient
+from forerun.concurrency import run_for_each, run_until_first
+from forerun.config import ClusterConfig, NodeConfig
+from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
+from forerun.metrics import Sample
+from forerun.net.rpc import RpcServer
+from forerun.net.tls import Role
+from forerun.s3.locations import PresignedRequest
+from forerun.sink.objects import protocol
+from forerun.sink.objects.names import ObjectOrigin, create_name, get_job_owner, get_owner_job_key, parse_name
+from forerun.sink.pool import StorePool
+from forerun.store import tables
+from forerun.store.catalog import Catalog
+from forerun.store.maintenance.retries import REPAIR_INTERVAL_S
+from forerun.store.objects.bucket import Bucket
+from forerun.store.objects.garbage import GarbageSelector
+from forerun.store.objects.index import ObjectIndex
+from forerun.store.objects.sweeper import Sweeper
+from forerun.store.objects.writer import ObjectWriter
+from forerun.store.ordering.replication import ReplicatedRecords
+
+_CONCURRENT_CHECKS = 16
+_WORKER_STALL_TIMEOUT_S = 5.0
+_MAX_IDLE_WORKER_CONNECTIONS = 2048
+
+
+class StoredBlobs(Protocol):
+    """What this needs from the store's own blobs."""
+
+    async def read_blobs(self, digests: list[bytes]) -> list[bytes]: ...
+
+    def is_job_held(self, result_bucket: str, /) -> bool: ...
+
+    def is_checkpoint_needed(self, name: str, /) -> bool: ...
+
+    def list_checkpoint_objects(self, digest: bytes, /) -> list[str]: ...
+
+
+class ObjectService:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node: NodeConfig,
+        bucket: Bucket,
+        pool: StorePool,
+        records: ReplicatedRecords,
+        catalog: Catalog,
+        blobs: StoredBlobs,
+    ) -> None:
+        self._bucket = bucket
+        self._pool = pool
+        self._records = records
+        self._blobs = blobs
+        self._worker_client = BlobClient(
+            config.credentials, Role.WORKER, _WORKER_STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS
+        )
+        self._writer = ObjectWriter(bucket, self._worker_client)
+        self._index = ObjectIndex(node.data_dir / "objects-1.sqlite", records, catalog, blobs.read_blobs)
+        self._selector = GarbageSelector(
+            node.data_dir, records, catalog, blobs.read_blobs, blobs.is_checkpoint_needed, blobs.is_job_held
+        )
+        self._sweeper = Sweeper(bucket, records, pool, self._selector)
+        self._hold_counts: Counter[str] = Counter()  # By the owner of an upload.
+
+    def close(self) -> None:
+        self._worker_client.close()
+
+    def register_handlers(self, server: RpcServer) -> None:
+        register, clients, stores = server.register, {Role.CLIENT}, {Role.STORE}
+        register(protocol.FindObjects, self._find_objects, set(Role))
+        register(protocol.SignReads, lambda request: self._bucket.sign_reads(request.name), {Role.CLIENT, Role.WORKER})
+        register(protocol.StoreObject, self._store_object, {Role.SCHEDULER})
+        register(protocol.CheckObject, self._check_object, {Role.SCHEDULER})
+        register(protocol.ShareObjects, self._share_objects, clients)
+        register(protocol.SignUpload, self._sign_upload, clients)
+        register(protocol.HoldObjectUpload, self._hold_upload, clients)
+        register(protocol.IsUploadHeld, lambda request: request.owner in self._hold_counts, stores)
+        register(protocol.SelectGarbage, self._select_garbage, stores)
+
+    async def run_maintenance(self, is_leader: Callable[[], Awaitable[bool]]) -> NoReturn:
+        await run_until_first(self._sweeper.sweep_continuously(is_leader), self._update_index_continuously())
+
+    def describe_problem(self) -> str:
+        if lost_count := self._sweeper.count_lost_objects():
+            return f"it has lost {lost_count:,} of the objects that jobs refer to"
+        return self._bucket.describe_problem()
+
+    def get_samples(self) -> list[Sample]:
+        writer, sweeper = self._writer, self._sweeper
+        return [
+            Sample("store_bucket_failing", "1 if the bucket has just failed.", bool(self._bucket.describe_problem())),
+            Sample("store_object_bytes_total", "Bytes that this store had put into the bucket.", writer.written_bytes),
+            Sample("store_object_read_bytes_total", "Bytes that no worker could read back.", writer.own_read_bytes),
+            Sample("store_damaged_uploads_total", "Objects that were read back wrong.", writer.damaged_count),
+            Sample("store_deleted_objects_total", "Objects that this store has deleted.", sweeper.deleted_count),
+            Sample("store_lost_objects", "Referenced objects that the bucket lacks.", sweeper.count_lost_objects()),
+        ]
+
+    async def write_checkpoint(self, job_key: int, digest: bytes, size: int, sources: Sequence[str]) -> str | None:
+        """Return the name of a new object, or None after any failure."""
+
+        async def find_no_copies() -> list[str]:
+            return []
+
+        with suppress(ForerunError):
+            origin = ObjectOrigin(get_job_owner(job_key), "checkpoint", self._records.get_start_revision())
+            return await self._writer.write_object(origin, digest, size, sources, find_no_copies)
+        return None
+
+    async def select_present_digests(self, job_key: int, digests: Collection[bytes]) -> set[bytes]:
+        """Return those of digests for which the job names an object that the bucket has."""
+        await self._index.update_index()
+        found = await self._index.find_objects(digests)
+        names = {digest: each.name for digest in found for each in found[digest] if each.job_key == job_key}
+        return set(await self._select_present(names))
+
+    async def _update_index_continuously(self) -> NoReturn:
+        while True:
+            with suppress(ForerunError):
+                await self._index.update_index()
+            await asyncio.sleep(REPAIR_INTERVAL_S)
+
+    async def _find_objects(self, request: protocol.FindObjects) -> dict[bytes, str]:
+        async def find_names() -> dict[bytes, str]:
+            found, names = await self._index.find_objects(request.digests), {}
+            for digest in request.digests:
+                logged = sorted((each.name for each in found.get(digest, ())), key=_is_temporary)
+                candidates = (*logged, *self._blobs.list_checkpoint_objects(digest))
+                if name := next((each for each in candidates if each not in request.excluded_names), None):
+                    names[digest] = name
+            return names
+
+        if len(names := await find_names()) == len(set(request.digests)):
+            return names
+        await self._index.update_index()
+        return await find_names()
+
+    async def _store_object(self, request: protocol.StoreObject) -> str | None:
+        origin, digest = request.origin, request.digest
+        if origin.kind not in ("result", "cut") or (job_key := get_owner_job_key(origin.owner)) is None:
+            raise InvalidInputError(f"a scheduler cannot write an object of {origin}")
+        if not self._index.has_job(job_key):
+            await self._index.update_index()
+        for each in (await self._index.find_objects([digest])).get(digest, ()):
+            if each.job_key == job_key and not _is_temporary(each.name):  # It stays as long as the job's results.
+                return each.name
+        return await self._writer.write_object(
+            origin, digest, request.size, request.sources, lambda: self._find_copies(digest)
+        )
+
+    async def _find_copies(self, digest: bytes) -> list[str]:
+        """Return what each store that answers knows: a logged object, or one of its checkpoints."""
+        request = protocol.FindObjects([digest])
+        calls = (link.call(request, dict[bytes, str]) for link in self._pool.links.values())
+        replies = [each for each in await asyncio.gather(*calls, return_exceptions=True) if isinstance(each, dict)]
+        if len(replies) < self._pool.majority:
+            raise ClusterUnavailableError(f"no majority of stores has looked for blob {digest.hex()}")
+        return list(dict.fromkeys(name for reply in replies for name in reply.values()))
+
+    async def _check_object(self, request: protocol.CheckObject) -> bool:
+        await self._index.update_index()
+        objects = (await self._index.find_objects([request.digest])).get(request.digest, ())
+        for name in dict.fromkeys(each.name for each in objects):
+            if await self._writer.check_object(name):
+                return True
+        return False
+
+    async def _share_objects(self, request: protocol.ShareObjects) -> dict[bytes, str]:
+        await self._index.update_index()
+        found = await self._index.find_objects(request.digests)
+        records = self._records.get_records()
+        job_keys = {each.job_key for objects in found.values() for each in objects}
+        assignments = filter(None, (tables.get_assignment(records, key) for key in job_keys))
+        job_keys = {each.job.key for each in assignments if not each.job.has_expired_files}
+        names = {
+            digest: each.name
+            for digest, objects in found.items()
+            for each in reversed(objects)
+            if each.job_key in job_keys and not _is_temporary(each.name)
+        }
+        return await self._select_present(names) if request.checks_presence else names
+
+    async def _select_present(self, names: Mapping[bytes, str]) -> dict[bytes, str]:
+        present = {}
+
+        async def check_presence(digest: bytes) -> None:
+            if await self._bucket.has_object(names[digest]):
+                present[digest] = names[digest]
+
+        await run_for_each(check_presence, names, _CONCURRENT_CHECKS)
+        return present
+
+    async def _sign_upload(self, request: protocol.SignUpload) -> tuple[str, list[PresignedRequest]]:
+        origin = ObjectOrigin(request.owner, "file", self._records.get_start_revision())
+        return (name := create_name(origin, request.digest, request.size)), await self._bucket.sign_writes(name)
+
+    async def _hold_upload(self, request: protocol.HoldObjectUpload) -> None:
+        self._hold_counts[request.owner] += 1
+        try:
+            await asyncio.Event().wait()
+        finally:
+            self._hold_counts -= Counter([request.owner])
+
+    async def _select_garbage(self, request: protocol.SelectGarbage) -> set[str]:
+        return (await self._selector.select_garbage(request.owner, request.names))[0]
+
+
+def register_refusals(server: RpcServer, store_name: str) -> None:
+    """Answer for a store whose configuration has no bucket, as while one is being added to a cluster."""
+
+    def refuse_request(_: object) -> NoReturn:
+        raise protocol.BucketUnavailableError(f"{store_name} has no bucket; restart it with the new store.json")
+
+    server.register(protocol.FindObjects, lambda _: {}, set(Role))
+    for request_type in (
+        protocol.SignReads,
+        protocol.StoreObject,
+        protocol.CheckObject,
+        protocol.ShareObjects,
+        protocol.SignUpload,
+        protocol.HoldObjectUpload,
+        protocol.IsUploadHeld,
+        protocol.SelectGarbage,
+    ):
+        server.register(request_type, refuse_request, set(Role))
+
+
+def _is_temporary(name: str) -> bool:
+    return not parse_name(name).origin.is_permanent

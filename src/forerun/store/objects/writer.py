@@ -1,0 +1,137 @@
+"""Directs the workers that upload an object and read it back. The store moves bytes only if no worker can."""
+
+import itertools
+import logging
+import random
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from typing import Any
+
+from forerun.blobs.client import BlobClient
+from forerun.blobs.protocol import VerifyBlob
+from forerun.errors import ForerunError
+from forerun.s3.errors import ObjectNotFoundError, S3Error
+from forerun.sink.objects.chunks import hash_chunks
+from forerun.sink.objects.names import ObjectOrigin, create_name, parse_name
+from forerun.sink.objects.protocol import BucketUnavailableError, Domain, HashChunks, UploadChunks
+from forerun.store.objects.bucket import Bucket, compute_lifetime_s
+
+logger = logging.getLogger(__name__)
+
+_MAX_SPARE_READERS = 16
+_MAX_READS = 2  # That complete. After one mismatch, the reader's own memory may be at fault.
+
+
+class ObjectWriter:
+    def __init__(self, bucket: Bucket, worker_client: BlobClient) -> None:
+        self.written_bytes = 0
+        self.damaged_count = 0
+        self.own_read_bytes = 0
+        self._bucket = bucket
+        self._client = worker_client
+        self._spare_readers: dict[str, None] = {}  # The addresses of the workers that answered last.
+
+    async def write_object(
+        self,
+        origin: ObjectOrigin,
+        digest: bytes,
+        size: int,
+        sources: Sequence[str],
+        find_copies: Callable[[], Awaitable[list[str]]],
+    ) -> str | None:
+        """Return the name of a new, intact object, or None if neither sources nor find_copies supply the blob.
+
+        Raises BucketUnavailableError if the bucket may be at fault.
+        """
+        problem = ""
+        addresses = self._client.rank_sources(random.sample(sources, len(sources)))
+        for address in addresses:
+            try:
+                if name := await self._upload_object(create_name(origin, digest, size), address, addresses):
+                    return self._record_success(name)
+            except BucketUnavailableError as error:
+                if problem:  # Two workers have failed.
+                    break
+                problem = str(error)
+        try:
+            for source_name in await find_copies() if not problem else ():
+                if await self._bucket.copy_object(source_name, name := create_name(origin, digest, size)):
+                    if await self.check_object(name, addresses):
+                        return self._record_success(name)
+                    if await self.check_object(source_name, addresses):
+                        raise BucketUnavailableError(f"the bucket damaged a copy of blob {digest.hex()}")
+        except BucketUnavailableError as error:
+            problem = str(error)
+        if problem:
+            self._bucket.record_failure(problem)
+            raise BucketUnavailableError(problem)
+        return None
+
+    async def check_object(
+        self, name: str, readers: Sequence[str] = (), uploader: tuple[str, Domain] | None = None
+    ) -> bool:
+        """Return whether a node outside the uploader's failure domain has read name with its digest.
+
+        uploader is that worker's address and domain.
+        """
+        (_, digest, size), requests = parse_name(name), await self._bucket.sign_reads(name)
+        uploader_address, domain = uploader or ("", None)
+        spare_readers = random.sample(list(self._spare_readers), len(self._spare_readers))
+        addresses = [each for each in dict.fromkeys([*readers, *spare_readers]) if each != uploader_address]
+        mismatch_count, errors = 0, list[S3Error]()
+        for address in self._client.rank_sources(addresses):
+            try:
+                reply = await self._call_worker(address, HashChunks(size, requests, domain), bytes | None)
+            except S3Error as error:
+                errors.append(error)
+            except ForerunError:
+                continue
+            else:
+                if reply == digest:
+                    return True
+                mismatch_count += reply is not None
+            if mismatch_count == _MAX_READS:
+                return False
+            if len(errors) == _MAX_READS:
+                break
+        try:
+            self.own_read_bytes += size
+            return await hash_chunks(requests, size) == digest
+        except ObjectNotFoundError:
+            return False
+        except S3Error as error:
+            raise BucketUnavailableError(str(error)) from None
+
+    async def _upload_object(self, name: str, address: str, holders: Sequence[str]) -> str | None:
+        """Return None if the worker at address does not supply the blob."""
+        _, digest, size = parse_name(name)
+        request = UploadChunks(digest, size, await self._bucket.sign_writes(name))
+        try:
+            domain = await self._call_worker(address, request, Domain | None)
+        except S3Error as error:
+            raise BucketUnavailableError(f"worker {address}: {error}") from None
+        except ForerunError:
+            return None
+        if domain is None:
+            return None
+        if await self.check_object(name, holders, (address, domain)):
+            return name
+        self.damaged_count += 1
+        logger.warning("%s was damaged on worker %s or in the bucket", request.requests[0].name, address)
+        with suppress(ForerunError):  # A worker that finds its copy corrupt no longer supplies it.
+            await self._client.call_server(address, VerifyBlob(digest))
+        raise BucketUnavailableError(f"an upload from worker {address} was read back with other bytes")
+
+    async def _call_worker(self, address: str, request: UploadChunks | HashChunks, reply_type: Any) -> Any:
+        try:
+            reply = await self._client.call_server(address, request, reply_type, compute_lifetime_s(request.size))
+        except ForerunError:
+            self._spare_readers.pop(address, None)
+            self._client.demote_source(address)
+            raise
+        self._spare_readers = dict.fromkeys([address, *itertools.islice(self._spare_readers, _MAX_SPARE_READERS - 1)])
+        return reply
+
+    def _record_success(self, name: str) -> str:
+        self.written_bytes += parse_name(name).size
+        return name

@@ -1,0 +1,104 @@
+"""A worker's use of the bucket, for which it has only requests that a store has signed."""
+
+import asyncio
+from collections.abc import Callable, Iterator
+
+from forerun.blobs.client import BlobClient
+from forerun.blobs.files import PartialFile
+from forerun.blobs.protocol import MAX_READ_S
+from forerun.blocking import run_blocking
+from forerun.concurrency import discard_tasks
+from forerun.config import ClusterConfig, NodeConfig
+from forerun.errors import BlobUnavailableError
+from forerun.net.rpc import RpcServer
+from forerun.net.tls import Role
+from forerun.s3.transfer import read_file_range
+from forerun.sink.objects.chunks import hash_chunks, write_chunks
+from forerun.sink.objects.names import MIN_OBJECT_BYTES, parse_name
+from forerun.sink.objects.protocol import BucketUnavailableError, Domain, HashChunks, UploadChunks
+from forerun.sink.objects.reader import ObjectReader, StoreFetcher
+from forerun.worker.cache.blobs import BlobCache
+
+_CONCURRENT_TRANSFERS = 8  # In each direction.
+_OUTAGE_TIMEOUT_S = 10.0  # The scheduler then repeats the execution later, or elsewhere.
+
+
+class ObjectFetcher:
+    """Reads inputs from the bucket and the stores."""
+
+    def __init__(self, config: ClusterConfig, cache: BlobCache, client: BlobClient, stores: list[str]) -> None:
+        self._cache = cache
+        self._reader = ObjectReader(client, lambda: stores, bool(config.bucket), _OUTAGE_TIMEOUT_S)
+
+    async def copy_blobs(
+        self, sizes: dict[bytes, int], copy_from_stores: StoreFetcher, count_bytes: Callable[[int], None]
+    ) -> None:
+        """Add held blobs to the cache. Like unreachable stores, a failing bucket raises BlobUnavailableError."""
+        cache = self._cache
+
+        async def save_object(name: str) -> bool:
+            _, digest, size = parse_name(name)
+            async with cache.reserve_space(size), PartialFile(cache.directory.temporary_directory) as file:
+                await cache.disk.wait_for_space(size)
+                if is_intact := await self._reader.write_file(name, file.path):
+                    await cache.directory.install_file(digest, file.path)
+                    count_bytes(size)
+                return is_intact
+
+        if max(sizes.values(), default=0) < MIN_OBJECT_BYTES:
+            return await copy_from_stores(list(sizes))
+        try:
+            await self._reader.fetch_blobs(sizes, save_object, copy_from_stores)
+        except BucketUnavailableError as error:
+            raise BlobUnavailableError(str(error), ["the bucket"], cache.blobs.select_missing(sizes)) from error
+
+
+class ObjectTransfers:
+    """Uploads verified blobs, and reads back those of other workers, when a store asks for it."""
+
+    def __init__(self, node: NodeConfig, cache: BlobCache) -> None:
+        self._domain = node.host, node.kernel_id
+        self._cache = cache
+        self._upload_limit = asyncio.Semaphore(_CONCURRENT_TRANSFERS)
+        self._read_limit = asyncio.Semaphore(_CONCURRENT_TRANSFERS)
+
+    def register_handlers(self, server: RpcServer) -> None:
+        server.register(UploadChunks, self._upload_chunks, {Role.STORE})
+        server.register(HashChunks, self._hash_chunks, {Role.STORE})
+
+    async def _upload_chunks(self, request: UploadChunks) -> Domain | None:
+        path, byte_count = self._cache.directory.get_path(request.digest), 0
+
+        def read_range(offset: int, size: int) -> Iterator[memoryview]:
+            nonlocal byte_count
+            for data in read_file_range(path, offset, size):
+                byte_count += len(data)
+                yield data
+
+        async def upload_file() -> Domain | None:
+            try:
+                if (await run_blocking(path.stat)).st_size != request.size:
+                    return None
+                await write_chunks(request.requests, request.size, read_range)
+            except OSError:
+                return None
+            return self._domain
+
+        async with self._cache.hold_blobs([request.digest]), self._upload_limit:
+            if self._cache.directory.select_missing([request.digest]):
+                return None
+            upload, previous_count = asyncio.create_task(upload_file()), None
+            try:
+                while previous_count != byte_count:  # A silent bucket times out sooner, so this detects a hung disk.
+                    previous_count = byte_count
+                    if (await asyncio.wait([upload], timeout=MAX_READ_S))[0]:
+                        return upload.result()
+                return None
+            finally:
+                discard_tasks([upload])
+
+    async def _hash_chunks(self, request: HashChunks) -> bytes | None:
+        if any(own and own == other for own, other in zip(self._domain, request.excluded_domain or (), strict=False)):
+            return None
+        async with self._read_limit:
+            return await hash_chunks(request.requests, request.size)
