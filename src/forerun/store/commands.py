@@ -39,6 +39,8 @@ class CreateJob(Struct, tag=True):
             log_lengths = [log.length for log in tables.list_log_states(transaction, existing.job)]
             if (existing.job, log_lengths) != self.replaced:
                 return existing.job
+        if (objects := assignment.job.objects) and transaction.get_record(tables.CLOSED_UPLOADS, objects.owner):
+            raise FencedError(f"the stores have given up the uploads of job {assignment.job.id!r}")
         is_current = self.deletion_revision == tables.get_counter(transaction, tables.JOB_DELETION_REVISION)
         if not (is_current and _are_incarnations_current(transaction, self.acknowledgements)):
             return None
@@ -75,6 +77,15 @@ class AddJobFragment(Struct, tag=True):
         if self.digest and sha256(data := b"".join(fragments)).digest() == self.digest:
             return msgpack.decode(data, type=CreateJob).execute(transaction)
         return None
+
+
+class CloseUpload(Struct, tag=True):
+    """Keeps every later submission from naming the upload, so that its unused objects can be deleted."""
+
+    owner: str
+
+    def execute(self, transaction: Transaction) -> None:
+        transaction.put_record(tables.CLOSED_UPLOADS, self.owner, True)
 
 
 class CancelJob(Struct, tag=True):
@@ -295,7 +306,7 @@ class PutWorkerRecord(Struct, tag=True):
         return None
 
 
-_JobCommand = CreateJob | AddJobFragment | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
+_JobCommand = CreateJob | AddJobFragment | CloseUpload | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
 Command = _JobCommand | ClaimPartition | AppendEntry | SealEntries | RegisterIncarnation | PutWorkerRecord
 _COMMAND_DECODER: "msgpack.Decoder[Command]" = msgpack.Decoder(Command)
 

@@ -32,6 +32,7 @@ LOG_ENTRIES = Table("log-entries", LogEntry)  # By format_entry_key.
 JOB_FRAGMENTS = Table("job-fragments", list[bytes])  # By job id: the start of an encoded CreateJob.
 INCARNATIONS = Table("incarnations", int)  # By store name.
 WORKER_RECORDS = Table("worker-records", tuple[int, bytes])  # By worker name: the revision of the write, and the value.
+CLOSED_UPLOADS = Table("closed-uploads", bool)  # By SubmittedObjects.owner.
 # By the names below.
 COUNTERS = Table("counters", int)
 CONTROL_REVISION = "control-revision"  # Of the last change that Assignments shows.

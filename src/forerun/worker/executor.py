@@ -36,6 +36,7 @@ from forerun.worker.synthetic.large import SyntheticTaskRunner
 from forerun.worker.synthetic.small import SmallTaskRunner
 from forerun.worker.transfer.inputs import InputFetcher, InputPlan, list_output_files, plan_inputs
 from forerun.worker.transfer.manifests import ManifestCache
+from forerun.worker.transfer.objects import ObjectTransfers
 from forerun.worker.transfer.sources import SourceResolver
 from forerun.worker.trees.provider import CheckTrees, TreeProvider
 from forerun.worker.trees.walk import CACHE_MARKER
@@ -70,6 +71,7 @@ class Executor:
         register_blob_handlers(self._server, blobs, (Role.WORKER, Role.STORE), blobs.read_cached_entries)
         piece_server = PieceServer(self._cache.directory)
         piece_server.register_handlers(self._server)
+        ObjectTransfers(self._node, self._cache).register_handlers(self._server)
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self.trees = TreeProvider(self._config, private_paths, self._root / "trees")
         self.trees.register_handlers(self._server)

@@ -28,6 +28,7 @@ from forerun.worker.cache.disk import MOUNT_REMEDY
 from forerun.worker.request import ExecutionError, Slot
 from forerun.worker.transfer.downloads import MIN_SWARM_BYTES, DownloadTable
 from forerun.worker.transfer.in_place import check_in_place_file, copy_in_place_files
+from forerun.worker.transfer.objects import ObjectFetcher
 
 _MAX_CONCURRENT_FETCHES = 16  # Per execution.
 _MAX_DESCRIBED_FAILURES = 16
@@ -103,6 +104,7 @@ class InputFetcher:
         self._store_addresses = sorted(
             (store.address for store in config.stores), key=lambda address: hash((own_address, address))
         )
+        self._objects = ObjectFetcher(config, cache, self._store_client, self._store_addresses)
 
     @asynccontextmanager
     async def hold_inputs(self, plan: InputPlan, slot: Slot | None = None) -> AsyncIterator[dict[bytes, BlobCopy]]:
@@ -172,9 +174,7 @@ class InputFetcher:
             if failures := await self._fetch_inputs(plan):
                 raise _build_unavailable_error(failures)
             await self._cache.fetch_blobs(plan.in_place_files, partial(self._copy_in_place_files, plan))
-            await self._cache.fetch_blobs(
-                plan.external_digests, partial(self._copy_blobs, plan, self._store_addresses, self._store_client)
-            )
+            await self._cache.fetch_blobs(plan.external_digests, partial(self._copy_from_sink, plan, True))
         except BlobUnavailableError as error:
             raise ExecutionError(
                 ErrorKind.INPUT_UNAVAILABLE, f"an external file is unavailable: {error}", [], _list_unreachable([error])
@@ -247,6 +247,8 @@ class InputFetcher:
             addresses, client, wait_for_slow_disks = steps.popleft()
             if addresses:
                 copy_blobs = partial(self._copy_blobs, plan, addresses, client, wait_for_slow_disks=wait_for_slow_disks)
+                if client is self._store_client:
+                    copy_blobs = partial(self._copy_from_sink, plan, wait_for_slow_disks)
                 try:
                     await self._cache.fetch_blobs(digests, copy_blobs)
                     return ()
@@ -258,6 +260,15 @@ class InputFetcher:
         if self._own_address in sources:
             errors.insert(0, BlobUnavailableError(f"worker {self._own_address} (local copy): missing or corrupt"))
         return tuple(errors)
+
+    async def _copy_from_sink(self, plan: InputPlan, wait_for_slow_disks: bool, digests: list[bytes]) -> None:
+        async def copy_from_stores(remainder: list[bytes]) -> None:
+            await self._copy_blobs(plan, self._store_addresses, self._store_client, remainder, wait_for_slow_disks)
+
+        def count_bytes(byte_count: int) -> None:
+            self._transferred_bytes[plan.partition_key] += byte_count
+
+        await self._objects.copy_blobs({each: plan.files[each].size for each in digests}, copy_from_stores, count_bytes)
 
     async def _copy_blobs(
         self,
