@@ -170,6 +170,11 @@ class BlobFiles(BlobDirectory):
             size = self._register_file(digest, time.monotonic(), is_spare=is_spare).st_size
             self.hashed_bytes += size
 
+    def delete_duplicate(self, path: Path) -> None:
+        """Delete a file that was just hashed, instead of taking it over."""
+        self.hashed_bytes += path.stat().st_size
+        path.unlink()
+
     def _register_file(
         self, digest: bytes, hashed_at: float, suspected_at: float = -math.inf, is_spare: bool = False
     ) -> os.stat_result:

@@ -204,8 +204,7 @@ class BlobCache:
 
         def delete_remaining_files() -> None:
             for path in remaining_paths.values():
-                self.directory.hashed_bytes += path.stat().st_size
-                path.unlink()
+                self.directory.delete_duplicate(path)
             finish()
 
         # The output may be a recomputation of the very blob that is damaged here.
