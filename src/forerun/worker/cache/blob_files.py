@@ -87,6 +87,11 @@ class BlobFiles(BlobDirectory):
         for copy in self.get_copies(digests).values():
             copy.suspected_at = time.monotonic()
 
+    def keep_copies(self, digests: Iterable[bytes]) -> None:
+        """Make the copies of the held digests the ones that stay for reuse."""
+        for copy in self.get_copies(digests).values():
+            copy.is_spare = False
+
     def hash_files(self, digests: Iterable[bytes]) -> None:
         """Hash the files of digests, and delete the corrupt ones."""
         for digest, copy in self.get_copies(digests).items():

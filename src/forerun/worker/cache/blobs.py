@@ -191,7 +191,7 @@ class BlobCache:
     async def install_blobs(self, paths: Mapping[bytes, Path], finish: Callable[[], None]) -> None:
         """Move in the file of each held digest, which was just hashed, or delete it if an intact copy exists.
 
-        A new file is spare until keep_blobs is called. The blocking function finish runs last, in the same thread,
+        A new file is spare until keep_copies is called. The blocking function finish runs last, in the same thread,
         because each switch to a thread costs CPU time.
         """
         remaining_paths = dict(paths)
@@ -213,11 +213,6 @@ class BlobCache:
         await self._run_exclusively(paths, self.directory.select_missing, lambda own: run_disk_io(move_files, own))
         if remaining_paths:
             await run_blocking(delete_remaining_files)
-
-    def keep_blobs(self, digests: Iterable[bytes]) -> None:
-        """Make the copies of the held digests the ones that stay for reuse."""
-        for copy in self.directory.get_copies(digests).values():
-            copy.is_spare = False
 
     def suspect_blobs(self, digests: Iterable[bytes]) -> None:
         self.directory.suspect_copies(digests)

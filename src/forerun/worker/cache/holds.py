@@ -174,7 +174,7 @@ class HoldTable:
         return await run_blocking(_flush_paths, paths) if paths else 0
 
     def _keep_blobs(self, digests: Collection[bytes]) -> None:
-        self._cache.keep_blobs(digests)
+        self._cache.directory.keep_copies(digests)
         self._dirty_digests.update(dict.fromkeys(digests))
         self._has_dirty_files.set()
 
