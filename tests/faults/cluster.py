@@ -9,10 +9,11 @@ from pathlib import Path
 
 from forerun import Client
 from forerun.cluster.provision import add_bucket
+from forerun.sink.objects.names import MIN_OBJECT_BYTES
 from forerun.worker.cache.packs import PackStore
 from tests.faults.checker import find_violations, summarize_history
 from tests.faults.history import HistoryFile
-from tests.faults.load import Load, read_all_jobs
+from tests.faults.load import BLOB_BYTES, Load, read_all_jobs
 from tests.faults.recorder import RecordingClient
 from tests.harness.cluster import LaunchOptions, ProcessCluster
 from tests.harness.disk_damage import flip_bits
@@ -37,6 +38,7 @@ class FaultCluster(ProcessCluster):
         super().__init__(directory, network, store_count, scheduler_count)
         if bucket:
             add_bucket(self.config_directory, bucket)
+        self._blob_bytes = MIN_OBJECT_BYTES if bucket else BLOB_BYTES
         self.workers = []
         self._define_workers(worker_count)
         for name in tmpfs_nodes:
@@ -65,7 +67,9 @@ class FaultCluster(ProcessCluster):
         return self._resources.enter_context(closing(client))
 
     def start_load(self, name="client", client_count=3):
-        load = Load([self.connect_client(f"{name}-{index}") for index in range(client_count)])
+        load = Load(
+            [self.connect_client(f"{name}-{index}") for index in range(client_count)], blob_bytes=self._blob_bytes
+        )
         self._loads.append(self._resources.enter_context(closing(load)))
         load.wait_until_mid_job()
         return load

@@ -9,13 +9,15 @@ pytest.register_assert_rewrite("tests.faults.jobs")
 
 
 @pytest.fixture
-def open_cluster(tmp_path):
+def open_cluster(tmp_path, request):
     """A context manager that yields a ready FaultCluster, and checks its logs when the block ends."""
 
     @contextmanager
     def open_ready_cluster(namespaces=False, **options):
         if namespaces and (reason := find_missing_namespace_support()):
             pytest.skip(reason)
+        if request.config.getoption("--with-bucket") and not namespaces:  # Those cannot reach the server.
+            options.setdefault("bucket", f"s3://{request.getfixturevalue('s3_bucket')}")
         with (
             closing(NamespaceNetwork() if namespaces else LoopbackNetwork()) as network,
             closing(FaultCluster(tmp_path, network, **options)) as cluster,

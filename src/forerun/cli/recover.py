@@ -1,7 +1,7 @@
 """forerun recover and salvage."""
 
 import asyncio
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 from typing import Annotated
 
@@ -14,6 +14,7 @@ from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.sink.backup import back_up_sink
 from forerun.sink.client import SinkClient
 from forerun.sink.pool import StorePool
+from forerun.store.objects.bucket import open_bucket
 from forerun.store.recovery.override import plan_override, send_override
 from forerun.store.recovery.salvage import SalvagedSink
 from forerun.text import format_quantity
@@ -67,22 +68,31 @@ def salvage_copy(
     blobs_from: Annotated[
         list[Path] | None, typer.Option(metavar="COPY", help="Another copy, for missing blobs. May be repeated.")
     ] = None,
+    cluster: Annotated[
+        Path | None,
+        typer.Option(metavar="DIR", help="The cluster whose bucket has the large files."),
+    ] = None,
 ) -> None:
     """List the jobs of a copy that a store has set aside, or write them to DIR as a backup for `restore --job`.
 
-    It needs no cluster, and leaves the copy unchanged.
+    It needs no running cluster, and leaves the copy unchanged.
     """
-    sink = SalvagedSink(copy, job_ids or (), blobs_from or ())
-    if sink.damage:
-        print_lines([f"later records may be missing: {sink.damage}"])
-    if directory is None:
-        asyncio.run(_print_jobs(sink))
-    else:
-        try:
-            summary = asyncio.run(back_up_sink(sink, directory))
-        except BlobUnavailableError as error:  # No cluster is involved, so exit status 3 would mislead.
-            raise InvalidInputError(str(error)) from None
-        print(f"wrote backup {summary.number} with {format_quantity(summary.job_count, 'job')}")
+    config = load_cluster_config(cluster) if cluster else None
+
+    async def salvage_jobs() -> None:
+        async with open_bucket(config) if config else nullcontext() as bucket:
+            sink = SalvagedSink(copy, job_ids or (), blobs_from or (), bucket)
+            if sink.damage:
+                print_lines([f"later records may be missing: {sink.damage}"])
+            if directory is None:
+                return await _print_jobs(sink)
+            try:
+                summary = await back_up_sink(sink, directory)
+            except BlobUnavailableError as error:  # No cluster is involved, so exit status 3 would mislead.
+                raise InvalidInputError(str(error)) from None
+            print(f"wrote backup {summary.number} with {format_quantity(summary.job_count, 'job')}")
+
+    asyncio.run(salvage_jobs())
 
 
 async def _print_jobs(sink: SalvagedSink) -> None:

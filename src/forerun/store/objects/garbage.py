@@ -61,7 +61,7 @@ class GarbageSelector:
     ) -> tuple[set[str], set[str]]:
         """The logs are read after assignment, so they have every entry of an epoch that it shows as fenced."""
         job, garbage = assignment.job, set()
-        await (follower := ObjectFollower(job.key, self._catalog, self._read_blobs)).read_changes(job)
+        await (follower := ObjectFollower(job.key, self._catalog.read_logs, self._read_blobs)).read_changes(job)
         is_held = job.state == "running" and self._is_job_held(get_result_bucket(job))
         for name, origin in origins.items():
             if name in follower.added_names:

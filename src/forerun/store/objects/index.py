@@ -122,7 +122,7 @@ class ObjectIndex:
     async def _update_job(self, progress: "_Progress", job: JobRecord, fingerprint: bytes) -> None:
         previous = progress.followers.pop(job.key, None)  # After an error or a cancellation, the job starts over.
         follower = previous if previous and not job.has_expired_files else None
-        follower = follower or ObjectFollower(job.key, self._catalog, self._read_blobs)
+        follower = follower or ObjectFollower(job.key, self._catalog.read_logs, self._read_blobs)
         await follower.read_changes(job)
         added, freed, follower.added_names, follower.freed_names = (
             follower.added_names,

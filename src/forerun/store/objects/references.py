@@ -8,8 +8,8 @@ from forerun.sink.formats import PublishedList
 from forerun.sink.objects.names import parse_name
 from forerun.sink.objects.protocol import OBJECT_LIST_FORMAT
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import BlobLoader, RetainedBlobFollower
-from forerun.store.catalog import MAX_PAGE_ENTRIES, Catalog
+from forerun.sink.retained import BlobLoader, LogLoader, RetainedBlobFollower
+from forerun.store.catalog import MAX_PAGE_ENTRIES
 
 
 async def read_submitted_names(job: JobRecord, read_blobs: BlobLoader) -> list[str]:
@@ -21,8 +21,8 @@ async def read_submitted_names(job: JobRecord, read_blobs: BlobLoader) -> list[s
 class ObjectFollower(RetainedBlobFollower):
     """The caller may empty added_names and freed_names, so that only the unfreed cuts stay in memory."""
 
-    def __init__(self, job_key: int, catalog: Catalog, read_blobs: BlobLoader) -> None:
-        super().__init__(catalog.read_logs, read_blobs, MAX_PAGE_ENTRIES)
+    def __init__(self, job_key: int, read_logs: LogLoader, read_blobs: BlobLoader) -> None:
+        super().__init__(read_logs, read_blobs, MAX_PAGE_ENTRIES)
         self.added_names: set[str] = set()
         self.freed_names: set[str] = set()  # No entry lists one of them again.
         self._job_key = job_key

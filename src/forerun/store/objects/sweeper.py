@@ -130,9 +130,15 @@ class Sweeper:
         """One store's memory error must not delete the only copy of a result."""
         replies = await self._call_stores(SelectGarbage(owner, names), set[str])
         garbage = set(names).intersection(*replies)
-        if has_checkpoints and len(replies) < len(self._pool.links):
-            return {name for name in garbage if parse_name(name).origin.kind != "checkpoint"}
-        return garbage
+        if len(replies) == len(self._pool.links):
+            return garbage
+        # An absent store may have the checkpoint, or another history that names an earlier generation's object.
+        origins, generation = {name: parse_name(name).origin for name in garbage}, self._records.get_start_revision()
+        return {
+            name
+            for name, origin in origins.items()
+            if origin.generation == generation and not (has_checkpoints and origin.kind == "checkpoint")
+        }
 
     def _is_closed(self, owner: str) -> bool:
         return self._records.get_records().get_record(tables.CLOSED_UPLOADS, owner) is not None

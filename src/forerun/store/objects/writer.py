@@ -19,7 +19,7 @@ from forerun.store.objects.bucket import Bucket, compute_lifetime_s
 logger = logging.getLogger(__name__)
 
 _MAX_SPARE_READERS = 16
-_MAX_READS = 2  # That complete. After one mismatch, the reader's own memory may be at fault.
+_MAX_READS = 2  # One mismatch may come from the reader or its connection.
 
 
 class ObjectWriter:
@@ -95,8 +95,11 @@ class ObjectWriter:
             if len(errors) == _MAX_READS:
                 break
         try:
-            self.own_read_bytes += size
-            return await hash_chunks(requests, size) == digest
+            for _ in range(_MAX_READS - mismatch_count):
+                self.own_read_bytes += size
+                if await hash_chunks(requests, size) == digest:
+                    return True
+            return False
         except ObjectNotFoundError:
             return False
         except S3Error as error:

@@ -1,0 +1,124 @@
+"""Compares publication to a bucket, and export from it, with a plain S3 client: python -m benchmarks.bucket
+
+The server is SeaweedFS on this machine. TMPDIR needs four times --total-mb.
+"""
+
+import argparse
+import os
+import random
+import shutil
+import tempfile
+import time
+from concurrent.futures import ProcessPoolExecutor
+from functools import cache, partial
+from multiprocessing import get_context
+from pathlib import Path
+
+import botocore.session
+import psutil
+from botocore.config import Config
+
+from forerun import Client
+from forerun.cluster.local import run_local_cluster
+from forerun.cluster.options import ClusterOptions
+from tests.harness.s3 import run_s3_server
+from tests.harness.support import write_job_file
+
+MIN_MB, MAX_MB = 2, 90  # The sizes of the real night's results.
+
+
+@cache
+def get_plain_client():
+    config = Config(request_checksum_calculation="when_required", s3={"payload_signing_enabled": False}, proxies={})
+    return botocore.session.Session().create_client("s3", config=config)
+
+
+@cache
+def get_content():
+    return os.urandom(MAX_MB * 10**6)
+
+
+def transfer_object(bucket, method, item):
+    key, size = f"plain/{item[0]}", item[1]
+    if method == "PUT":
+        get_plain_client().put_object(Bucket=bucket, Key=key, Body=get_content()[:size])
+    else:
+        for _ in get_plain_client().get_object(Bucket=bucket, Key=key)["Body"].iter_chunks(1 << 20):
+            pass
+
+
+def measure_plain_client(server, sizes, process_count):
+    """Return the seconds for PUT and GET. The client computes no digest, and writes no file."""
+    durations_s, bucket = {}, server.create_bucket()
+    get_content()
+    with ProcessPoolExecutor(process_count, get_context("fork")) as pool:
+        list(pool.map(partial(transfer_object, bucket, "PUT"), enumerate([1000] * 4 * process_count)))
+        for method in "PUT", "GET":
+            started_at = time.monotonic()
+            list(pool.map(partial(transfer_object, bucket, method), enumerate(sizes)))
+            durations_s[method] = time.monotonic() - started_at
+    server.client.delete_bucket(Bucket=bucket)
+    return durations_s
+
+
+def read_cpu_s(processes):
+    times = {role: [each.cpu_times() for each in group] for role, group in processes.items()}
+    return {role: sum(each.user + each.system for each in group) for role, group in times.items()}
+
+
+def measure_cluster(server, sizes, directory, arguments):
+    """Every result reads a task whose audit ends after all have been computed, so all are published at once."""
+    gate = {"id": "gate", "synthetic": {}, "audit_delay_ms": round(arguments.compute_s * 1000), "publish": True}
+    tasks = [
+        {"id": f"{index}", "inputs": ["gate"], "synthetic": {"output_bytes": size}} for index, size in enumerate(sizes)
+    ]
+    bucket = server.create_bucket()
+    server.write_object(bucket, "first", bytes(10_000))  # Allocates a volume.
+    options = ClusterOptions(workers=arguments.workers, slots=4, bucket=f"s3://{bucket}/forerun")
+    with run_local_cluster(directory / "cluster", options) as cluster, Client(cluster.directory) as client:
+        processes = {
+            role: [psutil.Process(node.pid) for node in cluster.list_nodes(role)] for role in ("store", "worker")
+        }
+        processes["server"] = [psutil.Process(server.process_id)]
+        job_id = client.submit(write_job_file(directory / "job.jsonl", [gate, *tasks]))
+        time.sleep(arguments.compute_s - 1)
+        cpu_s, report = read_cpu_s(processes), client.get_report(job_id)
+        assert report.running_count <= 1 and not report.committed_count, "raise --compute-s"
+        assert client.wait(job_id).state == "succeeded"
+        cpu_s = {role: value - cpu_s[role] for role, value in read_cpu_s(processes).items()}
+        times = [result.record.committed_at for result in client.iterate_results(job_id)]
+        started_at = time.monotonic()
+        client.export_results(job_id, output_directory=directory / "export")
+        durations_s = {"publish": max(times) - min(times), "export": time.monotonic() - started_at}
+    for name in "cluster", "export":
+        shutil.rmtree(directory / name)
+    server.client.delete_bucket(Bucket=bucket)
+    return durations_s, cpu_s
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--total-mb", type=int, default=8000)
+    parser.add_argument("--workers", type=int, default=6)
+    parser.add_argument("--processes", type=int, default=16, help="of the plain client")
+    parser.add_argument("--compute-s", type=float, default=30, help="for computing the results before they are timed")
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name, run_s3_server(Path(name, "server")) as server:
+        os.environ.update(server.environment)
+        for _ in range(arguments.repeats):
+            sizes = []
+            while sum(sizes) < arguments.total_mb * 10**6:
+                sizes.append(random.randint(MIN_MB * 10**6, MAX_MB * 10**6))
+            durations_s = measure_plain_client(server, sizes, arguments.processes)
+            durations_s["PUT+GET"] = sum(durations_s.values())
+            cluster_durations_s, cpu_s = measure_cluster(server, sizes, Path(name), arguments)
+            rates = (
+                f"{key} {sum(sizes) / each / 1e6:.0f}" for key, each in (durations_s | cluster_durations_s).items()
+            )
+            costs = (f"{role} {each / sum(sizes) * 1e9:.2f}" for role, each in cpu_s.items())
+            print(f"MB/s: {', '.join(rates)}; CPU s per published GB: {', '.join(costs)}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
