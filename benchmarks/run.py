@@ -72,6 +72,7 @@ def parse_arguments() -> argparse.Namespace:
     location = parser.add_mutually_exclusive_group()
     location.add_argument("--cluster", type=Path, help="use this running cluster; CPU and memory are not measured")
     location.add_argument("--cluster-dir", type=Path, help="keep the local cluster's data and logs here")
+    parser.add_argument("--bucket", type=Path, metavar="DIR", help="use a bucket, whose server keeps its data in DIR")
     parser.add_argument("--cache-dir", type=Path, default=user_cache_path("forerun") / "workloads")
     parser.add_argument("--generate-only", action="store_true", help="fill the cache and print the job file's path")
     parser.add_argument("--timeline", type=Path, help="write task counts and machine use, twice a second, as CSV")
@@ -243,6 +244,16 @@ def wait_with_timeline(client: Client, job_id: str, timeline: Timeline) -> Repor
     return report
 
 
+def start_bucket(parent: Path, stack: ExitStack) -> str:
+    """Start SeaweedFS, point this process at it, and return the URL of an empty bucket."""
+    sys.path.append(str(Path(__file__).resolve().parents[1]))
+    from tests.harness.s3 import run_s3_server
+
+    server = stack.enter_context(run_s3_server(Path(stack.enter_context(tempfile.TemporaryDirectory(dir=parent)))))
+    os.environ.update(server.environment)
+    return f"s3://{server.create_bucket()}"
+
+
 def start_cluster(arguments: argparse.Namespace, stack: ExitStack) -> tuple[LocalCluster | None, list[WorkerSeries]]:
     """Return the local cluster, and its workers if the local launcher cannot provide them."""
     options = ClusterOptions(
@@ -250,6 +261,8 @@ def start_cluster(arguments: argparse.Namespace, stack: ExitStack) -> tuple[Loca
     )
     if arguments.cluster:
         return None, []
+    if arguments.bucket:
+        options = msgspec.structs.replace(options, bucket=start_bucket(arguments.bucket, stack))
     if arguments.name == "mixed" and not arguments.workers:
         options = msgspec.structs.replace(options, schedulers=arguments.schedulers or MIXED_SCHEDULER_COUNT)
         sizes = [(slots, memory_gb * 1024) for slots, memory_gb in mixed.FLEET]

@@ -10,6 +10,10 @@ from tests.harness.s3 import isolate_from_aws, s3_bucket, s3_proxy, s3_server  #
 MAX_TEST_PROCESSES = 12
 
 
+def pytest_addoption(parser):
+    parser.addoption("--with-bucket", action="store_true", help="give the clusters of tests/faults an S3 bucket")
+
+
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers():
     """A cluster test starts about 10 processes but mostly waits for them, so 2 cores still suit 2 test processes."""

@@ -15,6 +15,7 @@ from tests.faults.history import HistoryFile
 from tests.faults.recorder import RecordingClient, retry_operation
 from tests.harness.support import wait_until
 
+BLOB_BYTES = 20_000
 DAY_MS = 86_400_000
 PARTITION_COUNT = 3
 READ_INTERVAL_S = 0.2
@@ -27,10 +28,10 @@ def create_task(task_id, inputs=(), sleep_ms=0, output_bytes=32, **fields):
     return {"id": task_id, "inputs": list(inputs), "synthetic": synthetic, **fields}
 
 
-def generate_tasks(job_id, sample_count=SAMPLE_COUNT):
+def generate_tasks(job_id, sample_count=SAMPLE_COUNT, blob_bytes=BLOB_BYTES):
     """Return a reference, chains that read it and each other, and a join. Staggered audits spread the commits."""
     random = Random(job_id)
-    tasks = [create_task(f"reference-{job_id}", output_bytes=20_000, audit_delay_ms=100, corrupt_attempts=1)]
+    tasks = [create_task(f"reference-{job_id}", output_bytes=blob_bytes, audit_delay_ms=100, corrupt_attempts=1)]
     ends = []
     for sample in range(sample_count):
         previous = tasks[0]
@@ -40,22 +41,23 @@ def generate_tasks(job_id, sample_count=SAMPLE_COUNT):
                 f"sample-{sample}/step-{step}",
                 sorted({previous["id"], other["id"]}),
                 sleep_ms=random.randint(5, 100),
-                output_bytes=random.choice([32, 32, 1000, 20_000]),
+                output_bytes=random.choice([32, 32, 1000, blob_bytes]),
                 group=f"sample-{sample}",
                 audit_delay_ms=random.randint(0, 200 * step),
                 publish=random.random() < 0.3,
             )
             tasks.append(previous)
         ends.append(previous["id"])
-    return [*tasks, create_task("join", ends, output_bytes=20_000)]
+    return [*tasks, create_task("join", ends, output_bytes=blob_bytes)]
 
 
 class Load:
     """One thread per client, each running one job after another. Every fourth job is cancelled."""
 
-    def __init__(self, clients, sample_count=SAMPLE_COUNT):
+    def __init__(self, clients, sample_count=SAMPLE_COUNT, blob_bytes=BLOB_BYTES):
         self.client_names = [client.name for client in clients]
         self._sample_count = sample_count
+        self._blob_bytes = blob_bytes
         self._stopping = threading.Event()
         self._aborted = threading.Event()
         self._ended_counts = dict.fromkeys(self.client_names, 0)
@@ -101,10 +103,10 @@ class Load:
             self._ended_counts[client.name] += 1
 
     def _run_job(self, client, job_id, seed, cancel):
-        tasks = generate_tasks(job_id, self._sample_count)
+        tasks = generate_tasks(job_id, self._sample_count, self._blob_bytes)
         if cancel:  # "speculative" passes its own audit, and must never be released.
             tasks.append(create_task("unaudited", [tasks[0]["id"]], audit_delay_ms=DAY_MS))
-            tasks.append(create_task("speculative", ["unaudited"], output_bytes=20_000))
+            tasks.append(create_task("speculative", ["unaudited"], output_bytes=self._blob_bytes))
         inject = {"audit_failure_rate": 0.03, "seed": seed}
         while client.submit_job(job_id, tasks, PARTITION_COUNT, inject=inject).outcome != "ok":
             if self._aborted.wait(READ_INTERVAL_S):
@@ -137,12 +139,13 @@ def main():
     parser.add_argument("--name", default="load", help="prefix of the client names and job ids")
     parser.add_argument("--clients", type=int, default=3)
     parser.add_argument("--samples", type=int, default=SAMPLE_COUNT, help=f"chains of {STEP_COUNT} tasks per job")
+    parser.add_argument("--blob-bytes", type=int, default=BLOB_BYTES, help="above 1 MiB, a bucket gets the outputs")
     options = parser.parse_args()
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
     history = HistoryFile(options.directory / "history.jsonl")
     names = [f"{options.name}-{suffix}" for suffix in (*range(options.clients), "final")]
     clients = [RecordingClient(name, options.cluster, history, options.directory / name) for name in names]
-    load = Load(clients[:-1], options.samples)
+    load = Load(clients[:-1], options.samples, options.blob_bytes)
     try:
         signal.sigwait([signal.SIGTERM])
         load.finish_jobs()
