@@ -7,10 +7,10 @@ from pathlib import Path
 import pytest
 
 from forerun.sink.backup import back_up_sink
-from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.restore import restore_sink
 from forerun.store.recovery.salvage import SalvagedSink
 from tests.cluster.fixtures.write_evicted_stores import BLOB_NAMES, JOB_STATES, get_content
+from tests.harness.backups import load_saved_jobs
 from tests.harness.coroutines import run_async
 from tests.harness.stores import run_stores
 
@@ -19,9 +19,8 @@ def list_digests(names):
     return {sha256(get_content(job_id, name)).digest() for job_id in JOB_STATES for name in names}
 
 
-def list_saved_digests(root):
-    directory = BackupDirectory(root)
-    saved = {each for _, digest in directory.read_index(1) for each in directory.load_job(digest)[1]}
+async def list_saved_digests(root):
+    saved = {each for _, _, digests in await load_saved_jobs(root) for each in digests}
     return saved & list_digests(BLOB_NAMES)
 
 
@@ -51,4 +50,4 @@ async def test_evicted_blobs_are_no_damage_and_the_others_are_kept(tmp_path, ori
         await cluster.kill_stores(*cluster.stores)
         await back_up_sink(SalvagedSink(cluster.get_data_dir("store-0"), list(JOB_STATES), []), tmp_path / "salvaged")
 
-    assert list_saved_digests(tmp_path / "new") == list_saved_digests(tmp_path / "salvaged") == expected
+    assert await list_saved_digests(tmp_path / "new") == await list_saved_digests(tmp_path / "salvaged") == expected

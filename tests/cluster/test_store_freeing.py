@@ -6,9 +6,9 @@ import os
 import pytest
 
 from forerun.sink.backup import back_up_sink
-from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.restore import restore_sink
 from forerun.store.maintenance.retries import REPAIR_INTERVAL_S
+from tests.harness.backups import has_intact_blobs
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores, serve_worker_blobs
 
@@ -81,7 +81,7 @@ async def test_backup_and_restore_omit_a_blob_that_was_freed_meanwhile(tmp_path)
         cluster.client.read_log_entries = read_after_freeing
         await back_up_sink(cluster.client, tmp_path / "new")
 
-        assert list(map(BackupDirectory(tmp_path / "new").is_blob_intact, (kept, freed))) == [True, False]
+        assert [await has_intact_blobs(tmp_path / "new", each) for each in (kept, freed)] == [True, False]
         assert (await restore_sink(cluster.client, tmp_path / "old")).unchanged_count == 1
         assert not count_copies(cluster, [freed])
 
@@ -117,7 +117,7 @@ async def test_backup_ends_although_its_job_frees_each_cut_before_that_is_copied
 
         await back_up_sink(cluster.client, tmp_path / "backup")
 
-        assert BackupDirectory(tmp_path / "backup").is_blob_intact(cuts[-2])
+        assert await has_intact_blobs(tmp_path / "backup", cuts[-2])
         await wait_until(lambda: not count_copies(cluster, cuts[:-1]))
 
 
@@ -144,4 +144,4 @@ async def test_backup_copies_a_blob_that_was_freed_and_retained_again_meanwhile(
         await back_up_sink(cluster.client, tmp_path / "backup")
 
         assert len(writer.batches) == 3
-        assert BackupDirectory(tmp_path / "backup").is_blob_intact(digest)
+        assert await has_intact_blobs(tmp_path / "backup", digest)

@@ -24,6 +24,7 @@ from forerun.sink.blob_protocol import (
 from forerun.sink.restore import restore_sink
 from forerun.store.maintenance.retries import REPAIR_INTERVAL_S
 from forerun.store.recovery.salvage import SalvagedSink
+from tests.harness.backups import has_intact_blobs, load_saved_jobs
 from tests.harness.blob_files import corrupt_blobs, find_blob_path, make_reads_fail
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import LogWriter, run_stores, serve_worker_blobs
@@ -270,8 +271,8 @@ async def test_restore_repairs_a_lost_log_segment(tmp_path):
         await writer.append_batches(4)
         await writer.append_batch(settled=True)
         await back_up_sink(cluster.client, tmp_path / "backup")
-        directory = BackupDirectory(tmp_path / "backup")
-        ((segment,),) = directory.load_logs(directory.read_index(1)[0][1])[0].segments
+        ((saved, _, _),) = await load_saved_jobs(tmp_path / "backup")
+        ((segment,),) = saved.segments
         await asyncio.sleep(5)  # The stores seal the log of an ended job.
         await lose_files(cluster, [segment.digest])
         await restore_sink(cluster.client, tmp_path / "backup")
@@ -319,7 +320,7 @@ async def test_salvage_saves_the_retained_outputs_of_a_submitted_and_of_a_restor
         for sink in (SalvagedSink(copy, (), copies) for copy in copies):
             if [job.state for job in await sink.list_jobs()] == ["cancelled"]:  # A minority may lag.
                 assert (await back_up_sink(sink, backup)).job_count == 1
-        assert all(map(BackupDirectory(backup).is_blob_intact, digests))
+        assert await has_intact_blobs(backup, *digests)
 
     async with run_stores(tmp_path / "source") as source, run_stores(tmp_path / "target") as target:
         writer = await source.claim_partition(await source.submit_job("job"))

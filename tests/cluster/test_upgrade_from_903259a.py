@@ -1,8 +1,9 @@
 """What the release 903259a stored opens whole. fixtures/write_903259a_stores.py describes it."""
 
+import asyncio
+
 import pytest
 
-from forerun.sink.backup_directory import BackupDirectory
 from forerun.tools.sets import unpack_pins
 from tests.cluster.fixtures.write_903259a_stores import STORED_JOBS
 from tests.cluster.upgrade_harness import (
@@ -13,6 +14,7 @@ from tests.cluster.upgrade_harness import (
     start_schedulers_and_workers,
     verify_export,
 )
+from tests.harness.backups import load_saved_jobs
 from tests.harness.support import run_forerun
 
 
@@ -36,15 +38,10 @@ def test_salvage_of_damaged_data_directories_equals_the_backup(tmp_path):
     def list_pins(image):
         return unpack_pins(each.pins for each in image.pin_sets.values())
 
-    def load_job(backup, digest):
-        """A segment is compared by its entries, because it is written in the current format."""
-        (job, blobs), (_, logs) = backup.load_job(digest), backup.load_logs(digest)
-        other_digests = blobs.keys() - {segment.digest for segments in job.segments for segment in segments}
-        return job.image.assignment.job, list_pins(job.image), logs, other_digests
-
     def load_jobs(name):
-        backup = BackupDirectory(tmp_path / name)
-        return [load_job(backup, digest) for _, digest in backup.read_index(backup.list_numbers()[-1])]
+        """A segment is compared by its entries, because it is written in the current format."""
+        jobs = asyncio.run(load_saved_jobs(tmp_path / name))
+        return [(job.image.assignment.job, list_pins(job.image), logs, digests) for job, logs, digests in jobs]
 
     extract_archive("903259a", tmp_path)
     copy, *others = sorted((tmp_path / "data").iterdir())

@@ -1,21 +1,14 @@
 """forerun backup and restore."""
 
-import asyncio
-from collections.abc import Awaitable, Callable
-from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 import typer
 
 from forerun.cli.options import ClusterOption
-from forerun.config import load_cluster_config
-from forerun.sink.backup import back_up_sink
-from forerun.sink.client import SinkClient
-from forerun.sink.restore import restore_sink
+from forerun.client.api import Client
+from forerun.s3.locations import parse_path_or_location
 
-T = TypeVar("T")
-
-DirectoryArgument = Annotated[Path, typer.Argument(metavar="DIR", help="The backup directory.")]
+DirectoryArgument = Annotated[str, typer.Argument(metavar="DIR", help="The backup directory. May be s3://.")]
 
 
 def create_backup(directory: DirectoryArgument, cluster: ClusterOption) -> None:
@@ -23,7 +16,9 @@ def create_backup(directory: DirectoryArgument, cluster: ClusterOption) -> None:
 
     Each call adds a numbered backup, copies only what DIR lacks, and repairs the files that it finds damaged.
     """
-    summary = asyncio.run(_run_with_sink(cluster, lambda sink: back_up_sink(sink, directory)))
+    parse_path_or_location("directory", directory)
+    with Client(cluster) as client:
+        summary = client.backup(directory)
     print(
         f"wrote backup {summary.number} with {summary.job_count:,} jobs; "
         f"copied {summary.copied_blob_count:,} blobs, {summary.copied_bytes:,} bytes"
@@ -43,13 +38,10 @@ def restore_backup(
 
     Without --job, the cluster may hold only jobs of DIR's backups. If it is interrupted, run it again.
     """
-    summary = asyncio.run(_run_with_sink(cluster, lambda sink: restore_sink(sink, directory, number, job_ids or ())))
+    parse_path_or_location("directory", directory)
+    with Client(cluster) as client:
+        summary = client.restore(directory, number=number, job_ids=job_ids or ())
     for skipped in summary.skipped_numbers:
         print(f"skipped backup {skipped}, whose index is damaged; it may hold a later state of these jobs")
     unchanged = f"; {summary.unchanged_count:,} needed no change" if summary.unchanged_count else ""
     print(f"restored {summary.job_count:,} jobs from backup {', '.join(map(str, summary.numbers))}{unchanged}")
-
-
-async def _run_with_sink(cluster: Path, operation: Callable[[SinkClient], Awaitable[T]]) -> T:
-    async with SinkClient(load_cluster_config(cluster)) as sink:
-        return await operation(sink)

@@ -24,6 +24,7 @@ from forerun.cli.output import print_lines
 from forerun.cli.progress import show_progress
 from forerun.cli.reports import format_group_status, format_report, write_report
 from forerun.client.api import Client, generate_job_id
+from forerun.client.expiry import DeletedJob
 from forerun.client.export.destinations import check_output_file
 from forerun.client.status.report import Report
 from forerun.client.submit.waiting import WaitTimeoutError
@@ -123,11 +124,36 @@ def retry_job(
     print_lines([f"job {job_id} running" if is_resumed else f"job {job_id} is already running; retry did nothing"])
 
 
-def delete_job(job_id: JobIdArgument, cluster: ClusterOption) -> None:
+def delete_job(
+    cluster: ClusterOption,
+    job_id: Annotated[str | None, typer.Argument(metavar="[JOB_ID]")] = None,
+    older_than: Annotated[
+        float | None,
+        typer.Option(min=0, callback=reject_nan, metavar="DAYS", help="Every ended job whose last commit is this old."),
+    ] = None,
+    files_only: Annotated[
+        bool, typer.Option("--files-only", help="Delete stored inputs and outputs, and keep the ledger.")
+    ] = False,
+    dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Print what would be deleted, and delete nothing.")
+    ] = False,
+) -> None:
     """Remove a job that has ended, and all of its results, from the sink."""
+    if (job_id is None) == (older_than is None):
+        raise InvalidInputError("expected either JOB_ID or --older-than DAYS")
+
+    def print_deletion(job: DeletedJob) -> None:
+        subject, verb = "files of job" if files_only else "job", "would be deleted" if dry_run else "deleted"
+        detail = f" ({job.state}, {job.age_days:.1f} days old)" if dry_run or job_id is None else ""
+        print_lines([f"{subject} {job.job_id} {verb}{detail}"])
+
     with Client(cluster) as client:
-        client.delete(job_id)
-    print_lines([f"job {job_id} deleted"])
+        if job_id is not None:
+            print_deletion(client.delete(job_id, files_only=files_only, dry_run=dry_run))
+        elif older_than is not None and not client.delete_older_than(
+            older_than, files_only=files_only, dry_run=dry_run, on_deleted=print_deletion
+        ):
+            print(f"found nothing to delete that is older than {older_than:g} days", file=sys.stderr)
 
 
 def wait_and_report(client: Client, job_id: str, report_path: Path | None, timeout_s: float | None = None) -> Report:

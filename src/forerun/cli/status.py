@@ -210,7 +210,8 @@ def _format_jobs(jobs: list[Report]) -> Iterator[str]:
         ("JOB", "NAME", "STATE", "SUBMITTED", *counts, "DONE", "ETA", "SAMPLES"),
         (
             (
-                *(job.job_id, job.name, job.state, _format_submission(job.submitted_at)),
+                *(job.job_id, job.name, job.state + " (no files)" * job.has_expired_files),
+                _format_submission(job.submitted_at),
                 *(job.task_count, job.committed_count, job.verified_count, job.unverified_count),
                 *(job.running_count, job.failed_count),
                 *(f"{job.committed_percent}%", format_time_left(job.remaining_s, job.is_remaining_uncertain)),

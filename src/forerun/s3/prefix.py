@@ -27,6 +27,7 @@ PART_BYTES = 16 << 20
 CONCURRENT_REQUESTS = 16
 
 _MAX_RETRY_DELAY_S = 5.0
+_MAX_DAMAGED_READS = 3  # The network may have caused the damage.
 _CONCURRENT_PARTS = 3  # Of one file.
 
 
@@ -106,6 +107,15 @@ class S3Prefix:
         while offset < info.size:
             await _retry(read_remainder)
         return hasher.digest()
+
+    async def read_checked_file(self, info: ObjectInfo, digest: bytes, file: BinaryIO | None = None) -> bool:
+        """Like read_file, and return whether the object has digest."""
+        for _ in range(_MAX_DAMAGED_READS):
+            if await self.read_file(info, file) == digest:
+                return True
+            if file:
+                file.seek(0)
+        return False
 
     async def write_bytes(self, path: str, data: bytes, if_absent: bool = False) -> None:
         """With if_absent, raise PreconditionFailedError if path has other content."""

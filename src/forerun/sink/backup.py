@@ -1,28 +1,26 @@
-"""Copies the sink of a running cluster to a directory."""
+"""Copies the sink of a running cluster to a directory or a bucket."""
 
-import asyncio
 from collections import deque
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping, Set
 from contextlib import AbstractContextManager, ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
 from forerun.errors import BlobUnavailableError, InvalidInputError
-from forerun.sink.backup_directory import (
+from forerun.sink.backup_archive import (
     SAVED_JOB_FORMAT,
-    BackupDirectory,
+    BackupArchive,
     DamagedBackupError,
     Index,
     SavedJob,
     identify_job,
     list_direct_digests,
 )
+from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
-
-_BLOBS_PER_FLUSH = 1000
 
 
 class _BlobSource(Protocol):
@@ -52,22 +50,22 @@ class BackupSummary:
     copied_bytes: int = 0
 
 
-async def back_up_sink(sink: BackupSource, root: Path) -> BackupSummary:
+async def back_up_sink(sink: BackupSource, root: Path | BackupArchive) -> BackupSummary:
     """Add a backup to root, with each job as of one revision. Copies the blobs that root lacks or has damaged."""
-    directory = BackupDirectory(root)
+    archive = BackupDirectory(root) if isinstance(root, Path) else root
     jobs = await sink.list_jobs()
-    with directory.lock_for_writing():
-        last_number = max(directory.list_numbers(), default=0)
+    async with archive.open_for_writing():
+        last_number = max(await archive.list_numbers(), default=0)
         previous: Index = []
         with suppress(DamagedBackupError):
-            previous = directory.read_index(last_number) if last_number else []
+            previous = await archive.read_index(last_number) if last_number else []
         known = set(map(identify_job, jobs + await sink.list_jobs(deleted=True)))
         if unknown := [job.id for job, _ in previous if identify_job(job) not in known]:
             raise InvalidInputError(
-                f"{root} holds job {unknown[0]!r}, which this cluster neither has nor has deleted; "
+                f"{archive.name} holds job {unknown[0]!r}, which this cluster neither has nor has deleted; "
                 "restore the backup first, or choose another directory"
             )
-        writer = _BackupWriter(sink, directory, BackupSummary(last_number + 1))
+        writer = _BackupWriter(sink, archive, BackupSummary(last_number + 1))
         previous_digests = {identify_job(job): digest for job, digest in previous}
         index: Index = []
         errors = []
@@ -85,7 +83,7 @@ async def back_up_sink(sink: BackupSource, root: Path) -> BackupSummary:
                     pending.extendleft(
                         each for each in await sink.list_jobs() if identify_job(each) == identify_job(job)
                     )
-        await asyncio.to_thread(directory.write_index, last_number + 1, index)
+        await archive.write_index(last_number + 1, index)
     if errors:
         raise BlobUnavailableError(f"backup {last_number + 1} could not copy {len(errors)} jobs; {errors[0]}")
     writer.summary.job_count = len(index)
@@ -93,26 +91,24 @@ async def back_up_sink(sink: BackupSource, root: Path) -> BackupSummary:
 
 
 class _BackupWriter:
-    def __init__(self, sink: BackupSource, directory: BackupDirectory, summary: BackupSummary) -> None:
+    def __init__(self, sink: BackupSource, archive: BackupArchive, summary: BackupSummary) -> None:
         self.summary = summary
         self._sink = sink
-        self._directory = directory
+        self._archive = archive
         self._intact_digests: set[bytes] = set()  # Of the job that is being saved.
 
     async def save_job(self, job: JobRecord, previous_digest: bytes | None) -> bytes:
         """Return the digest of the SavedJob."""
-        directory, image = self._directory, await self._sink.get_job_image(job.id)
-        with suppress(DamagedBackupError):
-            if previous_digest is not None:
-                is_complete = await asyncio.to_thread(self._is_saved_completely, previous_digest, image)
-                if is_complete:
-                    return previous_digest
+        archive, image = self._archive, await self._sink.get_job_image(job.id)
         self._intact_digests.clear()
+        with suppress(DamagedBackupError):
+            if previous_digest is not None and await self._is_saved_completely(previous_digest, image):
+                return previous_digest
         unavailable: set[bytes] = set()
         with ExitStack() as stack:
             while True:
                 logs = await self._copy_logs(job, image)
-                retained = await asyncio.to_thread(directory.load_retained_blobs, image.assignment.job, logs)
+                metadata, files, retained = await archive.list_job_blobs(image.assignment.job, logs)
                 try:
                     await self._copy_blobs(retained.partitions.keys() - filter(retained.is_optional, unavailable))
                     break
@@ -123,46 +119,42 @@ class _BackupWriter:
                         stack.enter_context(self._sink.blobs.hold_freed_blobs(job))
                     unavailable.update(error.digests)
                 image = await self._sink.get_job_image(job.id)
-        entries = [entry for log in logs for entry in log]
-        await self._copy_blobs(await asyncio.to_thread(directory.list_indirect_digests, job, entries))
-        segments = [await asyncio.to_thread(self._write_segments, log) for log in logs]
-        return directory.write_blob(SAVED_JOB_FORMAT.encode(SavedJob(image, segments)))
+        await self._copy_blobs(metadata | files)
+        segments = [await self._write_segments(log) for log in logs]
+        return await archive.write_blob(SAVED_JOB_FORMAT.encode(SavedJob(image, segments)))
 
     async def _copy_logs(self, job: JobRecord, image: JobImage) -> list[list[LogEntry]]:
         """Return the logs as of image, after copying the blobs of their entries."""
         longer_logs = await self._sink.read_log_entries(job, dict.fromkeys(range(job.partition_count), 0))
         logs = [longer_logs[partition][:length] for partition, length in enumerate(image.log_lengths)]
-        await self._copy_blobs(list_direct_digests(job, [entry for log in logs for entry in log]))
+        await self._copy_blobs(list_direct_digests(job, logs))
         return logs
 
-    def _is_saved_completely(self, digest: bytes, image: JobImage) -> bool:
+    async def _is_saved_completely(self, digest: bytes, image: JobImage) -> bool:
         """Return whether the SavedJob with digest has image, and even its optional blobs."""
-        saved, paths = self._directory.load_job(digest)
+        saved, logs = await self._archive.load_logs(digest)
         if saved.image != image:
             return False
-        retained = self._directory.load_retained_blobs(image.assignment.job, self._directory.load_logs(digest)[1])
-        return retained.partitions.keys() <= paths.keys()
+        metadata, files, retained = await self._archive.list_job_blobs(image.assignment.job, logs)
+        return not await self._select_missing(metadata.union(files, retained.partitions))
 
-    async def _copy_blobs(self, digests: Collection[bytes]) -> None:
-        directory, unchecked = self._directory, [each for each in digests if each not in self._intact_digests]
-        missing = await asyncio.to_thread(lambda: [each for each in unchecked if not directory.is_blob_intact(each)])
-        self._intact_digests.update(set(unchecked).difference(missing))
-        for start in range(0, len(missing), _BLOBS_PER_FLUSH):
-            paths = {directory.get_staging_path(digest): digest for digest in missing[start : start + _BLOBS_PER_FLUSH]}
-            try:
-                await self._sink.blobs.download_blobs(paths)
-            except BlobUnavailableError:
-                await self._install_blobs({path: digest for path, digest in paths.items() if path.exists()})
-                raise
-            await self._install_blobs(paths)
+    async def _select_missing(self, digests: Set[bytes]) -> set[bytes]:
+        missing = await self._archive.select_damaged(digests - self._intact_digests)
+        self._intact_digests.update(digests - missing)
+        return missing
 
-    async def _install_blobs(self, digests: dict[Path, bytes]) -> None:
-        self.summary.copied_blob_count += len(digests)
-        self.summary.copied_bytes += sum(path.stat().st_size for path in digests)
-        await asyncio.to_thread(self._directory.install_blobs, digests)
-        self._intact_digests.update(digests.values())
+    async def _copy_blobs(self, digests: Set[bytes]) -> None:
+        missing = await self._select_missing(digests)
+        await self._archive.copy_blobs(missing, self._sink.blobs.download_blobs, self._record_copy)
 
-    def _write_segments(self, log: list[LogEntry]) -> list[Segment]:
+    def _record_copy(self, digest: bytes, size: int) -> None:
+        self.summary.copied_blob_count += 1
+        self.summary.copied_bytes += size
+        self._intact_digests.add(digest)
+
+    async def _write_segments(self, log: list[LogEntry]) -> list[Segment]:
         parts = {start: log[start : start + SEGMENT_LENGTH] for start in range(0, len(log), SEGMENT_LENGTH)}
-        write_blob = self._directory.write_blob
-        return [Segment(start + len(part), write_blob(SEGMENT_FORMAT.encode(part))) for start, part in parts.items()]
+        return [
+            Segment(start + len(part), await self._archive.write_blob(SEGMENT_FORMAT.encode(part)))
+            for start, part in parts.items()
+        ]

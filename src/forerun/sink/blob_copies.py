@@ -1,55 +1,52 @@
 """Copies blobs out of the sink to objects, for exports and backups. journal/s3-outputs.md says why that is sound."""
 
 import tempfile
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Mapping
 from pathlib import Path
-from typing import Protocol
 
 from forerun.blocking import run_blocking
 from forerun.concurrency import run_for_each
 from forerun.errors import BlobUnavailableError
 from forerun.s3.errors import PermanentS3Error
-from forerun.s3.locations import ObjectPart
 from forerun.s3.prefix import CONCURRENT_REQUESTS, S3Prefix
+from forerun.sink.client import SinkClient
+from forerun.sink.downloads import BlobDownloader, CopyRecorder
+from forerun.sink.objects.names import get_root, list_chunks
 
 _CONCURRENT_UPLOADS = 4
 
 
-class BlobSource(Protocol):
-    async def download_blobs(self, digests: Mapping[Path, bytes]) -> None: ...
-
-
 async def copy_blobs(
-    source: BlobSource,
+    sink: SinkClient,
     prefix: S3Prefix,
     digests: Mapping[str, bytes],
-    record_copy: Callable[[str, int], object] = lambda path, size: None,
-    download_blobs: Callable[[Mapping[Path, bytes]], Awaitable[None]] | None = None,
+    download_blobs: BlobDownloader,
+    record_copy: CopyRecorder = lambda digest, size: None,
 ) -> None:
-    """Write the blob of each path, and call record_copy with its path and size.
+    """Write the blob of each path, and call record_copy with its digest and size.
 
     A blob in the cluster's bucket is copied inside the server, if that has the very objects that were hashed before
     the commit. Any other passes through a temporary file. BlobUnavailableError is raised after the others are written.
     """
-    locations: dict[bytes, list[ObjectPart]] = {}
-    remaining_paths = [path for path, digest in digests.items() if digest not in locations]
+    names = await sink.blobs.objects.find_objects(set(digests.values())) if sink.config.bucket else {}
+    remaining_paths = [path for path, digest in digests.items() if digest not in names]
     errors: list[BlobUnavailableError] = []
 
     async def copy_blob(path: str) -> None:
-        parts = locations[digests[path]]
+        parts = list_chunks(get_root(sink.config), names[digests[path]])
         try:
             await prefix.copy_parts(path, parts, digests[path])
         except PermanentS3Error:  # Another endpoint, no permission to read the source, or a replaced object.
             remaining_paths.append(path)
         else:
-            record_copy(path, sum(part.size for part in parts))
+            record_copy(digests[path], sum(part.size for part in parts))
 
     async def upload_blob(path: str) -> None:
         directory = tempfile.TemporaryDirectory(prefix="forerun-")
         try:
-            await (download_blobs or source.download_blobs)({(file := Path(directory.name, "blob")): digests[path]})
+            await download_blobs({(file := Path(directory.name, "blob")): digests[path]})
             await prefix.upload_file(path, file, digests[path])
-            record_copy(path, file.stat().st_size)
+            record_copy(digests[path], file.stat().st_size)
         except BlobUnavailableError as error:
             if not error.is_confirmed:
                 raise
@@ -57,7 +54,7 @@ async def copy_blobs(
         finally:
             await run_blocking(directory.cleanup)
 
-    await run_for_each(copy_blob, (path for path in digests if digests[path] in locations), CONCURRENT_REQUESTS)
+    await run_for_each(copy_blob, (path for path in digests if digests[path] in names), CONCURRENT_REQUESTS)
     await run_for_each(upload_blob, remaining_paths, _CONCURRENT_UPLOADS)
     if errors:
         errors[0].digests = [digest for error in errors for digest in error.digests]

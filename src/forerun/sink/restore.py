@@ -1,7 +1,7 @@
-"""Loads jobs from a backup directory into a running cluster. It never removes a result that the cluster holds."""
+"""Loads jobs from a backup into a running cluster. It never removes a result that the cluster holds."""
 
 import asyncio
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from hashlib import sha256
@@ -10,7 +10,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from forerun.errors import BlobUnavailableError, InvalidInputError
-from forerun.sink.backup_directory import BackupDirectory, DamagedBackupError, Index, identify_job, list_direct_digests
+from forerun.sink.backup_archive import BackupArchive, DamagedBackupError, Index, SavedJob, identify_job
+from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.blob_protocol import StoreFullError
 from forerun.sink.client import SinkClient
 from forerun.sink.formats import SEGMENT_FORMAT
@@ -30,29 +31,29 @@ class RestoreSummary:
 
 
 async def restore_sink(
-    sink: SinkClient, root: Path, number: int | None = None, job_ids: Collection[str] = ()
+    sink: SinkClient, root: Path | BackupArchive, number: int | None = None, job_ids: Collection[str] = ()
 ) -> RestoreSummary:
     """Load backup number, by default the last, or only job_ids, each by default from the last backup that has it.
 
     Safe to repeat.
     """
-    directory = BackupDirectory(root)
-    if not (numbers := directory.list_numbers()):
-        raise InvalidInputError(f"{root} holds no backup")
+    archive = BackupDirectory(root) if isinstance(root, Path) else root
+    if not (numbers := await archive.list_numbers()):
+        raise InvalidInputError(f"{archive.name} holds no backup")
     if number not in (None, *numbers):
-        raise InvalidInputError(f"{root} has no backup {number}; its last is {numbers[-1]}")
+        raise InvalidInputError(f"{archive.name} has no backup {number}; its last is {numbers[-1]}")
     candidates = numbers[::-1] if number is None else [number]
     skipped_numbers: list[int] = []
     if job_ids:
-        indexes, skipped_numbers = _select_jobs(directory, candidates, set(job_ids))
+        indexes, skipped_numbers = await _select_jobs(archive, candidates, set(job_ids))
     else:
-        indexes = {candidates[0]: directory.read_index(candidates[0])}
-        _refuse_other_jobs(directory, await sink.list_jobs())
+        indexes = {candidates[0]: await archive.read_index(candidates[0])}
+        await _refuse_other_jobs(archive, numbers, await sink.list_jobs())
     summary, errors = RestoreSummary(sorted(indexes), skipped_numbers=skipped_numbers), []
     error_type: type[Exception] = InvalidInputError
     for job, digest in (item for each in summary.numbers for item in indexes[each]):
         try:
-            summary.unchanged_count += not await _restore_job(sink, directory, digest)
+            summary.unchanged_count += not await _restore_job(sink, archive, digest)
             summary.job_count += 1
         except (InvalidInputError, BlobUnavailableError, StoreFullError) as error:
             error_type = StoreFullError if isinstance(error, StoreFullError) else error_type
@@ -63,15 +64,15 @@ async def restore_sink(
     return summary
 
 
-def _select_jobs(
-    directory: BackupDirectory, numbers: list[int], missing_ids: set[str]
+async def _select_jobs(
+    archive: BackupArchive, numbers: list[int], missing_ids: set[str]
 ) -> tuple[dict[int, Index], list[int]]:
     """Take each of missing_ids from the first of numbers that has it. Also return the damaged numbers."""
     indexes = {}
     errors: dict[int, str] = {}
     for number in numbers:
         try:
-            index = [(job, digest) for job, digest in directory.read_index(number) if job.id in missing_ids]
+            index = [(job, digest) for job, digest in await archive.read_index(number) if job.id in missing_ids]
         except DamagedBackupError as error:
             errors[number] = str(error)
             continue
@@ -82,53 +83,49 @@ def _select_jobs(
     if errors:
         raise DamagedBackupError(f"found job {min(missing_ids)!r} in no intact index; {'; '.join(errors.values())}")
     scope = f"backup {numbers[0]}" if len(numbers) == 1 else "any backup"
-    raise InvalidInputError(f"job {min(missing_ids)!r} is not in {scope} of {directory.root}")
+    raise InvalidInputError(f"job {min(missing_ids)!r} is not in {scope} of {archive.name}")
 
 
-def _refuse_other_jobs(directory: BackupDirectory, jobs: Iterable[JobRecord]) -> None:
-    others, indexes = set(map(identify_job, jobs)), _iterate_intact_indexes(directory)
+async def _refuse_other_jobs(archive: BackupArchive, numbers: list[int], jobs: Iterable[JobRecord]) -> None:
+    others, numbers = set(map(identify_job, jobs)), numbers.copy()
     while others:
-        if (index := next(indexes, None)) is None:
+        if not numbers:
             raise InvalidInputError(
                 f"restoring every job needs an empty cluster, but this one holds job {min(others)[0]!r}, "
-                f"which no backup in {directory.root} has; name the jobs to restore with --job"
+                f"which no backup in {archive.name} has; name the jobs to restore with --job"
             )
-        others -= {identify_job(job) for job, _ in index}
-
-
-def _iterate_intact_indexes(directory: BackupDirectory) -> Iterator[Index]:
-    for number in reversed(directory.list_numbers()):
         with suppress(DamagedBackupError):
-            yield directory.read_index(number)
+            others -= {identify_job(job) for job, _ in await archive.read_index(numbers.pop())}
 
 
-async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: bytes) -> bool:
+async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) -> bool:
     """Make the cluster's job extend the saved one, and return whether that needed a write."""
-    saved, logs = await asyncio.to_thread(directory.load_logs, digest)
+    saved, logs = await archive.load_logs(digest)
     job, is_written = saved.image.assignment.job, False
-    _, retained = await asyncio.to_thread(directory.load_job, digest)
+    metadata, files, retained = await archive.list_job_blobs(job, logs)
     # Only what the job refers to even after its success may enter the submission bucket, which outlasts that.
-    entries = [entry for log in logs for entry in log]
-    digests = await asyncio.to_thread(directory.list_indirect_digests, job, entries)
-    entry_digests = digests | list_direct_digests(job, entries)
-    blobs = {
-        each: retained.pop(each) for each in entry_digests.union(each.digest for log in saved.segments for each in log)
-    }
+    cuts = retained.partitions.keys() - metadata - files
+    optional = set(filter(retained.is_optional, cuts))
+    cuts = cuts - optional | await archive.select_present(optional)
+    saved_segments = {segment.digest for log in saved.segments for segment in log}
+    restorer = _JobRestorer(sink, archive, saved, metadata | saved_segments, files, cuts)
     while True:  # The write has no effect if the cluster's job changes meanwhile.
         replaced: JobVersion | None = None
         if existing := await sink.find_job(job.id):
             if identify_job(existing) != identify_job(job):
                 raise InvalidInputError("another job was submitted under its id")
-            segments = await asyncio.to_thread(_encode_segments, await sink.list_segments(existing), logs, blobs)
-            is_written |= await sink.blobs.restore_lost_blobs(existing, segments)
+            async with archive.open_blobs(saved_segments) as paths:
+                segments = await asyncio.to_thread(_encode_segments, await sink.list_segments(existing), logs, paths)
+                is_written |= await sink.blobs.restore_lost_blobs(existing, segments)
             start_indices = dict.fromkeys(range(job.partition_count), 0)
             existing_logs = list((await sink.read_log_entries(existing, start_indices)).values())
             if _is_extension((existing, existing_logs), (job, logs)):
                 # Its log is readable, so it needs none of the saved segments.
-                referenced = {each: blobs[each] for each in entry_digests}
-                is_written |= await sink.blobs.restore_lost_blobs(existing, referenced)
-                if existing.state != "succeeded" and retained:
-                    is_written |= await _restore_unfreed_blobs(sink, existing, retained)
+                is_written |= await restorer.restore_lost_blobs(existing, metadata | files)
+                if not existing.is_final and cuts:
+                    is_written |= await restorer.restore_lost_blobs(
+                        existing, await _select_unfreed(sink, existing, cuts), True
+                    )
                 return is_written
             if not _is_extension((job, logs), (existing, existing_logs)):
                 raise InvalidInputError(
@@ -138,22 +135,55 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
             replaced = existing, list(map(len, existing_logs))
             # The stores could not collect abandoned uploads from the bucket of the existing job.
             job = replace(job, upload_key=digest)
-        image = replace(saved.image, assignment=replace(saved.image.assignment, job=job))
-        with sink.blobs.hold_uploads(job.id, job.bucket_key):
-            # Unlike restore_job, this hashes what the stores kept of an earlier attempt.
-            await sink.blobs.restore_lost_blobs(replace(job, key=0), retained, are_retained=True)
-            await sink.restore_job(image, saved.segments, blobs, replaced, retained)
+        await restorer.create_job(job, replaced)
         is_written = True
 
 
-async def _restore_unfreed_blobs(sink: SinkClient, job: JobRecord, blobs: Mapping[bytes, Path]) -> bool:
-    """Upload those of blobs that job may still retain, and return whether that needed a write."""
+@dataclass
+class _JobRestorer:
+    """Opens the files of a saved job in batches, because those of a bucket need not fit this machine's disk."""
 
+    sink: SinkClient
+    archive: BackupArchive
+    saved: SavedJob
+    metadata: set[bytes]
+    files: set[bytes]
+    cuts: set[bytes]
+
+    async def restore_lost_blobs(self, job: JobRecord, digests: Collection[bytes], are_retained: bool = False) -> bool:
+        """Upload those of digests that the sink lacks, and return whether a majority lacked one."""
+        incomplete, _ = await self.sink.blobs.find_incomplete_blobs(job, dict.fromkeys(digests))
+        is_written = False
+        for batch in await self.archive.split_blobs(incomplete):
+            async with self.archive.open_blobs(batch) as paths:
+                is_written |= await self.sink.blobs.restore_lost_blobs(job, paths, are_retained)
+        return is_written
+
+    async def create_job(self, job: JobRecord, replaced: JobVersion | None) -> None:
+        sink, saved, draft = self.sink, self.saved, replace(job, key=0)
+        image = replace(saved.image, assignment=replace(saved.image.assignment, job=job))
+        *batches, last_batch = await self.archive.split_blobs(self.files)
+        staged_digests: list[bytes] = []
+        with sink.blobs.hold_uploads(job.id, job.bucket_key), sink.blobs.open_upload() as upload:
+            for batch in batches:
+                async with self.archive.open_blobs(batch) as paths:
+                    object_digests = await upload.upload_files(paths) if upload else set()
+                    await sink.blobs.restore_lost_blobs(draft, paths)
+                    staged_digests += paths.keys() - object_digests
+            async with (
+                self.archive.open_blobs(self.metadata.union(last_batch)) as blobs,
+                self.archive.open_blobs(self.cuts) as cuts,
+            ):
+                # Unlike restore_job, this hashes what the stores kept of an earlier attempt.
+                await sink.blobs.restore_lost_blobs(draft, cuts, are_retained=True)
+                await sink.restore_job(image, saved.segments, blobs, replaced, cuts, upload, staged_digests)
+
+
+async def _select_unfreed(sink: SinkClient, job: JobRecord, digests: Collection[bytes]) -> list[bytes]:
     async def read_blobs(listed: list[bytes]) -> list[bytes]:
         return list(map((await sink.blobs.read_blobs(listed)).__getitem__, listed))
 
-    unfreed = await RetainedBlobFollower(sink.read_log_entries, read_blobs).select_unfreed(job, list(blobs))
-    return await sink.blobs.restore_lost_blobs(job, {each: blobs[each] for each in unfreed}, are_retained=True)
+    return await RetainedBlobFollower(sink.read_log_entries, read_blobs).select_unfreed(job, list(digests))
 
 
 def _encode_segments(
@@ -171,7 +201,9 @@ def _encode_segments(
 
 
 def _is_extension(later: _JobWithLogs, earlier: _JobWithLogs) -> bool:
-    """Return whether later has every commit, cancellation and retry of earlier."""
+    """Return whether later has every commit, cancellation and retry of earlier, and has its files."""
     later_stage, earlier_stage = ((job.run, job.state != "running") for job, _ in (later, earlier))
     log_pairs = zip(later[1], earlier[1], strict=True)
+    if later[0].has_expired_files and not earlier[0].has_expired_files:
+        return False
     return later_stage >= earlier_stage and all(log[: len(prefix)] == prefix for log, prefix in log_pairs)

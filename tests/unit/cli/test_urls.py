@@ -45,6 +45,8 @@ def test_every_path_parameter_of_every_command_refuses_a_url():
         ["results", "job", "--cluster", "cluster", "--ledger", URL],
         ["results", "job", "--cluster", "cluster", "--group", "a", "--ro-crate", URL],
         ["verify", "--ledger", "ledger", "--output-dir", URL],
+        ["backup", URL, "--cluster", "cluster"],
+        ["restore", URL, "--cluster", "cluster"],
         ["cluster", "up", URL],
         ["wdl", "workflow.wdl", "--input", URL],
     ],
@@ -70,7 +72,7 @@ def test_command_exits_with_2(arguments):
 )
 @pytest.mark.parametrize("url", [URL, Path(URL)])
 def test_python_function_refuses_a_url(use_path, url):
-    with pytest.raises(InvalidInputError, match="found the URL"):
+    with pytest.raises(InvalidInputError, match=r"found the URL|gs:// is not supported"):
         use_path(url)
 
 

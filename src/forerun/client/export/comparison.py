@@ -5,14 +5,13 @@ import stat
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from forerun.blocking import CHUNK_BYTES, raise_if_cancelled, run_blocking
-from forerun.client.export.destinations import describe_broken_link, has_digest
+from forerun.blobs.checks import select_damaged_files
+from forerun.client.export.destinations import describe_broken_link
 from forerun.client.export.ledger import ListedFile
 from forerun.client.export.ledger_file import get_lock_path
 from forerun.client.export.locations import LedgerLocation
 from forerun.concurrency import run_for_each
 from forerun.job.format.paths import STAGING_DIRECTORY_NAME, iterate_ancestors
-from forerun.machine import get_core_count
 from forerun.s3.locations import S3Location
 
 # The path of a directory ends in "/". An expected file that is present has the way in which it differs, or "".
@@ -52,10 +51,8 @@ async def _inspect_prefix(location: S3Location, ledger_url: str, expected_files:
 
     async def hash_object(path: str) -> None:
         digest = expected_files[path].digest
-        for _ in range(2):  # The network may have damaged the first read.
-            if await prefix.read_file(objects[path]) == digest:
-                return
-        findings[path] = _describe_mismatch(path, digest)
+        if not await prefix.read_checked_file(objects[path], digest):
+            findings[path] = _describe_mismatch(path, digest)
 
     await run_for_each(hash_object, findings.keys() & expected_files.keys(), CONCURRENT_REQUESTS)
     return findings
@@ -66,28 +63,16 @@ async def _inspect_directory(directory: Path, ledger: Path | None, expected_file
     findings = dict.fromkeys(_list_files(directory, expected_directories), "")
     for own_path in (ledger.resolve(), get_lock_path(ledger)) if ledger else ():
         findings.pop(os.path.relpath(own_path, directory.resolve()), None)
-    large_paths = []
-
-    def inspect_file(path: str) -> None:
-        file, full_path = expected_files.get(path), os.path.join(directory, path)
-        if file and has_digest(full_path, file.digest.hex()):
-            if file.executable and not os.stat(full_path).st_mode & stat.S_IXUSR:
-                findings[path] = f"{path!r} is not executable"
-        else:
-            mismatch = _describe_mismatch(path, file.digest) if file else ""
-            findings[path] = describe_broken_link(Path(full_path)) or mismatch
-
-    def inspect_small_files() -> None:
-        """Several threads would only contend for the GIL."""
-        for path in [path for path in findings if not path.endswith("/")]:
-            raise_if_cancelled()
-            if os.lstat(os.path.join(directory, path)).st_size > CHUNK_BYTES:
-                large_paths.append(path)
-            else:
-                inspect_file(path)
-
-    await run_blocking(inspect_small_files)
-    await run_for_each(lambda path: run_blocking(inspect_file, path), large_paths, get_core_count())
+    paths = {path: directory / path for path in findings if not path.endswith("/")}
+    files = {path: expected_files[path] for path in paths.keys() & expected_files.keys()}
+    damaged_paths = await select_damaged_files({paths[path]: file.digest for path, file in files.items()})
+    for path, full_path in paths.items():
+        if (file := files.get(path)) is None or full_path in damaged_paths:
+            if file and os.path.isfile(full_path):
+                full_path.open("rb").close()  # An unreadable file is no difference.
+            findings[path] = describe_broken_link(full_path) or (_describe_mismatch(path, file.digest) if file else "")
+        elif file.executable and not full_path.stat().st_mode & stat.S_IXUSR:
+            findings[path] = f"{path!r} is not executable"
     return findings
 
 

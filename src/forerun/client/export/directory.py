@@ -12,13 +12,14 @@ from typing import BinaryIO, NamedTuple
 from forerun.atomic import open_atomically, sync_paths
 from forerun.blocking import run_blocking
 from forerun.client.export.destinations import create_output_directory, has_digest
-from forerun.client.export.files import Batch, BatchWriter, BlobDownloader, check_inline_data
+from forerun.client.export.files import Batch, BatchWriter, check_inline_data
 from forerun.client.export.ledger_file import replace_ledger
 from forerun.client.export.staging import StagingArea, open_staging_area
 from forerun.errors import InvalidInputError
 from forerun.job.format.paths import iterate_ancestors
 from forerun.outputs import OutputFile
 from forerun.sink.client import SinkClient
+from forerun.sink.downloads import BlobDownloader
 from forerun.sink.records import JobRecord
 
 

@@ -7,12 +7,14 @@ from hashlib import sha256
 from pathlib import Path
 from typing import BinaryIO, Protocol
 
+from forerun.client.expiry import check_files_kept
 from forerun.client.retry import add_outage_retries
 from forerun.concurrency import cancel_tasks
 from forerun.errors import BlobUnavailableError, ForerunError
 from forerun.job.format.paths import STAGING_DIRECTORY_NAME, find_path_violation
 from forerun.outputs import OutputFile
 from forerun.sink.client import SinkClient
+from forerun.sink.downloads import BlobDownloader
 from forerun.sink.records import JobRecord
 from forerun.text import join_names
 
@@ -23,7 +25,6 @@ _CONCURRENT_BATCHES = 4
 Batch = list[tuple[str, OutputFile]]  # With paths relative to the destination.
 # Returns once each file has its name, is checked and is durable. Calls may overlap.
 BatchWriter = Callable[[Batch], Awaitable[None]]
-BlobDownloader = Callable[[Mapping[Path, bytes]], Awaitable[None]]
 
 
 class Destination(Protocol):
@@ -110,6 +111,7 @@ async def open_file_exporter(
     sink: SinkClient, job: JobRecord, destination: Destination, follow: bool = False
 ) -> AsyncIterator[FileExporter]:
     """Yield an exporter, and flush it if the block completes."""
+    check_files_kept(job, "export files")
     async with destination.open_writer(sink, job, add_outage_retries(sink.blobs.download_blobs, follow)) as write_batch:
         exporter = FileExporter(write_batch, follow)
         try:

@@ -8,12 +8,13 @@ from typing import BinaryIO
 
 from forerun.blobs.files import hash_file
 from forerun.blocking import run_blocking
-from forerun.client.export.files import Batch, BatchWriter, BlobDownloader, check_inline_data
+from forerun.client.export.files import Batch, BatchWriter, check_inline_data
 from forerun.client.export.ledger_file import replace_ledger
 from forerun.concurrency import run_for_each
 from forerun.s3.prefix import CONCURRENT_REQUESTS, S3Prefix
 from forerun.sink.blob_copies import copy_blobs
 from forerun.sink.client import SinkClient
+from forerun.sink.downloads import BlobDownloader
 from forerun.sink.records import JobRecord
 
 
@@ -51,7 +52,7 @@ class PrefixDestination:
                     await prefix.write_bytes(path, check_inline_data(file, file.data))
 
             await run_for_each(write_inline_file, files, CONCURRENT_REQUESTS)
-            await copy_blobs(sink.blobs, prefix, digests, download_blobs=download_blobs)
+            await copy_blobs(sink, prefix, digests, download_blobs)
 
         yield write_batch
 

@@ -5,6 +5,7 @@ import zlib
 from contextlib import AsyncExitStack
 from pathlib import Path
 
+from forerun.client.expiry import check_files_kept
 from forerun.client.export.files import Destination, open_file_exporter
 from forerun.client.export.ledger import decode_entry, encode_entries
 from forerun.client.export.ledger_file import get_lock_path
@@ -58,6 +59,7 @@ async def write_crate(sink: SinkClient, job: JobRecord, content: GroupLedger, di
             f"cannot write an RO-Crate: group {content.group!r} is not released; "
             f"{content.uncommitted_count:,} of its tasks are not committed"
         )
+    check_files_kept(job, "write an RO-Crate")
     await directory.create_directory()
     async with directory.replace_ledger(crate.LEDGER_NAME) as writer, directory.fetch_file(crate.LEDGER_NAME) as ledger:
         is_empty = await directory.list_names() <= {get_lock_path(ledger).name}

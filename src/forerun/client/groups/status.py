@@ -15,7 +15,7 @@ from forerun.client.status.monitor import ClusterMonitor
 from forerun.client.status.release import read_release_state
 from forerun.client.status.report import Failure
 from forerun.errors import InvalidInputError
-from forerun.sink.backup_directory import identify_job
+from forerun.sink.backup_archive import identify_job
 
 MAX_LISTED_TASKS = 50
 GROUP_POLL_INTERVAL_S = 0.25

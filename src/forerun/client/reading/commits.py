@@ -17,7 +17,7 @@ from forerun.concurrency import split_batches
 from forerun.errors import InvalidInputError
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.outputs import OutputFile
-from forerun.sink.backup_directory import identify_job
+from forerun.sink.backup_archive import identify_job
 from forerun.sink.client import SinkClient
 from forerun.sink.records import CommitBatch, JobRecord
 from forerun.sink.verified_rows import select_rows

@@ -71,6 +71,7 @@ class Report(Struct, kw_only=True):
     job_id: str
     name: str
     state: JobState
+    has_expired_files: bool = False  # `delete --files-only` has left only the ledger.
     speculation: bool
     priority: int
     task_count: int
@@ -149,6 +150,7 @@ def build_report(
         throttled_count=sum(status.throttled_count for status in live.values()),
         running_count=point.running_count,
         unverified_count=point.unverified_count,
+        has_expired_files=job.has_expired_files,
         submitted_at=job.submitted_at,
         submit_s=job.submit_s,
         makespan_s=max(0.0, last_commit_at - job.submitted_at),

@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from forerun.client.expiry import check_files_kept
 from forerun.client.reading.index import JobIndex
 from forerun.errors import InvalidInputError
 from forerun.sink.command_logs import join_logs
@@ -41,6 +42,8 @@ async def read_task_logs(index: JobIndex, task_id: str) -> TaskLogs:
         )
     record = batch.commands.get(task)
     if record and record.logs_digest:
+        if any(task in tasks for tasks in batch.reused_from.values()):  # Those logs are among its stored inputs.
+            check_files_kept(job, f"read the logs of the reused task {task_id!r}")
         record = join_logs(record, await index.sink.read_blob(record.logs_digest))
     logs = TaskLogs(
         task_id, "verified" if verified else "committed", batch.list_executed_attempts()[0], batch.workers[0]

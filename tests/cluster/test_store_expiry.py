@@ -1,0 +1,62 @@
+"""The deletion of a job's files on real stores."""
+
+import os
+import time
+from hashlib import sha256
+
+import pytest
+
+from forerun.errors import InvalidInputError
+from forerun.job.compile.compiler import compile_tasks
+from forerun.sink.formats import BATCH_FORMAT
+from tests.harness.coroutines import run_async, wait_until
+from tests.harness.stores import run_stores, serve_worker_blobs
+
+
+def count_copies(cluster, digests):
+    return sum(len(cluster.list_blobs(name).intersection(digests)) for name in cluster.stores)
+
+
+@run_async
+async def test_absent_store_deletes_later_and_no_store_repairs_the_files_or_loses_the_log(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        await writer.append_batch()
+        contents = [os.urandom(2 << 20), os.urandom(2 << 20), BATCH_FORMAT.encode(writer.batches[0])]
+        async with serve_worker_blobs(cluster, contents) as (sources, digests):  # The last equals a blob of the log.
+            await writer.append_batch(dict.fromkeys(digests, sources), retained_digests=frozenset(digests[:1]))
+            await wait_until(lambda: count_copies(cluster, digests) == 9)
+        with pytest.raises(InvalidInputError, match="is running"):
+            await cluster.client.delete_run(writer.job, files_only=True)
+        first_run = await cluster.client.cancel_job("job")
+        await cluster.client.retry_job("job")
+        second_run = await cluster.client.cancel_job("job")
+        assert not await cluster.client.delete_run(first_run, files_only=True)
+        await cluster.kill_stores("store-2")
+
+        assert await cluster.client.delete_run(second_run, files_only=True)
+        await wait_until(lambda: count_copies(cluster, digests[:2]) == 2)
+        cluster.start_nodes("store-2")
+
+        await wait_until(lambda: not count_copies(cluster, digests[:2]))
+        await cluster.restart_stores(*cluster.stores)
+        assert count_copies(cluster, digests) == 3
+        await writer.check_log()
+        assert not any("blobs:" in store.detail for store in await cluster.client.get_store_statuses())
+
+
+@run_async
+async def test_job_that_is_submitted_again_keeps_its_inputs(tmp_path):
+    (tmp_path / "input").write_bytes(content := os.urandom(2 << 20))
+    compiled = compile_tasks([{"id": "a", "command": "true", "files": {"i": str(tmp_path / "input")}}])
+    digest = sha256(content).digest()
+    async with run_stores(tmp_path) as cluster:
+        for _ in range(3):
+            await cluster.client.submit_job("job", compiled, True, time.time())
+            assert await cluster.client.read_blob(digest) == content
+            await cluster.client.delete_run(await cluster.client.cancel_job("job"), files_only=True)
+            await wait_until(lambda: count_copies(cluster, [digest]) < 3)
+            await cluster.client.delete_job("job")
+        await cluster.client.submit_job("job", compiled, True, time.time())
+        await cluster.restart_stores(*cluster.stores)
+        assert count_copies(cluster, [digest]) == 3
