@@ -10,6 +10,7 @@ from pathlib import Path
 from subprocess import CompletedProcess
 from typing import TYPE_CHECKING, BinaryIO, Self
 
+from forerun.client.expiry import DeletedJob, check_files_kept, delete_job, delete_old_jobs
 from forerun.client.export.exporter import export_results
 from forerun.client.export.files import Destination, check_inline_data, open_file_exporter
 from forerun.client.export.ledger import LedgerEntry
@@ -39,8 +40,12 @@ from forerun.machine import fix_mmap_threshold
 from forerun.messages.early_start import StartSources
 from forerun.outputs import FileSet, OutputFile, create_directory_entry
 from forerun.paths import parse_local_path
+from forerun.s3.locations import parse_path_or_location
+from forerun.sink.backup import BackupSummary, back_up_sink
+from forerun.sink.backup_archive import BackupArchive
 from forerun.sink.job_ids import check_job_id
 from forerun.sink.records import JobRecord, JobState
+from forerun.sink.restore import RestoreSummary, restore_sink
 
 if TYPE_CHECKING:
     from forerun.job.builder.job import Job
@@ -104,6 +109,7 @@ class Result:
             (path,) = self.files
         if path not in self.files:
             raise InvalidInputError(f"path={path!r} is not among the published files of {self.id!r}: {[*self.files]}")
+        check_files_kept(self._job, f"read {path!r}")
         return self._client.read_file(self.files[path])
 
     def read_text(self, path: str | None = None) -> str:
@@ -195,7 +201,9 @@ class Client:
             warnings.warn(f"{prefix}, with priority {record.priority}", stacklevel=2)
         if reuse and not is_new:
             warnings.warn(f"{prefix}, and reuses only what its first submission named", stacklevel=2)
-        if record.state in ("failed", "cancelled"):
+        if record.has_expired_files:
+            warnings.warn(f"{prefix}, and its files were deleted", stacklevel=2)
+        elif record.state in ("failed", "cancelled"):
             warnings.warn(f"{prefix}, in the state {record.state!r}; `retry` resumes it", stacklevel=2)
         return job_id
 
@@ -234,7 +242,10 @@ class Client:
     def _prepare_reuse(self, job_ids: str | Sequence[str]) -> list[JobRecord]:
         """Call this before the compilation, whose threads would otherwise keep as much memory as the plans need."""
         fix_mmap_threshold()
-        return list(map(self._get_job, [job_ids] if isinstance(job_ids, str) else dict.fromkeys(job_ids)))
+        jobs = list(map(self._get_job, [job_ids] if isinstance(job_ids, str) else dict.fromkeys(job_ids)))
+        for job in jobs:
+            check_files_kept(job, "reuse its results")
+        return jobs
 
     def _plan_reuse(self, job: PreparedJob, sources: list[JobRecord]) -> tuple["CompiledJob", ReusePreview]:
         from forerun.client.reuse.submission import plan_reuse
@@ -274,6 +285,7 @@ class Client:
         """
         from forerun.client.debug import shell  # Imports the worker, which no other method needs.
 
+        check_files_kept(self._get_job(job_id), f"debug task {task_id!r}")
         index = self._open_index(job_id)
         return shell.run_shell(
             lambda fds: self._loop.run(shell.debug_task(self._config, self._monitor, index, task_id, fds)), script
@@ -381,8 +393,7 @@ class Client:
         """
         target, directory = _parse_destinations(ledger, output_directory)
         crate_directory = None if ro_crate is None else parse_destination("ro_crate", ro_crate)
-        index = self._open_index(job_id)
-        job, content = index.catalog.job, self._loop.run(read_group_ledger(index, group))
+        job, content = self._get_job(job_id), self._loop.run(read_group_ledger(self._open_index(job_id), group))
         self._loop.run(write_group(self._sink, job, content, target, directory, resume))
         if crate_directory is not None:
             self._loop.run(write_crate(self._sink, job, content, crate_directory))
@@ -401,9 +412,41 @@ class Client:
         job = self._get_job(job_id)
         return self._loop.run(self._sink.retry_job(job_id, accept_changed_mounts)).run != job.run
 
-    def delete(self, job_id: str) -> None:
-        """Remove a job that has ended, and all of its results, from the sink."""
-        self._loop.run(self._sink.delete_job(job_id))
+    def delete(self, job_id: str, *, files_only: bool = False, dry_run: bool = False) -> DeletedJob:
+        """Remove a job that has ended, and all of its results, from the sink. With files_only, its ledger stays."""
+        return self._loop.run(delete_job(self._sink, job_id, files_only, dry_run))
+
+    def delete_older_than(
+        self,
+        days: float,
+        *,
+        files_only: bool = False,
+        dry_run: bool = False,
+        on_deleted: Callable[[DeletedJob], object] = lambda job: None,
+    ) -> list[DeletedJob]:
+        """Like delete, for each ended job whose submission and last commit were at least days ago."""
+        jobs = []
+        for job in self._loop.iterate(delete_old_jobs(self._sink, days, files_only, dry_run)):
+            jobs.append(job)
+            on_deleted(job)
+        return jobs
+
+    def backup(self, directory: StrPath) -> BackupSummary:
+        """Add a backup of every job to a directory or an s3:// prefix. Copies only the blobs that it lacks."""
+        return self._loop.run(back_up_sink(self._sink, self._open_archive(directory)))
+
+    def restore(self, directory: StrPath, *, number: int | None = None, job_ids: Sequence[str] = ()) -> RestoreSummary:
+        """Load backup number, by default the last, or only job_ids, each from the last backup that has it."""
+        job_ids = [job_ids] if isinstance(job_ids, str) else job_ids
+        return self._loop.run(restore_sink(self._sink, self._open_archive(directory), number, job_ids))
+
+    def _open_archive(self, directory: StrPath) -> Path | BackupArchive:
+        if isinstance(location := parse_path_or_location("directory", directory), Path):
+            return location
+        from forerun.s3.prefix import S3Prefix  # Imports botocore.
+        from forerun.sink.backup_prefix import BackupPrefix
+
+        return BackupPrefix(S3Prefix(location), self._sink)
 
     def _get_job(self, job_id: str) -> JobRecord:
         return self._loop.run(self._sink.get_job(job_id))[0]

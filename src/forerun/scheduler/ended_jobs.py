@@ -106,7 +106,7 @@ class EndedJobHandover:
     async def _checkpoint_outputs(self, job_key: int, requests: _Requests) -> None:
         """Offer each output to one store after another until one has it, and otherwise to a worker."""
         job = next((each for each in await self._sink.list_jobs() if each.key == job_key), None)
-        if job is None or job.state == "succeeded":
+        if job is None or job.is_final:
             return
         remaining = await self._list_held_outputs(job, requests)
         listings = await self._send_checkpoints(job, {name: [] for name in self._store_names})

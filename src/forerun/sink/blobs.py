@@ -192,13 +192,13 @@ class SinkBlobs:
         bucket = get_staging_bucket(bucket) if are_retained else bucket
         if self._has_bucket and not job.key:  # Its creation uploads these to the bucket.
             blobs = await asyncio.to_thread(lambda: {key: blobs[key] for key in blobs if not is_large_file(blobs[key])})
-        incomplete, is_any_lost = await self._find_incomplete_blobs(job, blobs)
+        incomplete, is_any_lost = await self.find_incomplete_blobs(job, blobs)
         if incomplete:
             upload = partial(self._upload_blobs, bucket, incomplete, get_result_bucket(job))
             await retry_write(self._outage_timeout_s, upload)
         return is_any_lost
 
-    async def _find_incomplete_blobs(self, job: JobRecord, blobs: Mapping[bytes, T]) -> tuple[dict[bytes, T], bool]:
+    async def find_incomplete_blobs(self, job: JobRecord, blobs: Mapping[bytes, T]) -> tuple[dict[bytes, T], bool]:
         """Return those of a job's blobs that a store of a majority lacks, and whether all of those stores lack one."""
 
         async def verify_batch(digests: list[bytes]) -> dict[str, set[bytes]]:

@@ -100,11 +100,13 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         replaced: protocol.JobVersion | None = None,
         retained: Mapping[bytes, bytes | Path] | None = None,
         upload: ObjectUpload | None = None,
+        staged_digests: Sequence[bytes] = (),
     ) -> JobRecord:
         """Create a job with existing logs, unless a job other than replaced has its id. Return the job with that id.
 
         retained must hold the blobs that it refers to only until it succeeds, and blobs all others.
         Both may omit what upload has taken. FencedError then says that the stores have given that up.
+        blobs may omit staged_digests, which restore_lost_blobs has uploaded.
         """
         job, replaced_key = image.assignment.job, replaced[0].key if replaced else 0
 
@@ -114,9 +116,8 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
 
         with nullcontext(upload) if upload else self.blobs.open_upload() as upload:
             metadata_digests = await asyncio.to_thread(_list_metadata_digests, job, segments, blobs) if upload else ()
-            return await self._create_job(
-                job.id, job.bucket_key, blobs, build_request, upload, metadata_digests, (), replaced_key, retained
-            )
+            arguments = blobs, build_request, upload, metadata_digests, staged_digests, replaced_key, retained
+            return await self._create_job(job.id, job.bucket_key, *arguments)
 
     async def cancel_job(self, job_id: str) -> JobRecord:
         """Stop a running job: nothing commits after this returns. A job that has ended is left as it is."""
@@ -138,6 +139,11 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         """Remove a job that has ended. The stores free its space in the background."""
         if await self._change_job(protocol.DeleteJob, job_id) is not None:
             raise InvalidInputError(f"job {job_id!r} was retried meanwhile, and was not deleted")
+
+    async def delete_run(self, job: JobRecord, files_only: bool) -> bool:
+        """Like delete_job, for the run in job. Returns False if that is no longer the current one."""
+        current: JobRecord | None = await self._pool.call_any(protocol.DeleteJob(job, files_only), JobRecord | None)
+        return bool(current and current.has_expired_files) if files_only else current is None
 
     async def read_generation(self) -> int:
         """Return the stores' generation. What was read in another one may be lost."""

@@ -7,6 +7,7 @@ from msgspec import Raw, Struct, field, msgpack
 from msgspec.structs import asdict, replace
 
 from forerun.formats import StoredFormat
+from forerun.job.format.manifest import MANIFEST_FORMAT, JobManifest
 from forerun.outputs import Output
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import CommandRecord, CommitBatch, JobRecord
@@ -47,10 +48,16 @@ _decode_command = msgpack.Decoder(CommandRecord).decode
 
 def decode_published_list(data: bytes, job: JobRecord) -> PublishedList:
     """Return the blobs that job still refers to. One that has succeeded no longer needs its retained ones."""
-    value = PUBLISHED_LIST_FORMAT.decode(data)
+    value = [] if job.has_expired_files else PUBLISHED_LIST_FORMAT.decode(data)
     if isinstance(value, list):
         return PublishedList(value, [])
     return replace(value, retained=[], freed=[], pinned=None) if job.state == "succeeded" else value
+
+
+def decode_kept_manifest(data: bytes, job: JobRecord) -> JobManifest:
+    """Return a manifest with the blobs that job still refers to."""
+    manifest = MANIFEST_FORMAT.decode(data)
+    return replace(manifest, file_digests=[]) if job.has_expired_files else manifest
 
 
 def decode_batch_in_part(data: bytes, tasks: Container[int]) -> CommitBatch:

@@ -149,6 +149,7 @@ class DeleteJob(Struct, tag=True):
     """Answered like CancelJob."""
 
     job: JobRecord
+    files_only: bool = False
 
 
 # Requests of schedulers.

@@ -225,6 +225,11 @@ class JobRecord(Struct, frozen=True):
     has_expired_files: bool = False  # The job keeps only its logs.
 
     @property
+    def is_final(self) -> bool:
+        """Whether the job can never run again, and therefore needs no cuts or checkpoints."""
+        return self.state == "succeeded" or self.has_expired_files
+
+    @property
     def input_time(self) -> float:
         """The time from which the inputs of commands are dated. One clock that is ahead cannot affect it."""
         return min(self.submitted_at, self.client_time or self.submitted_at)

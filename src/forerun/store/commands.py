@@ -107,6 +107,8 @@ class RetryJob(Struct, tag=True):
             return _get_job(transaction, self.job.key)
         if current.job.state == "succeeded":
             raise InvalidInputError(f"job {self.job.id!r} has succeeded; only a failed or cancelled job can be retried")
+        if current.job.has_expired_files:
+            raise InvalidInputError(f"job {self.job.id!r} cannot be retried, because its files were deleted")
         job = replace(current.job, state="running", run=current.job.run + 1)
         for partition, log in enumerate(tables.list_log_states(transaction, job)):
             summary = replace(log.summary, settled=False, failed_count=0, blocked_count=0)
@@ -120,6 +122,7 @@ class RetryJob(Struct, tag=True):
 
 class DeleteJob(Struct, tag=True):
     job: JobRecord
+    files_only: bool = False
 
     def execute(self, transaction: Transaction) -> JobRecord | None:
         if (current := _get_same_run(transaction, self.job)) is None:
@@ -127,6 +130,10 @@ class DeleteJob(Struct, tag=True):
         job = current.job
         if "running" in (job.state, self.job.state):
             raise InvalidInputError(f"job {job.id!r} is running; cancel it before you delete it")
+        if self.files_only:
+            put_assignment(transaction, replace(current, job=(job := replace(job, has_expired_files=True))))
+            _put_revisions(transaction, tables.JOB_DELETION_REVISION)
+            return job
         for partition, log in enumerate(tables.list_log_states(transaction, job)):
             log_key = format_log_key(job.key, partition)
             _delete_entries(transaction, log_key, log.sealed_length, log.length)
@@ -329,7 +336,7 @@ def put_assignment(transaction: Transaction, assignment: Assignment) -> None:
     transaction.put_record(tables.JOBS, key, assignment)
     transaction.put_record(tables.JOB_KEYS, job.id, job.key)
     transaction.put_record(tables.RUNNING_JOBS, key, job.state == "running" or None)
-    transaction.put_record(tables.RESUMABLE_JOBS, key, job.state in ("failed", "cancelled") or None)
+    transaction.put_record(tables.RESUMABLE_JOBS, key, (job.state != "running" and not job.is_final) or None)
     _put_revisions(transaction, tables.CONTROL_REVISION)
 
 

@@ -171,7 +171,7 @@ class _Store:
         register(protocol.RestoreJob, self._coordinator.restore_job, _CLIENTS)
         register(protocol.CancelJob, lambda request: run_command(commands.CancelJob(request.job)), _CLIENTS)
         register(protocol.RetryJob, lambda request: run_command(commands.RetryJob(**asdict(request))), _CLIENTS)
-        register(protocol.DeleteJob, lambda request: run_command(commands.DeleteJob(request.job)), _CLIENTS)
+        register(protocol.DeleteJob, lambda request: run_command(commands.DeleteJob(**asdict(request))), _CLIENTS)
 
     def _register_scheduler_handlers(self) -> None:
         register, run_command, roles = self._register_sink_handler, self._records.run_command, _SCHEDULERS

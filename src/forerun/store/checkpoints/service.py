@@ -149,11 +149,11 @@ class CheckpointService:
             with suppress(ForerunError, OSError):
                 await cache.restore_checkpoints()
                 if job_keys := list(cache.jobs):
-                    states = {job.key: job.state for job in await catalog.list_jobs()}
-                    cache.set_running_jobs({key for key, state in states.items() if state == "running"})
+                    jobs = {job.key: job for job in await catalog.list_jobs()}
+                    cache.set_running_jobs({key for key, job in jobs.items() if job.state == "running"})
                     deleted_keys = {job.key for job in await catalog.list_tombstones()}
                     for key in job_keys:
-                        if key in deleted_keys or states.get(key) == "succeeded":
+                        if key in deleted_keys or (key in jobs and jobs[key].is_final):
                             await cache.drop_checkpoints(key, list(cache.jobs.get(key, ())))
                     await cache.evict_bytes(-self._get_allowance(), keeps_only_copies=True)
                 await self._recheck_suspect_blobs()

@@ -27,7 +27,7 @@ ABANDONED_UPLOAD_TIMEOUT_S = 6 * 3600.0
 class Collector:
     """A result bucket is deleted when its job has a tombstone, or is only in a history that was set aside.
 
-    Its retained bucket is deleted with it, or when the job has succeeded. A staging bucket is deleted then too, or with
+    Its retained bucket is deleted with it, or when the job is final. A staging bucket is deleted then too, or with
     its submission bucket.
 
     A store creates the result bucket of every job that it sees, and a submission bucket outlives its result buckets.
@@ -98,9 +98,9 @@ class Collector:
             current = set(map(get_result_bucket, await self._catalog.list_jobs()))
             garbage |= {bucket for bucket in set_aside if get_owning_bucket(bucket) not in current}
         if retained := {bucket for bucket in buckets if bucket != get_owning_bucket(bucket)}:
-            succeeded = {get_result_bucket(job) for job in await self._catalog.list_jobs() if job.state == "succeeded"}
-            garbage |= {bucket for bucket in retained if get_owning_bucket(bucket) in succeeded}
-            garbage |= staging.intersection(map(get_staging_bucket, succeeded))
+            final = {get_result_bucket(job) for job in await self._catalog.list_jobs() if job.is_final}
+            garbage |= {bucket for bucket in retained if get_owning_bucket(bucket) in final}
+            garbage |= staging.intersection(map(get_staging_bucket, final))
         self._unreferenced_buckets = set(map(get_parent_bucket, buckets - garbage)) - set(
             map(get_parent_bucket, result_buckets - garbage)
         )

@@ -7,9 +7,8 @@ from functools import cached_property
 from msgspec.structs import astuple
 
 from forerun.concurrency import split_batches
-from forerun.job.format.manifest import MANIFEST_FORMAT
 from forerun.sink.blob_protocol import get_owning_bucket, get_result_bucket, get_retained_bucket, get_submission_bucket
-from forerun.sink.formats import decode_published_list
+from forerun.sink.formats import decode_kept_manifest, decode_published_list
 from forerun.sink.objects.names import parse_digests
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import JobRecord
@@ -59,7 +58,7 @@ class ReferenceCursor:
     async def _visit_submission(self, job: JobRecord, visit: Visitor) -> None:
         bucket, digest = get_submission_bucket(job.id, job.bucket_key), job.manifest_digest
         if not await visit(bucket, [digest]):
-            manifest = MANIFEST_FORMAT.decode((await self._read_blobs([digest]))[0])
+            manifest = decode_kept_manifest((await self._read_blobs([digest]))[0], job)
             if job.objects and await visit(bucket, [job.objects.list_digest]):
                 return
             object_digests = await self._read_submitted_digests(job)

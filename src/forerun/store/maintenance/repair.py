@@ -11,7 +11,7 @@ from hashlib import sha256
 
 from forerun.blobs.protocol import MAX_BATCH_BLOBS
 from forerun.concurrency import run_for_each, split_batches
-from forerun.errors import ClusterUnavailableError, ForerunError
+from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError
 from forerun.sink.blob_protocol import (
     FindMissingBlobs,
     StoreFullError,
@@ -25,6 +25,7 @@ from forerun.store.catalog import Catalog, RetainedJob
 from forerun.store.disk.layout import ROOT_BUCKET
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.disk.write_queue import DiskError
+from forerun.store.maintenance.expiry import ExpiredFiles
 from forerun.store.maintenance.freeing import FreedBlobs
 from forerun.store.maintenance.references import ReferenceCursor
 from forerun.store.maintenance.retries import DUTY_CYCLE
@@ -46,6 +47,7 @@ class Repairer:
         pool: StorePool,
         excluded_stores: set[str],
         freed_blobs: FreedBlobs,
+        expired_files: ExpiredFiles,
         request_collection: Callable[[], None],
     ) -> None:
         self.jobs: dict[int, RetainedJob] = {}  # By key, as of the last repair.
@@ -59,6 +61,7 @@ class Repairer:
         self._pool = pool
         self._excluded_stores = excluded_stores
         self._freed_blobs = freed_blobs
+        self._expired_files = expired_files
         self._request_collection = request_collection
         self._read_job_changes = catalog.follow_jobs()
         self._incomplete_keys: set[int] = set()  # Of the jobs that run, or whose blobs may not all be here.
@@ -151,7 +154,7 @@ class Repairer:
         if retained:
             self.jobs[key] = retained
             self._incomplete_keys.add(key)
-        if retained and retained.job.state == "succeeded":  # Its retained blobs are garbage, even lost ones.
+        if retained and retained.job.is_final:  # Its retained blobs are garbage, even lost ones.
             self._request_collection()
             if (bucket := get_result_bucket(retained.job)) in self._lost_digests:
                 self._discard_progress(bucket)
@@ -179,7 +182,9 @@ class Repairer:
     async def _repair_job(self, job: JobRecord, sealed_digests: list[bytes]) -> None:
         bucket = get_result_bucket(job)
         has_ended = job.state != "running"
-        fingerprint = sha256(b"%d:%b" % (job.run, b"".join(sealed_digests))).digest()
+        fingerprint = sha256(
+            b"%d:%b" % (job.run, b"".join(sealed_digests)) + b"expired" * job.has_expired_files
+        ).digest()
         if has_ended and self._fingerprints.get(bucket) == fingerprint:
             return
         if bucket not in self._cursors:
@@ -187,10 +192,16 @@ class Repairer:
             self._cursors[bucket] = ReferenceCursor(self._catalog, self._replica.read_blobs)
         cursor = self._cursors[bucket]
         await self._freed_blobs.delete_blobs(job, cursor.retained)  # The repair may need the space.
+        if has_undeleted_files := job.has_expired_files:
+            with suppress(BlobUnavailableError):
+                await self._expired_files.delete_files(job, sealed_digests, set())
+                has_undeleted_files = False
         await self._forget_freed_losses(job, cursor)
         is_loss_confirmed = has_ended and self._fingerprints.get(bucket) == fingerprint + _LOSS_MARKER
         repair_blobs = partial(self._repair_blobs, job, cursor, is_loss_confirmed)
         await cursor.visit_new_references(job, sealed_digests, repair_blobs)
+        if has_undeleted_files:  # The repair has found out which of its lists are lost.
+            await self._expired_files.delete_files(job, sealed_digests, self.get_lost_digests(job))
         is_damaged = any(map(self._storage.damage.is_repair_requested, (bucket, get_parent_bucket(bucket))))
         if has_ended and not is_damaged:
             fingerprint += _LOSS_MARKER if bucket in self._lost_digests else b""
@@ -225,15 +236,15 @@ class Repairer:
             if not is_loss_confirmed:  # Waiting for an absent store a second time would only stop the cluster.
                 await self._confirm_loss(job, lost)
             if bucket != get_owning_bucket(bucket):
-                lost = [] if await self._has_succeeded(job) else await cursor.retained.select_unfreed(job, lost)
+                lost = [] if await self._is_final(job) else await cursor.retained.select_unfreed(job, lost)
                 self._lost_cut_digests[get_result_bucket(job)].update(lost)
         if lost:
             logger.error("no store holds %d blobs of job %r, such as %s", len(lost), job.id, lost[0].hex())
             self._lost_digests[get_result_bucket(job)].update(lost)
         return set(lost)
 
-    async def _has_succeeded(self, job: JobRecord) -> bool:
-        return any(each.key == job.key and each.state == "succeeded" for each in await self._catalog.list_jobs())
+    async def _is_final(self, job: JobRecord) -> bool:
+        return any(each.key == job.key and each.is_final for each in await self._catalog.list_jobs())
 
     async def _rescan_if_due(self, job: JobRecord, bucket: str) -> bool:
         """A copy that was unreadable may have recovered, and the only other one may be on an absent store."""

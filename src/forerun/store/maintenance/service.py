@@ -10,6 +10,7 @@ from forerun.sink.pool import StorePool
 from forerun.store.catalog import Catalog
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.maintenance.collection import Collector
+from forerun.store.maintenance.expiry import ExpiredFiles
 from forerun.store.maintenance.fence import Fence
 from forerun.store.maintenance.freeing import FreedBlobs
 from forerun.store.maintenance.repair import Repairer
@@ -30,8 +31,9 @@ class Maintenance:
         self.collector = Collector(replica, storage, catalog, fence.renew_incarnation)
         self.freed_blobs = FreedBlobs(storage, fence)
         self.unlogged_blobs = UnloggedBlobs(replica, storage, catalog, fence, self.errors)
+        expired_files = ExpiredFiles(replica, storage, catalog, fence)
         self.repairer = Repairer(
-            replica, storage, catalog, pool, excluded_stores, self.freed_blobs, self.request_collection
+            replica, storage, catalog, pool, excluded_stores, self.freed_blobs, expired_files, self.request_collection
         )
         self._scrubber = Scrubber(replica, storage, catalog, self.repairer, self.errors)
         self._replica = replica
