@@ -17,6 +17,7 @@ from functools import partial
 
 from forerun.sandbox import linux
 from forerun.sandbox.binds import add_mounts, write_resolver_files
+from forerun.sandbox.execution_directory import OVERLAY_NAME
 from forerun.sandbox.machine_size import MachineFiles
 from forerun.sandbox.protocol import ROOT_NAME, Launch, Mount
 from forerun.sandbox.root import list_outer_destinations
@@ -112,12 +113,11 @@ class Confinement:
         # Relative paths need no escapes, and keep the options within their limit of one page.
         parent, name = os.path.split(launch.directory)
         os.chdir(parent)
-        os.mkdir(f"{name}/overlay")
-        directories = f"lowerdir={':'.join(launch.layers)},upperdir={name}/{ROOT_NAME},workdir={name}/overlay"
+        directories = f"lowerdir={':'.join(launch.layers)},upperdir={name}/{ROOT_NAME},workdir={name}/{OVERLAY_NAME}"
         # Without volatile, unmounting would flush the worker's whole filesystem.
         linux.mount_filesystem("overlay", _ROOT, f"{directories},userxattr,volatile,index=off,metacopy=off")
         # The first lookup of a merged directory changes its parent's ctime, which fails a tar that is reading that.
-        for path, mode, _, _ in launch.entries if len(launch.layers) > 1 else ():
+        for path, mode, _, _ in launch.entries if launch.shared_paths else ():
             if stat.S_ISDIR(mode):
                 os.lstat(f"{_ROOT}/{path}")
 

@@ -2,16 +2,14 @@
 
 import fcntl
 import os
-import struct
 import subprocess
 from contextlib import suppress
 from pathlib import Path
 
 from forerun.sandbox.process_tree import BLOCK_BYTES
-from forerun.sandbox.trees import remove_directory
+from forerun.sandbox.trees import read_inode_flags, remove_directory
 
-_FS_IOC_GETFLAGS, _FS_IOC_SETFLAGS, _FS_TOPDIR_FL = 0x8008_6601, 0x4008_6602, 0x2_0000
-_FLAGS = struct.Struct("I")
+_FS_IOC_SETFLAGS, _FS_TOPDIR_FL = 0x4008_6602, 0x2_0000
 
 
 def create_scratch_root(path: Path) -> None:
@@ -29,8 +27,7 @@ def _spread_subdirectories(path: Path) -> None:
     """Like `chattr +T`. Otherwise ext4 allocates the inodes of all executions in one block group."""
     fd = os.open(path, os.O_RDONLY)
     try:
-        (flags,) = _FLAGS.unpack(fcntl.ioctl(fd, _FS_IOC_GETFLAGS, _FLAGS.pack(0)))
-        fcntl.ioctl(fd, _FS_IOC_SETFLAGS, _FLAGS.pack(flags | _FS_TOPDIR_FL))
+        fcntl.ioctl(fd, _FS_IOC_SETFLAGS, (read_inode_flags(fd) | _FS_TOPDIR_FL).to_bytes(4, "little"))
     finally:
         os.close(fd)
 

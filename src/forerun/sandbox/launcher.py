@@ -1,6 +1,7 @@
 """The caller's side of the launcher: starts it on demand, and has its supervisors run commands."""
 
 import asyncio
+import itertools
 import marshal
 import os
 import select
@@ -50,6 +51,8 @@ _BUBBLEWRAP_OPTIONS = (
     *("--uid", str(SANDBOX_USER_ID), "--gid", str(SANDBOX_USER_ID), "--hostname", SANDBOX_HOST_NAME),
 )
 
+_numbers = itertools.count()
+
 
 def build_launcher_command(has_network: bool) -> list[str]:
     """Blocks."""
@@ -62,7 +65,8 @@ def build_launcher_command(has_network: bool) -> list[str]:
 
 
 class SupervisorConnection:
-    def __init__(self, connection: socket.socket) -> None:
+    def __init__(self, connection: socket.socket, directory: Path) -> None:
+        self.directory = directory  # As in Launch.
         self.is_open = True
         self._connection = connection
         self._loop = asyncio.get_running_loop()
@@ -131,7 +135,8 @@ class SupervisorConnection:
 class Launcher:
     """Keeps a launcher process running while it is in use. If has_network, its commands have the host's network."""
 
-    def __init__(self, has_network: bool) -> None:
+    def __init__(self, scratch_root: Path, has_network: bool) -> None:
+        self._scratch_root = scratch_root
         self._has_network = has_network
         self._process: _LauncherProcess | None = None  # A replaced one keeps running until its last command has ended.
         self._lock = asyncio.Lock()
@@ -139,17 +144,15 @@ class Launcher:
         self._aborts: set[asyncio.Task[None]] = set()
         self._end_tasks, self._stop_tasks = TaskSet(), TaskSet()
 
-    async def take_supervisor(
-        self, directory: Path, standard_fds: Sequence[int], holds: AsyncExitStack
-    ) -> SupervisorConnection:
-        """Closing holds ends the execution and deletes directory. It waits for that only after an exception.
+    async def take_supervisor(self, standard_fds: Sequence[int], holds: AsyncExitStack) -> SupervisorConnection:
+        """Closing holds ends the execution and deletes its files. It waits for that only after an exception.
 
         standard_fds, if any, become the command's stdin, stdout and stderr.
         """
 
         async def end_execution(error_type: object, *_: object) -> None:
             timeout_s = _EXIT_TIMEOUT_S if error_type else None  # A process may be stopped, or hang in a filesystem.
-            task = self._end_tasks.start_task(process.return_supervisor(supervisor, directory, timeout_s))
+            task = self._end_tasks.start_task(process.return_supervisor(supervisor, timeout_s))
             task.add_done_callback(lambda _: self._remove_user(process))
             if error_type:
                 self._aborts.add(task)
@@ -181,7 +184,9 @@ class Launcher:
         """A failed start is not cached, so a repaired host needs no restart of the worker."""
 
         def start_process() -> "_LauncherProcess":
-            self._process = _LauncherProcess(command)  # Set here, because a cancelled caller gets no result.
+            self._process = _LauncherProcess(
+                command, self._scratch_root
+            )  # Set here, because a cancelled caller gets no result.
             return self._process
 
         if self._process and not self._process.is_outdated():
@@ -217,9 +222,11 @@ class Launcher:
 
 
 class _LauncherProcess:
-    def __init__(self, command: list[str]) -> None:
+    def __init__(self, command: list[str], scratch_root: Path) -> None:
         """Block until the launcher is ready, or raise ForerunError."""
         self.user_count = 0
+        self._scratch_root = scratch_root
+        self._unused_directories: list[Path] = []  # Of the supervisors that were idle at their end.
         self._idle_supervisors: list[SupervisorConnection] = []
         self._mount_table = open("/proc/self/mounts", "rb", buffering=0)  # noqa: SIM115
         self._socket, launcher_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -252,36 +259,38 @@ class _LauncherProcess:
         while self._idle_supervisors and not standard_fds:
             if (supervisor := self._idle_supervisors.pop()).is_open:
                 return supervisor
-            supervisor.close()
+            self._close_idle_supervisor(supervisor)
         while True:
             connection, supervisor_end = socket.socketpair()
             with supervisor_end, suppress(BlockingIOError):
                 with suppress(ConnectionError):  # The launcher was just killed, so the supervisor counts as lost.
                     socket.send_fds(self._socket, [b"f"], [supervisor_end.fileno(), *standard_fds])
-                return SupervisorConnection(connection)
+                return SupervisorConnection(connection, self._scratch_root / f"supervisor-{next(_numbers)}")
             connection.close()
             await asyncio.sleep(_FULL_QUEUE_DELAY_S)
 
-    async def return_supervisor(
-        self, supervisor: SupervisorConnection, directory: Path, timeout_s: float | None
-    ) -> None:
-        """Only one process at a time deletes directory. See journal/real-directory.md."""
+    async def return_supervisor(self, supervisor: SupervisorConnection, timeout_s: float | None) -> None:
+        """Only one process at a time deletes files of the supervisor's directory. See journal/real-directory.md."""
         is_reusable = False
         try:
             with suppress(TimeoutError):
                 async with asyncio.timeout(timeout_s):
                     is_reusable = await supervisor.end_execution()
         finally:
-            if is_reusable and len(self._idle_supervisors) < MAX_IDLE_SUPERVISOR_COUNT:
+            if is_reusable := is_reusable and len(self._idle_supervisors) < MAX_IDLE_SUPERVISOR_COUNT:
                 self._idle_supervisors.append(supervisor)
             else:
                 supervisor.close()
         if not is_reusable:
-            await run_blocking(remove_tree, directory)
+            await run_blocking(remove_tree, supervisor.directory)
 
     def close_idle_supervisors(self) -> None:
         while self._idle_supervisors:
-            self._idle_supervisors.pop().close()
+            self._close_idle_supervisor(self._idle_supervisors.pop())
+
+    def _close_idle_supervisor(self, supervisor: SupervisorConnection) -> None:
+        supervisor.close()
+        self._unused_directories.append(supervisor.directory)
 
     def stop(self) -> None:
         self._mount_table.close()
@@ -290,3 +299,5 @@ class _LauncherProcess:
             self._process.wait(_EXIT_TIMEOUT_S)
         self._process.kill()
         self._process.wait()
+        for directory in self._unused_directories:
+            remove_tree(directory)

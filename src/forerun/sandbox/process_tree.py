@@ -160,7 +160,8 @@ def _sum_fields(pid: int, file_name: str, prefixes: tuple[bytes, ...]) -> int:
 
 
 def _read_fields(pid: int, file_name: str, prefixes: tuple[bytes, ...]) -> list[int]:
-    return [int(line.split()[1]) for line in _read_file(pid, file_name).split(b"\n") if line.startswith(prefixes)]
+    text = b"\n" + _read_file(pid, file_name)
+    return [int(rest.split(maxsplit=1)[0]) for prefix in prefixes if (rest := text.partition(b"\n" + prefix)[2])]
 
 
 def _measure_proportional_kb(pid: int, is_counted: Callable[[int, int, bytes], bool] | None) -> int:

@@ -6,7 +6,7 @@ The worker passes one end of a socket pair to the launcher, which forks a superv
 | A Launch | stages the files, enters the sandbox and loads the shell, | END, or a ProcessResult if it cannot |
 | CONTINUE, once a slot is free | runs the script until its last process has ended, | A ProcessResult |
 | CONTINUE, after a success | hashes the outputs, | A ProcessResult with the files |
-| END, instead of any of these or after them | deletes the directory and unmounts the sandbox, | END |
+| END, instead of any of these or after them | deletes the files and unmounts the sandbox, | END |
 
 It then takes the next Launch, unless it has exited instead of answering. End of file from the worker, which its death
 also causes, interrupts any step, kills the command's processes and ends the supervisor.
@@ -72,7 +72,7 @@ class Launch(NamedTuple):
     memory_mb: int  # 0 means no limit.
     idle_timeout_s: float  # For the processes that outlive the script.
     mounts: list[Mount]  # In order, after system_mounts.
-    directory: str  # The execution's, on the host. The supervisor creates it.
+    directory: str  # On the host, and equal for all executions of a supervisor, which creates it.
     entries: list[Entry]  # Below ROOT_NAME, parents first.
     layers: list[str]  # Of an overlay, from the top, relative to the parent of directory. If empty, there is none.
     outputs: list[tuple[str, bool, bool]] = []  # noqa: RUF012  # The fields of each OutputRule.

@@ -26,7 +26,7 @@ class Root(NamedTuple):
 
 @lru_cache(maxsize=64)
 def list_root_entries(root: Root) -> tuple[Entry, ...]:
-    """Return the root directory of a command without an image. Its mount points save each execution their creation."""
+    """Return the root directory of a command without an image. Its mount points stay for the next execution."""
     covered_paths = [path for path, _ in root.links]
     directories = ["/proc", "/dev", "/sys", *(f"/{name}" for name in TEMPORARY_DIRECTORIES)]
     directories += map(os.path.dirname, covered_paths)

@@ -17,6 +17,7 @@ from forerun.sandbox import linux
 from forerun.sandbox.collection import OutputCollector
 from forerun.sandbox.confinement import Confinement
 from forerun.sandbox.disk_space import DiskMonitor
+from forerun.sandbox.execution_directory import ExecutionDirectory
 from forerun.sandbox.external_signals import SHUTDOWN_SIGNALS
 from forerun.sandbox.protocol import (
     END,
@@ -30,7 +31,7 @@ from forerun.sandbox.protocol import (
 )
 from forerun.sandbox.spawning import CannotSuperviseError
 from forerun.sandbox.supervisor import Supervisor
-from forerun.sandbox.trees import copy_tree, create_tree, remove_directory
+from forerun.sandbox.trees import copy_tree
 
 _TIOCSCTTY = 0x540E
 _STALL_CHECK_INTERVAL_S = 1
@@ -99,6 +100,7 @@ class _Session:
         self._error_outcome: Outcome = "lost"  # What an error in the present step means.
         self._standard_fds = standard_fds
         self._confinement = confinement
+        self._directory = ExecutionDirectory()
         self._supervisor: Supervisor | None = None  # While a script runs.
         self._poller = select.poll()
         self._poller.register(connection, select.POLLRDHUP)
@@ -127,7 +129,7 @@ class _Session:
                 os._exit(0)
 
     def _serve_execution(self) -> bool:
-        """Return whether the worker has ended the execution in order, and its directory is gone."""
+        """Return whether the worker has ended the execution in order, and its files are gone."""
         with suppress(Exception), ExitStack() as cleanup:  # The worker deletes what an exiting supervisor leaves.
             try:
                 self._run_command(cleanup)
@@ -145,11 +147,11 @@ class _Session:
         if not (fields := self._receive_message()):
             return
         launch, self._error_outcome = Launch(*fields), "io-error"
-        parent, name = os.path.split(launch.directory)
-        os.makedirs(launch.directory)
-        cleanup.callback(remove_directory, name, scratch_fd := os.open(parent, os.O_PATH))
+        os.makedirs(launch.directory, exist_ok=True)
+        scratch_fd = os.open(os.path.dirname(launch.directory), os.O_PATH)
+        cleanup.callback(self._directory.clear_files, os.open(launch.directory, os.O_RDONLY))
         cleanup.callback((disk := DiskMonitor(launch.directory)).check_space)
-        create_tree(f"{launch.directory}/{ROOT_NAME}", launch.entries, self._raise_if_closed)
+        self._directory.stage_files(launch, self._raise_if_closed)
         if launch.copied_root:
             copy_tree(launch.copied_root, f"{launch.directory}/{ROOT_NAME}", self._raise_if_closed)
         collector = OutputCollector(launch, scratch_fd, self._raise_if_closed)

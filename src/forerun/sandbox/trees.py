@@ -4,7 +4,7 @@ import fcntl
 import os
 import stat
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import suppress
 from hashlib import sha256
 
@@ -17,13 +17,15 @@ OPAQUE_DIRECTORY = b"opaque"  # As the content of an Entry: the overlay ignores 
 
 _COPY_CHUNK_BYTES = 64 << 20
 _HASH_CHUNK_BYTES = 64 << 10  # A larger buffer would cost each supervisor more page faults.
-_FICLONE = 0x4004_9409
+_FICLONE, _FS_IOC_GETFLAGS = 0x4004_9409, 0x8008_6601
 _DIRECTORY_FLAGS = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
 
 
-def create_tree(root: str, entries: list[Entry], check_cancellation: Callable[[], None]) -> None:
-    """Create the directory root with entries, whatever the umask is."""
-    os.makedirs(root)
+def create_tree(
+    root: str, entries: list[Entry], check_cancellation: Callable[[], None], existing_names: Container[str] = ()
+) -> None:
+    """Create entries in the directory root, whatever the umask is. Directories in existing_names may exist."""
+    os.makedirs(root, exist_ok=True)
     for name, mode, content, _ in entries:
         check_cancellation()
         path = f"{root}/{name}"
@@ -31,7 +33,11 @@ def create_tree(root: str, entries: list[Entry], check_cancellation: Callable[[]
             os.symlink(content, path)
             continue
         if stat.S_ISDIR(mode):
-            os.mkdir(path)
+            try:
+                os.mkdir(path)
+            except FileExistsError:
+                if name not in existing_names:
+                    raise
             if content == OPAQUE_DIRECTORY:
                 os.setxattr(path, "user.overlay.opaque", b"y")
         else:
@@ -115,13 +121,25 @@ def clone_file(source_fd: int, destination_fd: int) -> bool:
     return False
 
 
-def remove_directory(path: str, dir_fd: int | None = None) -> None:
-    """Delete a tree without following symbolic links. Raises OSError or RecursionError."""
+def read_inode_flags(fd: int) -> int:
+    """Return what `lsattr` shows, or 0 if the filesystem has no such flags."""
+    with suppress(OSError):
+        return int.from_bytes(fcntl.ioctl(fd, _FS_IOC_GETFLAGS, bytes(4)), "little")
+    return 0
+
+
+def open_directory(path: str, dir_fd: int | None) -> int:
+    """Make the directory readable if it is not. A symbolic link is not followed."""
     try:
-        fd = os.open(path, _DIRECTORY_FLAGS, dir_fd=dir_fd)
+        return os.open(path, _DIRECTORY_FLAGS, dir_fd=dir_fd)
     except PermissionError:
         os.chmod(path, stat.S_IRWXU, dir_fd=dir_fd)
-        fd = os.open(path, _DIRECTORY_FLAGS, dir_fd=dir_fd)
+        return os.open(path, _DIRECTORY_FLAGS, dir_fd=dir_fd)
+
+
+def remove_directory(path: str, dir_fd: int | None = None) -> None:
+    """Delete a tree without following symbolic links. Raises OSError or RecursionError."""
+    fd = open_directory(path, dir_fd)
     try:
         try:
             _remove_entries(fd)

@@ -274,7 +274,7 @@ def test_shared_memory_directory_is_a_tmpfs_that_counts_as_memory(worker):
 def test_directory_that_its_supervisor_cannot_delete_is_deleted(harness, worker, script):
     worker.run_command(f"{script}; touch out")
     root = worker.data_dir / "executor/executions"
-    harness.wait_until(lambda: not any(name.isdigit() for name in os.listdir(root)))
+    harness.wait_until(lambda: not any("d" in names for _, names, _ in os.walk(root)))
 
 
 @pytest.mark.parametrize("ending", ["wait", "touch out"], ids=["timeout", "idle"])

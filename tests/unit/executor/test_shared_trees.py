@@ -1,6 +1,5 @@
 """Large inputs are lower layers that executions share, until a command changes one."""
 
-import os
 import shutil
 
 import pytest
@@ -49,7 +48,8 @@ def test_file_returns_to_the_cache_when_its_tree_expires(harness, worker, monkey
     source = worker.run_command("seq 800000 > out", task_id="source")
     for _ in range(2):
         assert worker.read_stdout("stat -c %h inputs/*/out; wc -l < inputs/*/out", inputs=[source]) == "1\n800000\n"
-        harness.wait_until(lambda: not os.listdir(worker.data_dir / "executor/executions"))
+        harness.wait_until(lambda: not any(worker.data_dir.glob("executor/executions/tree-*")))
+        assert worker.get_blob_path(source.files[0].digest).exists()
 
 
 def test_lent_file_survives_a_kill(harness, worker):

@@ -314,6 +314,9 @@ def test_earlier_mapping_of_a_large_input_shows_a_write(harness, worker, share_l
 
 def evict_dentries(pid):
     """Evict the unused dentries of the root filesystem of the sandboxed pid, by reconfiguring it."""
+    with open(f"/proc/{pid}/mounts") as file:
+        if not file.readline().startswith("overlay "):  # The repetition has a copy, and so no overlay.
+            return
     code = f"""from forerun.sandbox import linux
 import ctypes, os
 for fd in [os.open(f"/proc/{pid}/ns/{{name}}", os.O_RDONLY) for name in ("user", "mnt")]:

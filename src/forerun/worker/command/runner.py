@@ -1,7 +1,6 @@
 """Runs commands. This process only plans an execution: its supervisor stages, runs, hashes and deletes the files."""
 
 import asyncio
-import itertools
 import logging
 import os
 from collections.abc import AsyncIterator
@@ -78,10 +77,10 @@ class CommandRunner:
         self._disk_shares = DiskShares(cache)
         self._sharing_jobs = LruCache[int, bool](_MAX_SHARING_JOB_COUNT)  # Those that had a _CopyRefusedError.
         self._changed_suffixes = LruCache[tuple[int, int], set[str]](_MAX_STEP_COUNT)  # By job and step.
-        self._launchers = {has_network: Launcher(has_network) for has_network in (False, True)}
+        self._launchers = {has_network: Launcher(root, has_network) for has_network in (False, True)}
         self._method: StagingMethod | None = None
         self._method_lock = asyncio.Lock()
-        self._directory_names = map(str, itertools.count())
+        self._needs_overlay = False  # Files of a noexec filesystem can be executed only through one.
 
     async def choose_method(self) -> StagingMethod:
         """Return the first method that passes its trial, which then stays. Raises ExecutionError if there is none."""
@@ -145,8 +144,7 @@ class CommandRunner:
         claim: DiskClaim,
         holds: AsyncExitStack,
     ) -> ProducedOutput:
-        """The supervisor deletes the execution's directory when holds closes."""
-        directory = self._root / next(self._directory_names)
+        """The supervisor deletes the execution's files when holds closes."""
         spec = request.spec
         assert isinstance(spec, CommandSpec)
         shell_fds = request.shell_fds
@@ -154,8 +152,8 @@ class CommandRunner:
         try:
             preparation = holds.enter_context(ExitStack())
             staging = await self._stager.stage_files(request, layouts, method, policy, holds, preparation)
-            supervisor = await self._take_supervisor(spec.network, directory, shell_fds, holds)
-            launch = await self._build_launch(request, method, directory, staging, holds)
+            supervisor = await self._take_supervisor(spec.network, shell_fds, holds)
+            launch = await self._build_launch(request, method, directory := supervisor.directory, staging, holds)
             result = await supervisor.prepare_command(replace_script(launch, shell_fds[0]) if shell_fds else launch)
             preparation.close()
             if (
@@ -208,10 +206,10 @@ class CommandRunner:
         return ProducedOutput(FileSet(files, spec.id), blob_paths, _create_record(request, result))
 
     async def _take_supervisor(
-        self, has_network: bool, directory: Path, shell_fds: list[int], holds: AsyncExitStack
+        self, has_network: bool, shell_fds: list[int], holds: AsyncExitStack
     ) -> SupervisorConnection:
         try:
-            return await self._launchers[has_network].take_supervisor(directory, shell_fds, holds)
+            return await self._launchers[has_network].take_supervisor(shell_fds, holds)
         except ForerunError as error:
             raise build_unavailable_error(str(error)) from error
 
@@ -240,10 +238,10 @@ class CommandRunner:
         if image:
             entries += await run_blocking(list_image_entries, image)
             layers = [*layers, os.path.relpath(image.root, self._root)] if method.has_overlay else []
-        elif method.has_overlay:
-            layers = [*layers, await self._hold_layer(list_root_entries(root), holds)]
         else:
             entries += list_root_entries(root)
+            if self._needs_overlay and method.has_overlay and not layers:
+                layers = [await self._hold_layer((), holds)]
         arguments = [image.shell if image else SHELL, "-euo", "pipefail", f"/{_SCRIPT_NAME}"]
         if image and image.entrypoint and settings.entrypoint:
             arguments[:0] = list_entrypoint_arguments(image)
@@ -280,6 +278,7 @@ class CommandRunner:
         for method in await run_blocking(list_candidate_methods, self._root):
             if (result := await self._run_trial(method)).exit_status == 0:
                 logger.info("staging files with the method %r", method.value)
+                self._needs_overlay = bool((await run_blocking(os.statvfs, self._root)).f_flag & os.ST_NOEXEC)
                 return method
             reason = result.detail or result.stderr_text.strip() or f"the trial ended as {result.outcome!r}"
             logger.info("cannot stage files with the method %r: %s", method.value, reason)
@@ -290,15 +289,13 @@ class CommandRunner:
         request = ExecutionRequest(
             0, 0, 0, spec, JobSettings(), [], [], 1, 0, None, root=await run_blocking(build_trial_root)
         )
-        directory = self._root / next(self._directory_names)
         async with AsyncExitStack() as holds:
             holds.callback(self._launchers[False].retire_process)  # The worker may never get a command.
             holds.push_async_callback(self._trees.remove_unused_trees, is_forced=True)
             layers = [] if method is StagingMethod.COPY else [await self._hold_layer(tuple(TRIAL_ENTRIES), holds)]
-            launch = await self._build_launch(
-                request, method, directory, Staging([] if layers else TRIAL_ENTRIES[1:], layers), holds
-            )
-            supervisor = await self._take_supervisor(False, directory, [], holds)
+            supervisor = await self._take_supervisor(False, [], holds)
+            staging = Staging([] if layers else TRIAL_ENTRIES[1:], layers)
+            launch = await self._build_launch(request, method, supervisor.directory, staging, holds)
             return await supervisor.prepare_command(launch) or await supervisor.run_command()
 
 

@@ -55,7 +55,7 @@ _SPACE_POLL_INTERVAL_S = 0.1
 class StagingMethod(StrEnum):
     """In order of preference."""
 
-    REFLINK = "reflink"  # The root is an overlay, whose layers share large files. A copy of one is a reflink.
+    REFLINK = "reflink"  # With large files, the root is an overlay whose layers share them. A copy of one is a reflink.
     OVERLAY = "overlay"  # Likewise, but copies take space.
     COPY = "copy"  # The root is a plain directory, with a copy or a reflink of each file.
 
