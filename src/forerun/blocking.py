@@ -101,7 +101,7 @@ async def wait_for_completion(future: asyncio.Future[T], on_cancel: Callable[[],
 
 def raise_if_cancelled() -> None:
     """End the current run_blocking call if it was cancelled."""
-    if _thread_state.cancellations:
+    if getattr(_thread_state, "cancellations", None):
         raise CancelledError
 
 

@@ -14,6 +14,7 @@ from forerun.client.status.report import Report
 from forerun.text import escape_text
 
 STALL_THRESHOLD_S = 5.0
+START_THRESHOLD_S = 1.5  # Until the first execution, as while a new host hashes its trees.
 MIN_LINE_INTERVAL_S = 2.0
 MAX_LINE_INTERVAL_S = 60.0
 MIN_ANNOUNCED_ROLLBACK = 100
@@ -36,7 +37,8 @@ class ProgressTracker:
         counts = (report.committed_count, report.verified_count, report.unverified_count, report.execution_count)
         if counts != self._counts:
             self._counts, self._changed_at = counts, elapsed_s
-        self.stall_reasons = report.wait_reasons if elapsed_s - self._changed_at >= STALL_THRESHOLD_S else []
+        threshold_s = STALL_THRESHOLD_S if any(counts) else START_THRESHOLD_S
+        self.stall_reasons = report.wait_reasons if elapsed_s - self._changed_at >= threshold_s else []
         ongoing = [notice for notice in report.incidents if notice.ended_at is None]
         faults: dict[tuple[str, str], str]
         faults = {(notice.kind, node): format_notice(notice) for notice in ongoing for node in notice.nodes or [""]}

@@ -5,10 +5,14 @@
 3. It tells every worker to hold the pinned trees. A worker gets only the commands whose trees it can provide.
 """
 
+from typing import Literal
+
 from msgspec import Struct
 
 from forerun.sink.records import TreePin
 from forerun.trees.versions import PinnedTree, TreeId, TreeReport
+
+TreeAction = Literal["hashes", "copies"]
 
 
 class TreeMessage(Struct, array_like=True, tag=True, gc=False):
@@ -61,6 +65,15 @@ class HeldTrees(TreeMessage):
     errors: dict[str, str] = {}  # By name: why its last try to provide a tree has failed, until one succeeds.
 
 
+class TreeProgress(TreeMessage):
+    """Goes to every scheduler about twice a second during a long action, and with total_bytes=0 after it."""
+
+    name: str
+    action: TreeAction
+    done_bytes: int
+    total_bytes: int
+
+
 class GetDonors(Struct, tag=True):
     """A client's request to a scheduler. Answered by Donors."""
 
@@ -81,4 +94,4 @@ class CompareTrees(Struct, tag=True):
 
 
 ToWorkerTrees = GetTrees | GetTreeListing | HoldTrees
-FromWorkerTrees = Trees | TreeListing | HeldTrees
+FromWorkerTrees = Trees | TreeListing | HeldTrees | TreeProgress

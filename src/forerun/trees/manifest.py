@@ -17,6 +17,7 @@ from forerun.formats import StoredFormat
 
 MAX_PART_WEIGHT = 512 << 20  # A directory above it gives up its heaviest subdirectories, which become parts.
 PART_ROOT = b"part"  # The digest of a directory whose entries belong to another part.
+ENTRY_BYTES = 4096  # An estimate of the disk space for an entry, without its content.
 
 _MIN_PART_SHARE = 8  # A part has at least MAX_PART_WEIGHT divided by this, which bounds the number of binds.
 _ENTRY_WEIGHT = 32 << 10  # Creating an entry takes about as long as copying this many bytes.
@@ -158,7 +159,7 @@ def describe_part(entries: list[Entry], listing: bytes) -> Part:
         path=entries[0].path,
         version=_hash_versions(entries),
         listing=listing,
-        copy_bytes=sum(4096 + entry.size for entry in entries if not entry.is_large),
+        copy_bytes=sum(ENTRY_BYTES + entry.size for entry in entries if not entry.is_large),
         large_file_count=sum(entry.is_large for entry in entries),
         has_outer_links=any(map(is_outer_link, entries)),
     )

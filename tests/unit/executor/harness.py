@@ -18,7 +18,7 @@ from forerun.blobs.server import register_blob_handlers
 from forerun.cluster.provision import create_cluster_files
 from forerun.config import Member, NodeConfig, load_cluster_config
 from forerun.job.format.spec import CommandSpec, ExternalFile, JobSettings
-from forerun.messages.trees import HoldTrees
+from forerun.messages.trees import HeldTrees, HoldTrees
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
@@ -70,7 +70,7 @@ def count_processes(command):
 async def hold_trees(provider, trees, sources, is_copied):
     pins = [(name, PinnedTree(tree_id, tuple(each.address for each in sources))) for name, tree_id in trees.items()]
     reports = asyncio.Queue()
-    provider.set_listener(reports.put_nowait)
+    provider.set_listener(lambda message: isinstance(message, HeldTrees) and reports.put_nowait(message))
     report = provider.hold_trees(HoldTrees(JOB_KEY, pins, list(trees) * is_copied))
     while len(report.copied if is_copied else report.usable) < len(trees):
         if (report := await reports.get()).errors:

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
 from contextlib import ExitStack, suppress
 
 import pytest
@@ -16,7 +17,7 @@ from forerun.messages.worker import ErrorKind
 from forerun.tools.listings import decode_listing, describe_difference
 from forerun.trees import manifest
 from forerun.trees.versions import SYSTEM, PinnedTree, TreeDifference
-from forerun.worker.trees import builder, cache, change_flag, held, peers, roots, scanner, watcher
+from forerun.worker.trees import builder, cache, calls, change_flag, held, peers, roots, scanner, watcher
 from tests.unit.executor.harness import JOB_KEY, WAIT_FOR_TEST, create_command
 from tests.unit.executor.test_images import store_image
 from tests.unit.executor.tree_files import (
@@ -235,6 +236,47 @@ def test_copy_of_another_version_writes_only_the_changed_file(start_host, tree, 
     assert tree.read_stdout(donor, "{}/bin/tool") == "v2\n"
     tree.trees = old_trees
     assert tree.read_stdout(donor, "{}/bin/tool") == "v1\n"
+
+
+def test_processes_make_the_same_copy_as_threads_and_leave_changed_files_to_peers(start_host, tree, monkeypatch):
+    (tree.root / "share" / "genome").write_bytes(os.urandom(3 << 20) + bytes(2 << 20))
+    tree.pin(donor := start_host())
+    expected = tree.read_stdout(donor)
+    monkeypatch.setattr(builder, "MIN_PROCESS_FILE_COUNT", 1)
+    (worker := start_host()).hold_trees(tree.trees, [donor])
+    CHANGES["tool"](tree.root)  # After the worker's scan.
+    assert worker.hold_trees(tree.trees, [donor], is_copied=True).errors == {}
+    shutil.rmtree(tree.root)
+    assert tree.read_stdout(worker) == expected
+
+
+def test_long_hash_and_copy_report_their_progress(harness, start_host, tmp_path, monkeypatch):
+    monkeypatch.setattr(calls, "_OBSERVER_INTERVAL_S", 0)
+    for index in range(4):
+        write_file(tmp_path / "opt" / str(index), "A" * 1000)
+    messages, provider = [], (worker := start_host()).executor.trees
+    provider.set_listener(messages.append)
+    pins = [(name, PinnedTree(tree_id)) for name, tree_id in worker.pin_trees(tmp_path / "opt").items()]
+    harness.call(provider.hold_trees, HoldTrees(JOB_KEY, pins, [str(tmp_path / "opt")]))
+    harness.wait_until(lambda: any(getattr(each, "copied", None) for each in messages))
+    for action, total_bytes in ("hashes", 4000), ("copies", 4000 + 5 * manifest.ENTRY_BYTES):
+        sizes = [(each.done_bytes, each.total_bytes) for each in messages if getattr(each, "action", "") == action]
+        assert sizes[-2:] == [(total_bytes, total_bytes), (0, 0)] and sizes[0][0] < total_bytes
+
+
+def test_change_during_the_first_scan_of_the_system_is_noticed(start_host, system_root, monkeypatch):
+    monkeypatch.setattr(scanner, "is_recently_changed", lambda _: False)
+    monkeypatch.setattr(scanner, "TIMESTAMP_RESOLUTION_S", 0.05)
+    install_tool(system_root)
+    time.sleep(0.1)
+    read_digests = scanner.read_digests
+
+    def read_and_upgrade(*arguments):
+        monkeypatch.setattr(scanner, "read_digests", read_digests)
+        return read_digests(*arguments), CHANGES["tool"](system_root)
+
+    monkeypatch.setattr(scanner, "read_digests", lambda *arguments: read_and_upgrade(*arguments)[0])
+    assert start_host().report_tree(SYSTEM).id.version == start_host().report_tree(SYSTEM).id.version
 
 
 def test_mount_of_a_single_file_outlives_its_deletion(start_host, tmp_path):

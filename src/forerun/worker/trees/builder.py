@@ -2,28 +2,21 @@
 
 import os
 import stat
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from contextlib import suppress
-from hashlib import sha256
 from itertools import chain
 
-from forerun.blocking import CHUNK_BYTES
-from forerun.trees.manifest import Entry, Part
-from forerun.worker.trees.calls import report_progress
-from forerun.worker.trees.content import hash_file, read_file
+from forerun.trees.manifest import ENTRY_BYTES, Entry, Part
+from forerun.worker.trees.calls import count_progress
+from forerun.worker.trees.content import hash_file, read_file, set_attributes, write_file
+from forerun.worker.trees.file_process import MIN_PROCESS_FILE_COUNT, run_in_process
 from forerun.worker.trees.peers import MAX_BATCH_FILE_COUNT, Peers
 from forerun.worker.trees.scanner import GENERATED_FILES
 from forerun.worker.trees.sources import LocalFile, LocalFiles
 
-_ZEROS = bytes(CHUNK_BYTES)
-
 
 class MissingFileError(Exception):
     """Neither this host nor a peer has a file of the tree. The only argument is its path, as in Entry."""
-
-
-class _ReadError(Exception):
-    pass
 
 
 class PartBuilder:
@@ -41,9 +34,9 @@ class PartBuilder:
 
     def create_entries(self, root: bytes) -> int:
         """Return their number. A large file is left empty, as a mount point. Raises OSError or MissingFileError."""
-        self._root, entries, missing_entries = root, self._entries, []
+        self._root, entries, missing_entries = root, self._entries, list[Entry]()
         for entry in entries:
-            report_progress()
+            count_progress(ENTRY_BYTES)
             if stat.S_ISDIR(entry.mode):
                 os.mkdir(self._get_path(entry), 0o700)
             elif stat.S_ISLNK(entry.mode):
@@ -51,8 +44,9 @@ class PartBuilder:
                 os.utime(path, ns=(entry.mtime_ns, entry.mtime_ns), follow_symlinks=False)
             elif entry.is_large or not entry.size:
                 self._write_file(entry, (), is_checked=False)
-            elif not self._copy_local_file(entry):
+            else:
                 missing_entries.append(entry)
+        missing_entries = self._copy_local_files(self._copy_live_files(missing_entries))
         for address in self._peers.list_addresses():
             missing_entries = self._fetch_files(address, missing_entries)
         entry_count = len(entries) - len(missing_entries)
@@ -64,8 +58,30 @@ class PartBuilder:
                 entry_count += self._write_file(entry, read_file(file.source), is_checked=False)
         for entry in reversed(entries):
             if stat.S_ISDIR(entry.mode):
-                _set_attributes(self._get_path(entry), entry)
+                set_attributes(self._get_path(entry), entry)
         return entry_count
+
+    def _copy_live_files(self, entries: list[Entry]) -> list[Entry]:
+        """If the live tree is the best source of many, copy those in another process. Return the others."""
+        files = ((entry, next(self._files.find_files(entry.path, entry.digest), None)) for entry in entries)
+        jobs = [(file.source, (self._get_path(entry), entry)) for entry, file in files if file and not file.copy]
+        copied_paths = set()
+        if len(jobs) >= MIN_PROCESS_FILE_COUNT:
+            for (_, (_, entry)), result in zip(jobs, run_in_process(jobs), strict=True):
+                if result:
+                    copied_paths.add(entry.path)
+                    count_progress(entry.size)
+        return [entry for entry in entries if entry.path not in copied_paths]
+
+    def _copy_local_files(self, entries: list[Entry]) -> list[Entry]:
+        """Return those that this host lacks."""
+        missing_entries = []
+        for entry in entries:
+            if self._copy_local_file(entry):
+                count_progress(entry.size)
+            else:
+                missing_entries.append(entry)
+        return missing_entries
 
     def _copy_local_file(self, entry: Entry) -> bool:
         if entry.path in GENERATED_FILES and self._write_file(entry, [GENERATED_FILES[entry.path]]):
@@ -99,39 +115,14 @@ class PartBuilder:
             index += len(contents)
             for entry, file, content in zip(batch, files, contents, strict=False):
                 remainder = self._peers.read_remainder(address, self._part, file, len(content or b""), entry.size)
-                if not (content and self._write_file(entry, chain([content], remainder))):
+                if content and self._write_file(entry, chain([content], remainder)):
+                    count_progress(entry.size)
+                else:
                     missing_entries.append(entry)
         return missing_entries
 
     def _write_file(self, entry: Entry, chunks: Iterable[bytes], is_checked: bool = True) -> bool:
-        """Return False, and leave no file, if chunks raises OSError or does not match the digest."""
-        hasher, iterator = sha256(), iter(chunks)
-        with open(path := self._get_path(entry), "xb") as file, suppress(_ReadError):
-            while chunk := _read_chunk(iterator):
-                hasher.update(chunk)
-                if chunk == _ZEROS:
-                    file.truncate(file.seek(len(chunk), os.SEEK_CUR))
-                else:
-                    file.write(chunk)
-            if not is_checked or hasher.digest() == entry.digest:
-                file.flush()
-                _set_attributes(file.fileno(), entry)
-                return True
-        os.unlink(path)
-        return False
+        return write_file(self._get_path(entry), entry, chunks, is_checked)
 
     def _get_path(self, entry: Entry) -> bytes:
         return self._root + entry.path.removeprefix(self._part.path)
-
-
-def _read_chunk(chunks: Iterator[bytes]) -> bytes:
-    """Tell a source that fails from a disk that refuses the copy."""
-    try:
-        return next(chunks, b"")
-    except OSError as error:
-        raise _ReadError from error
-
-
-def _set_attributes(path: bytes | int, entry: Entry) -> None:
-    os.chmod(path, entry.mode & 0o777)
-    os.utime(path, ns=(entry.mtime_ns, entry.mtime_ns))

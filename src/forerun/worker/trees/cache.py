@@ -24,6 +24,7 @@ from forerun.formats import StoredFormat
 from forerun.host_cache import LOCK_TIMEOUT_S, get_cache_root
 from forerun.sandbox.directory import remove_tree
 from forerun.trees.manifest import Entry, Manifest, Part, decode_entries, decode_manifest
+from forerun.worker.cache.page_cache import WRITEBACK_SEGMENT_BYTES, write_back_file
 from forerun.worker.trees.calls import observe_progress, report_progress
 from forerun.worker.trees.change_flag import ChangeFlag
 from forerun.worker.trees.filesystems import LOCAL_FILESYSTEMS, list_filesystems, read_filesystems
@@ -84,6 +85,13 @@ class PartCopy:
             return True
         return False
 
+    def write_back_files(self, part: Part) -> None:
+        """Otherwise the kernel would later write gigabytes at once, and stall the disk's other users."""
+        for entry in self.read_entries():
+            if entry.size >= WRITEBACK_SEGMENT_BYTES // 4:
+                report_progress()
+                write_back_file(Path(os.fsdecode(self.root + entry.path.removeprefix(part.path))))
+
     def read_entries(self) -> list[Entry]:
         return decode_entries((self.path / "content" / "listing").read_bytes())
 
@@ -123,8 +131,8 @@ class TreeCache:
         with ExitStack() as stack:
             with suppress(OSError):
                 path = self._create_directory("locks") / f"{kind}-{zlib.crc32(key) % _LOCK_COUNT}"
-                _wait_for_lock(fd := stack.enter_context(path.open("ab")).fileno())
-                stack.enter_context(observe_progress(partial(_touch_path, fd)))
+                _wait_for_lock(stack.enter_context(path.open("ab")).fileno())
+                stack.enter_context(observe_progress(partial(_touch_path, path)))
             yield
 
     def load_value(self, name: str, stored_format: StoredFormat[T]) -> T | None:

@@ -3,15 +3,17 @@
 import asyncio
 import threading
 import time
-from collections.abc import Callable, Hashable, Iterator
-from concurrent.futures import CancelledError
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from typing import Any, TypeVar, cast
 
 from forerun.blocking import ThreadPool
+from forerun.messages.trees import TreeAction, TreeProgress
 
 T = TypeVar("T")
+U = TypeVar("U")
 
 STALL_TIMEOUT_S = 30.0
 
@@ -41,13 +43,45 @@ def observe_progress(observer: Callable[[], object]) -> Iterator[None]:
         observers.remove(observer)
 
 
-def create_thread_initializer() -> Callable[[], None]:
-    """Return a function after which another thread's progress counts for the call that this thread runs."""
-    return partial(setattr, _thread_state, "call", getattr(_thread_state, "call", None))
+@contextmanager
+def measure_progress(name: str, action: TreeAction, total_bytes: int) -> Iterator[None]:
+    """Announce the sum of count_progress in the block as the progress of an action on the tree with the given name."""
+    if not (call := getattr(_thread_state, "call", None)):
+        yield
+        return
+    call.done_bytes, is_announced = 0, False
+
+    def announce_progress() -> None:
+        nonlocal is_announced
+        is_announced = True
+        call.on_progress(TreeProgress(name, action, min(call.done_bytes, total_bytes), total_bytes))
+
+    try:
+        with observe_progress(announce_progress):
+            yield
+    finally:
+        if is_announced:
+            call.on_progress(TreeProgress(name, action, 0, 0))
+
+
+def count_progress(byte_count: int) -> None:
+    """Like report_progress, for measure_progress."""
+    if call := getattr(_thread_state, "call", None):
+        call.done_bytes += byte_count
+        call.record_progress()
+
+
+def map_in_threads(function: Callable[[U], T], items: Iterable[U], thread_count: int) -> list[T]:
+    """The progress of the threads counts for the call that this thread runs."""
+    initializer = partial(setattr, _thread_state, "call", getattr(_thread_state, "call", None))
+    with ThreadPoolExecutor(thread_count, initializer=initializer) as executor:
+        return list(executor.map(function, items))
 
 
 class _Call:
-    def __init__(self, function: Callable[..., Any], *arguments: Hashable) -> None:
+    def __init__(
+        self, on_progress: Callable[[TreeProgress], None], function: Callable[..., Any], *arguments: Hashable
+    ) -> None:
         def run_function() -> Any:
             _thread_state.call = self
             try:
@@ -57,6 +91,9 @@ class _Call:
 
         self.progress_at = self._observed_at = time.monotonic()
         self.observers: list[Callable[[], object]] = []
+        loop = asyncio.get_running_loop()
+        self.on_progress: Callable[[TreeProgress], object] = lambda each: loop.call_soon_threadsafe(on_progress, each)
+        self.done_bytes = 0
         self._is_cancelled = False
         self.future = _THREAD_POOL.start_call(run_function)
 
@@ -82,7 +119,8 @@ class _Call:
 class BlockingCalls:
     """Equal calls run one at a time and share results, so one that hangs blocks a single daemon thread."""
 
-    def __init__(self) -> None:
+    def __init__(self, on_progress: Callable[[TreeProgress], None] = lambda _: None) -> None:
+        self._on_progress = on_progress
         self._calls: dict[Hashable, _Call] = {}  # By function and arguments. A call stays until its callbacks run.
         self._new_calls = asyncio.Semaphore(_MAX_NEW_CALL_COUNT)
 
@@ -94,7 +132,7 @@ class BlockingCalls:
         if (call := self._calls.get(key)) is None:
             async with self._new_calls:
                 if (call := self._calls.get(key)) is None:
-                    call = self._calls[key] = _Call(function, *arguments)
+                    call = self._calls[key] = _Call(self._on_progress, function, *arguments)
                     call.future.add_done_callback(lambda _: self._calls.pop(key).future.exception())
                     await asyncio.wait([call.future], timeout=_NEW_CALL_AGE_S)
         await call.wait_until_done()

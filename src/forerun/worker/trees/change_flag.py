@@ -15,7 +15,7 @@ from pathlib import Path
 
 _ENTRY_CHANGES = 0x2 | 0x4 | 0xC0 | 0x100 | 0x200  # IN_MODIFY, IN_ATTRIB, IN_MOVE, IN_CREATE and IN_DELETE.
 _IN_MOVE_SELF, _IN_MASK_ADD = 0x800, 0x2000_0000
-_SYS_PIDFD_GETFD = 438
+_SYS_PIDFD_OPEN, _SYS_PIDFD_GETFD = 434, 438
 _FLOCK = struct.Struct("hhqqi4x")  # Type, whence, start, length and process id.
 _NO_EVENTS = bytes(4)
 
@@ -65,9 +65,9 @@ def _take_descriptor(path: Path) -> int:
 
     with suppress(OSError), path.open("rb") as file:
         pid, number = find_holder()
-        pid_fd = os.pidfd_open(pid)
+        pid_fd = _LIBC.syscall(_SYS_PIDFD_OPEN, pid, 0)
         fd: int = _LIBC.syscall(_SYS_PIDFD_GETFD, pid_fd, number, 0)
-        os.close(pid_fd)
+        _close_descriptors([pid_fd])
         if find_holder() == (pid, number):
             return fd
         _close_descriptors([fd])

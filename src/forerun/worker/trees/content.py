@@ -1,11 +1,11 @@
-"""Hashes the files of a tree. Which of them are large depends only on their names, sizes and modes. All block."""
+"""Hashes and copies the files of a tree. Names, sizes and modes decide which are large. All functions block."""
 
 import errno
 import os
 import re
 import stat
 from collections import Counter, defaultdict
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 from hashlib import sha256
@@ -15,6 +15,7 @@ from forerun.blocking import CHUNK_BYTES
 from forerun.formats import StoredFormat
 from forerun.host_cache import LOCK_TIMEOUT_S, update_cached_value
 from forerun.tools.names import ABSENT, VERSION_BYTES
+from forerun.trees.manifest import Entry
 from forerun.worker.command.files import drop_cached_pages, get_version, is_recently_changed
 from forerun.worker.trees.calls import report_progress
 from forerun.worker.trees.keys import has_private_key
@@ -31,6 +32,11 @@ _DIGEST_BLOCK_BYTES = 1 << 20  # Part of the definition of the digests that the 
 _CACHED_DIGEST_COUNT = 16_384  # Each holds one digest. A collision only causes another hash.
 _MIN_READ_BYTES_PER_S = 50 << 20
 _DIGEST_FORMAT = StoredFormat("file-digest", 3, tuple[str, bytes])  # The version, and its digest.
+_ZEROS = bytes(CHUNK_BYTES)
+
+
+class _ReadError(Exception):
+    """Tells a source that fails from a disk that refuses the copy."""
 
 
 def select_large_files(files: Iterable[tuple[bytes, FileStatus]]) -> set[bytes]:
@@ -50,20 +56,19 @@ def select_large_files(files: Iterable[tuple[bytes, FileStatus]]) -> set[bytes]:
     return large_paths
 
 
-def hash_file(path: bytes, on_chunk: Callable[[], None] = lambda: None) -> tuple[bytes, bool]:
+def hash_file(path: bytes) -> tuple[bytes, bool]:
     """Return the SHA-256 of a regular file, and whether it may hold a private key. Raises OSError."""
     hasher, has_key = sha256(), False
     for index, chunk in enumerate(read_file(path)):
         hasher.update(chunk)
         has_key = has_key or (index == 0 and has_private_key(chunk))
-        on_chunk()
     return hasher.digest(), has_key
 
 
-def hash_readable_file(path: bytes, on_chunk: Callable[[], None] = lambda: None) -> tuple[bytes, bool] | None:
+def hash_readable_file(path: bytes) -> tuple[bytes, bool] | None:
     """Like hash_file, but returns None if the error concerns only this file."""
     try:
-        return hash_file(path, on_chunk)
+        return hash_file(path)
     except OSError as error:
         if error.errno not in _UNREADABLE_ERRNOS:
             raise
@@ -85,6 +90,40 @@ def read_file(path: bytes, offset: int = 0) -> Iterator[bytes]:
             offset += len(chunk)
             yield chunk
             report_progress()
+
+
+def write_file(path: bytes, entry: Entry, chunks: Iterable[bytes], is_checked: bool = True) -> bool:
+    """Return False, and leave no file, if chunks raises OSError or does not match entry.digest. Raises OSError."""
+    hasher, iterator, is_written = sha256(), iter(chunks), False
+    file = open(path, "xb")  # noqa: SIM115
+    try:
+        with file, suppress(_ReadError):
+            while chunk := _read_chunk(iterator):
+                hasher.update(chunk)
+                if chunk == _ZEROS:
+                    file.truncate(file.seek(len(chunk), os.SEEK_CUR))
+                else:
+                    file.write(chunk)
+            if not is_checked or hasher.digest() == entry.digest:
+                file.flush()
+                set_attributes(file.fileno(), entry)
+                is_written = True
+    finally:
+        if not is_written:
+            os.unlink(path)
+    return is_written
+
+
+def _read_chunk(chunks: Iterator[bytes]) -> bytes:
+    try:
+        return next(chunks, b"")
+    except OSError as error:
+        raise _ReadError from error
+
+
+def set_attributes(path: bytes | int, entry: Entry) -> None:
+    os.chmod(path, entry.mode & 0o777)
+    os.utime(path, ns=(entry.mtime_ns, entry.mtime_ns))
 
 
 def hash_large_file(path: bytes, image_id: bytes, is_rehash: bool) -> bytes:

@@ -3,7 +3,6 @@
 import os
 import stat
 from collections.abc import Collection
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from hashlib import blake2b, sha256
 from itertools import chain, islice
@@ -12,14 +11,12 @@ from forerun.concurrency import split_batches
 from forerun.formats import StoredFormat
 from forerun.worker.command.files import drop_cached_pages, is_recently_changed
 from forerun.worker.trees.cache import TreeCache
-from forerun.worker.trees.calls import create_thread_initializer, report_progress
+from forerun.worker.trees.calls import count_progress, map_in_threads, measure_progress, report_progress
 from forerun.worker.trees.content import hash_readable_file
-from forerun.worker.trees.hash_process import hash_in_process
+from forerun.worker.trees.file_process import MIN_PROCESS_FILE_COUNT, run_in_process
 from forerun.worker.trees.walk import FileStatus
 
-MIN_PROCESS_FILE_COUNT = 500  # For one thread. Starting a process takes about as long as hashing these in threads.
-
-_MAX_CONCURRENCY = 8  # Even on fewer cores, because a first hash mostly waits for the disk.
+_MAX_CONCURRENCY = 16  # Even on fewer cores, because a first hash mostly waits for the disk.
 _BATCH_FILE_COUNT = 32
 _MIN_SPARE_DIGEST_COUNT = 1000
 # By _compute_key: a file's digest or a link's target, and whether it may hold a private key.
@@ -44,7 +41,8 @@ def read_digests(
         if missing_paths := [path for path in files if path not in digests]:
             recent_paths = {path for path in missing_paths if is_recently_changed(files[path].ctime_ns)}
             try:
-                _add_digests(digests, missing_paths, files)
+                with measure_progress(name, "hashes", sum(files[path].size for path in missing_paths)):
+                    _add_digests(digests, missing_paths, files)
             finally:  # The spare ones serve workers of this host that have other files under the same name.
                 current = {keys[path]: digest for path, digest in digests.items() if path not in recent_paths}
                 spare = islice(saved.items(), max(len(files), _MIN_SPARE_DIGEST_COUNT))
@@ -54,10 +52,12 @@ def read_digests(
 
 def _add_digests(digests: dict[bytes, tuple[bytes, bool]], paths: list[bytes], files: dict[bytes, FileStatus]) -> None:
     def hash_share(share: list[bytes]) -> None:
-        if len(share) >= MIN_PROCESS_FILE_COUNT:
-            digests.update(hash_in_process(share))
-        else:
-            digests.update((path, result) for path in share if (result := hash_readable_file(path)))
+        is_long = len(share) >= MIN_PROCESS_FILE_COUNT
+        results = run_in_process([(path, None) for path in share]) if is_long else map(hash_readable_file, share)
+        for path, result in zip(share, results, strict=True):
+            count_progress(files[path].size)
+            if result:
+                digests[path] = result
 
     for path in filter(lambda path: stat.S_ISLNK(files[path].mode), paths):
         report_progress()
@@ -65,8 +65,7 @@ def _add_digests(digests: dict[bytes, tuple[bytes, bool]], paths: list[bytes], f
             digests[path] = os.readlink(path), False
     batches = split_batches((path for path in paths if stat.S_ISREG(files[path].mode)), _BATCH_FILE_COUNT)
     shares = (list(chain(*batches[index::_MAX_CONCURRENCY])) for index in range(min(_MAX_CONCURRENCY, len(batches))))
-    with ThreadPoolExecutor(_MAX_CONCURRENCY, initializer=create_thread_initializer()) as executor:
-        list(executor.map(hash_share, shares))
+    map_in_threads(hash_share, shares, _MAX_CONCURRENCY)
 
 
 def _compute_key(path: bytes, file: FileStatus, salt: bytes) -> bytes:

@@ -13,7 +13,7 @@ from forerun.config import ClusterConfig
 from forerun.host_cache import get_cache_root
 from forerun.job.format.spec import JobSettings
 from forerun.lru import LruCache
-from forerun.messages.trees import HeldTrees, HoldTrees
+from forerun.messages.trees import HeldTrees, HoldTrees, TreeProgress
 from forerun.messages.worker import ErrorKind
 from forerun.net.rpc import RpcServer
 from forerun.sink.records import CommandRecord
@@ -45,10 +45,10 @@ class TreeProvider:
     """No tree has private_paths. The cache lies in fallback_directory if the user's is unsuitable."""
 
     def __init__(self, config: ClusterConfig, private_paths: list[Path], fallback_directory: Path) -> None:
-        self._on_change: Callable[[HeldTrees], None] = lambda _: None
+        self._on_change: Callable[[HeldTrees | TreeProgress], None] = lambda _: None
         self._credentials = config.credentials
         self._resources = ExitStack()
-        self._calls = BlockingCalls()
+        self._calls = BlockingCalls(lambda progress: self._on_change(progress))
         self._cache = TreeCache(fallback_directory)
         mount_table = self._resources.enter_context(closing(MountTable()))
         get_watchers = [cache(lambda: self._resources.enter_context(closing(Watcher(mount_table)))) for _ in range(2)]
@@ -64,8 +64,8 @@ class TreeProvider:
         self._roots = LruCache[tuple[object, ...], SharedRoot](_MAX_ROOT_COUNT)
         self._entries = LruCache[tuple[bytes, bytes], Entry](MAX_OPENED_FILE_COUNT)  # By version and path.
 
-    def set_listener(self, on_change: Callable[[HeldTrees], None]) -> None:
-        """on_change gets each answer to a job's last HoldTrees that differs from the one before."""
+    def set_listener(self, on_change: Callable[[HeldTrees | TreeProgress], None]) -> None:
+        """on_change gets each answer to a job's last HoldTrees that differs from the one before, and all progress."""
         self._on_change = on_change
 
     def register_handlers(self, server: RpcServer) -> None:

@@ -30,7 +30,7 @@ from forerun.trees.manifest import (
     split_parts,
 )
 from forerun.trees.versions import SYSTEM, TreeId
-from forerun.worker.command.files import is_recently_changed
+from forerun.worker.command.files import TIMESTAMP_RESOLUTION_S, is_recently_changed
 from forerun.worker.trees.cache import TreeCache, read_boot_id
 from forerun.worker.trees.calls import report_progress
 from forerun.worker.trees.change_times import hash_change_times
@@ -43,6 +43,7 @@ from forerun.worker.trees.walk import Directory, FileStatus, UnreadableEntryErro
 GENERATED_FILES = {f"/etc/{name}".encode(): text.encode() for name, text in GENERATED_CONFIGURATION.items()}
 
 _MAX_SCAN_COUNT = 4  # In a row, of which two must be equal.
+_LAST_CTIME = 2.0**40
 
 
 class StatDigests(NamedTuple):
@@ -116,21 +117,24 @@ class Scanner:
             return scan
 
     def _confirm_scan(self, scan: Scan) -> Scan | None:
-        scan = _set_start(scan, time.monotonic(), time.time_ns())
         if not scan.walk_digest:
             return None
-        if (times_digest := self._hash_change_times(scan)) and scan.times_digest:
-            return scan if times_digest == scan.times_digest else None
+        confirmed = _set_start(scan, time.monotonic(), time.time_ns())
+        max_ctime = scan.started_ns / 1e9 - TIMESTAMP_RESOLUTION_S  # The walk is current if no entry is newer.
+        if not scan.times_digest and (times_digest := self._hash_change_times(scan, max_ctime)):
+            return replace(confirmed, times_digest=times_digest)
+        if (times_digest := self._hash_change_times(scan, _LAST_CTIME)) and scan.times_digest:
+            return confirmed if times_digest == scan.times_digest else None
         is_unchanged = scan.walk_digest == _hash_directories(self._walk_roots())
-        return replace(scan, times_digest=times_digest) if is_unchanged else None
+        return replace(confirmed, times_digest=times_digest) if is_unchanged else None
 
-    def _hash_change_times(self, scan: Scan) -> bytes:
+    def _hash_change_times(self, scan: Scan, max_ctime: float) -> bytes:
         if self._name != SYSTEM or not self._location.is_local:
             return b""
         with suppress(OSError):
             sources = {root.source for root in self._location.roots}
             sources.update(scan.get_source(part.path) for part in scan.manifest.parts)
-            return hash_change_times(sorted(sources), self._location.excluded_paths)
+            return hash_change_times(sorted(sources), self._location.excluded_paths, max_ctime)
         return b""
 
     def _scan_until_equal(self, saved: Scan | None, suspected_paths: Collection[bytes]) -> Scan:
