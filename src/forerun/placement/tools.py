@@ -5,7 +5,7 @@ from itertools import islice
 from math import inf
 
 from forerun.job.format.schema import UNCONFINED_REMEDY
-from forerun.messages.trees import FromWorkerTrees, HeldTrees, TreeListing, Trees
+from forerun.messages.trees import FromWorkerTrees, HeldTrees, TreeListing, TreeProgress, Trees
 from forerun.messages.worker import GetToolVersions, ToolVersions
 from forerun.partition.failures.retries import Site
 from forerun.partition.tools.checks import ToolChecks
@@ -13,6 +13,7 @@ from forerun.partition.tools.pins import JobPins
 from forerun.placement.donors import Choices, Domains, Election
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.tree_holders import Peer, TreeHolders
+from forerun.placement.tree_progress import ProgressTable
 from forerun.sink.protocol import Pins, PinTools
 from forerun.sink.records import Assignment, JobRecord, TreePin
 from forerun.trees.versions import SYSTEM
@@ -36,6 +37,7 @@ class JobTools:
         self._task_mounts = checks.settings.task_mounts
         self._outbox = outbox
         self._election = Election(job.key, outbox.queue_message, past_choices)
+        self._progress = ProgressTable()
         self._request: PinTools | None = None  # In flight.
         self._asked_files: dict[str, set[str]] = {}  # By worker, since the last interval began.
         self._awaited_workers: set[str] = set()  # They have yet to answer a GetToolVersions.
@@ -77,8 +79,10 @@ class JobTools:
         return {each: voters[each] for each in voters if not (self.is_usable(each, ()) or self.is_unable(each, ()))}
 
     def record_answer(self, site: Site, answer: FromWorkerTrees | ToolVersions) -> None:
-        self.has_news = True
+        self.has_news |= not isinstance(answer, TreeProgress)
         match answer:
+            case TreeProgress():
+                self._progress.record_progress(site.worker, answer)
             case Trees():
                 self._election.record_reports(site.worker, answer.reports)
             case TreeListing():
@@ -92,6 +96,7 @@ class JobTools:
     def forget_worker(self, worker: str) -> None:
         self._election.forget_worker(worker)
         self.holders.forget_worker(worker)
+        self._progress.forget_worker(worker)
         self._awaited_workers.discard(worker)
         self.has_news = True
 
@@ -150,7 +155,9 @@ class JobTools:
 
     def describe_obstacles(self, task_mounts: Collection[str] | None, peers: Peers) -> Iterator[str]:
         """Say why workers cannot run a command with task_mounts, or else some command."""
-        for name in (names := self.list_names(task_mounts)):
+        names = self.list_names(task_mounts)
+        yield from self._progress.describe_progress(names, lambda worker, name: not self.is_usable(worker, [name]))
+        for name in names:
             if pin := self.pins.trees.get(name):
                 yield from self.holders.describe_errors(name, pin, peers)
             elif peers and not self.refusal:
@@ -197,7 +204,7 @@ class ToolRegistry:
             tools.record_pins(request, pins)
 
     def record_answer(self, site: Site, answer: FromWorkerTrees | ToolVersions) -> None:
-        jobs = self.jobs.values() if isinstance(answer, TreeListing) else [self.jobs.get(answer.job_key)]
+        jobs = self.jobs.values() if isinstance(answer, TreeListing | TreeProgress) else [self.jobs.get(answer.job_key)]
         for tools in filter(None, jobs):
             tools.record_answer(site, answer)
 

@@ -27,7 +27,7 @@ from forerun.messages.peer import (
     Superseded,
 )
 from forerun.messages.sources import FindSource, SourceReport
-from forerun.messages.trees import HeldTrees, TreeListing, Trees
+from forerun.messages.trees import HeldTrees, TreeListing, TreeProgress, Trees
 from forerun.messages.worker import (
     Cancel,
     Confinement,
@@ -167,7 +167,7 @@ class Scheduler:
                     self._active[message.partition_key].reactor.record_containment(message, now)
                 case Replicated():
                     self._replicator.end_request(name, message)
-                case Trees() | TreeListing() | HeldTrees() | ToolVersions():
+                case Trees() | TreeListing() | HeldTrees() | TreeProgress() | ToolVersions():
                     registry.tools.record_answer(worker.site, message)
                 case RetainedJobs(job_keys) if self.reaches_stores:
                     self.tables.outbox.queue_message(name, _find_ended_jobs(self.partitions.assignments, job_keys))

@@ -3,7 +3,7 @@
 import errno
 import itertools
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -14,12 +14,15 @@ from forerun.trees.manifest import Manifest, Part, get_parent, is_below
 from forerun.trees.versions import SYSTEM, TreeId
 from forerun.worker.trees.builder import MissingFileError, PartBuilder
 from forerun.worker.trees.cache import PartCopy, TreeCache
+from forerun.worker.trees.calls import count_progress, map_in_threads, measure_progress
 from forerun.worker.trees.live import LiveState
 from forerun.worker.trees.peers import Peers
 from forerun.worker.trees.roots import is_device_mount
 from forerun.worker.trees.sources import LocalFiles
 
 MAX_BIND_COUNT = 4000  # Of one tree. Each is a mount of every execution.
+
+_COPY_THREAD_COUNT = 4
 
 
 class UnavailableTreeError(Exception):
@@ -113,7 +116,7 @@ class TreePlanner:
     def copy_tree(self, manifest: Manifest) -> list[PartCopy]:
         """Return a copy of each part, or none if the disk lacks space."""
         try:
-            return list(map(self._build_copy, manifest.parts)) if self._has_space_for_copy(manifest) else []
+            return self._build_copies(manifest.parts, writes_back=True) if self._has_space_for_copy(manifest) else []
         except OSError as error:
             if error.errno not in (errno.ENOSPC, errno.EDQUOT):
                 raise
@@ -152,11 +155,14 @@ class TreePlanner:
         plan, outer_parts = self._create_plan(digest, manifest), list[tuple[bytes, bool]]()  # With whether it is live.
         if sum(part.large_file_count for part in manifest.parts if part.path not in live_paths) > MAX_BIND_COUNT:
             raise self._build_bind_error()
+        copied_parts = [part for part in manifest.parts if part.path not in live_paths]
+        large_binds = {part.path: self._bind_large_files(plan, part) for part in copied_parts}
+        copies = dict(zip(large_binds, self._build_copies(copied_parts, writes_back=False), strict=True))
         for part in sorted(manifest.parts, key=lambda part: part.path.split(b"/")):
             while outer_parts and not is_below(part.path, outer_parts[-1][0]):
                 outer_parts.pop()
             is_in_live = bool(outer_parts) and outer_parts[-1][1]
-            copy = self._cache.find_copy(self._name, part) if self._name == SYSTEM else None
+            copy = copies.get(part.path) or (self._cache.find_copy(self._name, part) if self._name == SYSTEM else None)
             if is_live := part.path in live_paths and (is_in_live or not copy):
                 assert self._state.scan
                 plan.generation = self._state.generation
@@ -166,9 +172,9 @@ class TreePlanner:
                     plan.binds.append((source := self._state.scan.get_source(part.path), part.path))
                     plan.inodes[source] = self._state.scan.bindable_inodes[part.path]
             else:
-                large_binds = self._bind_large_files(plan, part)
-                self._add_copy(plan, part, copy or self._build_copy(part))
-                plan.binds += large_binds
+                assert copy
+                self._add_copy(plan, part, copy)
+                plan.binds += large_binds.get(part.path, ())
             outer_parts.append((part.path, is_live))
         if len(plan.binds) > MAX_BIND_COUNT:
             raise self._build_bind_error()
@@ -199,14 +205,27 @@ class TreePlanner:
                 plan.inodes[source] = version[0]
         return binds
 
+    def _build_copies(self, parts: Sequence[Part], writes_back: bool) -> list[PartCopy]:
+        copies = {part.path: self._cache.find_copy(self._name, part) for part in parts}
+        missing_parts = [part for part in parts if not copies[part.path]]
+        if byte_count := sum(part.copy_bytes for part in missing_parts):
+            self._cache.make_space(byte_count)
+
+        def build_copy(part: Part) -> None:
+            copy = copies[part.path] = self._build_copy(part)
+            if writes_back:
+                copy.write_back_files(part)
+
+        with measure_progress(self._name, "copies", byte_count):
+            map_in_threads(build_copy, missing_parts, _COPY_THREAD_COUNT)
+        return list(filter(None, copies.values()))
+
     def _build_copy(self, part: Part) -> PartCopy:
-        if copy := self._cache.find_copy(self._name, part):
-            return copy
         with self._cache.hold_lock("build", part.listing):
             if copy := self._cache.find_copy(self._name, part):
+                count_progress(part.copy_bytes)
                 return copy
             files = LocalFiles(self._cache, self._name, part, self._state.scan)
-            self._cache.make_space(part.copy_bytes)
             builder = PartBuilder(self._cache.load_entries(part), files, part, self._peers, self._suspect_file)
             try:
                 self._cache.create_copy(self._name, part, builder.create_entries)
