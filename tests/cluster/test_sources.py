@@ -1,18 +1,27 @@
 """In-place files and S3 objects, which only workers read."""
 
+import asyncio
 import json
 import os
 from collections import Counter
+from contextlib import closing
 from hashlib import sha256
 
 import pytest
 
-from forerun import Client, ClusterUnavailableError, File, ForerunError, InvalidInputError, Job
+from forerun import Client, ClusterUnavailableError, File, ForerunError, InvalidInputError, Job, read_sample_sheet
 from forerun.cluster.local import run_local_cluster
 from forerun.cluster.options import ClusterOptions
+from forerun.config import get_config_path, load_cluster_config
+from forerun.messages.sources import SignSources
+from forerun.net.tls import Role
+from forerun.s3.locations import PresignedRequest
+from forerun.sink.pool import StorePool
+from forerun.wdl import run_wdl
 from tests.harness.gate import build_gate_wait
 from tests.harness.s3_proxy import S3Proxy
 from tests.harness.support import TIMEOUT_S, run_forerun, wait_until
+from tests.unit.job.support import decode_tasks
 
 WORKER_COUNT = 5
 
@@ -348,3 +357,109 @@ def test_job_is_refused_if_only_the_client_reaches_the_bucket(client, bucket, pr
     proxy.add_fault("down")
     with pytest.raises(InvalidInputError, match=f"store .* its own AWS configuration.*{proxy.endpoint_url}"):
         client.submit(create_job({"t": bucket.write_file("reads", b"ACGT")}))
+
+
+def test_many_objects_are_found_like_one(client, bucket):
+    """More than a few are found without botocore's client."""
+    bucket.server.client.put_bucket_versioning(Bucket=bucket.name, VersioningConfiguration={"Status": "Enabled"})
+    files = {f"t{index}": bucket.write_file(f"a b/+%2F?#~é{index}", b"A" * index) for index in range(40)}
+    bucket.proxy.add_fault("throttle", "HEAD", "7$", count=2)
+    many, few = (create_job(each).compile(1) for each in (files, {"t7": files["t7"], "t8": files["t8"]}))
+    assert sum(each.method == "HEAD" and each.key.endswith("é9") for each in bucket.proxy.requests) == 1
+    assert all(decode_tasks(many)[name].spec == each.spec for name, each in decode_tasks(few).items())
+    with pytest.raises(InvalidInputError, match=r"task 'typo': .*/typo .*404"):
+        create_job(files | {"typo": bucket.locate_file("typo")}).compile(1)
+
+
+def test_stores_sign_only_what_the_job_names(client, cluster, bucket):
+    for name in "reads", "index/a", "secret":
+        bucket.write_file(name, b"A")
+    job_id = client.submit(create_job({"a": bucket.locate_file("reads"), "b": bucket.locate_file("index/")}))
+    job_key = client._get_job(job_id).key
+
+    async def sign_request(name):
+        request = SignSources(job_key, [(bucket.locate_file(name).path, '"etag"', None)])
+        with closing(StorePool(load_cluster_config(get_config_path(cluster.directory, Role.WORKER)))) as stores:
+            return await stores.call_any(request, list[PresignedRequest])
+
+    assert asyncio.run(sign_request("reads")) and asyncio.run(sign_request("index/a"))
+    for name in "secret", "reads2", "index/", "index/../secret", "index2/a":
+        with pytest.raises(InvalidInputError, match="does not name"):
+            asyncio.run(sign_request(name))
+
+
+def test_sample_sheet_names_objects_beside_their_companions(client, bucket, tmp_path):
+    urls = {name: bucket.write_file(name, name.encode()).path for name in ("t/a.bam", "t/a.bam.bai", "n/a.bam")}
+    (sheet := tmp_path / "sheet.csv").write_text(f"sample,bam,bai,normal\ns1,{','.join(urls.values())}\n")
+    (lane,) = read_sample_sheet(sheet)[0].lanes
+    job, files = Job(), {name: lane.get_path(name) for name in ("bam", "bai")}
+    script = "cat {bam} {bam}.bai {normal} > out; : {bai}"
+    job.add_command("t", script, normal=File(lane.get_path("normal"), in_place=True), outputs="out", **files)
+    assert run_job(client, job)["t"].read_text() == "".join(urls)
+
+
+WORKFLOW = """version 1.2
+task count {
+  input { File reads  Directory index  Int size }
+  command <<< echo ~{size} $(cat ~{reads}) $(ls ~{index}) >>>
+  output { String line = read_string(stdout())  File original = reads }
+}
+task report { input { Array[String] lines  File reads } command <<< echo ~{sep(",", lines)} $(cat ~{reads}) >>>
+  output { String text = read_string(stdout()) } }
+workflow w {
+  input { File sheet  Directory index }
+  scatter (reads in read_lines(sheet)) { call count { reads, index, size = ceil(size(reads) + size(index)) } }
+  call report { lines = count.line, reads = count.original[0] }
+  output { String text = report.text  File original = count.original[1] }
+}"""
+
+
+@pytest.fixture
+def run_workflow(client, storage, tmp_path):
+    paths = [storage.write_file(f"run/{name}", name.encode()).path for name in ("a", "bb")]
+    storage.write_file("index/genome", b"ACGT")
+    inputs = {"sheet": storage.write_file("sheet", "\n".join(paths).encode()), "index": storage.locate_file("index/")}
+    (path := tmp_path / "w.wdl").write_text(WORKFLOW)
+    inputs = {name: file.path for name, file in inputs.items()}
+    return lambda **options: run_wdl(path, inputs, tmp_path / "runs", client=client, in_place=True, **options)
+
+
+def test_workflow_reads_sources_that_a_sheet_names(run_workflow, storage):
+    result = run_workflow()
+    assert result.outputs == {"w.text": "5 a genome,6 bb genome a", "w.original": storage.locate_file("run/bb").path}
+    assert len(result.job_ids) > 1
+    if isinstance(storage, Bucket):  # A further job of the run does not hash them again.
+        assert (storage.count_reads()["run/bb"], storage.count_reads()["sheet"]) == (2, 1)
+
+
+def test_workflow_never_mixes_two_versions_of_a_source(run_workflow, storage):
+    def change_file(report):
+        if report.state == "succeeded":
+            storage.write_file("run/a", b"X")
+
+    with pytest.raises(ForerunError, match=r"run/a' (has changed|changed after submission)"):
+        run_workflow(on_progress=change_file)
+    assert run_workflow().outputs["w.text"] == "5 X genome,6 bb genome X"
+
+
+def test_workflow_uses_a_printed_url_only_below_an_allowed_prefix(client, bucket, tmp_path):
+    url = bucket.write_file("run/reads", b"ACGT").path
+    (path := tmp_path / "w.wdl").write_text(f"""version 1.1
+        task locate {{ command <<< echo {url} >>> output {{ String url = read_string(stdout()) }} }}
+        workflow w {{ call locate
+          output {{ Float bytes = size(locate.url) String text = read_string(locate.url) }} }}""")
+    with pytest.raises(ForerunError, match="--allow-path permits it"):
+        run_wdl(path, {}, tmp_path, client=client)
+    assert not any(each.bucket == bucket.name for each in bucket.proxy.requests)
+    outputs = run_wdl(path, {}, tmp_path, client=client, allowed_paths=[url.removesuffix("reads")]).outputs
+    assert outputs == {"w.bytes": 4, "w.text": "ACGT"}
+
+
+def test_run_and_wdl_commands_read_objects_without_a_cluster(bucket, tmp_path):
+    create_job({"t": (file := bucket.write_file("reads", b"ACGT"))}).write(tmp_path / "job.jsonl")
+    run_forerun("run", tmp_path / "job.jsonl", "--workers", 2, "--output-dir", tmp_path / "out")
+    assert (tmp_path / "out/t/out").read_text() == "ACGT"
+    (path := tmp_path / "t.wdl").write_text(f"""version 1.0
+        task t {{ input {{ File reads = "{file.path}" }} command <<< cat ~{{reads}} >>>
+          output {{ String text = read_string(stdout()) }} }}""")
+    assert json.loads(run_forerun("wdl", path, "-d", tmp_path).stdout)["outputs"] == {"t.text": "ACGT"}

@@ -3,6 +3,7 @@
 from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING
 
+from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.job.format.manifest import MANIFEST_FORMAT, SOURCE_URLS_FORMAT
 from forerun.job.format.paths import find_path_violation
@@ -12,6 +13,7 @@ from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.s3.errors import S3Error
 from forerun.s3.locations import PresignedRequest, parse_location
+from forerun.sink.objects.names import get_root
 from forerun.store import tables
 from forerun.store.ordering.table import RecordReader
 
@@ -25,10 +27,12 @@ class SourceSigner:
     def __init__(
         self,
         store_name: str,
+        config: ClusterConfig,
         get_records: Callable[[], RecordReader],
         read_blobs: Callable[[list[bytes]], Awaitable[list[bytes]]],
     ) -> None:
         self._store_name = store_name
+        self._own_prefix = config.bucket and str(get_root(config))
         self._get_records = get_records
         self._read_blobs = read_blobs
         self._client: S3Client | None = None
@@ -43,6 +47,8 @@ class SourceSigner:
         for url, _, _ in request.objects:
             if not is_named(url, urls):
                 raise InvalidInputError(f"the job does not name {url!r}")
+            if self._own_prefix and url.startswith(self._own_prefix):
+                raise InvalidInputError(f"{url!r} is one of the cluster's own blobs, and cannot be an input")
         try:
             client = await self._open_client()
             return [  # SeaweedFS compares If-Match with the latest version.

@@ -16,7 +16,7 @@ from forerun.job.format.schema import validate_mounts_and_environment
 from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.kept_files import find_named_outputs, list_inspected_arguments, list_own_outputs
 from forerun.wdl.manifests import iterate_referenced_outputs
-from forerun.wdl.paths import STATUS_PATH, CallOutput, get_staged_path, list_ancestors, parse_output_path
+from forerun.wdl.paths import STATUS_PATH, CallOutput, get_staged_path, is_object_url, list_ancestors, parse_output_path
 from forerun.wdl.preconditions import (
     Precondition,
     UncheckableError,
@@ -107,10 +107,7 @@ class TaskCall:
                 self.command, input_lines, kept, preconditions, verified_paths, runtime.return_codes, postprocess
             ),
             "outputs": format_outputs(kept),
-            "files": {
-                name: {"path": path, "in_place": True} if options.in_place_paths(path) else path
-                for name, path in external_files.items()
-            },
+            "files": {name: self._format_source(path, options) for name, path in external_files.items()},
             "environment": environment,
             "cpus": runtime.cpus,
         }
@@ -161,6 +158,11 @@ class TaskCall:
             can_fail(self._evaluator, scope, expression, self._scope.get_value(each.name), each.type)
             for each, expression in evaluated
         )
+
+    def _format_source(self, path: str, options: CallOptions) -> str | dict[str, object]:
+        if is_object_url(path):
+            return f"{path}/" if self._evaluator.files.host_paths.is_directory(path) else path
+        return {"path": path, "in_place": True} if options.in_place_paths(path) else path
 
     def _remove_empty_directories(self, external_files: dict[str, str]) -> list[str]:
         """A job file refuses a directory without files. Return the lines of the script that create those instead."""
@@ -343,7 +345,12 @@ def _list_output_operands(task: Tree.Task) -> set[str]:
 
 
 def _list_operands(declarations: Iterable[Tree.Decl]) -> set[str]:
-    return {node.name for each in declarations for node in iterate_nodes(each) if isinstance(node, Expr.Ident)}
+    return set().union(*map(_list_declaration_operands, declarations))
+
+
+@cache_by_identity
+def _list_declaration_operands(declaration: Tree.Decl) -> set[str]:
+    return {node.name for node in iterate_nodes(declaration) if isinstance(node, Expr.Ident)}
 
 
 def _can_have_image(evaluator: Evaluator, task: Tree.Task, task_id: str, inputs: Mapping[str, PartialValue]) -> bool:

@@ -12,10 +12,10 @@ from WDL.CLI import make_read_source
 
 from forerun.errors import InvalidInputError
 from forerun.wdl.evaluation import compile_nodes
-from forerun.wdl.host_paths import HostPaths
+from forerun.wdl.host_paths import HostPaths, check_uri
 from forerun.wdl.paths import is_uri, resolve_host_path
 from forerun.wdl.task_scope import has_source_relative_paths
-from forerun.wdl.values import PathValue, rewrite_paths
+from forerun.wdl.values import PathValue, iterate_paths, rewrite_paths
 
 _LOAD_ERRORS = (Error.SyntaxError, Error.ValidationError, Error.MultipleValidationErrors, Error.ImportError)
 
@@ -42,6 +42,8 @@ class Invocation:
             bindings = WDL.values_from_json(
                 dict(inputs), self.target.available_inputs, self.target.required_inputs, self.target.name
             )
+            paths = (path for each in bindings for path in iterate_paths(each.value))
+            self.host_paths.objects.expect_files(path.value for path in paths if isinstance(path, Value.File))
             self.inputs = {each.name: rewrite_paths(each.value, self._add_host_path) for each in bindings}
             self.input_data = {name: value.json for name, value in self.inputs.items()}
         except Error.RuntimeError as error:
@@ -50,9 +52,8 @@ class Invocation:
 
     def _add_host_path(self, value: PathValue) -> str:
         path = resolve_host_path(os.getcwd(), os.path.expanduser(value.value))
-        if is_uri(path):
-            raise Error.InputError(f"{path!r} is a URI; download the file and give its path")
-        if not (os.path.isdir(path) if isinstance(value, Value.Directory) else os.path.isfile(path)):
+        check_uri(path)
+        if not (self.host_paths.is_directory if isinstance(value, Value.Directory) else self.host_paths.is_file)(path):
             raise Error.InputError(f"{path!r} is not an existing {str(value.type).lower()}")
         self.host_paths.add_path(path)
         return path

@@ -14,7 +14,7 @@ from WDL import Error
 from forerun.job.format.patterns import PathPattern
 from forerun.outputs import FileSet, OutputFile, compute_output_digest
 from forerun.wdl.host_paths import HostPaths
-from forerun.wdl.paths import INPUT_PREFIX, WORK_DIRECTORY, CallOutput, list_ancestors, parse_output_path
+from forerun.wdl.paths import INPUT_PREFIX, WORK_DIRECTORY, CallOutput, is_uri, list_ancestors, parse_output_path
 from forerun.wdl.values import PendingError
 
 # Reuse compares the order of the times of a task's files, which must not depend on when an expression was evaluated.
@@ -198,6 +198,8 @@ class RunFiles:
 
     def measure_size(self, path: str) -> int:
         output = parse_output_path(path)
+        if is_uri(path):
+            self.host_paths.check_path(path)
         is_directory = not output and self.host_paths.is_directory(path)
         if not (self.has_path(path, is_directory) or self.check_path_type(path, True)):
             raise Error.InputError(f"size(): {path!r} does not exist")
@@ -223,10 +225,7 @@ class RunFiles:
     def _snapshot_host_file(self, path: str) -> str:
         snapshot_paths = self.host_paths.snapshot_paths
         if path not in snapshot_paths:
-            try:
-                digest = sha256(content := Path(path).read_bytes()).digest()
-            except OSError as error:
-                raise Error.InputError(f"cannot read {path!r}: {error.strerror}") from None
+            digest = sha256(content := self.host_paths.read_file(path)).digest()
             snapshot_paths[path] = self._store_content(digest.hex(), digest, lambda: content)
         return snapshot_paths[path]
 

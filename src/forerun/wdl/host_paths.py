@@ -1,14 +1,22 @@
 """The files of the client's host that a workflow may use. Otherwise the text that a command prints could name any."""
 
+import io
 import os
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from functools import cache
+from typing import BinaryIO, TypeVar
 
 from WDL import Error
 from WDL._util import pathsize
 
-from forerun.wdl.paths import is_uri, list_ancestors, resolve_host_path
+from forerun.job.format.paths import find_path_violation
+from forerun.job.format.versions import format_file_version
+from forerun.wdl.objects import ObjectTable
+from forerun.wdl.paths import is_object_url, is_uri, list_ancestors, resolve_host_path
+
+T = TypeVar("T")
 
 MAX_SAMPLE_SHEET_BYTES = 64 << 20
 
@@ -27,9 +35,29 @@ class HostPaths:
         self._named_paths: set[str] = set()
         self._unread_files: list[str] = []
         self._is_sorted = False
-        self.is_file, self.is_directory = cache(os.path.isfile), cache(os.path.isdir)
-        self.measure_size, self.list_empty_tree = cache(pathsize), cache(_list_empty_tree)
+        self.objects = objects = ObjectTable()
+        self.is_file = _dispatch_by_path(os.path.isfile, objects.is_file)
+        self.is_directory = _dispatch_by_path(
+            lambda path: not self.is_file(path) and os.path.isdir(path), objects.is_directory
+        )
+        self.measure_size = _dispatch_by_path(self._read_size, objects.measure_size)
+        self.list_empty_tree = _dispatch_by_path(_list_empty_tree, lambda url: [])
         self.snapshot_paths: dict[str, str] = {}  # The copy of each file that an expression has read.
+        self.snapshot_versions: dict[str, str] = {}  # Their modification times or ETags.
+
+    def read_file(self, path: str) -> bytes:
+        """Return the content for a snapshot, or raise miniwdl's InputError."""
+        if is_object_url(path):
+            content, self.snapshot_versions[path] = self.objects.read_file(path)
+        else:
+            try:
+                with open(path, "rb") as file:
+                    self.snapshot_versions[path] = format_file_version(os.fstat(file.fileno()))
+                    content = file.read()
+            except OSError as error:
+                raise Error.InputError(f"cannot read {path!r}: {error.strerror}") from None
+        self.objects.expect_files(_iterate_fields(io.BytesIO(content)) if b"s3://" in content else ())
+        return content
 
     def add_path(self, path: str) -> None:
         if path not in self._roots and self.is_file(path):
@@ -43,7 +71,9 @@ class HostPaths:
 
     def has_path(self, path: str, is_directory: bool) -> bool:
         """Raises for a missing file outside the added directories, so a typo in a sample sheet does not become None."""
-        if is_uri(path) or (self.is_directory(path) if is_directory else self.is_file(path)):
+        if is_uri(path):
+            self.check_path(path)  # No request is sent for a URL that only a command has named.
+        if self.is_directory(path) if is_directory else self.is_file(path):
             return bool(self.check_path(path))
         if self._roots.isdisjoint(list_ancestors(path)):
             raise Error.InputError(f"{path!r} is not an existing {'directory' if is_directory else 'file'}")
@@ -51,7 +81,10 @@ class HostPaths:
 
     def has_changed_size(self, path: str) -> bool:
         """The first call for an unmeasured path fixes the result of measure_size."""
-        return self.measure_size(path) != pathsize(path)
+        return not is_object_url(path) and self.measure_size(path) != self._read_size(path)
+
+    def _read_size(self, path: str) -> int:
+        return os.path.getsize(path) if self.is_file(path) else int(pathsize(path))
 
     def add_strings(self, strings: Iterable[str]) -> None:
         directory = os.getcwd()
@@ -59,24 +92,41 @@ class HostPaths:
 
     def check_path(self, path: str) -> str:
         """Return path, or raise miniwdl's InputError."""
-        if is_uri(path):
-            raise Error.InputError(f"{path!r} is a URI; download the file and give its path")
+        check_uri(path)
         is_below_root = any(each in self._roots or each in self._allowed_roots for each in list_ancestors(path))
-        if not (is_below_root or (self.is_file(path) and self._is_named(path))):
+        if not (is_below_root or ((is_object_url(path) or self.is_file(path)) and self._is_named(path))):
             raise Error.InputError(
                 f"{path!r} is neither among the workflow's inputs nor an output of a call; --allow-path permits it"
             )
         return path
 
     def _is_named(self, path: str) -> bool:
-        """Reads the smallest files first, so that finding a sample sheet reads no reference genome."""
+        """Reads the snapshots and then the smallest files first, so that finding a sample sheet reads no genome."""
         if not self._is_sorted:
-            self._unread_files.sort(key=self.measure_size, reverse=True)
+            self._unread_files.sort(key=lambda each: (each in self.snapshot_paths, -self.measure_size(each)))
             self._is_sorted = True
         while path not in self._named_paths and self._unread_files:
-            sheet_path = self._unread_files.pop()
-            self.add_strings(_iterate_fields(self.snapshot_paths.get(sheet_path, sheet_path)))
+            if self.measure_size(sheet_path := self._unread_files.pop()) <= MAX_SAMPLE_SHEET_BYTES:
+                with suppress(OSError, Error.InputError), self._open_sheet(sheet_path) as file:
+                    self.add_strings(fields := list(_iterate_fields(file)))
+                    self.objects.expect_files(fields)
         return path in self._named_paths
+
+    def _open_sheet(self, path: str) -> BinaryIO:
+        path = self.snapshot_paths.get(path, path)
+        return io.BytesIO(self.objects.read_file(path)[0]) if is_object_url(path) else open(path, "rb")
+
+
+def check_uri(path: str) -> None:
+    """Raise miniwdl's InputError for a URI, unless it is an s3:// URL that cannot lead out of a prefix."""
+    if is_object_url(path) and (violation := find_path_violation(path.removeprefix("s3://"))):
+        raise Error.InputError(f"the key of {path!r} {violation}")
+    if is_uri(path) and not is_object_url(path):
+        raise Error.InputError(f"{path!r} is a URI, but not an s3:// one; download the file and give its path")
+
+
+def _dispatch_by_path(get_local: Callable[[str], T], get_remote: Callable[[str], T]) -> Callable[[str], T]:
+    return cache(lambda path: get_remote(path) if is_object_url(path) else get_local(path))
 
 
 def _list_empty_tree(path: str) -> list[str]:
@@ -93,13 +143,8 @@ def _raise_unreadable(error: OSError) -> None:
     raise Error.InputError(f"cannot read {error.filename!r}: {error.strerror}")
 
 
-def _iterate_fields(path: str) -> Iterator[str]:
-    """Yield the fields of a CSV, TSV, JSON or YAML file, and nothing for a binary or deleted one."""
-    if not os.path.exists(path) or os.path.getsize(path) > MAX_SAMPLE_SHEET_BYTES:
-        return
-    try:
-        with open(path, encoding="utf-8-sig") as file:
-            for line in file:
-                yield from {field.strip() for pattern in _FIELD_PATTERNS for field in pattern.findall(line)}
-    except UnicodeDecodeError:
-        return
+def _iterate_fields(file: BinaryIO) -> Iterator[str]:
+    """Yield the fields of a CSV, TSV, JSON or YAML file, and nothing for a binary one."""
+    with suppress(UnicodeDecodeError), io.TextIOWrapper(file, encoding="utf-8-sig") as lines:
+        for line in lines:
+            yield from {field.strip() for pattern in _FIELD_PATTERNS for field in pattern.findall(line)}

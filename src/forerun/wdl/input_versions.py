@@ -4,7 +4,6 @@ import os
 from collections.abc import Mapping
 
 from forerun.errors import InvalidInputError
-from forerun.job.compile.sources import hash_file
 from forerun.wdl.host_paths import HostPaths
 
 
@@ -13,7 +12,7 @@ class InputVersions:
         self._host_paths = host_paths
         self._snapshot_paths = host_paths.snapshot_paths  # A copy's name is its SHA-256.
         self._source_files: dict[str, set[str]] = {}  # The paths at or below each staged path.
-        self._digests: dict[str, bytes | str] = {}  # Of each staged file; its version if it is read in place.
+        self._digests: dict[str, bytes | str] = {}  # Of each staged file; its mtime or ETag if workers read it.
 
     def add_source(self, source_path: str, digests: Mapping[str, bytes | str]) -> None:
         """Record the files that a job stages. Raises InvalidInputError if another version was seen."""
@@ -22,6 +21,7 @@ class InputVersions:
             if self._digests.setdefault(path, digest) != digest or self._differs_from_snapshot(path):
                 changed_paths.add(path)
         changed_paths.update(filter(self._host_paths.has_changed_size, {source_path, *digests}))
+        changed_paths.update(self._host_paths.objects.select_changed(digests))
         if changed_paths:
             raise _create_change_error(max(changed_paths))  # A file sorts after its directory.
 
@@ -38,8 +38,7 @@ class InputVersions:
         if (snapshot_path := self._snapshot_paths.get(path)) is None:
             return False
         if isinstance(digest := self._digests[path], str):
-            content = hash_file(path)
-            digest = content.digest if str(content.mtime_ns) == digest else b""
+            return digest != self._host_paths.snapshot_versions[path]
         return os.path.basename(snapshot_path) != digest.hex()
 
 

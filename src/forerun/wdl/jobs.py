@@ -21,6 +21,7 @@ from forerun.client.api import Client, PreparedJob, prepare_job
 from forerun.client.reuse.preview import Reason, ReusePreview
 from forerun.client.status.report import Report
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError, InvalidInputError
+from forerun.job.compile.compiler import Listeners
 from forerun.job.compile.parser import Chunk, parse_chunk
 from forerun.job.format.reuse import REPLACED_RESULT_MESSAGE
 from forerun.job.format.schema import LineError, Order
@@ -264,10 +265,12 @@ class JobSeries:
         header = {"job": {"name": self._invocation.target.name, "entrypoint": False}}
         with open_atomically(job_file := self._directory.path / "job.jsonl") as file:
             file.writelines([json.encode(header), b"\n", *_encode_lines(lines)])
+        listings = {url: each for url, each in self._invocation.host_paths.objects.listings.items() if each.entries}
         job = replace(
-            prepare_job(job_file, client.scheduler_count, order=self._order),
+            prepare_job(job_file, client.scheduler_count, Listeners(object_listings=listings), self._order),
             keeps_programs=keeps_programs,
             required_digests=self._required_digests,
+            continued_job_id="".join(self.job_ids[-1:]),
         )
         assert job.compiled.get_source_digests
         for path in _list_source_paths(lines):

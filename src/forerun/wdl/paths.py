@@ -1,7 +1,7 @@
 """The paths that File and Directory values hold.
 
 A call's output is known everywhere by the path at which its consumers see it, so passing it on rewrites nothing. Any
-other path is one of the client's host.
+other path is one of the client's host, or an s3:// URL without a final slash.
 """
 
 import os
@@ -72,7 +72,13 @@ def is_uri(path: str) -> bool:
     return _URI.match(path) is not None
 
 
+def is_object_url(path: str) -> bool:
+    return path.startswith("s3://")
+
+
 def resolve_host_path(directory: str, path: str) -> str:
+    if is_object_url(path):
+        return path.removesuffix("/")
     if path.startswith("/"):
         return os.path.normpath(path)
     path = path.removeprefix("file://")

@@ -26,7 +26,7 @@ from forerun.wdl.exports import archive_job, replace_export
 from forerun.wdl.images import ImageTable
 from forerun.wdl.jobs import FailedCall, JobSeries
 from forerun.wdl.manifests import rewrite_references
-from forerun.wdl.paths import CallOutput, parse_output_path
+from forerun.wdl.paths import CallOutput, is_object_url, parse_output_path
 from forerun.wdl.run_directory import open_run_directory
 from forerun.wdl.values import PathValue, iterate_paths, require_value
 
@@ -71,7 +71,9 @@ def run_wdl(
     invocation = Invocation(parse_local_path("path", path), inputs or {}, task)
     directory = parse_local_path("directory", directory)
     for allowed_path in allowed_paths:
-        invocation.host_paths.allow_path(os.path.abspath(parse_local_path("allowed_paths", allowed_path)))
+        if not is_object_url(allowed_path := os.fspath(allowed_path)):
+            allowed_path = os.path.abspath(parse_local_path("allowed_paths", allowed_path))
+        invocation.host_paths.allow_path(allowed_path)
     reuse = [reuse] if isinstance(reuse, str) else reuse
     if reuse and not client:
         raise InvalidInputError(f"reuse={list(reuse)} needs the cluster that holds those jobs")
@@ -82,7 +84,7 @@ def run_wdl(
     local_size = ClusterOptions(workers=LOCAL_WORKER_COUNT).resolve_defaults()
     input_paths = [each.value for value in invocation.inputs.values() for each in iterate_paths(value)]
     is_local = client is None
-    with open_run_directory(directory.resolve(), name, key, input_paths) as run, ExitStack() as stack:
+    with open_run_directory(directory.resolve(), name, key, input_paths, in_place) as run, ExitStack() as stack:
         if (run.cluster_path / STATE_FILE_NAME).exists():  # An existing cluster keeps its size.
             local_size = read_state(run.cluster_path).size
         image_table = ImageTable(run.path / "images.json", keeps_pins=bool(run.interrupted_job_ids))

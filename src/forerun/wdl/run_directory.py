@@ -1,10 +1,13 @@
 """The directory of one run. Until the run has succeeded, the same invocation with the same files finds it again."""
 
 import json
+import os
 import shutil
+import stat
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from hashlib import sha256
+from itertools import filterfalse
 from pathlib import Path
 
 import msgspec
@@ -16,6 +19,7 @@ from forerun.client.export.destinations import create_output_directory, has_dige
 from forerun.errors import InvalidInputError
 from forerun.locks import hold_lock_file
 from forerun.wdl.host_paths import MAX_SAMPLE_SHEET_BYTES
+from forerun.wdl.paths import is_object_url
 
 STATE_VERSION = 4
 
@@ -36,12 +40,12 @@ class RunState(Struct):
 class RunDirectory:
     """Other input content starts a new run, which takes over the local cluster and reuses the earlier run's jobs."""
 
-    def __init__(self, state_file: Path, name: str, input_digest: str) -> None:
-        self._state_file, self._name = state_file, name
+    def __init__(self, state_file: Path, name: str, input_digest: str, in_place: bool = False) -> None:
+        self._state_file, self._name, self._in_place = state_file, name, in_place
         state = _read_state(state_file)
         if not state or (self._locate_run(state.run_id) / "outputs.json").exists():
             state = RunState(generate_job_id())
-        elif state.input_digest not in ("", input_digest) or _has_changed_file(state):
+        elif state.input_digest not in ("", input_digest) or _has_changed_file(state, in_place):
             own_ids = [each for each in state.job_ids if each.startswith(state.run_id)]
             state = RunState(
                 generate_job_id(),
@@ -72,7 +76,7 @@ class RunDirectory:
         """job_ids are those of this invocation. The last one may not be submitted yet."""
         self._state.sheet_digests |= sheet_digests
         for path in set(source_paths) - self._state.source_digests.keys():
-            if not Path(path).is_relative_to(self.path) and (digest := _compute_source_digest(path)):
+            if not path.startswith(f"{self.path}/") and (digest := _compute_source_digest(path, self._in_place)):
                 self._state.source_digests[path] = digest
         self._state.interrupted_job_ids = list(job_ids)
         latest_ids = job_ids[:-3:-1]  # The last may end before it has committed what it reuses from the one before.
@@ -104,17 +108,17 @@ class RunDirectory:
             file.write(msgspec.json.encode(self._state))
 
 
-def _has_changed_file(state: RunState) -> bool:
+def _has_changed_file(state: RunState, in_place: bool) -> bool:
     sheets, sources = state.sheet_digests.items(), state.source_digests.items()
     return any(Path(path).is_file() and not has_digest(Path(path), digest) for path, digest in sheets) or any(
-        _compute_source_digest(path) not in (None, digest) for path, digest in sources
+        _compute_source_digest(path, in_place) not in (None, digest) for path, digest in sources
     )
 
 
-def _compute_source_digest(path: str) -> str | None:
+def _compute_source_digest(path: str, in_place: bool) -> str | None:
     """Returns None for a missing or unreadable path, which fails only the calls that stage it."""
     try:
-        return _compute_input_digest([path]) if Path(path).exists() else None
+        return _compute_input_digest([path], in_place) if os.path.exists(path) else None
     except OSError:
         return None
 
@@ -136,16 +140,23 @@ def _read_state(state_file: Path) -> RunState | None:
 
 def iterate_file_versions(paths: Iterable[str]) -> Iterator[tuple[str, int, int]]:
     """Yield the path, size and mtime of each file at or below paths."""
-    for root in map(Path, sorted(set(paths))):
-        for path in filter(Path.is_file, [root, *sorted(root.rglob("*"))]):
-            yield str(path), (stat := path.stat()).st_size, stat.st_mtime_ns
+    for root in sorted(filterfalse(is_object_url, set(paths))):
+        try:
+            status = os.stat(root)
+        except (FileNotFoundError, NotADirectoryError):
+            continue
+        if stat.S_ISREG(status.st_mode):
+            yield root, status.st_size, status.st_mtime_ns
+        elif stat.S_ISDIR(status.st_mode):
+            for path in filter(Path.is_file, sorted(Path(root).rglob("*"))):
+                yield str(path), (status := path.stat()).st_size, status.st_mtime_ns
 
 
-def _compute_input_digest(paths: Iterable[str]) -> str:
-    """Covers the content of each file that can be a sample sheet, and the size and mtime of the other files."""
+def _compute_input_digest(paths: Iterable[str], in_place: bool) -> str:
+    """Covers the content of each stored file that can be a sample sheet, and the size and mtime of the other files."""
     digest, roots = sha256(), set(paths)
     for path, size, mtime_ns in iterate_file_versions(roots):
-        is_hashed = path in roots and size <= MAX_SAMPLE_SHEET_BYTES
+        is_hashed = not in_place and path in roots and size <= MAX_SAMPLE_SHEET_BYTES
         version = sha256(Path(path).read_bytes()).hexdigest() if is_hashed else mtime_ns
         digest.update(json.dumps([path, size, version]).encode())
     return digest.hexdigest()
@@ -153,11 +164,11 @@ def _compute_input_digest(paths: Iterable[str]) -> str:
 
 @contextmanager
 def open_run_directory(
-    parent: Path, name: str, invocation_key: object, input_paths: Iterable[str] = ()
+    parent: Path, name: str, invocation_key: object, input_paths: Iterable[str] = (), in_place: bool = False
 ) -> Iterator[RunDirectory]:
     """invocation_key is JSON data that identifies the invocation."""
     create_output_directory(parent)
     state_file = parent / f".forerun-{sha256(json.dumps(invocation_key, sort_keys=True).encode()).hexdigest()[:16]}"
     conflict_message = f"another process runs {name!r} with the same inputs in {str(parent)!r}"
     with hold_lock_file(state_file.with_suffix(".lock"), conflict_message):
-        yield RunDirectory(state_file, name, _compute_input_digest(input_paths))
+        yield RunDirectory(state_file, name, _compute_input_digest(input_paths, in_place), in_place)

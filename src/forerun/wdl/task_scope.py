@@ -18,6 +18,7 @@ from forerun.wdl.paths import (
     STDOUT_PATH,
     WORK_DIRECTORY,
     CallOutput,
+    is_object_url,
     list_ancestors,
     parse_output_path,
 )
@@ -113,6 +114,8 @@ class TaskScope(Scope):
         return path
 
     def resolve_path(self, path: str) -> str:
+        if is_object_url(path):
+            return path.removesuffix("/")
         if not (self._is_after_command or path.startswith("/")) and has_source_relative_paths(self.wdl_version):
             return os.path.normpath(os.path.join(self._task.source_dir, path))
         path = posixpath.normpath(path if path.startswith("/") else f"{self.directory}/{path}")
@@ -252,7 +255,8 @@ class TaskScope(Scope):
 
     def _localize_default(self, value: PathValue) -> str:
         """Stage the client's file that an input's default names, unless the path can be one of the sandbox."""
-        path = str(value.value)
+        if is_object_url(path := str(value.value)):
+            return self.localize_path(self.resolve_path(path))
         if not path.startswith("/") or self._has_image or _SANDBOX_PATH.match(path):
             return path
         host_path = os.path.normpath(path)

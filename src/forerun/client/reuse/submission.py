@@ -32,12 +32,13 @@ def plan_reuse(
     records: list[JobRecord],
     keeps_programs: bool,
     required_digests: dict[str, bytes],
+    continued_job_id: str,
 ) -> tuple[CompiledJob, ReusePreview]:
     """Add the results of the jobs with records to compiled. Read during the compilation, they would add to its peak."""
     sources = [loop.run(_load_source(monitor.sink, record)) for record in records]
     job = JobGraph(compiled.manifest, compiled.blobs)
     trees = TreeComparison(loop.run(query_donors(monitor, job, sources)), ignores_system=keeps_programs)
-    selection = select_candidates(job, sources, trees, is_continuation=keeps_programs)
+    selection = select_candidates(job, sources, trees, [each.id == continued_job_id for each in records])
     preview = loop.run(explain_changes(monitor, trees, selection.preview))
     return attach_plans(compiled, job, sources, trees, selection, required_digests), preview
 

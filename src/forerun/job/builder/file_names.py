@@ -6,8 +6,10 @@ name, and each source directory gets a directory of its own: files, files-2 and 
 
 import os
 import re
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from itertools import count
+
+from forerun.s3.locations import is_url
 
 FILES_DIRECTORY = "files"
 
@@ -15,17 +17,21 @@ _match_name = re.compile(rf"({FILES_DIRECTORY}(?:-\d+)?)/([^/]+)").fullmatch
 
 
 def assign_file_names(
-    paths: Iterable[str], declared_paths: Mapping[str, str], resolve_directory: Callable[[str], str]
+    paths: Collection[str], declared_paths: Mapping[str, str], resolve_directory: Callable[[str], str]
 ) -> dict[str, str]:
-    """Return the name of each of the absolute paths. declared_paths maps the names in `files=` to their paths."""
+    """Return the name of each absolute path or URL. declared_paths maps the names in `files=` to their paths."""
 
     def split_path(path: str) -> tuple[str, str]:
         """A symbolic link in the last segment stays unresolved: a tool looks beside the link, not its target."""
+        if is_url(path):  # Its text is literal. A prefix cannot lie beside the object that has its name.
+            directory, _, base_name = path.removesuffix("/").rpartition("/")
+            return (path if path.endswith("/") and path[:-1] in all_paths else directory), base_name
         directory, base_name = os.path.split(path.rstrip("/"))
         if base_name in (".", ".."):
             directory, base_name = os.path.split(resolve_directory(path))
         return resolve_directory(directory or "/"), base_name
 
+    all_paths = {*paths, *declared_paths.values()}
     locations = {path: split_path(path) for path in paths}
     base_names: dict[str, set[str]] = {}
     for directory, base_name in locations.values():

@@ -19,10 +19,13 @@ _Item = TypeVar("_Item")
 
 @dataclass(frozen=True)
 class File:
-    """An external file or directory. With in_place, workers read it from a shared filesystem instead of the stores."""
+    """An external file or directory. Workers read an s3:// URL, or with in_place a shared filesystem, themselves."""
 
     path: str | os.PathLike[str]
     in_place: bool = False
+
+    def __fspath__(self) -> str:
+        return os.fspath(self.path)
 
 
 class Task(Struct, frozen=True, gc=False):

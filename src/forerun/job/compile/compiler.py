@@ -26,6 +26,7 @@ from forerun.job.compile.images import ImagePinner
 from forerun.job.compile.parser import PUBLISH_UNSET, ToolDeclaration
 from forerun.job.compile.parser_pool import parse_chunks
 from forerun.job.compile.partitioning import choose_partition_count, create_layout, partition_tasks
+from forerun.job.compile.sources import ObjectListing
 from forerun.job.compile.table import TaskTable, build_table
 from forerun.job.format.codec import encode_group_names
 from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, NETWORK_FLAG, PUBLISH_FLAG
@@ -47,10 +48,11 @@ MIN_EARLY_START_CHUNK_COUNT = 6  # More than 4 MiB. A smaller job is submitted t
 
 
 class Listeners(NamedTuple):
-    """What a submission overlaps with the compilation."""
+    """What a submission overlaps with the compilation, or has done before."""
 
     on_file: FileListener | None = None
     on_sources: SourceListener | None = None
+    object_listings: Mapping[str, ObjectListing] = {}  # By URL. These are not listed again.
 
 
 @dataclass(frozen=True)
@@ -109,11 +111,11 @@ def compile_blocks(
         raise InvalidInputError(f"order must be one of {list(get_args(Order))}; found {order!r}")
     if scheduler_count < 1:
         raise InvalidInputError(f"scheduler_count must be at least 1; found {scheduler_count}")
-    on_file, on_sources = listeners or Listeners()
-    header, table = _load_table(blocks, on_sources)
+    listeners = listeners or Listeners()
+    header, table = _load_table(blocks, listeners.on_sources)
     header.order = order or header.order
     partition_count = choose_partition_count(len(table), scheduler_count)
-    return _compile_table(header, table, base_directory, partition_count, DEFAULT_HUB_REACH, on_file)
+    return _compile_table(header, table, base_directory, partition_count, DEFAULT_HUB_REACH, listeners)
 
 
 def compile_tasks(
@@ -132,7 +134,7 @@ def compile_tasks(
     """
     lines = [*([] if header is None else [{"job": header}]), *tasks]
     parsed_header, table = _load_table(split_blocks(json.Encoder().encode_lines(lines)))
-    return _compile_table(parsed_header, table, base_directory, partitions or partition_count, hub_reach)
+    return _compile_table(parsed_header, table, base_directory, partitions or partition_count, hub_reach, Listeners())
 
 
 def _load_table(blocks: Iterable[bytes], on_sources: SourceListener | None = None) -> tuple[ParsedHeader, TaskTable]:
@@ -153,7 +155,7 @@ def _compile_table(
     base_directory: Path,
     partitions: int | Sequence[int],
     hub_reach: int,
-    listener: FileListener | None = None,
+    listeners: Listeners,
 ) -> CompiledJob:
     """partitions is either a partition count or the partition of each row."""
     images = ImagePinner(header, base_directory)
@@ -167,8 +169,8 @@ def _compile_table(
         flags = executor.submit(lambda: _compute_flags(table, backward.result(), hub_reach))
         if table.file_declarations:
             forward.result()  # Report a cycle before the files are read.
-        resolver = FileResolver(table)
-        specs = resolver.resolve_files(base_directory, executor, listener)
+        resolver = FileResolver(table, listeners.object_listings)
+        specs = resolver.resolve_files(base_directory, executor, listeners.on_file)
         files, directory_blobs = resolver.paths | images.paths, resolver.manifests
         compute_digest = partial(_compute_content_digest, header, settings, table)
         content_digest = executor.submit(compute_digest, lambda: [specs.values.data])

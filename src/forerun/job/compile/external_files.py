@@ -2,8 +2,9 @@
 
 import os
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Executor, Future
+from contextlib import closing
 from functools import cache, lru_cache, partial
 from hashlib import sha256
 from pathlib import Path
@@ -14,7 +15,14 @@ from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.job.arrays import RaggedArray
 from forerun.job.compile.manifest_builder import HashedDirectory, build_file, merge_orders
 from forerun.job.compile.parser import FileItems
-from forerun.job.compile.sources import FileContent, SourceEntry, UnreadableFileError, hash_files, list_source
+from forerun.job.compile.sources import (
+    FileContent,
+    ObjectListing,
+    SourceEntry,
+    UnreadableFileError,
+    hash_files,
+    list_source,
+)
 from forerun.job.compile.splicing import SpecSplicer
 from forerun.job.compile.table import TaskTable
 from forerun.job.format import limits
@@ -22,12 +30,12 @@ from forerun.job.format.directories import prefix_names
 from forerun.job.format.paths import find_path_violation
 from forerun.job.format.schema import FileSource, LineError, quote_value
 from forerun.job.format.spec import CommandSpec, DeclaredFile, ExternalDirectory, ExternalFile, Source
-from forerun.job.format.versions import is_immutable
+from forerun.job.format.versions import is_immutable, parse_object_version
 from forerun.s3.locations import is_url
 
 # Starts the upload of a large file, given its digest, path and size. Called from several threads.
 FileListener = Callable[[bytes, Path, int], Future[None]]
-# Given a path as submitted, returns the SHA-256 of each stored file at or below it, and the version of any other.
+# Given a path as submitted, returns the SHA-256 of each stored file at or below it, and the ETag or mtime of any other.
 DigestLookup = Callable[[str], dict[str, bytes | str]]
 
 MAX_INLINE_ENTRY_COUNT = 16  # A larger directory has a manifest.
@@ -37,10 +45,11 @@ _SOURCE_KEY_BYTES = 16
 class FileResolver:
     """Lists each distinct path of one job once, and hashes the stored files."""
 
-    def __init__(self, table: TaskTable) -> None:
+    def __init__(self, table: TaskTable, object_listings: Mapping[str, ObjectListing]) -> None:
         self.paths: dict[bytes, Path] = {}  # By SHA-256, for the stores.
         self.manifests: dict[bytes, bytes] = {}  # Likewise.
         self._table = table
+        self._object_listings = object_listings
         self._declarations = [(items, rows) for (items, _), rows in table.file_declarations.items()]
         self.urls = sorted(
             {source.path for items, _ in self._declarations for _, source in items if is_url(source.path)}
@@ -105,8 +114,11 @@ class FileResolver:
         first_rows: dict[FileSource, int] = {}
         resolve_directory = cache(os.path.realpath)
         total_count = 0
-        if self.urls:
-            self._list_objects()
+        listings = {url: self._object_listings[url] for url in self.urls if url in self._object_listings}
+        if urls := [url for url in self.urls if url not in listings]:
+            listings |= self._list_objects(urls)
+        for url, listing in listings.items():
+            self._listings[url], self._directory_mtimes[url] = listing
         for items, rows in self._declarations:
             file_count = 0
             for _, source in items:
@@ -131,11 +143,12 @@ class FileResolver:
                 raise self._table.create_error(rows[0], f"files: {reason}; name a directory instead of its files")
         return first_rows
 
-    def _list_objects(self) -> None:
-        from forerun.job.compile.objects import list_objects  # Only a job with URLs pays for importing botocore.
+    def _list_objects(self, urls: list[str]) -> dict[str, ObjectListing]:
+        from forerun.job.compile.objects import ObjectLister  # Only a job with URLs pays for importing botocore.
 
         try:
-            listings = list_objects(self.urls)
+            with closing(ObjectLister()) as lister:
+                return lister.list_urls(urls)
         except UnreadableFileError as error:
             row = min(
                 rows[0] for items, rows in self._declarations if any(each.path == error.path for _, each in items)
@@ -144,8 +157,6 @@ class FileResolver:
             if isinstance(error.__cause__, ClusterUnavailableError):
                 raise ClusterUnavailableError(str(line_error)) from error
             raise line_error from error
-        for url, listing in listings.items():
-            self._listings[url], self._directory_mtimes[url] = listing
 
     def _add_source(self, path: str, rows: list[int]) -> None:
         if path not in self._keys:
@@ -236,6 +247,8 @@ def _get_source_digests(
 ) -> dict[str, bytes | str]:
     files = (entry for entry in listings.get(source_path, ()) if not entry.suffix.endswith("/"))
     return {
-        source_path + file.suffix: contents[file.path].digest if file.path in contents else file.version
+        source_path.removesuffix("/") + file.suffix: (
+            contents[file.path].digest if file.path in contents else parse_object_version(file.version)[0]
+        )
         for file in files
     }

@@ -1,65 +1,110 @@
-"""Finds the sizes and versions of the objects and prefixes that a job names. It reads none of them."""
+"""Finds the sizes and versions of the objects and prefixes that a job names."""
 
-import asyncio
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Coroutine, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
-from typing import NamedTuple
+from contextlib import closing, contextmanager, suppress
+from typing import TypeVar
+
+import uvloop
 
 from forerun.concurrency import call_concurrently
 from forerun.errors import ForerunError
-from forerun.job.compile.sources import SourceEntry, UnreadableFileError
+from forerun.job.compile.sources import ObjectListing, SourceEntry, UnreadableFileError
 from forerun.job.format import limits
 from forerun.job.format.paths import find_path_violation, iterate_ancestors
-from forerun.job.format.versions import format_object_version
+from forerun.job.format.versions import format_object_version, parse_object_version
 from forerun.s3.client import S3Client, open_client
 from forerun.s3.errors import ObjectNotFoundError
 from forerun.s3.locations import ObjectInfo, S3Location, parse_location
+from forerun.s3.transfer import download_range
+
+T = TypeVar("T")
 
 _CONCURRENT_REQUEST_COUNT = 32
 
 
-class ObjectListing(NamedTuple):
-    """Like the results of list_source."""
-
-    entries: list[SourceEntry]
-    directory_mtimes: dict[str, int]
+class MissingObjectError(ValueError):
+    pass
 
 
-def list_objects(urls: list[str]) -> dict[str, ObjectListing]:
-    """Return the listing of each of urls, or raise UnreadableFileError."""
-    with ThreadPoolExecutor(1) as executor:  # This thread may run an event loop.
-        return executor.submit(asyncio.run, _list_urls(urls)).result()
+class ObjectLister:
+    """Its methods block, and raise UnreadableFileError."""
 
+    def __init__(self) -> None:
+        self._client: S3Client | None = None
 
-async def _list_urls(urls: list[str]) -> dict[str, ObjectListing]:
-    listings: dict[str, ObjectListing] = {}
+    def close(self) -> None:
+        if self._client:
+            self._client.close()
 
-    async def list_url(url: str) -> None:
-        try:
-            location = parse_location(url)
-            listings[url] = await (_list_prefix if location.is_prefix else _find_object)(client, location)
-        except (ForerunError, ValueError) as error:
-            raise UnreadableFileError(url, error) from error
+    def list_urls(self, urls: list[str], is_required: bool = True) -> dict[str, ObjectListing]:
+        """Return the listing of each of urls. Unless is_required, one that does not exist is left out."""
+        return _run_coroutine(self._list_urls(urls, is_required))
 
-    try:
+    def read_object(self, entry: SourceEntry) -> bytes:
+        async def read_content() -> bytes:
+            (etag, version_id), content = parse_object_version(entry.version), bytearray()
+            with _name_errors(entry.path):
+                client = await self._open_client()
+                request = await client.presign_get(parse_location(entry.path), version_id, None if version_id else etag)
+                await download_range(request, 0, entry.size, content.extend)
+            return bytes(content)
+
+        return _run_coroutine(read_content())
+
+    async def _open_client(self) -> S3Client:
+        self._client = self._client or await open_client()
+        return self._client
+
+    async def _list_urls(self, urls: list[str], is_required: bool) -> dict[str, ObjectListing]:
+        listings: dict[str, ObjectListing] = {}
+        keys_by_bucket = defaultdict[str, list[str]](list)
         for url in urls:
-            parse_location(url)
-        url = urls[0]
-        client = await open_client()
-    except ForerunError as error:
-        raise UnreadableFileError(url, error) from error
-    with closing(client):
+            with _name_errors(url):
+                if not (location := parse_location(url)).is_prefix:
+                    keys_by_bucket[location.bucket].append(location.key)
+
+        async def list_url(url: str) -> None:
+            with _name_errors(url), suppress(*[] if is_required else [MissingObjectError]):
+                location = parse_location(url)
+                list_location = _list_prefix if location.is_prefix else _find_object
+                listings[url] = await list_location(await self._open_client(), location)
+
         await list_url(urls[0])  # A wrong endpoint gets one request.
-        await call_concurrently(list_url, urls[1:], _CONCURRENT_REQUEST_COUNT)
-    return listings
+        for bucket, keys in keys_by_bucket.items() if len(urls) > _CONCURRENT_REQUEST_COUNT else ():
+            from forerun.s3.heads import head_objects  # Importing aiohttp takes as long as that many requests.
+
+            with _name_errors(str(S3Location(bucket, keys[0]))):
+                for info in (await head_objects(await self._open_client(), bucket, keys)).values():
+                    listings[str(S3Location(bucket, info.key))] = ObjectListing([_build_entry("", bucket, info)], {})
+        await call_concurrently(list_url, [url for url in urls[1:] if url not in listings], _CONCURRENT_REQUEST_COUNT)
+        return listings
+
+
+def _run_coroutine(coroutine: Coroutine[None, None, T]) -> T:
+    """The calling thread may run an event loop of its own. An interruption cancels coroutine."""
+    with closing(uvloop.new_event_loop()) as loop, ThreadPoolExecutor(1) as executor:
+        task = loop.create_task(coroutine)
+        try:
+            return executor.submit(loop.run_until_complete, task).result()
+        finally:
+            loop.call_soon_threadsafe(task.cancel)
+
+
+@contextmanager
+def _name_errors(url: str) -> Iterator[None]:
+    try:
+        yield
+    except (ForerunError, ValueError) as error:
+        raise UnreadableFileError(url, error) from error
 
 
 async def _find_object(client: S3Client, location: S3Location) -> ObjectListing:
     try:
         return ObjectListing([_build_entry("", location.bucket, await client.head_object(location))], {})
     except ObjectNotFoundError as error:
-        raise ValueError(f"{error}. A prefix needs a final '/'") from error
+        raise MissingObjectError(f"{error}. A prefix needs a final '/'") from error
 
 
 async def _list_prefix(client: S3Client, prefix: S3Location) -> ObjectListing:
@@ -88,7 +133,7 @@ def build_listing(prefix: S3Location, objects: Iterable[ObjectInfo]) -> ObjectLi
             listing.entries.append(SourceEntry(f"/{name}", ""))
             listing.directory_mtimes[f"/{path}"] = info.modified_ns
     if not any(entry.path for entry in listing.entries):
-        raise ValueError(f"the prefix {str(prefix)!r} has no objects")
+        raise MissingObjectError(f"the prefix {str(prefix)!r} has no objects")
     return listing
 
 

@@ -31,6 +31,13 @@ class SourceEntry(NamedTuple):
     version: str = ""  # See job/format/versions.py.
 
 
+class ObjectListing(NamedTuple):
+    """What list_source gives for a path, for a URL."""
+
+    entries: list[SourceEntry]
+    directory_mtimes: dict[str, int]
+
+
 class FileContent(NamedTuple):
     digest: bytes
     size: int

@@ -9,12 +9,14 @@ from pathlib import Path
 from unicodedata import normalize
 
 from forerun.errors import InvalidInputError
+from forerun.job.builder.values import File
 from forerun.job.format.paths import find_path_violation
 from forerun.job.format.schema import LineError, quote_value
 from forerun.job.samples.resemblance import describe_shape, is_missing_value, is_single_word
 from forerun.job.samples.rows import Row, is_formula_error, normalize_column, remove_comment_marker
 from forerun.job.samples.table import read_table
 from forerun.paths import parse_local_path
+from forerun.s3.locations import is_url, parse_location
 
 MAX_SHEET_LENGTH = 256 << 20
 DEFAULT_LANE_COLUMN = "lane"
@@ -64,8 +66,14 @@ class Lane:
                 raise self._create_error(f"column {column!r} is repeated in the header; rename one of them") from None
             raise self._create_error(f"no column {column!r}; the columns are {list(self.cells)}") from None
 
-    def get_path(self, column: str) -> Path:
-        """Return the existing file that column names, relative to the directory of the sheet."""
+    def get_path(self, column: str) -> Path | File:
+        """Return the existing file that column names, relative to the directory of the sheet, or a File for a URL."""
+        if is_url(self[column]):
+            try:
+                parse_location(self[column])
+            except InvalidInputError as error:
+                raise self._create_error(f"column {column!r}: {error}") from None
+            return File(self[column])
         path = self.sheet_path.parent / self[column]
         if not self[column] or not os.path.exists(path):
             raise self._create_error(f"column {column!r} does not name an existing file: {quote_value(self[column])}")
@@ -300,10 +308,10 @@ def _check_lane_spellings(sample: Sample, lane_column: str, key_columns: list[st
 
 
 def _normalize_reads(lane: Lane) -> dict[str, str]:
-    """Return the cells that locate the row's reads as normalized absolute paths, by column."""
+    """Return the cells that locate the row's reads as URLs or normalized absolute paths, by column."""
     directory = str(lane.sheet_path.parent)
     return {
-        name: cell and os.path.normpath(os.path.join(directory, cell))
+        name: cell if not cell or is_url(cell) else os.path.normpath(os.path.join(directory, cell))
         for name, cell in lane.cells.items()
         if _is_reads_column(name) or _is_location_column(name) or _is_reads_file(cell)
     }
