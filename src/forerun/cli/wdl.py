@@ -39,7 +39,7 @@ def run_workflow(
     no_images: Annotated[bool, typer.Option("--no-images", help="Use the hosts' programs instead of images.")] = False,
     in_place: Annotated[bool, typer.Option("--in-place", help="Workers read inputs from a shared filesystem.")] = False,
     allow_path: Annotated[
-        list[Path] | None, typer.Option(metavar="PATH", help="Let the workflow use any file below PATH. Repeatable.")
+        list[str] | None, typer.Option(metavar="PATH", help="Let the workflow use any file below PATH. Repeatable.")
     ] = None,
     postprocess: Annotated[
         Path | None, typer.Option(metavar="FILE", help="JSON: task name -> script that runs after its command.")

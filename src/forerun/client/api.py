@@ -67,6 +67,7 @@ class PreparedJob:
     keeps_programs: bool = False  # It reuses results even if the workers' programs have changed.
     # By task id, for a submission with reuse: the output digests from which the text of other tasks derives.
     required_digests: dict[str, bytes] = field(default_factory=dict)
+    continued_job_id: str = ""  # A reused job of the same run. The sources that it has read are not hashed again.
 
 
 def prepare_job(
@@ -250,7 +251,15 @@ class Client:
     def _plan_reuse(self, job: PreparedJob, sources: list[JobRecord]) -> tuple["CompiledJob", ReusePreview]:
         from forerun.client.reuse.submission import plan_reuse
 
-        return plan_reuse(self._loop, self._monitor, job.compiled, sources, job.keeps_programs, job.required_digests)
+        return plan_reuse(
+            self._loop,
+            self._monitor,
+            job.compiled,
+            sources,
+            job.keeps_programs,
+            job.required_digests,
+            job.continued_job_id,
+        )
 
     def wait(
         self, job_id: str, *, timeout_s: float | None = None, on_progress: Callable[[Report], object] | None = None

@@ -91,15 +91,19 @@ class S3Client:
             session = create_session(os.environ)
             self._create_client = partial(session.create_client, "s3", endpoint_url=endpoint_url, config=_CONFIG)
             self._default_client = self._create_client()
-            has_credentials = session.get_credentials() is not None
+            self._credentials = session.get_credentials()
         except (botocore.exceptions.BotoCoreError, ValueError) as error:
             raise PermanentS3Error(f"the AWS configuration is invalid: {error}") from None
         self.endpoint_url: str = self._default_client.meta.endpoint_url
-        if not has_credentials:
+        if self._credentials is None:
             raise PermanentS3Error(
                 f"{describe_request('use', 'S3', self.endpoint_url)}: found no credentials. Set AWS_ACCESS_KEY_ID and "
                 "AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or AWS_EC2_METADATA_DISABLED=false for an instance's role."
             )
+
+    def get_credentials(self) -> Any:
+        """Blocks if they must be refreshed."""
+        return self._credentials.get_frozen_credentials()
 
     def close(self) -> None:
         for client in {self._default_client, *self._clients_by_bucket.values()}:

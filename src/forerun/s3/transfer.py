@@ -85,7 +85,7 @@ async def _run_transfer(transfer: "_Transfer", function: Callable[["_Transfer"],
 
 
 @cache
-def _create_tls_context() -> ssl.SSLContext:
+def create_tls_context() -> ssl.SSLContext:
     return ssl.create_default_context(cafile=os.environ.get("AWS_CA_BUNDLE") or None)
 
 
@@ -160,7 +160,7 @@ class _Transfer:
         url = urlsplit(self._request.url)
         with self._translate_errors():
             connection = self._connection = (
-                HTTPSConnection(url.netloc, timeout=CONNECT_TIMEOUT_S, context=_create_tls_context())
+                HTTPSConnection(url.netloc, timeout=CONNECT_TIMEOUT_S, context=create_tls_context())
                 if url.scheme == "https"
                 else HTTPConnection(url.netloc, timeout=CONNECT_TIMEOUT_S)
             )

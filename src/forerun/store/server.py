@@ -104,7 +104,9 @@ class _Store:
         ordering.register_handlers(self.server)
         self._recovery.register_handlers(self.server)
         self._blobs.register_handlers(self.server)
-        SourceSigner(node.name, self._records.get_records, self._blobs.read_blobs).register_handlers(self.server)
+        SourceSigner(node.name, config, self._records.get_records, self._blobs.read_blobs).register_handlers(
+            self.server
+        )
         self._register_node_handlers()
         self._register_client_handlers()
         self._register_scheduler_handlers()
