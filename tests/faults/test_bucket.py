@@ -7,16 +7,19 @@ from contextlib import contextmanager
 
 import pytest
 
+from forerun.blobs.pieces import MAX_DIRECT_DOWNLOADERS
+from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.errors import InvalidInputError
 from forerun.sink.objects.names import MIN_OBJECT_BYTES
 from forerun.sink.objects.submission import ObjectUpload
+from forerun.worker.transfer.swarm import MIN_SHARED_PIECES
 from tests.faults.cluster import SLOT_COUNT
 from tests.faults.faulty_objects import FLAG_NAME
 from tests.faults.jobs import SubmittedJob, create_command
 from tests.faults.load import DAY_MS
 from tests.faults.test_turnover import add_waiting_join
 from tests.harness.objects import SIZE, BucketView, create_content, create_producer, list_large_store_files
-from tests.harness.support import run_forerun, start_forerun, wait_until, write_job_file
+from tests.harness.support import find_paths, run_forerun, start_forerun, wait_until, write_job_file
 
 FAULTY_MODULE = ("tests.faults.faulty_objects",)
 BLOCKED_TASK = create_command("blocked", "echo > output", cpus=2 * SLOT_COUNT)  # Keeps its job running.
@@ -363,3 +366,23 @@ def test_history_is_correct_and_nothing_leaks_while_nodes_and_the_bucket_fail(op
         for each in jobs:
             cluster.observer.delete(each.job_id)
         wait_until(view.has_exactly)
+
+
+def test_file_that_every_worker_needs_is_read_by_a_few_and_passed_on(open_bucket_cluster, s3_proxy):
+    worker_count, size = MAX_DIRECT_DOWNLOADERS + 3, MIN_SHARED_PIECES * CHUNK_BYTES
+    command = "wc -c < reference > output"
+    tasks = [create_command(f"{index}", command, files={"reference": "file"}) for index in range(4 * worker_count)]
+    with open_bucket_cluster(worker_count=worker_count) as cluster:
+        (cluster.directory / "file").write_bytes(create_content("file", size))
+        delay = s3_proxy.add_fault("delay", "GET", key="upload-", skip=1)
+        job = SubmittedJob(cluster, tasks)
+        wait_until(lambda: delay.hit_count >= MAX_DIRECT_DOWNLOADERS)
+        job.check_keeps_running(3)
+        assert delay.hit_count == MAX_DIRECT_DOWNLOADERS
+
+        delay.remove()
+
+        assert job.run_to_end().failures == []
+        assert set(job.read_outputs().values()) == {f"{size}\n"}
+        read_count = sum(each.method == "GET" and "upload-" in each.key for each in s3_proxy.requests) - 1
+        assert read_count < len(find_paths(cluster.directory, f"data/worker-*/executor/blobs/{'?' * 64}"))

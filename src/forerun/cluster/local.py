@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from msgspec import json
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from forerun.cluster.node import LaunchRequest
 from forerun.cluster.options import ClusterOptions, ClusterSize, list_worker_names
@@ -64,6 +64,7 @@ class LocalCluster:
                 if is_directory_unused(self.directory):
                     (self.directory / _CREATION_MARKER_NAME).touch()
                 self._write_state(ClusterState(size=size, nodes=self._define_nodes(size, options.bucket)))
+                options = replace(options, bucket=None)
             (self.directory / _CREATION_MARKER_NAME).unlink(missing_ok=True)
             size = read_state(self.directory).size
             for name in ("data", "logs"):

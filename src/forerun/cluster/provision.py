@@ -95,8 +95,8 @@ def add_bucket(directory: Path, bucket: str) -> None:
         raise InvalidInputError(f"the cluster in {directory} keeps its files in {definition.bucket}, not in {url}")
     paths = [get_config_path(directory, role) for role in Role]
     configs = {path: config for path in paths if (config := read_json_file(path, ClusterConfig)).bucket != url}
+    check_bucket(url)
     if configs:
-        check_bucket(url)
         write_json_file(directory / AUTHORITY_FILE_NAME, replace(definition, bucket=url))
     for path, config in configs.items():
         write_json_file(path, replace(config, bucket=url))

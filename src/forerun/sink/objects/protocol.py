@@ -12,7 +12,9 @@ from forerun.sink.blob_protocol import DigestBatch
 from forerun.sink.objects.names import ObjectOrigin
 
 OBJECT_LIST_FORMAT = StoredFormat("object-list", 1, list[str])
+READ_RENEWAL_INTERVAL_S = 2.0
 
+Address = Annotated[str, Meta(max_length=300)]  # Where the sender serves blobs.
 UploadOwner = Annotated[str, Meta(pattern=r"\Aupload-[0-9a-f]{32}\Z")]
 ObjectSize = Annotated[int, Meta(gt=0, le=1 << 42)]  # The signed requests of one object fit a frame.
 Domain = tuple[str, str]  # NodeConfig.host and kernel_id.
@@ -36,6 +38,21 @@ class SignReads(Struct, tag=True):
     """Answered by a PresignedRequest for each chunk."""
 
     name: str
+
+
+class RequestRead(Struct, tag=True):
+    """Answered by [] if the worker should read the bucket, by workers that have the blob, or by None to ask again."""
+
+    digest: Digest
+    address: Address
+
+
+class ReportRead(Struct, tag=True):
+    """Sent each READ_RENEWAL_INTERVAL_S while a worker reads the bucket, and when it has the blob."""
+
+    digest: Digest
+    address: Address
+    is_complete: bool
 
 
 class StoreObject(Struct, tag=True):

@@ -1,6 +1,7 @@
 """Has the large blobs of one ownership of a partition put into the bucket, and keeps their names for its entries."""
 
 import asyncio
+import re
 import time
 from collections.abc import Container, Iterable, Mapping, Sequence
 from typing import Any
@@ -17,6 +18,8 @@ from forerun.sink.pool import StoreLink, StorePool
 Publication = Mapping[bytes, tuple[int, Sequence[str]]]  # Digest -> size, and addresses of the workers that hold it.
 
 _CONCURRENT_OBJECTS = 32  # For each call.
+# Without the object's name and the worker, the errors of all partitions are equal, and `status` shows one.
+_DETAIL_PATTERN = re.compile(r"job-[0-9]+/\S+| \(from worker \S+\)")
 
 
 class ObjectPublisher:
@@ -106,7 +109,7 @@ class ObjectPublisher:
                 try:
                     if not isinstance(reply := await self._pool.run_on_any(call_store), BucketUnavailableError):
                         return reply
-                    self._errors[token] = str(reply)
+                    self._errors[token] = _DETAIL_PATTERN.sub("", str(reply))
                 except ClusterUnavailableError:
                     self._errors.pop(token, None)
                 await wait_before_retry(outage_started_at := outage_started_at or time.monotonic())

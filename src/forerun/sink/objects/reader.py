@@ -14,7 +14,7 @@ from msgspec import Struct
 from forerun.blobs.client import BlobClient
 from forerun.blobs.files import DiskFullError, PartialFile, check_free_space, run_disk_io
 from forerun.blobs.protocol import MAX_BATCH_BLOBS
-from forerun.concurrency import run_for_each, split_batches
+from forerun.concurrency import call_concurrently, split_batches
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.rpc import InternalError
 from forerun.s3.errors import ObjectNotFoundError, PreconditionFailedError, S3Error
@@ -165,7 +165,7 @@ class ObjectReader:
                 except (ClusterUnavailableError, InternalError):
                     self._client.demote_source(address)
                     return False
-                await run_for_each(fetch_object, names.values(), _CONCURRENT_OBJECTS)
+                await call_concurrently(fetch_object, names.values(), _CONCURRENT_OBJECTS)
                 batch = [digest for digest in names if digest in missing]
         return True
 

@@ -1,15 +1,16 @@
 """A store's access to the bucket. No other node has credentials."""
 
+import asyncio
 import logging
 import math
 import time
 from collections.abc import AsyncIterator, Iterable, Iterator
-from contextlib import asynccontextmanager, closing, contextmanager
+from contextlib import asynccontextmanager, closing, contextmanager, suppress
 from typing import TYPE_CHECKING
 
 from forerun.concurrency import run_for_each
 from forerun.config import ClusterConfig
-from forerun.s3.errors import ObjectNotFoundError, S3Error
+from forerun.s3.errors import ObjectNotFoundError, S3Error, TransientS3Error
 from forerun.s3.locations import ObjectPart, PresignedRequest, S3Location
 from forerun.sink.objects.names import get_root, list_chunks, parse_name, try_parse_name
 from forerun.sink.objects.protocol import BucketUnavailableError
@@ -24,6 +25,7 @@ _MAX_LIFETIME_S = 7 * 24 * 3600  # A limit of S3.
 _MIN_BYTES_PER_S = 1 << 20
 _CONCURRENT_COPIES = 4
 _PROBLEM_LIFETIME_S = 10.0
+_START_TIMEOUT_S = 3.0
 
 
 def compute_lifetime_s(size: int) -> int:
@@ -33,13 +35,15 @@ def compute_lifetime_s(size: int) -> int:
 
 @asynccontextmanager
 async def open_bucket(config: ClusterConfig) -> AsyncIterator["Bucket | None"]:
-    """Needs credentials, but sends no request: a store must start while the bucket is down."""
+    """Raises PermanentS3Error for wrong credentials or a wrong bucket. A store must start while the bucket is down."""
     if not config.bucket:
         yield None
         return
     from forerun.s3.client import open_client
 
     with closing(await open_client()) as client:
+        with suppress(TransientS3Error, TimeoutError):
+            await asyncio.wait_for(client.check_bucket(get_root(config)), _START_TIMEOUT_S)
         yield Bucket(client, get_root(config))
 
 

@@ -23,6 +23,7 @@ from forerun.store.maintenance.retries import REPAIR_INTERVAL_S
 from forerun.store.objects.bucket import Bucket
 from forerun.store.objects.garbage import GarbageSelector
 from forerun.store.objects.index import ObjectIndex
+from forerun.store.objects.readers import ReaderTable
 from forerun.store.objects.sweeper import Sweeper
 from forerun.store.objects.writer import ObjectWriter
 from forerun.store.ordering.replication import ReplicatedRecords
@@ -68,6 +69,7 @@ class ObjectService:
             node.data_dir, records, catalog, blobs.read_blobs, blobs.is_checkpoint_needed, blobs.is_job_held
         )
         self._sweeper = Sweeper(bucket, records, pool, self._selector)
+        self._readers = ReaderTable()
         self._hold_counts: Counter[str] = Counter()  # By the owner of an upload.
 
     def close(self) -> None:
@@ -77,6 +79,8 @@ class ObjectService:
         register, clients, stores = server.register, {Role.CLIENT}, {Role.STORE}
         register(protocol.FindObjects, self._find_objects, set(Role))
         register(protocol.SignReads, lambda request: self._bucket.sign_reads(request.name), {Role.CLIENT, Role.WORKER})
+        register(protocol.RequestRead, self._readers.request_read, {Role.WORKER})
+        register(protocol.ReportRead, self._readers.report_read, {Role.WORKER})
         register(protocol.StoreObject, self._store_object, {Role.SCHEDULER})
         register(protocol.CheckObject, self._check_object, {Role.SCHEDULER})
         register(protocol.ShareObjects, self._share_objects, clients)
@@ -222,6 +226,8 @@ def register_refusals(server: RpcServer, store_name: str) -> None:
     server.register(protocol.FindObjects, lambda _: {}, set(Role))
     for request_type in (
         protocol.SignReads,
+        protocol.RequestRead,
+        protocol.ReportRead,
         protocol.StoreObject,
         protocol.CheckObject,
         protocol.ShareObjects,

@@ -18,7 +18,7 @@ from forerun.sink.objects.protocol import IsUploadHeld, SelectGarbage
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
 from forerun.store import commands, tables
-from forerun.store.maintenance.retries import REPAIR_INTERVAL_S, ErrorLog
+from forerun.store.maintenance.retries import DUTY_CYCLE, REPAIR_INTERVAL_S, ErrorLog
 from forerun.store.objects.bucket import Bucket
 from forerun.store.objects.garbage import GarbageSelector
 from forerun.store.ordering.replication import ReplicatedRecords
@@ -29,7 +29,7 @@ logger = logging.getLogger(__name__)
 ABANDONED_UPLOAD_TIMEOUT_S = 10.0  # A client that has lost its connections is back sooner. CloseUpload is the fence.
 _MAX_IDLE_LISTING_INTERVAL_S = 60.0
 _MAX_SWEEP_INTERVAL_S = 24 * 3600.0
-_DUTY_CYCLE = 0.02  # For each owner, and for the list of owners.
+_OWNER_DUTY_CYCLE = 0.02  # For each owner, and for the list of owners.
 _NAMES_PER_REQUEST = 32_768
 
 
@@ -67,12 +67,14 @@ class Sweeper:
         return sum(schedule.lost_count for schedule in self._schedules.values())
 
     async def sweep_continuously(self, is_leader: Callable[[], Awaitable[bool]]) -> NoReturn:
+        cost_s = 0.0
         while True:
-            await asyncio.sleep(REPAIR_INTERVAL_S)
+            await asyncio.sleep(min(max(REPAIR_INTERVAL_S, cost_s / DUTY_CYCLE), _MAX_IDLE_LISTING_INTERVAL_S))
+            cost_s = 0.0
             with self._errors.record_errors():
                 if await is_leader():
                     await self._list_owners_if_due()
-                    await self._sweep_due_owners()
+                    cost_s = await self._sweep_due_owners()
 
     async def _list_owners_if_due(self) -> None:
         records, now = self._records.get_records(), time.monotonic()
@@ -91,11 +93,14 @@ class Sweeper:
         for owner, state in _describe_owners(self._records.get_records(), self._schedules.keys() - owners).items():
             if state.job is None or state != self._schedules[owner].state or state.deletion_revision:
                 del self._schedules[owner]
-        self._listed_at, self._next_listing_at = now, now + (time.monotonic() - started_at) / _DUTY_CYCLE
+        self._listed_at, self._next_listing_at = now, now + (time.monotonic() - started_at) / _OWNER_DUTY_CYCLE
 
-    async def _sweep_due_owners(self) -> None:
-        for owner, schedule in sorted(self._schedules.items(), key=lambda item: -item[1].changed_at):
-            if (started_at := time.monotonic()) >= schedule.due_at:
+    async def _sweep_due_owners(self) -> float:
+        """Return the CPU time. A pass is short, so that a new change never waits for the owners of a whole year."""
+        deadline, total_cost_s = time.monotonic() + REPAIR_INTERVAL_S, 0.0
+        by_urgency = sorted(self._schedules.items(), key=lambda item: (item[1].due_at, -item[1].changed_at))
+        for owner, schedule in by_urgency:
+            if schedule.due_at <= (started_at := time.monotonic()) < deadline:
                 is_active, cpu_started_at = True, time.process_time()
                 with self._errors.record_errors():
                     is_active = await self._sweep_owner(owner, schedule)
@@ -103,7 +108,9 @@ class Sweeper:
                 # An upload can arrive at any time after its fence, so an owner is listed at growing intervals.
                 interval_s = 0 if is_active else min(ended_at - schedule.changed_at, _MAX_SWEEP_INTERVAL_S)
                 cost_s = min(ended_at - started_at, time.process_time() - cpu_started_at)
-                schedule.due_at = ended_at + max(interval_s, cost_s / _DUTY_CYCLE)
+                schedule.due_at = ended_at + max(interval_s, cost_s / _OWNER_DUTY_CYCLE)
+                total_cost_s += cost_s
+        return total_cost_s
 
     async def _sweep_owner(self, owner: str, schedule: _Schedule) -> bool:
         """Return whether the owner may still write."""

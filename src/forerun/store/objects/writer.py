@@ -59,7 +59,7 @@ class ObjectWriter:
                     if await self.check_object(name, addresses):
                         return self._record_success(name)
                     if await self.check_object(source_name, addresses):
-                        raise BucketUnavailableError(f"the bucket damaged a copy of blob {digest.hex()}")
+                        raise BucketUnavailableError("a copy inside the bucket was read back with other bytes")
         except BucketUnavailableError as error:
             problem = str(error)
         if problem:
@@ -112,7 +112,7 @@ class ObjectWriter:
         try:
             domain = await self._call_worker(address, request, Domain | None)
         except S3Error as error:
-            raise BucketUnavailableError(f"worker {address}: {error}") from None
+            raise BucketUnavailableError(f"{error} (from worker {address})") from None
         except ForerunError:
             return None
         if domain is None:
@@ -123,7 +123,7 @@ class ObjectWriter:
         logger.warning("%s was damaged on worker %s or in the bucket", request.requests[0].name, address)
         with suppress(ForerunError):  # A worker that finds its copy corrupt no longer supplies it.
             await self._client.call_server(address, VerifyBlob(digest))
-        raise BucketUnavailableError(f"an upload from worker {address} was read back with other bytes")
+        raise BucketUnavailableError(f"an upload was read back with other bytes (from worker {address})")
 
     async def _call_worker(self, address: str, request: UploadChunks | HashChunks, reply_type: Any) -> Any:
         try:
