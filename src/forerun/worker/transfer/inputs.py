@@ -104,7 +104,7 @@ class InputFetcher:
         self._store_addresses = sorted(
             (store.address for store in config.stores), key=lambda address: hash((own_address, address))
         )
-        self._objects = ObjectFetcher(config, cache, self._store_client, self._store_addresses)
+        self._objects = ObjectFetcher(config, cache, self._store_client, self._store_addresses, own_address)
 
     @asynccontextmanager
     async def hold_inputs(self, plan: InputPlan, slot: Slot | None = None) -> AsyncIterator[dict[bytes, BlobCopy]]:
@@ -268,7 +268,11 @@ class InputFetcher:
         def count_bytes(byte_count: int) -> None:
             self._transferred_bytes[plan.partition_key] += byte_count
 
-        await self._objects.copy_blobs({each: plan.files[each].size for each in digests}, copy_from_stores, count_bytes)
+        async def copy_from_peers(peers: list[str], shared: list[bytes]) -> None:
+            await self._copy_blobs(plan, peers, self._worker_client, shared, False)
+
+        sizes = {each: plan.files[each].size for each in digests}
+        await self._objects.copy_blobs(sizes, copy_from_stores, copy_from_peers, count_bytes)
 
     async def _copy_blobs(
         self,
