@@ -297,6 +297,15 @@ def test_reuse_hashes_each_object_once_unless_its_version_is_immutable(client, b
     assert bucket.count_reads() - read_counts == dict.fromkeys([] if is_versioned else read_counts, 1)
 
 
+@pytest.mark.parametrize("kind", ["flip_download", "drop_response"])
+def test_one_bad_read_does_not_prevent_reuse(client, bucket, proxy, kind):
+    job = create_cohort({each: bucket.write_file(each, b"A") for each in "abc"}, bucket.write_file("reference", b"--"))
+    wait_for_results(client, first_id := client.submit(job))
+    fault = proxy.add_fault(kind, "GET", "reference", count=1)
+    assert list_executed_tasks(client, client.submit(job, reuse=first_id)) == set()
+    assert fault.hit_count == 1
+
+
 def test_overwritten_object_of_a_versioned_bucket_is_read_as_submitted(client, bucket, tmp_path):
     bucket.server.client.put_bucket_versioning(Bucket=bucket.name, VersioningConfiguration={"Status": "Enabled"})
     job_id = client.submit(create_gated_job(bucket.write_file("reads", b"ACGT"), tmp_path / "flag"))

@@ -11,6 +11,7 @@ from forerun.messages.status import ExplainTasks
 from forerun.messages.worker import AUDIT, PRIMARY
 from forerun.outputs import FileSet, compute_output_digest
 from forerun.scheduler.introspection import explain_tasks
+from forerun.tools.names import VERSION_BYTES
 from forerun.tools.sets import decode_tool_set
 from tests.simulation import internals
 from tests.simulation.internals import PartitionProbe
@@ -30,6 +31,11 @@ MAX_RETRY_COUNT = 300
 
 def get_tool_versions(outcome):
     return list(decode_tool_set(outcome.command.tool_set).versions.items()) if outcome.command else []
+
+
+def get_source_versions(execution, outcome):
+    pairs = zip(execution.sources, outcome.command.source_digests if outcome.command else (), strict=False)
+    return [(source.pin_name, digest[:VERSION_BYTES]) for source, digest in pairs if source.is_shared]
 
 
 def has_other_version(tool_versions, pins):
@@ -57,6 +63,9 @@ class Progress:
         self.tool_versions += get_tool_versions(result)
         self.executions[execution.role] = execution
         self.digests[execution.role] = compute_output_digest(output)
+        input_digest += (source_digests := b"".join(result.command.source_digests if result.command else ()))
+        if source_digests and any(each.endswith(source_digests) for each, _ in self._contents.values()):
+            self.tool_versions += get_source_versions(execution, result)  # Different ones fail the audit at once.
         self._contents[execution.role] = input_digest, output.files if isinstance(output, FileSet) else output
         if execution.role == PRIMARY:
             _, self.primary_output = self._contents[PRIMARY]

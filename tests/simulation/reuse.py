@@ -66,7 +66,11 @@ def _load_source(job):
                 batch,
                 tool_sets={tool_set: [task for task in batch.tasks if job.tasks[task].program.is_command]},
                 commands={
-                    task: replace(record, duration_s=job.tasks[task].program.duration_s)
+                    task: replace(
+                        record,
+                        duration_s=job.tasks[task].program.duration_s,
+                        source_digests=batch.commands[task].source_digests if task in batch.commands else (),
+                    )
                     for task in batch.tasks
                     if job.tasks[task].program.is_command
                 },

@@ -1,11 +1,14 @@
 """Checks the messages that one scheduler process receives and sends."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from typing import NamedTuple
 
+from forerun.job.format.spec import Source, decode_spec
 from forerun.lineage.tags import TASK_MASK
 from forerun.messages.worker import (
     AUDIT,
+    HASH,
     PRIMARY,
     RECOMPUTE,
     Dispatch,
@@ -18,7 +21,13 @@ from forerun.messages.worker import (
 from forerun.outputs import FileSet, compute_output_digest
 from tests.simulation import internals
 from tests.simulation.jobs import list_blobs
-from tests.simulation.lineage_checks import LineageChecker, ObservedAttempt, get_tool_versions, has_other_version
+from tests.simulation.lineage_checks import (
+    LineageChecker,
+    ObservedAttempt,
+    get_source_versions,
+    get_tool_versions,
+    has_other_version,
+)
 from tests.simulation.violations import require
 
 MIN_STARVATION_S = 4.0
@@ -29,6 +38,7 @@ class ObservedExecution(NamedTuple):
     role: int
     worker: Hello
     hubs: bytes
+    sources: Sequence[Source] = ()
 
 
 class SchedulerChecker:
@@ -117,9 +127,13 @@ class SchedulerChecker:
 
     def _check_execution(self, worker, dispatch, message):
         lineage = self.lineages[dispatch.partition_key]
+        if dispatch.role == HASH:  # It belongs to no attempt.
+            self.counts["hashes of sources"] += 1
+            return ObservedExecution(None, HASH, worker, message.hubs)
         attempt = lineage.job.attempts.get(message.attempt_id)
         require(attempt, "dispatch", "{} has no such attempt", lineage.job.tasks[message.attempt_id & TASK_MASK])
-        execution = ObservedExecution(attempt, dispatch.role, worker, message.hubs)
+        sources = getattr(decode_spec(message.spec), "sources", ())
+        execution = ObservedExecution(attempt, dispatch.role, worker, message.hubs, sources)
         if dispatch.role == RECOMPUTE:
             require(attempt.is_verified, "dispatch", "the unverified {} is recomputed", attempt)
             is_committed = lineage.epoch in attempt.irrevocable_epochs or lineage.knows_commit(attempt)
@@ -187,7 +201,9 @@ class SchedulerChecker:
     def _record_outcome(self, lineage, outcome):
         """Returns whether the scheduler must accept outcome."""
         execution = self._executions[outcome.execution]
-        if has_other_version(get_tool_versions(outcome), lineage.known_pins):
+        if execution.role == HASH:
+            return True
+        if has_other_version(get_tool_versions(outcome) + get_source_versions(execution, outcome), lineage.known_pins):
             return isinstance(outcome, Failure)  # A void error is dropped without being counted.
         if execution.role <= AUDIT:
             lineage.record_report(execution.attempt)

@@ -24,7 +24,7 @@ from forerun.partition.activity import ShortExecutionMeter
 from forerun.partition.components import Components, StoredPartition
 from forerun.partition.edges.handler import apply_envelope
 from forerun.partition.failures.reboots import RebootChecks
-from forerun.partition.failures.retries import Site
+from forerun.partition.failures.retries import ATTEMPT_LIMITS, Site
 from forerun.partition.failures.sink_checks import CHECK_BATCH_ID
 from forerun.partition.failures.survey import StepSurvey
 from forerun.partition.forecast import Forecaster
@@ -170,7 +170,7 @@ class PartitionReactor:
         refused = []
         for execution, result in unrecorded:
             if execution and execution.role == HASH and self._reuse:
-                self._reuse.accept_digests(execution.attempt, result.output)
+                self._reuse.accept_digests(execution.attempt, site, result.output)
                 continue
             if execution and execution.role > AUDIT:
                 self._accept_recomputation(execution.attempt, site, result)
@@ -264,8 +264,8 @@ class PartitionReactor:
             parts.failures.handle_wrong_recomputation(attempt, site, digest)
 
     def accept_error(self, site: Site, execution: EndedExecution, failure: Failure) -> None:
-        if execution.role == HASH and self._reuse:
-            self._reuse.accept_digests(execution.attempt, b"")
+        if execution.role == HASH and self._reuse and failure.kind in ATTEMPT_LIMITS:
+            self._reuse.accept_digests(execution.attempt, site, b"")
         elif any(self.parts.tools.remove_void_executions(site, [execution], [failure])):
             self.parts.failures.handle_error(execution.attempt, execution.role, site, failure)
 

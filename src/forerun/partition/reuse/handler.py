@@ -16,6 +16,7 @@ from forerun.lineage.tags import TASK_BITS
 from forerun.lineage.tasks import VERIFIED, WAITING
 from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
 from forerun.partition.components import Components
+from forerun.partition.failures.retries import Site
 from forerun.partition.interfaces import Claim, Instructions
 from forerun.partition.reuse.candidates import CandidateTable, Match, Result
 from forerun.partition.reuse.rehashing import SourceRehasher
@@ -69,9 +70,9 @@ class ResultReuse:
         self._unmatched += self._rehasher.select_confirmed([vertex for vertex in runnable if has_candidates[vertex]])
         self._offer_for_execution([vertex for vertex in runnable if not has_candidates[vertex]])
 
-    def accept_digests(self, attempt: Attempt, output: Output) -> None:
+    def accept_digests(self, attempt: Attempt, site: Site, output: Output) -> None:
         """Apply the end of an execution with the role HASH. output is empty after an error."""
-        self._rehasher.record_digests(attempt, output if isinstance(output, bytes) else b"")
+        self._rehasher.record_digests(attempt, site, output if isinstance(output, bytes) else b"")
 
     def _offer_for_execution(self, vertices: list[int]) -> None:
         parts = self._parts

@@ -1,12 +1,14 @@
 """Withholds a task from its candidates until a worker has found in its sources the digests that they read.
 
-One worker suffices: it is not told the digests, so it cannot report them by a fault. Anything else runs the task.
+One worker suffices: it is not told the digests, so it cannot report them by a fault. The task runs only once two
+failure domains have found the same other content or an error, because its reused inputs may no longer have their bytes.
 """
 
 from forerun.job.format.spec import Source
 from forerun.messages.worker import HASH
 from forerun.outputs import DIGEST_BYTES
 from forerun.partition.components import Components
+from forerun.partition.failures.retries import MAX_COMMAND_MISMATCHES, Site
 from forerun.partition.interfaces import Instructions
 from forerun.partition.state.attempts import CLOSED, Attempt
 from forerun.tools.names import VERSION_BYTES
@@ -19,7 +21,8 @@ class SourceRehasher:
         self._parts = parts
         self._instructions = instructions
         self._due: dict[int, None] = {}  # The vertices that take_decided examines next.
-        self._executions: dict[Attempt, list[Source]] = {}
+        self._executions: dict[Attempt, dict[int, Source]] = {}  # With the sources that each hashes.
+        self._findings: dict[Attempt, list[tuple[Site, bytes]]] = {}  # The unexpected digests so far.
         self._digests: dict[bytes, bytes | None] = {}  # By Source.key. None while it is hashed; empty after an error.
         self._waiting: dict[bytes, set[int]] = {}  # Vertices by the key that they wait for.
         self._proposed_keys: dict[str, bytes] = {}  # By the name of the awaited pin.
@@ -31,10 +34,23 @@ class SourceRehasher:
         self._due.update(dict.fromkeys(filter(self._expected.__contains__, vertices)))
         return [vertex for vertex in vertices if vertex not in self._expected]
 
-    def record_digests(self, attempt: Attempt, digests: bytes) -> None:
+    def record_digests(self, attempt: Attempt, site: Site, digests: bytes) -> None:
+        """digests is empty after an error."""
+        expected, findings = self._expected[attempt.vertex], self._findings.setdefault(attempt, [])
+        is_expected = digests == b"".join(map(expected.__getitem__, self._executions[attempt]))
+        is_confirmed = any(each == digests and site.is_independent(other) for other, each in findings)
+        if is_expected or is_confirmed or len(findings) >= MAX_COMMAND_MISMATCHES:
+            return self._end_execution(attempt, digests)
+        findings.append((site, digests))
+        self._parts.attempts.get_history(attempt.vertex).add_note(attempt.id, [site], "found its sources changed")
+        self._parts.attempts.update_requirements(attempt)
+        self._instructions.request_executions([attempt], HASH)
+
+    def _end_execution(self, attempt: Attempt, digests: bytes) -> None:
+        self._findings.pop(attempt, None)
         if attempt.phase != CLOSED:
             self._instructions.withdraw_executions([self._parts.attempts.close_auxiliary(attempt.vertex)], None)
-        for index, source in enumerate(self._executions.pop(attempt, ())):
+        for index, source in enumerate(self._executions.pop(attempt).values()):
             self._digests[source.key] = digests[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]
             self._wake_vertices(source.key)
 
@@ -42,7 +58,7 @@ class SourceRehasher:
         """Return the vertices whose sources are as expected, and those that must run."""
         if len(self._executions) > len(self._parts.attempts.auxiliary):  # No worker could run some.
             for attempt in [each for each in self._executions if each.phase == CLOSED]:
-                self.record_digests(attempt, b"")
+                self._end_execution(attempt, b"")
         for name in self._proposed_keys.keys() & self._parts.tools.pins.files.keys():
             self._wake_vertices(self._proposed_keys.pop(name))
         due, self._due = self._due, {}
@@ -76,7 +92,7 @@ class SourceRehasher:
             self._digests.update(dict.fromkeys(source.key for source in unhashed.values()))
             parts.tools.sources.set_hashed_indices(vertex, list(unhashed))
             attempt = parts.attempts.open_auxiliary(vertex, HASH)
-            self._executions[attempt] = list(unhashed.values())
+            self._executions[attempt] = unhashed
             self._instructions.request_executions([attempt], HASH)
         for source in awaited.values():
             self._waiting.setdefault(source.key, set()).add(vertex)
@@ -86,5 +102,5 @@ class SourceRehasher:
         """Other tasks may depend on the vertex's execution, which must end before the task can have another."""
         if (attempt := self._parts.attempts.auxiliary.get(vertex)) is None or attempt not in self._executions:
             return decision
-        self._waiting.setdefault(self._executions[attempt][0].key, set()).add(vertex)
+        self._waiting.setdefault(next(iter(self._executions[attempt].values())).key, set()).add(vertex)
         return None
