@@ -205,9 +205,7 @@ def _compile_table(
             digest, file_blobs[digest] = _pair_with_digest(VARIABLES_FORMAT.encode(table.variables))
             variables_file = ExternalFile("variables", digest, len(file_blobs[digest]))
             stored_settings = structs.replace(stored_settings, variables_file=variables_file)
-        urls_digest = b""
-        if resolver.urls:
-            urls_digest, file_blobs[urls_digest] = _pair_with_digest(SOURCE_URLS_FORMAT.encode(resolver.urls))
+        urls = dict([_pair_with_digest(SOURCE_URLS_FORMAT.encode(resolver.urls))] if resolver.urls else [])
         manifest = JobManifest(
             name=header.name,
             content_digest=content_digest.result(),
@@ -221,12 +219,12 @@ def _compile_table(
             step_names=table.steps.names,
             group_names_digest=group_names_digest,
             may_omit_inputs=bool(table.max_failed_inputs.any()),
-            source_urls_digest=urls_digest,
+            source_urls_digest=next(iter(urls), b""),
         )
     finally:
         executor.shutdown(cancel_futures=True)
     manifest_digest, manifest_blob = _pair_with_digest(MANIFEST_FORMAT.encode(manifest))
-    blobs = {**graphs, **names, **file_blobs, group_names_digest: group_names, manifest_digest: manifest_blob}
+    blobs = {**graphs, **names, **file_blobs, **urls, group_names_digest: group_names, manifest_digest: manifest_blob}
     compute_expanded_digest = partial(compute_digest, resolver.iterate_expanded_specs) if directory_blobs else None
     requirements = bool(table.is_command.any()), int(table.cpus.max()), int(table.memory_mb.max())
     return CompiledJob(

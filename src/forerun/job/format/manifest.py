@@ -21,7 +21,7 @@ class JobManifest(Struct, frozen=True):
     step_names: list[str] = []  # Sorted. Not stored before version 3.
     group_names_digest: bytes = b""  # StoredNames with the whole job's groups and no task. Likewise.
     may_omit_inputs: bool = True  # False if no task has max_failed_inputs. Likewise.
-    source_urls_digest: bytes = b""  # One of file_digests: the job's objects and prefixes, in SOURCE_URLS_FORMAT.
+    source_urls_digest: bytes = b""  # The job's objects and prefixes, in SOURCE_URLS_FORMAT, if it names any.
 
     @property
     def task_count(self) -> int:
@@ -33,7 +33,7 @@ class JobManifest(Struct, frozen=True):
 
     def list_blob_digests(self) -> list[bytes]:
         digests = self.graph_digests + self.names_digests + self.file_digests + self.reuse_digests
-        return list(dict.fromkeys(filter(None, [*digests, self.group_names_digest])))
+        return list(dict.fromkeys(filter(None, [*digests, self.group_names_digest, self.source_urls_digest])))
 
 
 MANIFEST_FORMAT = StoredFormat("job-manifest", 3, JobManifest, oldest_version=1)
