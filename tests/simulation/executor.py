@@ -1,12 +1,14 @@
 """A model of a worker's executor and blob cache."""
 
+from hashlib import sha256
 from math import inf
+from pathlib import Path
 
 from msgspec.structs import replace
 
 from forerun.costs.waiting import compute_flush_pause_s
 from forerun.job.format.spec import CommandSpec
-from forerun.messages.worker import RECOMPUTE, ErrorKind
+from forerun.messages.worker import HASH, RECOMPUTE, ErrorKind
 from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
 from forerun.sink.records import CommandRecord
 from forerun.tools.sets import encode_tool_set
@@ -41,6 +43,7 @@ class Executor:
         self.error_kind = None  # If set, every execution ends with it.
         self.missing_versions = set()  # A command with such a Program.version exits with status 1 at once.
         self.misreports_files = False  # It flips a bit in what it says about its outputs.
+        self.source_fault_rate = 0  # Of reads that flip a bit, and likewise of those that find the source down.
         self.trees = HostTrees(cluster, worker_name)
         self._cluster = cluster
         self._rng = cluster.loop.rng
@@ -108,13 +111,16 @@ class Executor:
         """A routine that returns (output, input digest, CommandRecord or None) or raises ExecutionError."""
         record, program_version, started_at = None, REFERENCE_VERSION, self._cluster.loop.now
         if isinstance(request.spec, CommandSpec):
+            source_digests = yield from self._read_sources(request)
+            if role == HASH:
+                return b"".join(source_digests), b"", None
             tools = self.trees.observe_tools(request, role)
             if not all(self.trees.has_tree(name, each.version) for name, each in tools.trees.items()):
                 yield COLLECTION_DURATION_S
                 raise ExecutionError(ErrorKind.MOUNT_CHANGED, "a pinned tree has changed")
             program_version = next(iter(tools.versions.values()), tools.trees[SYSTEM].version)
             tool_set = encode_tool_set(tools)
-            record = CommandRecord(0, 0, 0, b"", b"", b"", 0, tool_set=tool_set)
+            record = CommandRecord(0, 0, 0, b"", b"", b"", 0, tool_set=tool_set, source_digests=source_digests)
         try:
             result = yield from self._compute_output(request, role, attempt_id, slowdown, program_version)
         except ExecutionError as error:
@@ -123,6 +129,23 @@ class Executor:
         if record:
             record = replace(record, duration_s=self._cluster.loop.now - started_at)
         return *result, record
+
+    def _read_sources(self, request):
+        """Each is a real file. No output depends on it, so only the checks of its digest can find a bad read."""
+        digests, spec = [], request.spec
+        for source in spec.sources:
+            yield COLLECTION_DURATION_S + self._cluster.network.draw_delay()
+            path = next(file.shared_path for file in spec.files if file.name == source.name)
+            if self._rng.random() < self.source_fault_rate:
+                raise ExecutionError(ErrorKind.INPUT_UNAVAILABLE, f"{path} is unavailable")
+            noise = self._rng.randbytes(8) if self._rng.random() < self.source_fault_rate else b""
+            if noise:
+                host = self._cluster.worker_options[self._worker_name].host
+                self._cluster.sink.jobs[request.job_key][spec.id].failing_hosts.add(host)
+            digests.append(sha256(Path(path).read_bytes() + noise).digest())
+            if not digests[-1].startswith(source.pin):
+                raise ExecutionError(ErrorKind.BAD_IN_PLACE_FILE, f"{path} has changed")
+        return tuple(digests)
 
     def _compute_output(self, request, role, attempt_id, slowdown, program_version):
         job = self._cluster.sink.jobs.get(request.job_key) or self._cluster.find_early_job(self._worker_name, request)
