@@ -8,7 +8,8 @@ import select
 import socket
 import subprocess
 import sys
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from typing import Any
@@ -68,33 +69,46 @@ class SupervisorConnection:
     def __init__(self, connection: socket.socket, directory: Path) -> None:
         self.directory = directory  # As in Launch.
         self.is_open = True
+        self.is_busy = False  # It has got a message whose answer nobody has taken.
         self._connection = connection
         self._loop = asyncio.get_running_loop()
         self._received = bytearray()
+        self._answers: deque[tuple[Any, ...]] = deque()
         self._has_received = asyncio.Event()
-        self._is_busy = False
+        self._on_result: Callable[[ProcessResult], None] | None = None
         connection.setblocking(False)
         self._loop.add_reader(connection.fileno(), self._receive_data)
 
     async def prepare_command(self, launch: Launch) -> ProcessResult | None:
         """Have the supervisor stage the files and complete the sandbox. Returns a result only if it could not."""
-        fields = await self._exchange_messages(launch)
+        self.is_busy = True
+        with suppress(ConnectionError):  # A supervisor without a sandbox answers without reading.
+            await self._loop.sock_sendall(self._connection, encode_message(launch))
+        fields = await self._take_answer()
         return ProcessResult("lost") if fields is None else ProcessResult(*fields) if fields else None
 
-    async def run_command(self) -> ProcessResult:
-        return ProcessResult(*await self._exchange_messages(CONTINUE) or ["lost"])
+    def start_step(self, on_result: Callable[[ProcessResult], None] | None = None) -> None:
+        """Start the script, or after it the collection. on_result is called at once, and before any task resumes."""
+        self._on_result = on_result
+        self._send_short_message(CONTINUE)
+
+    async def wait_for_result(self) -> ProcessResult:
+        return ProcessResult(*await self._take_answer() or ["lost"])
 
     async def collect_outputs(self, result: ProcessResult) -> ProcessResult:
-        collected = await self.run_command()
-        if collected.outcome != "lost":
+        self.start_step()
+        if (collected := await self.wait_for_result()).outcome != "lost":
             return collected
         detail = f"the supervisor ended during the collection of the outputs: {collected.detail or 'it was killed'}"
         return result._replace(outcome="io-error", detail=detail)
 
     async def end_execution(self) -> bool:
         """Wait until the processes and the mounts are gone. Returns whether the supervisor takes another Launch."""
-        if not self._is_busy and await self._exchange_messages(END) == END:
-            return True
+        self._on_result = None
+        if not self.is_busy:
+            self._send_short_message(END)
+            if await self._take_answer() == END:
+                return True
         self._connection.shutdown(socket.SHUT_WR)
         while self.is_open:
             await self._wait_for_data()
@@ -104,32 +118,42 @@ class SupervisorConnection:
         self._loop.remove_reader(self._connection.fileno())
         self._connection.close()
 
-    async def _exchange_messages(self, message: tuple[object, ...]) -> tuple[Any, ...] | None:
-        """Return the fields of the answer to message, or None if the supervisor has exited."""
-        self._is_busy = True
-        with suppress(ConnectionError):  # A supervisor without a sandbox answers without reading.
-            await self._loop.sock_sendall(self._connection, encode_message(message))
-        while len(self._received) < (end := LENGTH_BYTES + int.from_bytes(self._received[:LENGTH_BYTES])):
+    def _send_short_message(self, message: tuple[object, ...]) -> None:
+        """message is short, and the supervisor has read all earlier ones, so this cannot block."""
+        self.is_busy = True
+        with suppress(ConnectionError):
+            self._connection.send(encode_message(message))
+
+    async def _take_answer(self) -> tuple[Any, ...] | None:
+        """Return its fields, or None if the supervisor has exited."""
+        while not self._answers:
             if not self.is_open:
                 return None
             await self._wait_for_data()
-        answer, self._received, self._is_busy = self._received[LENGTH_BYTES:end], self._received[end:], False
-        return tuple(marshal.loads(answer))
+        self.is_busy = False
+        return self._answers.popleft()
 
     async def _wait_for_data(self) -> None:
         self._has_received.clear()
         await self._has_received.wait()
 
     def _receive_data(self) -> None:
-        with suppress(BlockingIOError):
+        try:
+            self._received += (data := self._connection.recv(_RECEIVE_BYTES))
+        except BlockingIOError:
+            return
+        except ConnectionError:
             data = b""
-            with suppress(ConnectionError):
-                data = self._connection.recv(_RECEIVE_BYTES)
-            self._received += data
-            self._has_received.set()
-            if not data:
-                self.is_open = False
-                self._loop.remove_reader(self._connection.fileno())
+        if not data:
+            self.is_open = False
+            self._loop.remove_reader(self._connection.fileno())
+        self._has_received.set()
+        while len(self._received) >= (end := LENGTH_BYTES + int.from_bytes(self._received[:LENGTH_BYTES])):
+            self._answers.append(fields := marshal.loads(self._received[LENGTH_BYTES:end]))
+            del self._received[:end]
+            on_result, self._on_result = self._on_result, None
+            if on_result and fields:
+                on_result(ProcessResult(*fields))
 
 
 class Launcher:

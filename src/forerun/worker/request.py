@@ -1,6 +1,6 @@
 """The contract between a worker's slots and the executor of tasks that read or write files."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -56,6 +56,9 @@ class Slot:
             yield
         finally:
             self.set_blocked(False)
+
+    def set_grant_callback(self, callback: Callable[[], None]) -> None:
+        """callback may be called at the grant, before the next acquire returns. It must not block or raise."""
 
     async def acquire(self) -> None:
         """Call this once everything is prepared. Returns when the task may run; at once on a later call."""

@@ -45,7 +45,7 @@ from forerun.worker.command.trial import (
     build_unavailable_error,
     list_candidate_methods,
 )
-from forerun.worker.request import ExecutionError, ExecutionRequest, ProducedOutput
+from forerun.worker.request import ExecutionError, ExecutionRequest, ProducedOutput, Slot
 
 logger = logging.getLogger(__name__)
 
@@ -164,11 +164,7 @@ class CommandRunner:
                 self._sharing_jobs[request.job_key] = True
                 raise _CopyRefusedError
             if result is None:
-                await request.slot.acquire()
-                with request.slot.report_blocked():
-                    await self._disk_shares.acquire_claim(claim)
-                with self.startup_window.track_command():
-                    result = await supervisor.run_command()
+                result = await self._run_script(supervisor, request.slot, claim)
                 request.set_programs(result.programs)
                 if result.outcome == "shared-write":
                     policy.record_changes(result.written_paths)
@@ -176,7 +172,7 @@ class CommandRunner:
                 # A deleted shared file enlarges its directory, which `tar --remove-files` takes for a change.
                 if result.outcome == "exited" and policy.record_deletions(result.deleted_paths):
                     raise _SharedWriteError
-                if not (result.outcome == "disk-full" and policy.has_optional_copies):  # Otherwise it may be repeated.
+                if not (_is_final(result) or (result.outcome == "disk-full" and policy.has_optional_copies)):
                     request.slot.release()
                 await self.startup_window.wait_until_passed()
             if shell_fds and result.outcome == "exited" and result.exit_status is not None:
@@ -204,6 +200,21 @@ class CommandRunner:
             raise
         blob_paths = {file.digest: directory / file.digest.hex() for file in files if file.data is None}
         return ProducedOutput(FileSet(files, spec.id), blob_paths, _create_record(request, result))
+
+    async def _run_script(self, supervisor: SupervisorConnection, slot: Slot, claim: DiskClaim) -> ProcessResult:
+        """Releases slot if the result _is_final. The slot passes to the next script within one callback of the loop."""
+
+        def start_script() -> None:
+            supervisor.start_step(lambda result: slot.release() if _is_final(result) else None)
+
+        slot.set_grant_callback(lambda: None if self._disk_shares.get_share(claim) else start_script())
+        await slot.acquire()
+        with slot.report_blocked():
+            await self._disk_shares.acquire_claim(claim)
+        with self.startup_window.track_command():
+            if not supervisor.is_busy:
+                start_script()
+            return await supervisor.wait_for_result()
 
     async def _take_supervisor(
         self, has_network: bool, shell_fds: list[int], holds: AsyncExitStack
@@ -296,7 +307,10 @@ class CommandRunner:
             supervisor = await self._take_supervisor(False, [], holds)
             staging = Staging([] if layers else TRIAL_ENTRIES[1:], layers)
             launch = await self._build_launch(request, method, supervisor.directory, staging, holds)
-            return await supervisor.prepare_command(launch) or await supervisor.run_command()
+            if result := await supervisor.prepare_command(launch):
+                return result
+            supervisor.start_step()
+            return await supervisor.wait_for_result()
 
 
 def _create_record(request: ExecutionRequest, result: ProcessResult) -> CommandRecord:
@@ -309,6 +323,11 @@ def _create_record(request: ExecutionRequest, result: ProcessResult) -> CommandR
         image.digest if (image := request.settings.image) else b"",
         SANDBOX_VERSION,
     )
+
+
+def _is_final(result: ProcessResult) -> bool:
+    """Return True only if the script will not be repeated in its slot."""
+    return result.outcome == "exited" and not result.deleted_paths
 
 
 def _has_succeeded(result: ProcessResult) -> bool:
