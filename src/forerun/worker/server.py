@@ -63,7 +63,8 @@ class _QueuedSlot(Slot):
     """Connects an execution's coroutine to the state machine."""
 
     def __init__(self, slots: WorkerSlots, execution: AcceptedExecution, run_step: Callable[[], None]) -> None:
-        self.granted = asyncio.Event()
+        self._granted = asyncio.Event()
+        self._on_grant: Callable[[], None] = lambda: None
         self._slots = slots
         self._execution = execution
         self._run_step = run_step
@@ -71,10 +72,17 @@ class _QueuedSlot(Slot):
     def set_blocked(self, is_blocked: bool) -> None:
         self._slots.set_blocked(self._execution, is_blocked)
 
+    def set_grant_callback(self, callback: Callable[[], None]) -> None:
+        self._on_grant = callback
+
+    def grant(self) -> None:
+        self._granted.set()
+        self._on_grant()
+
     async def acquire(self) -> None:
         self._slots.end_preparation(self._execution)
         self._run_step()
-        await self.granted.wait()
+        await self._granted.wait()
 
     def release(self) -> None:
         self._slots.release_slot(self._execution)
@@ -130,7 +138,7 @@ class WorkerServer:
             if result := self._executor.small_tasks.run_task(execution.request):
                 return result
             self._start_request(execution, execution.request)
-        self._requests[execution][1].granted.set()
+        self._requests[execution][1].grant()
         return None
 
     def _start_request(self, execution: AcceptedExecution, request: ExecutionRequest) -> None:
