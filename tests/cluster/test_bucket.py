@@ -206,6 +206,9 @@ def test_existing_cluster_gains_a_bucket_and_keeps_its_jobs(s3_server, s3_bucket
             assert read_outputs(client, "old") == {"old": create_content("old")}
             client.delete("old")
         cluster.stop()
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+            assert "check the credentials" in run_forerun("cluster", "up", cluster.directory, expected_status=3).stderr
         shutil.rmtree(cluster.get_node("store-0").data_dir)
         cluster.get_node("store-1").data_dir.joinpath("objects-1.sqlite").write_bytes(b"damaged" * 1000)
         LocalCluster(cluster.directory).start()

@@ -4,6 +4,7 @@ import asyncio
 import signal
 from collections import Counter
 from contextlib import contextmanager
+from hashlib import sha256
 
 import pytest
 
@@ -156,9 +157,12 @@ def test_reused_cut_is_copied_so_that_its_job_can_be_deleted(open_bucket_cluster
         cluster.kill_nodes(*cluster.workers)
         cluster.add_workers(2)
         damage = s3_proxy.add_fault("flip_download", count=3)  # The first copy looks damaged.
+        s3_proxy.add_fault("late_upload", "COPY", count=1, skip=1)
         client = cluster.observer
         client.submit(cluster.directory / "first.jsonl", job_id="second", reuse="first")
         wait_until(lambda: client.get_report("second").committed_count)
+        ((_, late_path, *_),) = s3_proxy.late_uploads
+        view.server.write_object(view.name, late_path.split("/", 2)[2], bytes(SIZE))  # As if it arrived damaged.
         client.delete("first")
         wait_until(lambda: len({each.origin.owner for each in view.list_objects().values()}) == 1)
         cluster.add_workers(2, slot_count=2 * SLOT_COUNT)
@@ -386,3 +390,21 @@ def test_file_that_every_worker_needs_is_read_by_a_few_and_passed_on(open_bucket
         assert set(job.read_outputs().values()) == {f"{size}\n"}
         read_count = sum(each.method == "GET" and "upload-" in each.key for each in s3_proxy.requests) - 1
         assert read_count < len(find_paths(cluster.directory, f"data/worker-*/executor/blobs/{'?' * 64}"))
+
+
+def test_task_reads_an_uploaded_cut_whose_commit_waits_for_another(open_bucket_cluster, s3_proxy):
+    slow_digest = sha256(create_content("slow")).hexdigest()
+    # Both are in one commit, because "slow" reads "fast". Its recomputation then needs that.
+    tasks = [create_producer("fast", group="first"), create_producer("slow", group="first", inputs=["fast"])]
+    tasks.append(create_command("join", "cat inputs/*/output | wc -c > output", inputs=["fast", "slow"], cpus=5))
+    with open_bucket_cluster() as cluster:
+        outage = s3_proxy.add_fault("throttle", "PUT", key=slow_digest)
+        job = SubmittedJob(cluster, tasks)
+        wait_until(lambda: outage.hit_count > 4 and any(each.status == 206 for each in s3_proxy.requests))
+        cluster.kill_nodes(*cluster.workers)
+        outage.remove()
+        cluster.add_workers(2, slot_count=5)
+
+        report = job.run_to_end()
+        assert job.read_outputs() == {"join": f"{2 * SIZE}\n"}
+        assert report.recomputed_count == 1

@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from contextlib import closing
+from contextlib import closing, suppress
 
 from forerun.errors import InvalidInputError
 from forerun.s3.errors import PreconditionFailedError, S3Error
@@ -35,14 +35,15 @@ async def _probe_bucket(location: S3Location) -> None:
     with closing(await open_client()) as client:
         await client.check_bucket(location)
         request, content, received = await client.presign_put(location), os.urandom(16), bytearray()
+        copy = S3Location(location.bucket, f"{location.key}-copy")
         await upload_chunks(request, len(content), [content])
         try:
-            try:
+            with suppress(PreconditionFailedError):
                 await upload_chunks(request, len(content), [bytes(len(content))])
-            except PreconditionFailedError:
-                await download_range(await client.presign_get(location), 0, len(content), received.extend)
+            await client.copy_object_once(location, copy)
+            await download_range(await client.presign_get(copy), 0, len(content), received.extend)
         finally:
-            await client.delete_objects(location.bucket, [location.key])
+            await client.delete_objects(location.bucket, [location.key, copy.key])
         if received != content:
             raise InvalidInputError(
                 f"cannot use --bucket: the server at {client.endpoint_url} ignores If-None-Match, or alters objects"

@@ -2,13 +2,13 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
-from functools import cached_property
+from functools import cached_property, partial
 
 from msgspec.structs import astuple
 
 from forerun.concurrency import split_batches
 from forerun.sink.blob_protocol import get_owning_bucket, get_result_bucket, get_retained_bucket, get_submission_bucket
-from forerun.sink.formats import decode_kept_manifest, decode_published_list
+from forerun.sink.formats import PublishedList, decode_kept_manifest, decode_published_list
 from forerun.sink.objects.names import parse_digests
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import JobRecord
@@ -76,11 +76,21 @@ class ReferenceCursor:
             lists = [decode_published_list(data, job) for data in await self._read_blobs(batch)]
             is_restored = job.objects and any(each.job_key != job.key for each in lists)
             object_digests = await self._read_submitted_digests(job) if is_restored else set()
-            published, retained = list[bytes](), list[bytes]()
-            for each in lists:
-                own_digests = parse_digests(each.list_objects(job.key)) if each.job_key == job.key else object_digests
-                published += (digest for digest in each.published if digest not in own_digests)
-                retained += (digest for digest in each.retained if digest not in own_digests)
+            select_stored = partial(_select_stored_digests, job, lists, object_digests)
+            has_objects = any(each.objects for each in lists)
+            published, retained = await asyncio.to_thread(select_stored) if has_objects else select_stored()
             await visit(bucket, published)
             if retained := list(dict.fromkeys(retained)):
                 await visit(get_retained_bucket(bucket), await self.retained.select_unfreed(job, retained))
+
+
+def _select_stored_digests(
+    job: JobRecord, lists: list[PublishedList], submitted_digests: set[bytes]
+) -> tuple[list[bytes], list[bytes]]:
+    """Return the published and the retained blobs of lists that are not objects."""
+    published, retained = list[bytes](), list[bytes]()
+    for each in lists:
+        object_digests = parse_digests(each.objects) if each.job_key == job.key else submitted_digests
+        published += (digest for digest in each.published if digest not in object_digests)
+        retained += (digest for digest in each.retained if digest not in object_digests)
+    return published, retained

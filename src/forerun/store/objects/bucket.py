@@ -89,7 +89,7 @@ class Bucket:
         """Return False if the source is gone."""
 
         async def copy_chunk(chunks: tuple[ObjectPart, ObjectPart]) -> None:
-            await self._client.copy_object([chunks[0]], chunks[1].location)
+            await self._client.copy_object_once(chunks[0].location, chunks[1].location)
 
         try:
             with _convert_errors():
@@ -100,6 +100,9 @@ class Bucket:
                 raise
             return False
         return True
+
+    def get_prefix(self, owner: str) -> S3Location:
+        return self._root.join(f"{owner}/")
 
     async def list_owners(self) -> list[str]:
         try:
@@ -112,7 +115,7 @@ class Bucket:
     async def list_chunks(self, owner: str) -> AsyncIterator[tuple[str, str]]:
         """Yield the object's name and the index of each chunk. Other keys are not forerun's."""
         with _convert_errors():
-            async for page in self._client.list_objects(self._root.join(f"{owner}/")):
+            async for page in self._client.list_objects(self.get_prefix(owner)):
                 for each in page:
                     name, _, index = each.key.removeprefix(self._root.key).rpartition(".")
                     if index.isdecimal() and try_parse_name(name):

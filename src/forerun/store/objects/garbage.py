@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 
 from forerun.sink.blob_protocol import get_result_bucket
-from forerun.sink.objects.names import ObjectOrigin, get_owner_job_key, parse_name
+from forerun.sink.objects.names import ObjectOrigin, get_job_owner, get_owner_job_key, parse_name
 from forerun.sink.records import Assignment, JobRecord
 from forerun.sink.retained import BlobLoader
 from forerun.store import tables
@@ -38,9 +38,9 @@ class GarbageSelector:
 
         A checkpoint is garbage only if every store says so, or the job needs none.
         """
+        origins = await asyncio.to_thread(_parse_origins, owner, names)
         records = await self._records.read_records()
         generation, job_key = self._records.get_start_revision(), get_owner_job_key(owner)
-        origins = {name: origin for name in names if (origin := parse_name(name).origin).owner == owner}
         permanent_names: set[str] = set()
         if job_key is None:
             is_closed = records.get_record(tables.CLOSED_UPLOADS, owner) is not None
@@ -74,8 +74,8 @@ class GarbageSelector:
                 is_garbage = origin.generation == generation and _is_fenced(assignment, origin)
             if is_garbage:
                 garbage.add(name)
-        own_names = (name for name in follower.added_names if name.startswith(f"job-{job.key}/result-"))
-        return garbage, set(own_names)
+        prefix = f"{get_job_owner(job.key)}/result-"
+        return garbage, {name for name in follower.added_names if name.startswith(prefix)}
 
     async def _select_uploaded(
         self, owner: str, origins: dict[str, ObjectOrigin], generation: int, is_closed: bool
@@ -95,6 +95,10 @@ class GarbageSelector:
             if names:
                 names.difference_update(await read_submitted_names(job, self._read_blobs))
         return names
+
+
+def _parse_origins(owner: str, names: Collection[str]) -> dict[str, ObjectOrigin]:
+    return {name: origin for name in names if (origin := parse_name(name).origin).owner == owner}
 
 
 def _has_upload(job: JobRecord, owner: str) -> bool:

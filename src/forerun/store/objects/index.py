@@ -36,10 +36,9 @@ PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 PRAGMA journal_size_limit = 8388608;
 CREATE TABLE IF NOT EXISTS jobs (job_key INTEGER PRIMARY KEY, fingerprint BLOB);
-CREATE TABLE IF NOT EXISTS objects (
-    job_key INTEGER, digest BLOB, name TEXT, PRIMARY KEY (job_key, digest, name)
-) WITHOUT ROWID;
-CREATE INDEX IF NOT EXISTS objects_by_digest ON objects (digest);
+CREATE TABLE IF NOT EXISTS objects (job_key INTEGER, digest_prefix INTEGER, name TEXT);
+CREATE INDEX IF NOT EXISTS objects_by_job ON objects (job_key);
+CREATE INDEX IF NOT EXISTS objects_by_digest ON objects (digest_prefix);
 """
 
 
@@ -73,9 +72,9 @@ class ObjectIndex:
 
         def select_rows(connection: sqlite3.Connection) -> dict[bytes, list[IndexedObject]]:
             objects = defaultdict(list)
-            for batch in split_batches(digests, MAX_BATCH_BLOBS):
-                query = f"SELECT job_key, name FROM objects WHERE digest IN ({', '.join('?' * len(batch))})"
-                for job_key, name in sorted(connection.execute(query, batch).fetchall(), reverse=True):
+            for batch in split_batches(map(_get_prefix, digests), MAX_BATCH_BLOBS):
+                query = f"SELECT job_key, name FROM objects WHERE digest_prefix IN ({', '.join('?' * len(batch))})"
+                for job_key, name in sorted(set(connection.execute(query, batch).fetchall()), reverse=True):
                     if parsed := try_parse_name(name):
                         objects[parsed.digest].append(IndexedObject(job_key, name))
             return {digest: objects[digest] for digest in digests if digest in objects}
@@ -124,21 +123,19 @@ class ObjectIndex:
         follower = previous if previous and not job.has_expired_files else None
         follower = follower or ObjectFollower(job.key, self._catalog.read_logs, self._read_blobs)
         await follower.read_changes(job)
-        added, freed, follower.added_names, follower.freed_names = (
-            follower.added_names,
-            follower.freed_names,
-            set(),
-            set(),
-        )
+        added, freed = follower.take_changes()
+
+        def build_row(name: str) -> tuple[int, int, str]:
+            return job.key, _get_prefix(parse_name(name).digest), name
 
         def write_rows(connection: sqlite3.Connection) -> None:
             if follower is not previous:
                 connection.execute("DELETE FROM objects WHERE job_key = ?", (job.key,))
-            for batch in split_batches(sorted(added), MAX_BATCH_BLOBS):  # executemany would take the GIL for each row.
-                values = [value for name in batch for value in (job.key, parse_name(name).digest, name)]
-                connection.execute(f"REPLACE INTO objects VALUES {', '.join(['(?, ?, ?)'] * len(batch))}", values)
-            rows = [(job.key, parse_name(name).digest, name) for name in freed]
-            connection.executemany("DELETE FROM objects WHERE job_key = ? AND digest = ? AND name = ?", rows)
+            for batch in split_batches(added, MAX_BATCH_BLOBS):  # executemany would take the GIL for each row.
+                values = [value for name in batch for value in build_row(name)]
+                connection.execute(f"INSERT INTO objects VALUES {', '.join(['(?, ?, ?)'] * len(batch))}", values)
+            query = "DELETE FROM objects WHERE +job_key = ? AND digest_prefix = ? AND name = ?"
+            connection.executemany(query, map(build_row, freed))
             connection.execute("REPLACE INTO jobs VALUES (?, ?)", (job.key, fingerprint))
 
         await self._run_transaction(write_rows, progress)
@@ -197,6 +194,10 @@ class _Progress:
         self.fingerprints: dict[int, bytes] = {}
         self.pending_jobs: dict[int, JobRecord | None] = {}  # Those that run or have changed. None if deleted.
         self.followers: dict[int, ObjectFollower] = {}
+
+
+def _get_prefix(digest: bytes) -> int:
+    return int.from_bytes(digest[:6])
 
 
 def _list_positions(logs: list[tables.LogState]) -> list[tuple[int, float]]:

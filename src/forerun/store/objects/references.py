@@ -19,8 +19,6 @@ async def read_submitted_names(job: JobRecord, read_blobs: BlobLoader) -> list[s
 
 
 class ObjectFollower(RetainedBlobFollower):
-    """The caller may empty added_names and freed_names, so that only the unfreed cuts stay in memory."""
-
     def __init__(self, job_key: int, read_logs: LogLoader, read_blobs: BlobLoader) -> None:
         super().__init__(read_logs, read_blobs, MAX_PAGE_ENTRIES)
         self.added_names: set[str] = set()
@@ -40,11 +38,16 @@ class ObjectFollower(RetainedBlobFollower):
             for key in list(self._cut_names):
                 self._free_cut(key)
 
+    def take_changes(self) -> tuple[set[str], set[str]]:
+        """Return added_names and freed_names, and keep only the unfreed cuts in memory."""
+        changes = self.added_names, self.freed_names
+        self.added_names, self.freed_names = set(), set()
+        return changes
+
     def apply_list(self, partition: int, listed: PublishedList) -> None:
-        for name in listed.list_objects(self._job_key):
-            self.added_names.add(name)
-            if not (parsed := parse_name(name)).origin.is_permanent:
-                self._cut_names[partition, parsed.digest].add(name)
+        self.added_names.update(names := listed.list_objects(self._job_key))
+        for name in (each for each in names if "/cut-" in each):  # Parsing a night's results would block the store.
+            self._cut_names[partition, parse_name(name).digest].add(name)
         for digest in listed.freed:
             self._free_cut((partition, digest))
 

@@ -4,12 +4,14 @@ import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import NoReturn, Protocol
 
 from forerun.blobs.client import BlobClient
 from forerun.concurrency import run_for_each, run_until_first
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
+from forerun.lru import LruCache
 from forerun.metrics import Sample
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
@@ -29,6 +31,7 @@ from forerun.store.objects.writer import ObjectWriter
 from forerun.store.ordering.replication import ReplicatedRecords
 
 _CONCURRENT_CHECKS = 16
+_MAX_RECENT_NAMES = 8192
 _WORKER_STALL_TIMEOUT_S = 5.0
 _MAX_IDLE_WORKER_CONNECTIONS = 2048
 
@@ -70,6 +73,7 @@ class ObjectService:
         )
         self._sweeper = Sweeper(bucket, records, pool, self._selector)
         self._readers = ReaderTable()
+        self._recent_names: LruCache[bytes, str] = LruCache(_MAX_RECENT_NAMES)
         self._hold_counts: Counter[str] = Counter()  # By the owner of an upload.
 
     def close(self) -> None:
@@ -133,19 +137,23 @@ class ObjectService:
             await asyncio.sleep(REPAIR_INTERVAL_S)
 
     async def _find_objects(self, request: protocol.FindObjects) -> dict[bytes, str]:
-        async def find_names() -> dict[bytes, str]:
+        async def find_names(list_unlogged: Callable[[bytes], list[str]]) -> dict[bytes, str]:
             found, names = await self._index.find_objects(request.digests), {}
             for digest in request.digests:
                 logged = sorted((each.name for each in found.get(digest, ())), key=_is_temporary)
-                candidates = (*logged, *self._blobs.list_checkpoint_objects(digest))
+                candidates = (*logged, *list_unlogged(digest))
                 if name := next((each for each in candidates if each not in request.excluded_names), None):
                     names[digest] = name
             return names
 
-        if len(names := await find_names()) == len(set(request.digests)):
+        if len(names := await find_names(lambda _: [])) == len(set(request.digests)):
             return names
         await self._index.update_index()
-        return await find_names()
+        return await find_names(self._list_unlogged_objects)
+
+    def _list_unlogged_objects(self, digest: bytes) -> list[str]:
+        """They may be deleted at any time. A task can need a result or cut before its entry."""
+        return [*self._blobs.list_checkpoint_objects(digest), *filter(None, [self._recent_names.get(digest)])]
 
     async def _store_object(self, request: protocol.StoreObject) -> str | None:
         origin, digest = request.origin, request.digest
@@ -156,12 +164,13 @@ class ObjectService:
         for each in (await self._index.find_objects([digest])).get(digest, ()):
             if each.job_key == job_key and not _is_temporary(each.name):  # It stays as long as the job's results.
                 return each.name
-        return await self._writer.write_object(
-            origin, digest, request.size, request.sources, lambda: self._find_copies(digest)
-        )
+        find_copies = partial(self._find_copies, digest)
+        if name := await self._writer.write_object(origin, digest, request.size, request.sources, find_copies):
+            self._recent_names[digest] = name
+        return name
 
     async def _find_copies(self, digest: bytes) -> list[str]:
-        """Return what each store that answers knows: a logged object, or one of its checkpoints."""
+        """Return what each store that answers knows: a logged object, a checkpoint or a recent upload."""
         request = protocol.FindObjects([digest])
         calls = (link.call(request, dict[bytes, str]) for link in self._pool.links.values())
         replies = [each for each in await asyncio.gather(*calls, return_exceptions=True) if isinstance(each, dict)]

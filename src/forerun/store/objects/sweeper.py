@@ -47,6 +47,7 @@ class _Schedule:
     due_at: float = -math.inf
     unheld_since: float | None = None
     lost_count: int = 0
+    is_reported: bool = False  # As belonging to no job.
 
 
 class Sweeper:
@@ -123,6 +124,10 @@ class Sweeper:
         if is_upload and chunks.keys() - permanent_names and not self._is_closed(owner):
             await self._records.run_command(commands.CloseUpload(owner))
             return True
+        if job is None and chunks.keys() - garbage and not schedule.is_reported:
+            message = "%s belongs to no job of this history; delete it unless another history may be salvaged"
+            logger.warning(message, self._bucket.get_prefix(owner))
+            schedule.is_reported = True
         has_checkpoints = job is not None and job.state != "succeeded" and not schedule.state.deletion_revision
         for batch in split_batches(garbage, _NAMES_PER_REQUEST):
             names = await self._confirm_garbage(owner, batch, has_checkpoints)
@@ -160,7 +165,10 @@ class Sweeper:
     async def _report_losses(
         self, schedule: _Schedule, names: Iterable[str], chunks: Mapping[str, Collection[str]]
     ) -> None:
-        absent = [name for name in names if len(chunks.get(name, ())) < len(list_chunk_ranges(parse_name(name).size))]
+        def is_absent(name: str) -> bool:
+            return len(chunks.get(name, ())) < len(list_chunk_ranges(parse_name(name).size))
+
+        absent = await asyncio.to_thread(list, filter(is_absent, names))
         if absent and await self._bucket.has_object(absent[0]):  # It was written after the listing.
             absent = []
         if absent and len(absent) != schedule.lost_count:
