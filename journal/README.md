@@ -95,6 +95,7 @@ places where the manual promised less than the README.
 - [Forked histories, empty majorities and stalled disks](forked-histories.md)
 - [Stores on full disks](full-disks.md)
 - [Bulk writes and the quorum](bulk-writes.md)
+- [Large blobs in a bucket](bucket.md)
 - [Space for cuts, without eviction](cut-space.md)
 - [Restoring into a cluster that holds jobs](restore.md)
 - [Slow links](slow-links.md)

@@ -146,6 +146,13 @@ class S3Client:
         reply = await self._call("write", location, "put_object", Body=data, ContentMD5=hash_md5(data), **parameters)
         return str(reply["ETag"])
 
+    async def copy_object_once(self, source: S3Location, destination: S3Location) -> None:
+        """Return only if a single request has written destination, so that no late one can replace it."""
+        action, parameters = f"copy {source} to", {"CopySource": {"Bucket": source.bucket, "Key": source.key}}
+        reply = await self._call(action, destination, "copy_object", Key=destination.key, **parameters)
+        if reply["ResponseMetadata"]["RetryAttempts"]:
+            raise TransientS3Error(f"{describe_request(action, destination, self.endpoint_url)}: the first try failed")
+
     async def copy_object(self, parts: Sequence[ObjectPart], destination: S3Location, sha256: str = "") -> None:
         """Write the concatenation of parts, inside the server. All but the last need at least MIN_PART_BYTES."""
         if len(parts) == 1 and parts[0].size <= MAX_PART_BYTES:
