@@ -57,7 +57,7 @@ parts, 400 MB, once. Empty placeholders for such entries would avoid that, and w
 | A scan without a change, by a walk in Python | 1.5 to 2.0 s |
 | The same by one `find` for each part (chosen) | 0.41 to 0.48 s, with 1.3 s of CPU |
 
-The very first scan took 76 s, which was put down to a cold page cache. It was mostly the GIL: threads that make short system calls hand it over
+[The first job on a host](first-hash.md) has the later gains. The very first scan took 76 s, which was put down to a cold page cache. It was mostly the GIL: threads that make short system calls hand it over
 at each, and that got worse on an idler machine. A scan with a cold cache was not measured.
 
 Every job's query costs one scan without a change on each host, because the workers share a scan that starts after their queries. Answering from the watcher would
@@ -83,7 +83,7 @@ NFS, each result of a live mount waits for a scan, as before.
 | Fault | Rule |
 | --- | --- |
 | A power loss leaves empty files. | Nothing is flushed. A copy's name has the boot's id, and after a reboot it is only a source, whose files are hashed and linked. |
-| `rm -r ~/.cache` during a command | A copy is the second of three subdirectories in listing order, and the others have [markers](bugs/cleanup-by-age-empties-copies.md) that a recursive deletion, or one by age, removes first. Both are tested after each execution. Deleting single files inside a copy is not noticed, as in an unpacked image. |
+| Another program deletes, adds or renames its files. | [Its directories are checked](copy-integrity.md) before and after each execution. |
 | A peer's or the host's own file is damaged. | Every written file is hashed. A live file that contradicts its digest is read again from the disk at the next scan. |
 | Another worker evicts it. | Each user holds a shared `flock` on it. |
 | A cache such as `.pyc` has changed since the scan. | It is left out. The first version took the present file, but unchecked bytecode would then run another source. Only `.git` still does that. |

@@ -32,21 +32,36 @@ The first four were shown on one executor. That both executions would agree is r
 - A mount in a directory that the pinned system lacks leaves no mount point in the shared copy.
 - Keys were only read for. No window was found in which forerun puts one into a root.
 
-## Costs
+## Found by reading, and reproduced later
 
-`TreePlan.is_intact` takes about 0.5 ms of CPU for 34 parts, the median of 100 calls after 10 ms of sleep each. Testing the path of only one copy took 0.35 ms. That was
-undone, because it would miss a copy that another worker has replaced and then evicted. A watch on each marker would need a second mechanism for workers without watches.
+| Window | Kind | Rule | Test |
+| --- | --- | --- | --- |
+| Files are deleted from a copy by name or size. | Wrong result | [Every directory of a copy is checked.](copy-integrity.md) | `test_selective_cleanup_of_the_cache_reaches_no_result` |
+| Without inotify, a parent is swapped after the scan and restored during the execution. | Wrong result | The sandbox compares the inode that it has bound. A fresher scan would only shorten the window. | `test_parent_that_is_replaced_between` |
+| A write through a hard link is undone beside a new link or cache. | Wrong result | Nothing explains a file's new ctime. Only events explain a directory's. A new hard link therefore repeats the running commands once. | `undone_write_through_a_hard_link` |
+| A Git reference is created and deleted. | Wrong result | References and their directories are guarded like other versioned entries. | `test_undone_change_of_a_git_reference_is_noticed` |
+| A directory's mode is changed and restored beside a new cache. Found while fixing the above. | Wrong result | A change of attributes is a write. | `hide_and_reveal` |
+| A donor's copy is deleted before an upgrade. | Failure | It checks its copies every 5 s. | `test_donor_replaces_its_deleted_copy` |
+| Deleting a read-only directory changed the modes of linked files. | Wrong modes | Only directories are made writable, and a link's source must have the expected mode. | `keeps_the_modes_of_linked_files` |
 
-With digests already saved, a worker's first scan took about 6 s, and the first commit came 15 s after the submission. That includes a second scan behind new watches, and the
-copy of the parts that cannot be bound. No cheap gain was found. Placeholders for unreadable entries would spare that copy.
+`git tag -d` rewrites `packed-refs`, which was noticed all along. The test therefore uses `git update-ref`.
 
-## Found only by reading
+Two windows remain, because they belong to binding a live directory at all:
 
-- Files that someone deletes from a copy by name or size are not noticed until a reboot, like damage.
-- A donor does not notice that its copy of a mount that it binds live was deleted, so a later upgrade of every host fails the job.
-- Without inotify, the scan before an execution may be 1 s old. A parent directory that is swapped in that time, and restored before the execution ends, is missed.
-- With inotify, a write through a hard link outside the tree that is undone with its mtime can still hide behind a new link or cache.
-- A Git tag that is created and deleted during one execution is missed.
-- A worker on a copy and one on a shared live directory list entries in different orders, so `find | xargs cat` can fail its audit after a disturbance.
-- A key that a user copies into a live mount is visible to the running commands, whose results are then discarded.
-- A worker that is not root deletes a copy with a read-only directory by `chmod -R u+rwX`, which also reaches the files that newer copies link to.
+- A user copies a key into a mount while commands run on it. They can read it. Their outputs and logs are discarded, and later commands do not see it, which a test shows. Only one with `network` could send it.
+  That is outside the assumption that private keys stay private.
+- Two hosts list a directory in different orders unless both bind one shared filesystem. So `find | xargs cat` fails its audit on local disks, and on a shared one once the mount has changed. It never commits a wrong result.
+  No filesystem that a worker can mount without root lets it choose the order.
+
+Never binding an unwatched directory was considered, to delete the scans after executions. A mount with more large files than a sandbox can bind singly, or a host without space, has no copy, so the scans would stay.
+Every job on NFS would lose the common order, and wait for a copy on each host.
+
+## Reproductions of omissions
+
+Four earlier scripts no longer exit 0. None commits a cohort without a good sample.
+
+| Script | Why | With a mount below `/sys`, which is not pinned, as the host's fault |
+| --- | --- | --- |
+| `placement_broken_workers_omit_good_samples` | It submits `"confined": false`, which is refused. | Holds |
+| `omission_after_timeouts`, `omission_of_sample_that_succeeded` | They break a host through its `/usr` during the job. Commands see the pinned version, so the task never fails. | Hold |
+| `omission_only_task_of_step_on_broken_hosts` | The two hosts with the file are paused, so the job pins the two without it. The task fails, the cohort does not run, and plain `retry` keeps the pins. `retry --accept-changed-mounts` gives both samples. | Holds |

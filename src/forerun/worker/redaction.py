@@ -6,10 +6,11 @@ from collections.abc import Iterator, Mapping
 from forerun.job.format.spec import CommandSpec, JobSettings, get_task_settings
 
 FRAGMENT_LENGTH = 8
-MAX_WORD_LENGTH = 5  # A longer value also counts inside a word, as in -ps3cret.
+MAX_INCIDENTAL_LENGTH = 5  # Ordinary text has such parts of words by chance. See journal/short-secrets.md.
 
 _HEADINGS = ("command: ", "exit status: ", "end of stdout:", "end of stderr:")  # Clients parse these.
 _find_exit_statuses = re.compile(r"(?m)^exit status: \d+$").findall
+_find_words = re.compile(r"(?<![\w-])-[^\W\d_]|[^\W\d_]+|\d+").finditer  # An option's letter is a word by itself.
 _match_absolute_path = re.compile(r"/[a-z0-9_.-]+(/|$)").match
 
 
@@ -44,14 +45,17 @@ def redact_environment(
 
 
 def _find_occurrences(fragment: str, text: str) -> Iterator[range]:
-    """A short word, such as "on", would garble the text if it counted inside others. A short mixture counts there."""
-    is_word = len(fragment) <= MAX_WORD_LENGTH and (fragment.isdigit() or fragment.isalpha())
-    is_same_kind = str.isdigit if fragment.isdigit() else str.isalpha
+    """Replacing a part of a word, such as the "on" of "connection", would disclose it."""
     start = -1
     while (start := text.find(fragment, start + 1)) >= 0:
         end = start + len(fragment)
-        if not (is_word and (is_same_kind(text[start - 1 : start]) or is_same_kind(text[end : end + 1]))):
+        if len(fragment) > MAX_INCIDENTAL_LENGTH or not _is_part_of_word(text, start, end):
             yield range(start, end)
+
+
+def _is_part_of_word(text: str, start: int, end: int) -> bool:
+    spans = (word.span() for word in _find_words(text, max(start - 3, 0), end + 1))
+    return any(first <= start and end <= last and last - first > end - start for first, last in spans)
 
 
 def _split_fragments(text: str) -> set[str]:

@@ -16,6 +16,7 @@ from forerun.worker.redaction import redact_environment
         ("1", "command.sh: line 1: x", "command.sh: line 1: x"),
         ("65", "exit status: 65", "exit status: 65"),
         ("Zx81q", "+ mysql -pZx81q", "+ mysql -p${NAME}"),
+        ("admin", "+ mysql -padmin --badmin", "+ mysql -p${NAME} --badmin"),
         ("4821", "+ unlock -p4821 148210", "+ unlock -p${NAME} 148210"),
         ("on", "no connection on", "no connection ${NAME}"),
         ("sam", "samtools: wrong key sam", "samtools: wrong key ${NAME}"),
