@@ -68,6 +68,11 @@ places where the manual promised less than the README.
 - [One table of pins per job](tool-pins.md)
 - [Two donors for each tree](donors.md)
 - [Pinned trees on a worker](pinned-trees.md)
+- [Noticing a change of a copy](copy-integrity.md)
+- [The first job on a host](first-hash.md)
+- [Workers on Btrfs and XFS, and without root](other-filesystems.md)
+- [Programs in an unmounted directory of PATH](search-path-stubs.md)
+- [Short values of `environment` in diagnoses](short-secrets.md)
 - [Unpacking images](images.md)
 - [A fingerprint of the host's programs](host-programs.md)
 - [Mount fingerprints](mount-fingerprints.md)

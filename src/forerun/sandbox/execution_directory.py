@@ -45,7 +45,8 @@ class ExecutionDirectory:
     def clear_files(self, directory_fd: int) -> None:
         """Raises OSError or RecursionError, after which the directory must not be used again."""
         self._left_names = {}
-        self._clear_directory(directory_fd, "", _read_properties(directory_fd))
+        fd = os.open(".", os.O_RDONLY, dir_fd=directory_fd)  # Btrfs lists only the entries that precede the open.
+        self._clear_directory(fd, "", _read_properties(fd))
 
     def _clear_directory(self, fd: int, prefix: str, properties: object) -> None:
         for entry in list(os.scandir(fd)):
