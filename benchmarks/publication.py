@@ -12,7 +12,6 @@ from types import SimpleNamespace
 
 import uvloop
 
-from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.blobs.server import register_blob_handlers
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
@@ -25,8 +24,8 @@ PROCESS_COUNT, SOURCES_PER_PROCESS, SCHEDULER_COUNT = 8, 75, 16
 
 async def serve_blobs(credentials, blobs, address_queue):
     server = RpcServer()
-    source = SimpleNamespace(read_entries=lambda digests: [*map(blobs.get, digests[: CHUNK_BYTES // BLOB_BYTES])])
-    register_blob_handlers(server, source, [Role.STORE], source.read_entries)
+    source = SimpleNamespace(read_cached_entries=lambda digests, size: [*map(blobs.get, digests[: size // BLOB_BYTES])])
+    register_blob_handlers(server, source, [Role.STORE], source)
     listeners = [Listener("127.0.0.1:0", credentials, server.get_acceptors()) for _ in range(SOURCES_PER_PROCESS)]
     address_queue.put([f"127.0.0.1:{listener.port}" for listener in listeners])
     await asyncio.Event().wait()

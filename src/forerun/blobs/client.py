@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import mmap
 import os
 import shutil
 import time
@@ -20,6 +21,7 @@ from forerun.blobs.protocol import (
     MAX_BATCH_BLOBS,
     MAX_READ_S,
     MIN_DISK_BYTES_PER_S,
+    SEGMENT_BYTES,
     SLOW_READ_S,
     BlobEntry,
     FinishUpload,
@@ -32,6 +34,7 @@ from forerun.blobs.protocol import (
     WriteBlobs,
     WriteChunk,
 )
+from forerun.blobs.streams.pool import DecryptorPool
 from forerun.concurrency import cancel_tasks, run_until_first
 from forerun.errors import BlobUnavailableError
 from forerun.net.rpc import InternalError, PeerUnreachableError, RpcClient
@@ -39,6 +42,7 @@ from forerun.net.tls import Credentials, Role
 
 T = TypeVar("T")
 
+# The parts of a blob, of up to SEGMENT_BYTES. Each is aligned for direct I/O, and valid until the next is requested.
 Chunks = AsyncGenerator[memoryview, None]
 # Saves blobs whose digests were checked.
 SmallBlobSaver = Callable[[dict[bytes, bytes]], Awaitable[None]]
@@ -81,6 +85,7 @@ class BlobClient:
         self._demoted_until: dict[str, float] = {}
         self._small_file_lock = asyncio.Lock()
         self._stream_limit = asyncio.Semaphore(_MAX_CONCURRENT_STREAMS)
+        self.decryptors = DecryptorPool(credentials, server_role)
 
     async def copy_blobs(
         self,
@@ -188,6 +193,7 @@ class BlobClient:
         return sorted(sources, key=lambda address: self._demoted_until.get(address, 0) > now)
 
     def close(self) -> None:
+        self.decryptors.close()
         for client in self._clients.values():
             client.close()
 
@@ -291,10 +297,26 @@ class BlobClient:
     async def _stream_blob(
         self, client: RpcClient, timeout_s: float, digest: bytes, size: int, save_large: LargeBlobSaver
     ) -> bool:
-        offsets = range(0, size, CHUNK_BYTES)
+        async with self._stream_limit, aclosing(self._read_segments(client, timeout_s, digest, size)) as segments:
+            return await save_large(digest, size, segments)
+
+    async def _read_segments(self, client: RpcClient, timeout_s: float, digest: bytes, size: int) -> Chunks:
+        streamed_bytes = 0
+        self.decryptors.expect_bytes(size)
+        async with aclosing(self.decryptors.iterate_segments(client.address, digest, size)) as segments:
+            async for segment in segments:
+                streamed_bytes += len(segment)
+                yield segment
+        offsets = range(streamed_bytes, size, CHUNK_BYTES)
         calls = (self._call_server(client, ReadChunk(digest, offset, timeout_s), memoryview) for offset in offsets)
-        async with self._stream_limit, aclosing(_pipeline_calls(calls)) as chunks:
-            return await save_large(digest, size, chunks)
+        buffer, filled_bytes = memoryview(mmap.mmap(-1, SEGMENT_BYTES, mmap.MAP_PRIVATE)), 0
+        async with aclosing(_pipeline_calls(calls)) as chunks:
+            for offset in offsets:
+                chunk = (await anext(chunks))[: min(size - offset, CHUNK_BYTES)]
+                buffer[filled_bytes : (filled_bytes := filled_bytes + len(chunk))] = chunk
+                if (offset + CHUNK_BYTES) % SEGMENT_BYTES == 0 or offset == offsets[-1]:
+                    yield buffer[:filled_bytes]
+                    filled_bytes = 0
 
     async def _upload_large_blob(
         self, client: RpcClient, bucket: str, digest: bytes, content: bytes | Path, size: int

@@ -95,10 +95,19 @@ class PartialFile:
         await run_blocking(self.__exit__)  # Deleting a large file can take seconds.
 
     def append_chunk(self, chunk: bytes | memoryview) -> None:
+        """Makes few calls, because each takes the GIL from the event loop when it returns."""
+        self.hash_chunk(chunk)
+        descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o666)
+        try:
+            while chunk:
+                chunk = chunk[os.write(descriptor, chunk) :]
+        finally:
+            os.close(descriptor)
+
+    def hash_chunk(self, chunk: bytes | memoryview) -> None:
+        """For a caller that appends chunk to the file itself."""
         self._hasher.update(chunk)
         self.size += len(chunk)
-        with open(self.path, "ab") as file:
-            file.write(chunk)
 
     def get_digest(self) -> bytes:
         return self._hasher.digest()

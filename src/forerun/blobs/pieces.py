@@ -18,7 +18,7 @@ from msgspec import Meta, Struct
 
 from forerun.blobs.protocol import CHUNK_BYTES, MAX_READ_S, SLOW_READ_S, Digest
 from forerun.blobs.reads import read_ranges, run_reads
-from forerun.blobs.server import BlobSource, read_source
+from forerun.blobs.server import BlobSource, CachedSource, read_source
 from forerun.errors import BlobUnavailableError
 from forerun.lru import LruCache
 from forerun.net.rpc import RpcServer
@@ -131,9 +131,10 @@ class _Swarm:
 class PieceServer:
     """Serves the blobs of source, and partial_blobs, to workers."""
 
-    def __init__(self, source: BlobSource) -> None:
+    def __init__(self, source: BlobSource, cached: CachedSource | None = None) -> None:
         self.partial_blobs: dict[bytes, PartialBlob] = {}
         self._source = source
+        self._cached = cached or CachedSource()
         self._swarms: LruCache[bytes, _Swarm] = LruCache(_MAX_TRACKED_BLOBS)
 
     def register_handlers(self, server: RpcServer) -> None:
@@ -162,7 +163,8 @@ class PieceServer:
                 _POLL_TIMEOUT_S,
             )
             return PieceStatus(blob.size, blob.encode_bitmap(), peers)
-        (entry,) = await read_source(lambda: self._source.read_entries([digest]), SLOW_READ_S)
+        entries = self._cached.read_cached_entries([digest], CHUNK_BYTES)
+        (entry,) = entries or await read_source(lambda: self._source.read_entries([digest]), SLOW_READ_S)
         if not isinstance(entry, int):
             raise BlobUnavailableError("missing, or smaller than a piece")
         peers = swarm.introduce_peer(request.address)
@@ -187,7 +189,8 @@ class PieceServer:
                     return read_ranges(blob.path, [(index * CHUNK_BYTES, CHUNK_BYTES)])[0]
             return self._source.read_chunk(digest, index * CHUNK_BYTES)
 
-        if not (data := await read_source(read_data, SLOW_READ_S)):
+        data: bytes | memoryview | None = None if blob else self._cached.read_cached_chunk(digest, index * CHUNK_BYTES)
+        if not (data or (data := await read_source(read_data, SLOW_READ_S))):
             del swarm.sent_counts[index]
             raise BlobUnavailableError("missing since the transfer began")
         return Piece(index, memoryview(data), blob.encode_bitmap() if blob else None)

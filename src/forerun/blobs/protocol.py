@@ -9,6 +9,7 @@ from forerun.errors import ClusterUnavailableError
 from forerun.outputs import DIGEST_BYTES
 
 CHUNK_BYTES = blocking.CHUNK_BYTES  # read_chunks must yield the pieces of a blob.
+SEGMENT_BYTES = 4 * CHUNK_BYTES  # A receiver writes this many bytes at a time, and a store then flushes them.
 MAX_BATCH_BLOBS = 1024
 SLOW_READ_S = 1.0  # After a disk read of this duration, another source is preferable.
 MAX_READ_S = 120.0

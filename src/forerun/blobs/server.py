@@ -13,8 +13,6 @@ from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 
 T = TypeVar("T")
-# Runs on the event loop. Returns the entries for a prefix of the digests that needs no disk and fits in a byte count.
-CachedReader = Callable[[list[bytes], int], list[BlobEntry]]
 
 _MAX_IMMEDIATE_REPLY_BYTES = 128 << 10
 _MAX_IMMEDIATE_BLOBS = 8
@@ -32,10 +30,21 @@ class BlobSource(Protocol):
         """Return whether the blob exists and is intact, and discard a corrupt copy."""
 
 
+class CachedSource:
+    """The reads that need no disk, and therefore run on the event loop. This base class has none."""
+
+    def read_cached_entries(self, digests: list[bytes], max_bytes: int) -> list[BlobEntry]:
+        """Return the entries for a prefix of digests that fits in max_bytes."""
+        return []
+
+    def read_cached_chunk(self, digest: bytes, offset: int) -> memoryview | None:
+        return None
+
+
 def register_blob_handlers(
-    server: RpcServer, source: BlobSource, read_roles: Collection[Role], read_cached: CachedReader = lambda *_: []
+    server: RpcServer, source: BlobSource, read_roles: Collection[Role], cached: CachedSource | None = None
 ) -> None:
-    handlers = _ReadHandlers(source, read_cached)
+    handlers = _ReadHandlers(source, cached or CachedSource())
     server.register(ProbeServer, lambda request: None, read_roles)
     server.register_bulk(
         ReadBlobs, handlers.read_blobs, read_roles, handlers.find_small_reply, handlers.limit_queue_time
@@ -64,9 +73,9 @@ class _HangTimer:
 
 
 class _ReadHandlers:
-    def __init__(self, source: BlobSource, read_cached: CachedReader) -> None:
+    def __init__(self, source: BlobSource, cached: CachedSource) -> None:
         self._source = source
-        self._read_cached = read_cached
+        self._cached = cached
         self._suspected_digests: dict[bytes, None] = {}
         self._verifier: asyncio.Task[None] | None = None
         self._read_start_times: list[float] = []  # Of the reads in progress, ascending.
@@ -87,14 +96,16 @@ class _ReadHandlers:
     def find_small_reply(self, request: ReadBlobs) -> list[BlobEntry] | None:
         if len(request.digests) > _MAX_IMMEDIATE_BLOBS:
             return None
-        return self._read_cached(request.digests, _MAX_IMMEDIATE_REPLY_BYTES) or None
+        return self._cached.read_cached_entries(request.digests, _MAX_IMMEDIATE_REPLY_BYTES) or None
 
     async def read_blobs(self, request: ReadBlobs) -> list[BlobEntry]:
-        if entries := self._read_cached(request.digests, CHUNK_BYTES):
+        if entries := self._cached.read_cached_entries(request.digests, CHUNK_BYTES):
             return entries
         return await self._run_read(lambda: self._source.read_entries(request.digests), request.timeout_s)
 
-    async def read_chunk(self, request: ReadChunk) -> bytes:
+    async def read_chunk(self, request: ReadChunk) -> bytes | memoryview:
+        if cached_chunk := self._cached.read_cached_chunk(request.digest, request.offset):
+            return cached_chunk
         chunk = await self._run_read(lambda: self._source.read_chunk(request.digest, request.offset), request.timeout_s)
         if chunk is None:
             raise BlobUnavailableError("missing since the transfer began")

@@ -12,7 +12,7 @@ import ssl
 from collections import deque
 from collections.abc import Callable
 from functools import cached_property
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from msgspec import DecodeError, msgpack
 
@@ -26,10 +26,12 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 _TLS_RECORD_BYTES = 16 << 10
+_MAX_ENCRYPTED_RECORD_BYTES = _TLS_RECORD_BYTES + 261
 # A MemoryBIO never shrinks, so this bounds the memory that a connection retains after a large frame.
 _SEGMENT_BYTES = 64 << 10
+_BATCH_BYTES = 4 * _SEGMENT_BYTES  # Of one system call within a large frame. Each send may wake the peer.
 # Bounds the time that one connection holds the event loop.
-_MAX_SEGMENTS_PER_EVENT = 16
+_MAX_BYTES_PER_EVENT = 1 << 20
 
 
 class TlsSession:
@@ -106,7 +108,7 @@ class Connection:
             self._unsent = ciphertext = self._outgoing.read()
             self._unsent = ciphertext[self._socket.send(ciphertext, socket.MSG_NOSIGNAL) :]
             if self._queue and not self._unsent:
-                self._unsent = self._encrypt_segment()
+                self._unsent = self._encrypt_batch()
         except BlockingIOError:
             pass
         except OSError as error:
@@ -159,6 +161,9 @@ class Connection:
         if on_close is not None:
             on_close()
 
+    def _encrypt_batch(self) -> bytes:
+        return b"".join([self._encrypt_segment() for _ in range(_BATCH_BYTES // _SEGMENT_BYTES) if self._queue])
+
     def _encrypt_segment(self) -> bytes:
         parts = []
         free_bytes = _SEGMENT_BYTES
@@ -174,7 +179,7 @@ class Connection:
 
     def _send_segments(self) -> None:
         try:
-            for _ in range(_MAX_SEGMENTS_PER_EVENT):
+            for _ in range(_MAX_BYTES_PER_EVENT // _BATCH_BYTES + 1):
                 self._unsent = self._unsent[self._socket.send(self._unsent, socket.MSG_NOSIGNAL) :]
                 if self._unsent:
                     return
@@ -182,7 +187,7 @@ class Connection:
                     self._flushed_event.set()
                     self._loop.remove_writer(self._socket.fileno())
                     return
-                self._unsent = self._encrypt_segment()
+                self._unsent = self._encrypt_batch()
         except BlockingIOError:
             pass
         except OSError as error:
@@ -192,11 +197,17 @@ class Connection:
         self._receive_segments(self._incoming.read())
 
     def _receive_segments(self, ciphertext: bytes = b"") -> None:
-        remaining_count = _MAX_SEGMENTS_PER_EVENT
-        while remaining_count and not self.is_closed:
+        parser, remaining_bytes = self._parser, _MAX_BYTES_PER_EVENT
+        while remaining_bytes > 0 and not self.is_closed:
+            unfilled = parser.unfilled
+            size = min(len(unfilled) + _SEGMENT_BYTES, _BATCH_BYTES) if unfilled else _SEGMENT_BYTES
             try:
-                ciphertext = ciphertext or self._socket.recv(_SEGMENT_BYTES)
-                payloads = self._parser.parse_frames(self._decrypt_segment(ciphertext))
+                if not (ciphertext := ciphertext or self._socket.recv(size)):
+                    raise ConnectionError("closed by the peer")
+                remaining_bytes = remaining_bytes - size if len(ciphertext) == size else 0
+                if unfilled:
+                    ciphertext = self._decrypt_in_place(ciphertext, unfilled)
+                payloads = parser.parse_frames(self._decrypt_segment(ciphertext))
             except BlockingIOError:
                 return
             except OSError as error:
@@ -218,12 +229,24 @@ class Connection:
                     self.close("message handler failed")
                 if self.is_closed:
                     return
-            remaining_count = remaining_count - 1 if len(ciphertext) == _SEGMENT_BYTES else 0
             ciphertext = b""
 
+    def _decrypt_in_place(self, ciphertext: bytes, unfilled: memoryview) -> bytes:
+        """Decrypt whole records into the parser's payload, and return the ciphertext that remains."""
+        incoming, read_record, offset = self._incoming, self._tls.read, 0
+        while len(unfilled) > _TLS_RECORD_BYTES:
+            if incoming.pending >= _MAX_ENCRYPTED_RECORD_BYTES:
+                if not (byte_count := cast(int, read_record(_TLS_RECORD_BYTES, cast(bytearray, unfilled)))):
+                    raise ConnectionError("TLS session closed by the peer")
+                unfilled = unfilled[byte_count:]
+            elif offset < len(ciphertext):
+                offset += incoming.write(memoryview(ciphertext)[offset : offset + _SEGMENT_BYTES])
+            else:
+                break
+        self._parser.unfilled = unfilled
+        return ciphertext[offset:]
+
     def _decrypt_segment(self, ciphertext: bytes) -> bytes:
-        if not ciphertext:
-            raise ConnectionError("closed by the peer")
         incoming = self._incoming
         incoming.write(ciphertext)
         records = []

@@ -10,6 +10,7 @@ from msgspec import msgpack
 MAX_FRAME_BYTES = 64 << 20
 HEADER_BYTES = 4
 FRAGMENT_HEADER = 0xFFFFFFFF
+_PREALLOCATED_SIZES = range(128 << 10, 4 << 20)  # Of payloads, such as the chunks of blobs.
 
 _pack_header = struct.Struct(">I").pack
 _unpack_header = struct.Struct(">I").unpack_from
@@ -31,9 +32,12 @@ def encode_frame(message: object) -> bytes:
 
 
 class FrameParser:
-    """Splits a byte stream into payloads in linear time. It allocates only for bytes that have arrived."""
+    """Splits a byte stream into payloads in linear time. It allocates less than 4 MiB for bytes that have not arrived.
 
-    __slots__ = ("_accepts_fragments", "_chunks", "_fragments", "_max_frame_bytes", "_missing_bytes")
+    unfilled is the missing end of such a payload. A caller may receive into all but its last byte, and then advance it.
+    """
+
+    __slots__ = ("_accepts_fragments", "_chunks", "_fragments", "_max_frame_bytes", "_missing_bytes", "unfilled")
 
     def __init__(self, max_frame_bytes: int | None = MAX_FRAME_BYTES) -> None:
         """With max_frame_bytes=None it accepts fragments, and so payloads of any size."""
@@ -44,9 +48,12 @@ class FrameParser:
         self._fragments = bytearray()
         self._chunks: list[bytes] = []  # The start of an incomplete frame.
         self._missing_bytes = 0
+        self.unfilled: memoryview | None = None
 
     def parse_frames(self, data: bytes) -> list[memoryview]:
         """Return the payloads that data completes. Their bytes never change, so they stay valid."""
+        if self.unfilled is not None:
+            return self._fill_payload(self.unfilled, data)
         if self._chunks:
             self._chunks.append(data)
             self._missing_bytes -= len(data)
@@ -54,7 +61,7 @@ class FrameParser:
                 return []
             data = b"".join(self._chunks)
             self._chunks.clear()
-        payloads = []
+        payloads: list[memoryview] = []
         view = memoryview(data)
         size = len(data)
         offset = 0
@@ -69,6 +76,8 @@ class FrameParser:
                     raise FrameTooLargeError(f"frame of {length} bytes exceeds max_frame_bytes={self._max_frame_bytes}")
                 end += length
             if end > size:
+                if end - start in _PREALLOCATED_SIZES and not self._fragments:
+                    return payloads + self._fill_payload(memoryview(bytearray(end - start)), data[start:])
                 self._chunks.append(data[offset:])
                 self._missing_bytes = end - size
                 break
@@ -81,3 +90,11 @@ class FrameParser:
                     self._fragments = bytearray()
             offset = end
         return payloads
+
+    def _fill_payload(self, unfilled: memoryview, data: bytes) -> list[memoryview]:
+        if len(data) < len(unfilled):
+            unfilled[: len(data)] = data
+            self.unfilled = unfilled[len(data) :]
+            return []
+        unfilled[:], self.unfilled = data[: len(unfilled)], None
+        return [memoryview(unfilled.obj), *self.parse_frames(data[len(unfilled) :])]

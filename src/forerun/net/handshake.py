@@ -16,7 +16,6 @@ PROTOCOL_VERSION = 3
 HANDSHAKE_TIMEOUT_S = 30.0
 LINK_TIMEOUT_S = 12
 
-_TLS_HANDSHAKE_RECORD = b"\x16"
 _GREETING_FORMAT = struct.Struct(">8sI")
 _MAX_GREETING_BYTES = 16 << 10
 _MAGIC = b"forerun\0"
@@ -55,10 +54,10 @@ async def perform_handshake(
         raise
 
 
-async def is_tls_client(sock: socket.socket) -> bool:
+async def peek_first_byte(sock: socket.socket) -> bytes:
     """Wait for the peer's first byte, and leave it in the socket."""
     await _wait_readable(sock)
-    return sock.recv(1, socket.MSG_PEEK) == _TLS_HANDSHAKE_RECORD
+    return sock.recv(1, socket.MSG_PEEK)
 
 
 def _set_socket_options(sock: socket.socket) -> None:

@@ -9,13 +9,13 @@ from functools import partial
 from forerun.errors import ForerunError
 from forerun.net.address import format_address, get_address_family, parse_address
 from forerun.net.connection import Connection
-from forerun.net.handshake import HANDSHAKE_TIMEOUT_S, StoreListError, is_tls_client, perform_handshake
+from forerun.net.handshake import HANDSHAKE_TIMEOUT_S, StoreListError, peek_first_byte, perform_handshake
 from forerun.net.tls import Credentials, Role, create_context
 
 logger = logging.getLogger(__name__)
 
 Acceptors = Mapping[Role, Callable[[Connection], object]]
-RawAcceptor = Callable[[socket.socket], Awaitable[None]]
+RawAcceptors = Mapping[bytes, Callable[[socket.socket], Awaitable[None]]]
 
 _BACKLOG = 4096
 # Without this limit, 1,000 simultaneous handshakes stall the event loop for seconds (journal/transport.md).
@@ -27,11 +27,11 @@ class Listener:
     """Listens on address from construction until close(). Port 0 selects a free port; see the port attribute.
 
     Each authenticated connection goes to acceptors[peer role], which must call its start(). Other roles are refused.
-    A socket that does not start with TLS goes to accept_raw, and is closed when that returns.
+    A socket whose first byte is a key of raw_acceptors goes there instead, and is closed when that returns.
     """
 
     def __init__(
-        self, address: str, credentials: Credentials, acceptors: Acceptors, accept_raw: RawAcceptor | None = None
+        self, address: str, credentials: Credentials, acceptors: Acceptors, raw_acceptors: RawAcceptors | None = None
     ) -> None:
         create_context(credentials, True)  # Reports invalid credentials now instead of on every connection.
         host, port = parse_address(address)
@@ -43,7 +43,7 @@ class Listener:
         self.port: int = self._socket.getsockname()[1]
         self._credentials = credentials
         self._acceptors = acceptors
-        self._accept_raw = accept_raw
+        self._raw_acceptors = raw_acceptors
         self._loop = asyncio.get_running_loop()
         self._step_limit = asyncio.Semaphore(_HANDSHAKE_STEPS_PER_ITERATION)
         self._tasks: set[asyncio.Task[None]] = set()
@@ -87,10 +87,11 @@ class Listener:
 
     async def _serve_socket(self, sock: socket.socket, peer_address: str) -> None:
         try:
-            if self._accept_raw:
+            if self._raw_acceptors:
                 async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                    if not await is_tls_client(sock):
-                        return await self._accept_raw(sock)
+                    accept_raw = self._raw_acceptors.get(await peek_first_byte(sock))
+                if accept_raw:
+                    return await accept_raw(sock)
             connection = await perform_handshake(sock, peer_address, self._credentials, True, self._step_limit)
         except StoreListError as error:
             if str(error) not in self._logged_refusals:  # A refused peer connects again many times a second.

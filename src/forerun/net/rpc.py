@@ -113,6 +113,10 @@ class TransferClock:
 _transfer_clocks = WeakValueDictionary[str, TransferClock]()  # By address.
 
 
+def get_transfer_clock(address: str) -> TransferClock:
+    return _transfer_clocks.setdefault(address, TransferClock())
+
+
 class _CallTimer:
     """Fails reply with TimeoutError once timeout_s has passed without progress."""
 
@@ -273,7 +277,7 @@ class RpcClient:
     ) -> None:
         self.address = address
         self.reply_count = 0  # Grows as long as the server is alive.
-        self.transfer_clock = _transfer_clocks.setdefault(address, TransferClock())
+        self.transfer_clock = get_transfer_clock(address)
         self._credentials = credentials
         self._role = role
         self._max_frame_bytes = max_frame_bytes

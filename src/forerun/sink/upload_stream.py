@@ -8,33 +8,26 @@ import socket
 import struct
 from contextlib import suppress
 
-from forerun.net.address import parse_address
-from forerun.net.tls import Credentials, Role, create_context, get_peer_role
+from forerun.net.streams import authenticate_server, open_stream
+from forerun.net.tls import Credentials, Role
 
 STREAM_MARKER = b"\0"  # No TLS record starts with it.
 TOKEN_BYTES = 16
 FILE_HEADER = struct.Struct(">32sQ")  # The digest and the size.
 STREAM_BLOCK_BYTES = 2 << 20
 STREAM_STALL_TIMEOUT_S = 30.0
-_CONNECT_TIMEOUT_S = 2.5
 
 
 class UploadStream:
     """The constructor and send_bytes block, and raise OSError."""
 
     def __init__(self, address: str, credentials: Credentials, token: bytes) -> None:
-        with socket.create_connection(parse_address(address), _CONNECT_TIMEOUT_S) as connection:
-            connection.settimeout(STREAM_STALL_TIMEOUT_S)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection.sendall(STREAM_MARKER + token)
-            self._socket = create_context(credentials, False).wrap_socket(connection, do_handshake_on_connect=False)
+        self._socket = open_stream(address, credentials, STREAM_MARKER + token, STREAM_STALL_TIMEOUT_S)
         self._is_authenticated = False
 
     def send_bytes(self, data: bytes | memoryview) -> None:
         if not self._is_authenticated:
-            self._socket.do_handshake()
-            if (role := get_peer_role(self._socket)) != Role.STORE:
-                raise ConnectionError(f"expected role {Role.STORE}, found role {role}")
+            authenticate_server(self._socket, Role.STORE)
             self._is_authenticated = True
         self._socket.sendall(data)
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from forerun.blobs.pieces import ReadPiece
 from forerun.blobs.protocol import CHUNK_BYTES, ReadChunk
+from forerun.blobs.streams import pool
 from forerun.job.format.spec import SyntheticSpec
 from forerun.messages.worker import ErrorKind, PartitionKey
 from forerun.net.rpc import PeerUnreachableError, RpcClient
@@ -75,6 +76,33 @@ def test_stored_file_reaches_most_workers_from_their_peers(harness, network, mon
     assert all(worker.get_blob_path(file.digest).read_bytes() == data for worker in workers)
     assert {worker.executor.take_transferred_bytes(PartitionKey(JOB_KEY, 0)) for worker in workers} == {size}
     assert network.sent_counts[harness.config.stores[0].address] <= 4 * -(-size // CHUNK_BYTES)
+
+
+@pytest.fixture
+def stream_every_blob(monkeypatch):
+    monkeypatch.setattr(pool, "MIN_STREAMED_BYTES", 0)
+    monkeypatch.setattr(pool, "SEGMENT_TIMEOUT_S", 60)
+    monkeypatch.setattr(swarm, "CLAIM_TIMEOUT_S", 60)
+
+
+def test_two_downloaders_use_streams_and_a_third_uses_pieces(harness, peer, output, network, stream_every_blob):
+    workers = [harness.start_worker() for _ in range(3)]
+    wait_for_tasks(harness, *(start_download(harness, worker, output) for worker in workers[:2]))
+    assert network.sent_counts.total() == 0
+    wait_for_tasks(harness, start_download(harness, workers[2], output))
+    assert network.sent_counts.total() == PIECE_COUNT
+    assert all(is_intact(worker, peer, output) for worker in workers)
+    assert {worker.executor.take_transferred_bytes(PartitionKey(JOB_KEY, 0)) for worker in workers} == {SIZE}
+
+
+@pytest.mark.parametrize("damage", ["corrupt", "truncated"])
+def test_streamed_download_survives_a_damaged_source(harness, worker, peer, output, stream_every_blob, damage):
+    wait_for_tasks(harness, start_download(harness, faulty := harness.start_worker(), output))
+    path = faulty.get_blob_path(output.files[0].digest)
+    path.write_bytes(bytes(SIZE if damage == "corrupt" else SIZE // 2))
+    sources = [peer.address, faulty.address]
+    wait_for_tasks(harness, start_download(harness, worker, replace(output, sources=sources)))
+    assert is_intact(worker, peer, output)
 
 
 def test_partial_holder_serves_its_pieces(harness, worker, peer, output, network):

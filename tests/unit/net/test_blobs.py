@@ -203,7 +203,7 @@ async def test_cancelled_fetch_leaves_no_file(network, tmp_path):
     target = BlobDirectory(tmp_path / "target")
     fetch = asyncio.create_task(create_client(network).copy_blobs([digest], [address], target))
     await last_chunk_requested.wait()
-    assert len(list_files(target.root)) == 1
+    await wait_until(lambda: len(list_files(target.root)) == 1)
     fetch.cancel()
     await asyncio.wait([fetch])
     assert list_files(target.root) == []

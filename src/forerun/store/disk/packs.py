@@ -13,8 +13,8 @@ from hashlib import sha256
 from pathlib import Path
 
 from forerun.atomic import sync_path
+from forerun.blobs.protocol import SEGMENT_BYTES
 from forerun.blobs.reads import iterate_chunks
-from forerun.store.disk.window import SEGMENT_BYTES
 
 Extent = tuple[bytes, int, int]  # A blob's digest, and the offset and size of its content.
 

@@ -123,6 +123,11 @@ class BlobStorage:
     def read_chunk(self, digest: bytes, offset: int) -> bytes | None:
         return self._read_indexed(lambda: self._reader.read_chunk(digest, offset))
 
+    def find_path(self, digest: bytes) -> Path | None:
+        """Return the file of a blob that has one of its own. Blocks."""
+        location = self._index.find_locations([digest]).get(digest)
+        return self._reader.get_path(location) if location and location.pack == NO_PACK else None
+
     async def read_blobs(self, digests: Collection[bytes], timeout_s: float) -> dict[bytes, bytes]:
         """Return the content of the blobs that are intact. Raises SlowReadError once a read has taken timeout_s."""
         return await self._run_reads(lambda: self._reader.read_blobs(digests), timeout_s)

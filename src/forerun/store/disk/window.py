@@ -6,19 +6,22 @@ journal/bulk-writes.md has the measurements.
 import asyncio
 import heapq
 import itertools
+import os
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
+from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
-from forerun.atomic import sync_path
 from forerun.blobs.client import Chunks
 from forerun.blobs.files import PartialFile, run_disk_io
+from forerun.blobs.protocol import SEGMENT_BYTES
+from forerun.blocking import run_blocking
+from forerun.store.disk.packs import write_durably
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
-SEGMENT_BYTES = 4 << 20  # Every writer flushes after this many bytes.
 WINDOW_BYTES = 2 * SEGMENT_BYTES
 
 
@@ -67,14 +70,13 @@ class WriteWindow:
         self, file: PartialFile, size: int, chunks: Chunks, record_write: Callable[[int], object] = lambda _: None
     ) -> None:
         """Append size bytes to file. Only a complete segment enters, so a slow source delays no other writer."""
-        segment: list[memoryview] = []
-        async for chunk in chunks:
-            segment.append(chunk)
-            byte_count = sum(map(len, segment))
-            if byte_count >= min(SEGMENT_BYTES, size - file.size):
-                await self.run_write(byte_count, _append_segment, file, segment)
-                record_write(byte_count)
-                segment = []
+        async for segment in chunks:
+            offset, hashing = file.size, asyncio.create_task(run_blocking(file.hash_chunk, segment))
+            try:
+                await self.run_write(len(segment), _write_segment, file.path, segment, offset)
+            finally:
+                await hashing
+            record_write(len(segment))
 
     def _admit_waiters(self) -> None:
         while self._waiters and self._byte_count < WINDOW_BYTES:
@@ -85,7 +87,9 @@ class WriteWindow:
                 admission.set_result(None)
 
 
-def _append_segment(file: PartialFile, chunks: list[memoryview]) -> None:
-    for chunk in chunks:
-        file.append_chunk(chunk)
-    sync_path(file.path)
+def _write_segment(path: Path, segment: memoryview, offset: int) -> None:
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+    try:
+        write_durably(descriptor, segment, offset, is_aligned=True)
+    finally:
+        os.close(descriptor)

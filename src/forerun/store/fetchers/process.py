@@ -116,13 +116,14 @@ class _WorkerQueues:
         while queue:
             async with self._request_limit:
                 queued_count = len(queue)
-                answered_count = await self._fetch_prefix(address, queue)
-            if queued_count == answered_count < _EFFICIENT_REQUEST_BLOBS:
+                entries = await self._fetch_prefix(address, queue)
+            has_large_blob = any(isinstance(entry, int) for entry in entries)  # The store pulls it after this reply.
+            if queued_count == len(entries) < _EFFICIENT_REQUEST_BLOBS and not has_large_blob:
                 await asyncio.sleep(_REQUEST_INTERVAL_S)
         del self._queues[address]
 
-    async def _fetch_prefix(self, address: str, queue: deque[tuple[str, bytes]]) -> int:
-        """Send one request, and return the number of entries in the reply. A failure empties queue."""
+    async def _fetch_prefix(self, address: str, queue: deque[tuple[str, bytes]]) -> list[BlobEntry]:
+        """Send one request, and return the reply. A failure empties queue."""
         request = ReadBlobs([digest for _, digest in islice(queue, _MAX_REQUEST_BLOBS)], SLOW_READ_S)
         entries: list[BlobEntry] = []
         with suppress(ForerunError):
@@ -132,7 +133,7 @@ class _WorkerQueues:
             self._sender.add_entry(*queue.popleft(), entry)
         while queue and not entries:
             self._sender.add_failure(*queue.popleft(), address)
-        return len(entries)
+        return entries
 
 
 async def serve_requests() -> None:

@@ -20,11 +20,11 @@ from pathlib import Path
 from msgspec import json
 
 from forerun.blobs.files import check_digest, check_free_space
+from forerun.blobs.protocol import SEGMENT_BYTES
 from forerun.errors import ForerunError
 from forerun.net.tls import Role, create_context, get_peer_role
 from forerun.sink.upload_stream import FILE_HEADER, STREAM_BLOCK_BYTES, STREAM_STALL_TIMEOUT_S, UploadStream
 from forerun.store.disk.packs import write_range
-from forerun.store.disk.window import SEGMENT_BYTES
 from forerun.store.receivers.messages import ReceiverConfig, ReceiverReport
 
 _BUFFER_COUNT = 4

@@ -50,10 +50,11 @@ class ReceiverTable:
     async def accept_stream(self, connection: socket.socket) -> None:
         """Pass a connection that is not yet authenticated to the receiver whose token it starts with, if any."""
         prefix = b""
-        while missing_bytes := len(STREAM_MARKER) + TOKEN_BYTES - len(prefix):
-            if not (data := await asyncio.get_running_loop().sock_recv(connection, missing_bytes)):
-                return
-            prefix += data
+        async with asyncio.timeout(STREAM_STALL_TIMEOUT_S):
+            while missing_bytes := len(STREAM_MARKER) + TOKEN_BYTES - len(prefix):
+                if not (data := await asyncio.get_running_loop().sock_recv(connection, missing_bytes)):
+                    return
+                prefix += data
         if receiver := self._receivers.get(prefix.removeprefix(STREAM_MARKER)):
             receiver.take_connection(connection)
 

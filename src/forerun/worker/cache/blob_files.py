@@ -125,6 +125,11 @@ class BlobFiles(BlobDirectory):
         with self._lending_lock:  # The file may just have been moving.
             return self._has_metadata(digest, copy)
 
+    def find_unchanged_size(self, digest: bytes) -> int | None:
+        """Return the size of a readable file that still has its size and mtime. Runs on the event loop."""
+        copy = self._copies.get(digest)
+        return copy.size if copy and not copy.is_unreadable and self._has_metadata(digest, copy) else None
+
     def lend_file(self, digest: bytes, path: str, mtime_ns: int) -> bool:
         """Move the file of digest to path and date it, unless it is lent already. Readers never find it missing."""
         with self._lending_lock, PartialFile(self.temporary_directory) as link:

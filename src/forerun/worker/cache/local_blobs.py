@@ -10,14 +10,17 @@ from typing import IO
 
 from forerun.blobs.protocol import CHUNK_BYTES, BlobEntry
 from forerun.blobs.reads import read_ranges
+from forerun.blobs.server import CachedSource
 from forerun.blocking import read_chunks
 from forerun.outputs import OutputFile
 from forerun.worker.cache.blob_files import BlobFiles
 from forerun.worker.cache.packs import MAX_PACKED_BLOB_BYTES, PackStore
 from forerun.worker.cache.page_cache import read_cached_file
 
+_STAT_COST_BYTES = 16 << 10  # Sending this much occupies the event loop about as long.
 
-class LocalBlobs:
+
+class LocalBlobs(CachedSource):
     """A blob may be in both."""
 
     def __init__(self, files: BlobFiles, packs: PackStore) -> None:
@@ -58,14 +61,22 @@ class LocalBlobs:
         return entries
 
     def read_cached_entries(self, digests: list[bytes], max_bytes: int) -> list[BlobEntry]:
-        """Implements CachedReader."""
         entries: list[BlobEntry] = []
         for digest in digests:
-            max_bytes -= self.get_size(digest)
-            if max_bytes < 0 or (data := self._read_cached_blob(digest)) is None:
+            entry: BlobEntry
+            if (size := self.get_size(digest)) > CHUNK_BYTES:
+                entry, max_bytes = self._files.find_unchanged_size(digest), max_bytes - _STAT_COST_BYTES
+            else:
+                entry = self._read_cached_blob(digest) if (max_bytes := max_bytes - size) >= 0 else None
+            if entry is None or max_bytes < 0:
                 break
-            entries.append(data)
+            entries.append(entry)
         return entries
+
+    def read_cached_chunk(self, digest: bytes, offset: int) -> memoryview | None:
+        if (size := self._files.find_unchanged_size(digest)) is None or offset >= size:
+            return None
+        return self._read_cached_range(digest, offset, min(size - offset, CHUNK_BYTES))
 
     def read_chunk(self, digest: bytes, offset: int) -> bytes | None:
         return self._files.read_chunk(digest, offset)
@@ -98,8 +109,12 @@ class LocalBlobs:
             return data
         if (copy := self._files.get_copies([digest]).get(digest)) is None or copy.size > CHUNK_BYTES:
             return None
-        data = read_cached_file(self._files.get_path(digest), copy.size)
-        return data if data is not None and len(data) == copy.size else None
+        view = self._read_cached_range(digest, 0, copy.size)
+        return None if view is None else bytes(view)
+
+    def _read_cached_range(self, digest: bytes, offset: int, size: int) -> memoryview | None:
+        view = read_cached_file(f"{self._files.root}/{digest.hex()}", size, offset)
+        return view if view is not None and len(view) == size else None
 
     def _read_entry(self, digest: bytes) -> BlobEntry:
         location = self._packs.locate_blob(digest)

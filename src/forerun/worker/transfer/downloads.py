@@ -69,6 +69,7 @@ class DownloadTable:
         directory = self._cache.directory
         blob = PartialBlob(directory.temporary_directory / f"pieces-{digest.hex()}")
         download = SwarmDownload(digest, blob, self._server, self._own_address, self._peer_client, self.meter)
+        is_installed = False
         try:
             async with self._cache.hold_blobs([digest]), self._limit:
                 self._server.add_partial_blob(digest, blob)
@@ -77,12 +78,14 @@ class DownloadTable:
                 if not directory.contains_blobs([digest]):
                     self.meter.sample_disk(blob.path, blob.size)
                     await directory.install_file(digest, blob.path)
+                    is_installed = True
                 return []
         finally:
             self._server.remove_partial_blob(digest)
             count_bytes(download.received_bytes)
             try:
-                await run_blocking(lambda: blob.path.unlink(missing_ok=True))
+                if not is_installed:
+                    await run_blocking(lambda: blob.path.unlink(missing_ok=True))
             finally:
                 del self._tasks[digest]
                 self._timers.pop(digest, None)

@@ -11,6 +11,7 @@ from pathlib import Path
 from weakref import WeakKeyDictionary
 
 from forerun.blobs.protocol import CHUNK_BYTES
+from forerun.blobs.streams.server import OpenStream
 from forerun.messages.worker import TransferSpeeds
 from forerun.net.connection import Connection
 from forerun.net.counters import SendCounters
@@ -54,7 +55,7 @@ class SpeedMeter:
         self._own_host = _get_host(own_address)
         self._receive_speeds, self._send_speeds, self._loss_rates = _Samples(), _Samples(), _Samples()  # By host.
         self._write_speeds = _Samples()
-        self._counters = WeakKeyDictionary[Connection, SendCounters]()  # At the end of the previous sample.
+        self._counters = WeakKeyDictionary[Connection | OpenStream, SendCounters]()  # At the previous sample.
         self._flush: _Flush | None = None
         self._next_flush_at = inf
         self._next_measurement_at = 0.0
@@ -71,7 +72,7 @@ class SpeedMeter:
         if self._flush is None and byte_count >= MIN_FLUSHED_BYTES and time.monotonic() >= self._next_flush_at:
             self._flush = _Flush(path, byte_count)
 
-    def measure_speeds(self, connections: Iterable[Connection]) -> TransferSpeeds:
+    def measure_speeds(self, connections: Iterable[Connection | OpenStream]) -> TransferSpeeds:
         """connections are those on which this worker serves blobs."""
         if time.monotonic() >= self._next_measurement_at:
             self._next_measurement_at = time.monotonic() + MEASUREMENT_INTERVAL_S
@@ -86,7 +87,7 @@ class SpeedMeter:
             )
         return self._speeds
 
-    def _sample_connection(self, connection: Connection) -> None:
+    def _sample_connection(self, connection: Connection | OpenStream) -> None:
         if counters := connection.read_send_counters():
             sample = SendCounters(*map(sub, counters, self._counters.get(connection, SendCounters())))
             if sample.byte_count >= CHUNK_BYTES and sample.segment_count >= MIN_SEGMENT_COUNT and sample.busy_us:

@@ -9,8 +9,8 @@ import logging
 import os
 import random
 import time
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from hashlib import sha256
 from math import inf
@@ -27,8 +27,8 @@ from forerun.blobs.pieces import (
     PieceStatus,
     ReadPiece,
 )
-from forerun.blobs.protocol import CHUNK_BYTES, MAX_READ_S, MIN_DISK_BYTES_PER_S, VerifyBlob
-from forerun.blocking import raise_if_cancelled, read_chunks
+from forerun.blobs.protocol import CHUNK_BYTES, MAX_READ_S, MIN_DISK_BYTES_PER_S, SEGMENT_BYTES, VerifyBlob
+from forerun.blocking import read_chunks
 from forerun.concurrency import cancel_tasks
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.rpc import InternalError
@@ -47,6 +47,10 @@ SLOW_HOLDER_FACTOR = 4.0  # A holder is not asked for the pieces of one that is 
 
 _WINDOW_PIECES = 128  # Pieces arrive in any order within this window, so hashing overlaps a long download.
 _REQUESTS_PER_SOURCE = 3
+_MAX_UNSHARED_DOWNLOADERS = 2  # A consumer's two executions. Up to this many read from the sources alone, in order.
+_BATCH_PIECES = (
+    SEGMENT_BYTES // CHUNK_BYTES
+)  # They share one switch to a thread, unless a peer may be waiting for them.
 _REMOTE_ERRORS = (ClusterUnavailableError, InternalError)
 
 
@@ -62,7 +66,8 @@ class Holder:
     is_source: bool = True
     bits: int = 0  # Its pieces. -1 stands for all.
     busy_rank: int = 0
-    piece_s: float = 0.0  # The duration of its latest request; 0 before the first.
+    other_count: int = 0  # The other downloaders that it has named.
+    piece_s: float = 0.0  # The duration of its latest request, for each piece; 0 before the first.
 
     def set_bitmap(self, bitmap: bytes | None) -> None:
         self.bits = -1 if bitmap is None else int.from_bytes(bitmap, "little")
@@ -89,6 +94,8 @@ class SwarmDownload:
         self._own_address = own_address
         self._peer_client = peer_client
         self._received_bits = 0  # Includes the pieces that are being written.
+        self._unwritten_pieces: dict[int, memoryview] = {}  # By index. They await the next batch.
+        self._borrowed_bits = 0  # The pieces that have arrived in a decryptor's buffer.
         self._senders: dict[int, Holder] = {}  # By piece index.
         self._claims: dict[object, int] = {}  # The candidate pieces of each request in flight.
         self._tasks: dict[asyncio.Task[None], Holder] = {}
@@ -96,7 +103,6 @@ class SwarmDownload:
         self._known_addresses = {own_address}
         self._peer_progress_at = time.monotonic()
         self._uses_peers = True
-        self._write_lock = asyncio.Lock()
 
     @property
     def _piece_count(self) -> int:
@@ -127,13 +133,16 @@ class SwarmDownload:
     async def _fetch_and_hash(self, sources: Sequence[Holder]) -> bool:
         blob, hasher, hashed_count = self._blob, sha256(), 0
 
-        def hash_present_pieces() -> int:
-            index = hashed_count
-            with open(blob.path, "rb", buffering=0) as file:
-                while blob.bits >> index & 1:
-                    raise_if_cancelled()
-                    hasher.update(os.pread(file.fileno(), CHUNK_BYTES, index * CHUNK_BYTES))
+        def write_and_hash(pieces: dict[int, memoryview]) -> int:
+            index, descriptor = hashed_count, os.open(blob.path, os.O_RDWR | os.O_CREAT, 0o600)
+            try:
+                for each in sorted(pieces):
+                    self._write_piece(descriptor, each * CHUNK_BYTES, pieces[each])
+                while index < hashed_count + 2 * _BATCH_PIECES and (index in pieces or blob.bits >> index & 1):
+                    hasher.update(pieces.get(index) or os.pread(descriptor, CHUNK_BYTES, index * CHUNK_BYTES))
                     index += 1
+            finally:
+                os.close(descriptor)
             return index
 
         def can_hash() -> int:
@@ -143,11 +152,17 @@ class SwarmDownload:
             self._start_task(source, True)
         try:
             while not 0 < self._piece_count == hashed_count:
-                await blob.wait_until(lambda: can_hash() or self._local_error or not self._tasks, PEER_STALL_TIMEOUT_S)
+                await blob.wait_until(
+                    lambda: can_hash() or self._is_batch_due() or self._local_error or not self._tasks,
+                    PEER_STALL_TIMEOUT_S,
+                )
                 if self._local_error:
                     raise self._local_error
-                if can_hash():
-                    hashed_count = await run_disk_io(hash_present_pieces)
+                if self._unwritten_pieces or can_hash():
+                    pieces, self._unwritten_pieces = self._unwritten_pieces, {}
+                    blob.notify_waiters()  # The next batch arrives meanwhile.
+                    hashed_count = await run_disk_io(write_and_hash, pieces)
+                    blob.set_bits(blob.bits | sum(1 << index for index in pieces))
                 elif not self._tasks or (
                     self._are_peers_stalled() and not any(each.is_source for each in self._tasks.values())
                 ):
@@ -155,6 +170,15 @@ class SwarmDownload:
             return hasher.digest() == self._digest
         finally:
             await cancel_tasks(self._tasks)
+
+    def _is_batch_due(self) -> bool:
+        return bool(self._unwritten_pieces) and (
+            len(self._unwritten_pieces) >= _BATCH_PIECES
+            or bool(self._borrowed_bits & ~self._blob.bits)
+            or not self._get_missing_bits() & ~self._received_bits
+            or not all(each.is_source for each in self._tasks.values())
+            or bool(self._server.list_peers(self._digest))
+        )
 
     def _start_task(self, holder: Holder, is_first: bool) -> None:
         task = asyncio.create_task(self._fetch_from_holder(holder, is_first))
@@ -186,7 +210,7 @@ class SwarmDownload:
         return missing & (((missing & -missing) << _WINDOW_PIECES) - 1)
 
     def _get_requestable_bits(self, holder: Holder) -> int:
-        if len(self._claims) >= MAX_REQUEST_COUNT:
+        if len(self._claims) >= MAX_REQUEST_COUNT or len(self._unwritten_pieces) >= _BATCH_PIECES:
             return 0
         if (
             holder.busy_rank
@@ -209,8 +233,8 @@ class SwarmDownload:
                 self._start_task(holder, False)
         while not self._is_complete:
             if bits := self._get_requestable_bits(holder):
-                await self._fetch_piece(holder, bits)
-                if self._piece_count >= MIN_SHARED_PIECES:
+                await (self._fetch_segment if self._can_stream(holder) else self._fetch_piece)(holder, bits)
+                if self._piece_count >= MIN_SHARED_PIECES and not self._can_stream(holder):
                     self._add_peers(self._server.list_peers(self._digest))
             elif self._get_missing_bits() & holder.bits:
                 await self._blob.wait_until(
@@ -227,56 +251,82 @@ class SwarmDownload:
             raise BlobUnavailableError("missing, and not found by its own download")
         if status.size and not self._blob.size:
             self._blob.set_size(status.size)
+            holder.client.decryptors.expect_bytes(status.size)
             check_free_space(self._blob.path.parent, status.size)
         if status.size not in (0, self._blob.size):
             raise BlobUnavailableError(f"expected size {self._blob.size}, got {status.size}")
         holder.set_bitmap(status.bitmap)
         holder.busy_rank = status.busy_rank if holder.is_source else 0
+        holder.other_count = len(status.peers)
         needs_peers = holder.busy_rank or (holder.is_source and self._piece_count >= MIN_SHARED_PIECES)
-        if needs_peers and all(each.is_source for each in self._tasks.values()):
+        if needs_peers and not self._can_stream(holder) and all(each.is_source for each in self._tasks.values()):
             self._add_peers(status.peers)
 
+    def _can_stream(self, holder: Holder) -> bool:
+        other_count = max(holder.other_count, len(self._server.list_peers(self._digest)))
+        is_unshared = holder.is_source and not holder.busy_rank and other_count < _MAX_UNSHARED_DOWNLOADERS
+        return is_unshared and holder.client.decryptors.can_stream(holder.address)
+
+    async def _fetch_segment(self, holder: Holder, bits: int) -> None:
+        """Fetch the first adjacent pieces in bits through a segment stream, or else one of them over RPC."""
+        first = _find_lowest_bit(bits)
+        indices = range(first, first + min(_find_lowest_bit(~bits >> first), _BATCH_PIECES))
+        start, end = first * CHUNK_BYTES, min(indices.stop * CHUNK_BYTES, self._blob.size)
+        with holder.client.decryptors.start_fetch(holder.address, self._digest, start, end - start) as fetch:
+            with self._claim_pieces(holder, indices, len(indices)):
+                segment = await fetch
+            if segment is None:
+                return await self._fetch_piece(holder, 1 << first)
+            for index in indices:
+                self._add_piece(holder, index, segment[index * CHUNK_BYTES - start :][:CHUNK_BYTES])
+            self._borrowed_bits |= (segment_bits := sum(1 << index for index in indices))
+            await self._blob.wait_until(lambda: not segment_bits & ~self._blob.bits)
+
     async def _fetch_piece(self, holder: Holder, bits: int) -> None:
-        candidates = _draw_candidates(bits)
-        key = object() if holder.is_source else holder
-        self._claims[key] = sum(1 << index for index in candidates)
-        requested_at = time.monotonic()
-        timer = asyncio.get_running_loop().call_later(CLAIM_TIMEOUT_S, self._remove_claim, key, holder, inf)
-        try:
+        with self._claim_pieces(holder, candidates := _draw_candidates(bits), 1):
             request = ReadPiece(self._digest, self._own_address, candidates)
             piece: Piece = await holder.client.call_server(holder.address, request, Piece)
-        finally:
-            timer.cancel()
-            self._remove_claim(key, holder, duration_s := time.monotonic() - requested_at)
-        self.received_bytes += len(piece.data)
         offset = piece.index * CHUNK_BYTES
         if piece.index not in candidates or len(piece.data) != min(CHUNK_BYTES, self._blob.size - offset):
             raise BlobUnavailableError(f"piece {piece.index} has an unexpected index or size")
-        if len(piece.data) == CHUNK_BYTES:
-            self._meter.record_piece(holder.address, CHUNK_BYTES, duration_s)
         holder.set_bitmap(piece.bitmap)
         if not holder.is_source:
             self._peer_progress_at = time.monotonic()
-        if not self._received_bits >> piece.index & 1:
-            self._received_bits |= 1 << piece.index
-            self._senders[piece.index] = holder
-            async with self._write_lock:  # Concurrent writers would spin on the lock of the inode.
-                await run_disk_io(self._write_piece, offset, piece.data)
-            self._blob.set_bits(self._blob.bits | 1 << piece.index)
+        self._add_piece(holder, piece.index, piece.data)
+
+    def _add_piece(self, holder: Holder, index: int, data: memoryview) -> None:
+        self.received_bytes += len(data)
+        if len(data) == CHUNK_BYTES:
+            self._meter.record_piece(holder.address, CHUNK_BYTES, holder.piece_s)
+        if not self._received_bits >> index & 1:
+            self._received_bits |= 1 << index
+            self._senders[index] = holder
+            self._unwritten_pieces[index] = data
+            self._blob.notify_waiters()
+
+    @contextmanager
+    def _claim_pieces(self, holder: Holder, indices: Iterable[int], requested_count: int) -> Iterator[None]:
+        """Enclose a request for requested_count of indices."""
+        key = object() if holder.is_source else holder
+        self._claims[key] = sum(1 << index for index in indices)
+        requested_at = time.monotonic()
+        timer = asyncio.get_running_loop().call_later(CLAIM_TIMEOUT_S, self._remove_claim, key, holder, inf)
+        try:
+            yield
+        finally:
+            timer.cancel()
+            self._remove_claim(key, holder, (time.monotonic() - requested_at) / requested_count)
 
     def _remove_claim(self, key: object, holder: Holder, duration_s: float) -> None:
         holder.piece_s = duration_s
         self._claims.pop(key, None)
         self._blob.notify_waiters()
 
-    def _write_piece(self, offset: int, data: memoryview) -> None:
-        descriptor = os.open(self._blob.path, os.O_WRONLY | os.O_CREAT, 0o600)
-        try:
-            while data:
-                byte_count = os.pwrite(descriptor, data, offset)
-                data, offset = data[byte_count:], offset + byte_count
-        finally:
-            os.close(descriptor)
+    @staticmethod
+    def _write_piece(descriptor: int, offset: int, data: memoryview) -> None:
+        while data:
+            byte_count = os.pwrite(descriptor, data, offset)
+            data, offset = data[byte_count:], offset + byte_count
 
     async def _discard_corrupt_pieces(self, source: Holder) -> bool:
         """Returns whether source has an intact copy to compare with."""
@@ -301,8 +351,12 @@ class SwarmDownload:
         return True
 
 
+def _find_lowest_bit(bits: int) -> int:
+    return (bits & -bits).bit_length() - 1
+
+
 def _draw_candidates(bits: int) -> list[int]:
     """Return a random share of the pieces in bits, which leaves the rest to concurrent requests."""
-    first_index = (bits & -bits).bit_length() - 1
+    first_index = _find_lowest_bit(bits)
     indices = [index for index, bit in enumerate(reversed(f"{bits >> first_index:b}"), first_index) if bit == "1"]
     return random.sample(indices, min(-(-len(indices) // MAX_REQUEST_COUNT), MAX_CANDIDATE_COUNT))
