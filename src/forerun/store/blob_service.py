@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any, NoReturn, TypeVar, TypeVarTuple
 
 from forerun.blobs.client import BlobClient
@@ -10,6 +11,8 @@ from forerun.blobs.pieces import PieceServer
 from forerun.blobs.protocol import SLOW_READ_S
 from forerun.blobs.reads import limit_total_duration
 from forerun.blobs.server import register_blob_handlers
+from forerun.blobs.streams.protocol import SEGMENT_MARKER
+from forerun.blobs.streams.server import SegmentServer
 from forerun.blobs.uploads import register_upload_handlers
 from forerun.concurrency import BackgroundTasks, discard_tasks, run_until_first
 from forerun.config import ClusterConfig, NodeConfig
@@ -40,6 +43,7 @@ from forerun.sink.blob_protocol import (
 )
 from forerun.sink.pool import StoreLink, StorePool
 from forerun.sink.records import JobRecord
+from forerun.sink.upload_stream import STREAM_MARKER
 from forerun.store.catalog import Acknowledgements, Catalog
 from forerun.store.checkpoints.service import CheckpointService
 from forerun.store.cut_space import CutSpace
@@ -86,6 +90,10 @@ class BlobService:
             self.space.get_cache_allowance,
             self.space.get_reserve_bytes,
         )
+        self.raw_acceptors = {
+            STREAM_MARKER: self.receivers.accept_stream,
+            SEGMENT_MARKER: SegmentServer(self._find_path, config.credentials, set(Role)).accept_stream,
+        }
         self.space.set_cache(self._checkpoints.cache)
         self.space.has_reclaimable_files = self._has_reclaimable_files
         self.is_job_held = self._maintenance.freed_blobs.is_held
@@ -195,6 +203,13 @@ class BlobService:
             Sample("store_corrupt_blobs_total", "Damaged blobs or files found.", self._storage.damage.report_count),
             Sample("store_lost_blobs", "Referenced blobs that no store holds.", self._repairer.count_lost_blobs()),
         ]
+
+    def _find_path(self, digest: bytes) -> Path:
+        """Return the file of a large blob or checkpoint. Blocks."""
+        checkpoints = self._checkpoints.cache.directory
+        if path := self._storage.find_path(digest) or (checkpoints and checkpoints.get_path(digest)):
+            return path
+        raise FileNotFoundError(digest.hex())
 
     def _has_reclaimable_files(self) -> bool:
         return self.receivers.has_streams() or self._maintenance.collector.has_reclaimable_buckets()

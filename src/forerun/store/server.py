@@ -69,7 +69,7 @@ async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
         stack.callback(pool.close)
         store = _Store(config, node, pool, ordering, bucket)
         stack.callback(store.close)
-        listener = Listener(node.listen_address, config.credentials, store.server.get_acceptors(), store.accept_stream)
+        listener = Listener(node.listen_address, config.credentials, store.server.get_acceptors(), store.raw_acceptors)
         stack.callback(listener.close)
         await stack.enter_async_context(serve_metrics(node.metrics_address, config.credentials, store.get_samples))
         await run_until_first(ordering.run_member(store.serve_requests), store.histories.observe_continuously())
@@ -89,7 +89,7 @@ class _Store:
         self._blobs: BlobService = BlobService(
             config, node, pool, self._metadata, ordering.exchange.excluded_stores, ordering.describe_disk_problem
         )
-        self.accept_stream = self._blobs.receivers.accept_stream
+        self.raw_acceptors = self._blobs.raw_acceptors
         self._objects = bucket and ObjectService(config, node, bucket, pool, self._records, self._metadata, self._blobs)
         if self._objects:
             self._objects.register_handlers(self.server)

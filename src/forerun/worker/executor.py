@@ -12,6 +12,8 @@ from msgspec.structs import replace
 from forerun.blobs.files import DiskFullError
 from forerun.blobs.pieces import PieceServer
 from forerun.blobs.server import register_blob_handlers
+from forerun.blobs.streams.protocol import SEGMENT_MARKER
+from forerun.blobs.streams.server import SegmentServer
 from forerun.blocking import run_blocking
 from forerun.concurrency import TaskSet
 from forerun.config import ClusterConfig, NodeConfig, get_config_path
@@ -68,14 +70,17 @@ class Executor:
         await self.holds.restore_holds(self._config.cluster_id)
         self._server = RpcServer()
         blobs = self._cache.blobs
-        register_blob_handlers(self._server, blobs, (Role.WORKER, Role.STORE), blobs.read_cached_entries)
-        piece_server = PieceServer(self._cache.directory)
+        read_roles, credentials = (Role.WORKER, Role.STORE), self._config.credentials
+        register_blob_handlers(self._server, blobs, read_roles, blobs)
+        self._segment_server = SegmentServer(self._cache.directory.get_path, credentials, read_roles)
+        raw_acceptors = {SEGMENT_MARKER: self._segment_server.accept_stream}
+        piece_server = PieceServer(self._cache.directory, blobs)
         piece_server.register_handlers(self._server)
         ObjectTransfers(self._node, self._cache).register_handlers(self._server)
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self.trees = TreeProvider(self._config, private_paths, self._root / "trees")
         self.trees.register_handlers(self._server)
-        self._listener = Listener(self._node.listen_address, self._config.credentials, self._server.get_acceptors())
+        self._listener = Listener(self._node.listen_address, credentials, self._server.get_acceptors(), raw_acceptors)
         self._address = self._node.get_advertised_address(self._listener.port)
         self._manifests = ManifestCache(self._cache)
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address, private_paths)
@@ -237,7 +242,7 @@ class Executor:
             self.release_job(min(job_keys))
 
     def get_transfer_speeds(self) -> TransferSpeeds:
-        return self._fetcher.meter.measure_speeds(self._server.connections)
+        return self._fetcher.meter.measure_speeds(chain(self._server.connections, self._segment_server.streams))
 
     def get_disk_usage(self) -> float:
         return self._cache.get_usage()
