@@ -33,6 +33,7 @@ _MEMORY = f"{_ROOT}/dev/shm"
 _NETWORK_STATE_PATHS = ("net/sockstat", "net/dev", "net/snmp", "net/snmp6", "net/ip6_flowlabel")
 _MAX_REUSED_SIZE_KB = 24 << 10  # A command's peak resident size is never below its supervisor's.
 _THREAD_POLL_INTERVAL_S = 0.005
+_RESTRICTIONS = linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV
 
 _DEVICES = ("null", "zero", "full", "random", "urandom", "tty")
 _DEVICE_LINKS = {
@@ -128,25 +129,30 @@ class Confinement:
         )
         self.machine_files.open_statistics(launch, machine)
         linux.bind_tree(f"{machine}/proc", f"{_ROOT}/proc")
-        mounts = [(f"{machine}/sys", "/sys"), *self._list_system_mounts(launch), *launch.mounts]
-        mounts += write_resolver_files(launch.directory) if self._has_network else []
-        add_mounts(_ROOT, mounts, launch.directory, dict(launch.inodes))
+        system_mounts = self._list_system_mounts(launch)
+        mounts = launch.mounts + (write_resolver_files(launch.directory) if self._has_network else [])
+        if mounts:  # They may lie in the system's directories. Otherwise _enter_root copies those once, not twice.
+            system_mounts, mounts = [], system_mounts + mounts
+        add_mounts(_ROOT, [(f"{machine}/sys", "/sys"), *mounts], launch.directory, dict(launch.inodes))
         # This covers /proc, where the root user needs no capability to change the kernel's settings.
-        linux.restrict_tree(_ROOT, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV)
+        linux.restrict_tree(_ROOT, _RESTRICTIONS)
         linux.clear_mount_attributes(_ROOT, linux.MOUNT_ATTR_RDONLY)
         linux.bind_tree(f"{_BASE}/dev", f"{_ROOT}/dev")
         linux.mount_filesystem("devpts", f"{_ROOT}/dev/pts", "ptmxmode=0666,mode=620")
         linux.mount_filesystem("tmpfs", _MEMORY)
-        self._enter_root()
+        self._enter_root(system_mounts)
         linux.drop_capabilities()
 
     def _list_system_mounts(self, launch: Launch) -> list[Mount]:
         """Return the outermost of launch.system_mounts, from a template in which they contain the others."""
+
+        def build_template(path: str) -> None:
+            add_mounts(path, mounts, path, dict(launch.inodes))
+            linux.restrict_tree(path, _RESTRICTIONS)
+
         if not (mounts := launch.system_mounts):
             return []
-        path = self._templates.get_path(
-            (launch.system_key, mounts), lambda path: add_mounts(path, mounts, path, dict(launch.inodes))
-        )
+        path = self._templates.get_path((launch.system_key, mounts), build_template)
         return [(path + destination, destination) for destination in list_outer_destinations(mounts)]
 
     def _read_state(self) -> list[object]:
@@ -157,18 +163,21 @@ class Confinement:
                 state.append(file.read().partition(b"\nTCP: ")[0])  # From there on, sockstat has the host's totals.
         return state
 
-    def _enter_root(self) -> None:
-        """Make a copy of the sandbox the root directory, in a mount namespace that has none of the host's mounts.
+    def _enter_root(self, mounts: list[Mount]) -> None:
+        """Make a copy of the sandbox, with mounts added, the root of a namespace that has none of the host's mounts.
 
         pivot_root would visit every thread of the host while it holds the lock that all mount calls need.
         """
         root_fd = linux.clone_tree(_ROOT)
         linux.detach_tree(_ROOT)
+        tree_fds = {destination: linux.clone_tree(source) for source, destination in mounts}
         linux.enter_namespace(self._empty_namespace_fd)
         linux.unshare_namespaces(linux.CLONE_NEWNS)
         linux.attach_tree(root_fd, "/")
         os.fchdir(root_fd)
         os.chroot(".")
+        for destination, fd in tree_fds.items():
+            linux.attach_tree(fd, destination)
 
 
 def _create_empty_namespace() -> int:

@@ -12,6 +12,8 @@ from forerun.sandbox.trees import write_file
 _MAX_CLOSED_BYTES, _MAX_CLOSED_COUNT = 1 << 20, 256
 _TRIAL_NAME, _PLACEHOLDER_PREFIX = "deleted", "placeholder-"
 
+_supported_devices: set[int] = set()
+
 
 class DeletedFiles:
     """Holds an O_PATH descriptor of each file, which frees nothing until it is released.
@@ -20,7 +22,10 @@ class DeletedFiles:
     """
 
     def __init__(self, directory_fd: int) -> None:
-        self.is_supported = _keeps_deleted_file(directory_fd)
+        device = os.fstat(directory_fd).st_dev
+        self.is_supported = device in _supported_devices or _keeps_deleted_file(directory_fd)
+        if self.is_supported:
+            _supported_devices.add(device)
         self._max_open_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
         self._open_fds: list[int] = []  # Of the files that the command has open, and may still write.
         self._closed_fds: list[int] = []

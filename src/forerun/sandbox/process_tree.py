@@ -41,11 +41,11 @@ class ProcessTree:
         self._confirmed_rss_kb = 0
         self._sampled_names: set[bytes] = set()  # Of the programs that sample_names has seen.
 
-    def sample_memory(self, limit_kb: float) -> None:
+    def sample_memory(self, limit_kb: float, may_have_memfds: bool) -> None:
         """Update peak_memory_kb, the descendants' anonymous and shared memory. It is exact above limit_kb."""
         pids = list_processes()
         # These objects count with their allocated size, and so their mappings do not count.
-        memfds = _list_memfds(pids)
+        memfds = _list_memfds(pids) if may_have_memfds else {}
         objects_kb = (sum(memfds.values()) >> 10) + _measure_used_kb(_SHARED_MEMORY) + _measure_segments_kb()
 
         def is_counted(device: int, inode: int, path: bytes) -> bool:

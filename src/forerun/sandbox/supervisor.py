@@ -184,7 +184,7 @@ class Supervisor:
                 return "timeout"
             if now >= next_sample_at:
                 self._machine_files.update_statistics()
-                self._tree.sample_memory(limit_kb)
+                self._tree.sample_memory(limit_kb, self._is_shell or self._tracer.has_memfds)
                 if self._exit_status == 0:  # Samples of usage can keep falling between the programs of a loop.
                     self._tree.sample_names()
                 duration_s = time.monotonic() - now  # The tracees have waited for this long.

@@ -43,6 +43,7 @@ class Tracer:
         """disk is checked before each call that may free space. If it is full, the thread stays stopped."""
         self.external_signals = ExternalSignals(launch.arguments)
         self.programs: set[str] = set()  # See record_program.
+        self.has_memfds = False
         self._launch = launch
         self._pid_namespace = os.readlink("/proc/thread-self/ns/pid")
         self._tracees: set[int] = set()  # The threads that have had their first stop.
@@ -154,6 +155,8 @@ class Tracer:
         elif call.number == seccomp.PRCTL:
             _trace_exit(pid)
             self.external_signals.record_parent_death_signal(pid, call.arguments[1] & 0xFFFF_FFFF)
+        elif call.number == seccomp.MEMFD_CREATE:
+            self.has_memfds = True
         elif call.number in seccomp.SIZE_CALLS:
             registers[ORIG_RAX], registers[RAX] = -1, machine_size.answer_call(pid, call, self._launch)
             linux.write_registers(pid, registers)
