@@ -34,7 +34,7 @@ from forerun.sandbox.protocol import (
 
 # A worker without commands keeps no second Python process in memory.
 LAUNCHER_IDLE_TIMEOUT_S = 30.0
-MAX_IDLE_SUPERVISOR_COUNT = 32
+MAX_IDLE_SUPERVISOR_COUNT = 32  # Or as many as are in use.
 # All sandboxes queue for one lock of the kernel, and a worker can cancel executions faster than that admits them.
 MAX_ABORTING_COUNT = 16
 
@@ -301,7 +301,8 @@ class _LauncherProcess:
                 async with asyncio.timeout(timeout_s):
                     is_reusable = await supervisor.end_execution()
         finally:
-            if is_reusable := is_reusable and len(self._idle_supervisors) < MAX_IDLE_SUPERVISOR_COUNT:
+            max_idle_count = max(MAX_IDLE_SUPERVISOR_COUNT, self.user_count)
+            if is_reusable := is_reusable and len(self._idle_supervisors) < max_idle_count:
                 self._idle_supervisors.append(supervisor)
             else:
                 supervisor.close()

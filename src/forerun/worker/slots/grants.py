@@ -179,13 +179,20 @@ class GrantTable:
     def measure_space(self, now: float, max_horizon_s: float = inf) -> Grant:
         """Return what the running executions leave. A transfer that has idled a slot for a horizon counts as long."""
         grant = Grant.from_capacity(self._slots, self._memory_mb)
-        for execution in self._running:
+        idle_slots, slot_credit, memory_credit = grant.idle_slots, grant.slot_credit, grant.memory_credit
+        for execution in self._running:  # Inlined: with calls, this took a fifth of the time at 128 slots.
             dispatch = execution.dispatch
-            horizon_s = min(dispatch.horizon_s, max_horizon_s)
-            weight = min(dispatch.duration_s / horizon_s, 1.0) if now - execution.started_at < horizon_s else 1.0
-            grant.deduct_executions(dispatch.cpus, dispatch.memory_mb, weight)
-            if weight == 1:
-                grant.drain_s = max(grant.drain_s, execution.estimate_remaining_s(now))
+            horizon_s = dispatch.horizon_s if dispatch.horizon_s < max_horizon_s else max_horizon_s
+            if (weight := dispatch.duration_s / horizon_s) >= 1 or now - execution.started_at >= horizon_s:
+                weight = 1.0
+                grant.slots -= dispatch.cpus
+                grant.memory_mb -= dispatch.memory_mb
+                if (remaining_s := execution.estimate_remaining_s(now)) > grant.drain_s:
+                    grant.drain_s = remaining_s
+            idle_slots -= dispatch.cpus
+            slot_credit -= dispatch.cpus * weight
+            memory_credit -= dispatch.memory_mb * weight
+        grant.idle_slots, grant.slot_credit, grant.memory_credit = idle_slots, slot_credit, memory_credit
         for execution, since in self._queue.list_transfer_waits(grant.idle_slots).items() if grant.idle_slots else ():
             if now - since >= execution.dispatch.horizon_s > execution.dispatch.duration_s:
                 grant.slots -= execution.dispatch.cpus
