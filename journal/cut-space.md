@@ -26,6 +26,17 @@ The rule needs no order of jobs and no state that survives a restart: the sizes 
 has waited 30 s for space that no rule withholds, it stops counting, and the next one takes its role. Otherwise a job that can never fit would hold the others to their quarter for ever.
 Two jobs that each need over three quarters can still both end up waiting. They then say so, and continue when space is added or one is deleted. That is the price of running jobs side by side, and a known issue with the expected failure `nearly_all_space`.
 
+No rule removes it without a higher price, which a second model's reading confirmed. A committed cut cannot be dropped, and no size is known beforehand. So whenever two jobs hold `x` bytes each,
+both may turn out to need all but `x / 2` of the space. Three kinds of rule remain:
+
+| Rule | Price |
+| --- | --- |
+| One job holds cuts at a time | A reference's cut lives all night, so no other job with several partitions would commit, even on empty disks. |
+| No job may exceed three quarters, even alone | The same two jobs wait, and so does a lone one that finishes today. |
+| Evict a cut, or fail a job and free its cuts | A committed output with a date is lost. |
+
+A job that waits for space names the other running jobs, so that an operator can choose one to delete.
+
 The first version let a job stop counting at its first refusal. When one job ended, its cuts took 2 s to be deleted; meanwhile both others were refused, each then ignored the other, and
 they filled the disk together. The test below found that.
 

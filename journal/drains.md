@@ -43,8 +43,11 @@ On real processes, `run.py mixed --output-bytes 8192` with sleeping tasks took 8
 That is one run each, with correct ledgers, on one 32-core machine whose load from other work was 30 to 70. The run with the 37 recomputations took 185 s under a similar load, so these times vary widely.
 2a12099 was not run beside them.
 
-## A cost: the first workers to join fetch more references
+## The first workers to join fetch more references
 
 A reference is now on the stores, so its consumers can start as soon as the first new workers join. Until the others have joined, those few count as the own workers of every partition. In
 `test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait`, 16 workers fetched 52 to 62 references in four seeds, against 40 to 45 at 2a12099, and the job took 43 to 45 s against 40 to 44 s.
-Before, the recomputation of the references had hidden the interval in which workers join. It is not fixed: the `lab` night killed at once still fetches fewer references, 67 GB against 73 GB.
+Before, the recomputation of the references had hidden the interval in which workers join.
+
+Now no worker is a partition's own during the 1.2 s in which the registry expects the others after an outage, so only holders of a large input get its consumers.
+Over six seeds, the fetches fell from 52 to 62 to between 32 and 48, and the job took 37 to 42 s instead of 43 to 45 s. Workers that join over a longer time, or beside survivors, are not covered.

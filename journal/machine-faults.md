@@ -25,6 +25,7 @@ The price: with exactly two domains, one of them broken, the job waits instead o
 | --- | --- |
 | Avoid every site of a failed audit, and relax the oldest first | With two corrupting hosts of four, retries can alternate between two mixed pairs for ever. Sites whose output another domain has reproduced are no longer avoided. |
 | Avoid only the domains where this task failed | 6 of 60 hosts that fail at once failed 273 of 300 correct 30 s tasks in the simulator. They were the only idle workers, so they got every retry. A retry now waits for a domain whose latest outcome was a result. That held with 15 of 60. |
+| Once every domain has failed, wait for the one that failed least recently | After one failed audit on three workers, the retry waited 600 s for its first auditor, which had taken a long task, while its first worker was idle. The domains with the fewest failures are now equal. Two domains still change roles, because an attempt needs both anyway. |
 | Fail at once on an error that "cannot be cured" | Two damaged hosts sufficed. It has the same limit as any error now. |
 | Drop a replica when one reader cannot reach it | After an outage, readers report timeouts against holders that are back. It takes two readers, and reports within 15 s of the holder's return are ignored. |
 | Back a worker off for every fault of its own | One task that faults everywhere took the workers out of use in turn. A task that has failed in another domain causes no backoff. |

@@ -16,7 +16,8 @@ given wrong results of its own.
 | The step's mismatch rate is high | Rejected: it needs a threshold, and one corrupting worker of three gives 67%. |
 | Neither execution of a failed audit had the output that was later verified | Chosen. A faulty machine spoils one execution of a pair, and a date spoils both. |
 
-Two faulty machines in one pair also meet it, as some simulated runs showed. That costs a warning and some checkpoints. An output with only two
+Two faulty machines in one pair also meet it, as some simulated runs showed. That costs a warning, which is withdrawn once most of the step's failed audits
+had one correct execution. It used to stay, because it also decided what was retained. An output with only two
 possible values never meets it, but can be recomputed in a few tries. A step whose first audits all pass by chance is not noticed.
 
 ## The fixes

@@ -13,7 +13,9 @@ from tests.simulation.scenarios import (
     make_workers,
     start_cluster,
     wait_for_commit,
+    wait_for_dispatch,
 )
+from tests.simulation.worker import WorkerOptions
 
 
 def make_pairs(count):
@@ -169,3 +171,19 @@ def test_failed_job_keeps_its_committed_outputs_for_the_retry():
     finish_job(cluster, job)
 
     assert not cluster.counts["recomputations"]
+
+
+@pytest.mark.parametrize("busy_index", [0, 1])
+def test_retry_waits_for_neither_of_two_workers_that_have_failed_equally_often(busy_index):
+    """A long task takes one of the two workers of a failed audit, and one that has too little memory for the retry."""
+    workers = [WorkerOptions(f"host-{index}", slots=1 + (index == busy_index)) for index in range(2)]
+    cluster = start_cluster(workers, tick_interval_s=0.1)
+    job = cluster.submit_job([make_synthetic("task", audit_delay_ms=5000, corrupt_attempts=1, memory_mb=1000)])
+    cluster.run_for(1)
+    cluster.add_worker(WorkerOptions("untried", slots=1))
+    cluster.add_worker(WorkerOptions("small", slots=2, memory_mb=500))
+    wait_for_dispatch(cluster, cluster.submit_job([make_synthetic("long", sleep_ms=600_000, cpus=2)])["long"])
+
+    cluster.run_until(lambda: job["task"].committed_attempt, 1000)
+
+    assert cluster.loop.now < 30

@@ -150,3 +150,14 @@ def test_jobs_that_fit_one_at_a_time_never_deadlock(is_split, sample_count, job_
     cluster.finish_jobs()
 
     assert {job.record.state for job in jobs} == {"succeeded"}
+
+
+def test_job_that_waits_for_space_names_the_other_running_jobs():
+    cluster = start_small_stores(1)
+    holder = cluster.submit_job([make_stamped("a"), make_stamped("wide", ["a"], 32, cpus=WIDE_CPUS)], partitions=[0, 1])
+    wait_for_commit(cluster, holder["a"])
+    cluster.submit_job([make_stamped("b"), make_stamped("result", ["b"], 32)], partitions=[0, 1])
+
+    cluster.run_for(30)
+
+    assert f"shared with these running jobs: {holder.record.id!r}." in describe_waits(cluster)

@@ -71,10 +71,8 @@ def test_reference_is_built_on_the_workers_that_will_read_it():
     assert len(set(builders)) == 8
 
 
-@pytest.mark.parametrize(("capacity_bytes", "max_fetch_count"), [(0, 56), (1 << 50, 64)], ids=["lost", "durable"])
-def test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait(
-    monkeypatch, capacity_bytes, max_fetch_count
-):
+@pytest.mark.parametrize("capacity_bytes", [0, 1 << 50], ids=["lost", "durable"])
+def test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait(monkeypatch, capacity_bytes):
     """Each worker receives one reference at a time, in 4 s. Every reference on every worker would be 128 fetches."""
     hold_inputs, arrival_times = Executor.hold_inputs, defaultdict(dict)
 
@@ -99,4 +97,4 @@ def test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait(
 
     finish_job(cluster, job)
 
-    assert sum(map(len, arrival_times.values())) <= max_fetch_count  # Each partition reads two.
+    assert sum(map(len, arrival_times.values())) <= 56  # Each partition reads two.

@@ -36,7 +36,7 @@ def test_audit_on_two_faulty_machines_is_outweighed_by_audits_on_one(is_first):
 
     finish_job(cluster, job)
 
-    assert list_unreproducible_steps(job) == ["align"] * is_first
+    assert list_unreproducible_steps(job) == []
 
 
 @pytest.mark.parametrize("partitions", [None, [0, 1, 0, 1]])

@@ -71,8 +71,8 @@ class Components:
         self.costs = costs = CostEstimates(graph, manifest.step_names, samples, stored.cost_seed)
         self.steps = steps = StepTable(graph, manifest, batches)
         for step in steps.by_index.values():
-            if step.name in counters.unreproducible_steps:
-                steps.mark_unreproducible(step)
+            if step.name in counters.unreproducible_steps and not step.unexplained_count:  # An older log has no counts.
+                steps.record_failed_audits(step, are_explained=False)
         self.tasks = tasks = TaskTable(graph, log.committed, log.attempt_numbers)
         self.attempts = attempts = AttemptTable(claim.key, graph, tasks)
         self.outputs = outputs = OutputTable(graph, tasks, log, replicas)

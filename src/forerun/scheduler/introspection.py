@@ -41,6 +41,10 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
     for key, partition in scheduler.partitions.active.items():
         if request.job_key in (None, key.job_key):
             reasons = list(dict.fromkeys(_list_wait_reasons(tables, partition)))
+            if partition.reactor.parts.publisher.is_short_of_space():
+                jobs = scheduler.partitions.assignments.jobs
+                if other_ids := [repr(each.job.id) for each in jobs if each.job.key != key.job_key]:
+                    reasons.append(f"The stores' space is shared with these running jobs: {join_names(other_ids)}.")
             status = build_partition_status(partition.reactor, long_running[key], reasons, request.include_levels, now)
             forecast = scheduler.forecasts.get_forecast(key, now) if request.include_forecasts else None
             awaited_workers = _list_awaited_workers(tables, partition)

@@ -81,3 +81,22 @@ def test_scheduler_stops_although_a_peer_has_closed_since_its_last_event(cluster
     monkeypatch.setattr(Scheduler, "announce_departure", announce_once)
     monkeypatch.setattr(server.logger, "critical", lambda message, **_: pytest.fail(message))
     uvloop.run(stop_nodes())
+
+
+def test_status_does_not_wait_for_the_reply_to_the_previous_one(cluster, monkeypatch):
+    """A busy scheduler takes seconds for the iterations of its event loop in which it would see that reply."""
+    statuses = []
+
+    async def report_without_reply(_sink, status):
+        statuses.append(status)
+        await asyncio.Event().wait()
+
+    async def wait_for_statuses():
+        async with run_nodes(cluster, ["a", "b"]):
+            while len(statuses) < 3:
+                await asyncio.sleep(0.01)
+
+    monkeypatch.setattr(server.SinkClient, "report_status", report_without_reply)
+    monkeypatch.setattr(server, "STATUS_INTERVAL_S", 0.01)
+    uvloop.run(wait_for_statuses())
+    assert {status.name for status in statuses} == {"scheduler-0"}

@@ -120,7 +120,7 @@ class TaskHistory:
         self.slow_attempt_ids: set[int] = set()  # The attempts with an execution that was duplicated as slow.
         self._repeated_errors: set[tuple[int, str]] = set()  # The role and domain of each.
         self._is_judged = False
-        self._failed_sites: dict[Site, None] = {}  # Ordered set, the latest last.
+        self._failed_sites: list[Site] = []  # One for each failure, the latest last.
         self._failed_attempt_counts: Counter[ErrorKind] = Counter()
         self._errors: dict[str, ErrorKind] = {}  # By domain, for the attempt that _errors_attempt_id names.
         self._error_roles: set[int] = set()  # Likewise.
@@ -188,8 +188,7 @@ class TaskHistory:
         """Record a failure or a reissue. The task's next executions avoid sites."""
         self.notes.append(format_note(attempt_id, sites, description))
         del self.notes[:-MAX_HISTORY_LENGTH]
-        for site in sites:
-            self._failed_sites[site] = self._failed_sites.pop(site, None)
+        self._failed_sites = (self._failed_sites + sites)[-MAX_HISTORY_LENGTH:]
 
     def add_slow_attempt(self, attempt_id: int) -> None:
         self.slow_attempt_ids.add(attempt_id)
@@ -217,12 +216,12 @@ class TaskHistory:
         self.stall_reason = reason
 
     def list_avoided(self) -> tuple[Site, ...]:
-        """Return the sites of failures, unless another domain has reproduced their result."""
+        """Return the site of each failure, unless another domain has reproduced their result."""
         # Two executions that report different inputs confirm nothing, even if their outputs are equal.
         results = {(each.site.domain, each.signature) for each in self.observations if each.input_digest}
         domain_counts = Counter(signature for _, signature in results)
         confirmed = {each.site: each.input_digest and domain_counts[each.signature] > 1 for each in self.observations}
-        return tuple(site for site in self._failed_sites if not confirmed.get(site))[-MAX_HISTORY_LENGTH:]
+        return tuple(site for site in self._failed_sites if not confirmed.get(site))
 
     def get_error_roles(self, attempt_id: int) -> Set[int]:
         return self._error_roles if attempt_id == self._errors_attempt_id else set()
@@ -304,8 +303,10 @@ class TaskHistory:
         self.swap_roles(observations[0].site)
 
     def swap_roles(self, primary_site: Site) -> None:
-        """Have the next primary avoid primary_site most, so that even two domains each run both roles."""
-        self._failed_sites[primary_site] = self._failed_sites.pop(primary_site, None)
+        """Make primary_site the latest failure, so that two domains each run both roles."""
+        if primary_site in self._failed_sites:
+            self._failed_sites.remove(primary_site)
+        self._failed_sites.append(primary_site)
 
     def add_repeated_error(self, role: int, site: Site) -> int:
         """Return the number of domains that have repeated an error in role, or 0 if that of site had before."""

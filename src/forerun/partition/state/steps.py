@@ -39,16 +39,15 @@ class Step:
         self.own_task_count = own_task_count
         self.job_task_count: int | None = None  # Unknown until the other partitions have been asked.
         self.has_verified_task = False  # One of its tasks was executed and verified in this job.
-        self.is_reproducible = True
         # Verified tasks with failed audits, by whether one execution of each audit had the verified output.
         self.explained_count = self.unexplained_count = 0
         # Retries have another mismatch rate, and go to other workers.
         self.first_attempts, self.retries = StepVerdicts(related), StepVerdicts(related)
 
     @property
-    def has_mostly_explained_failures(self) -> bool:
+    def is_unreproducible(self) -> bool:
         """Faulty machines rarely spoil both executions of an audit, and a date usually does."""
-        return self.explained_count > max(self.unexplained_count, 1)
+        return self.unexplained_count > 0 and self.explained_count <= self.unexplained_count
 
     def record_job_evidence(self, task_count: int, has_verified_task: bool) -> None:
         self.job_task_count = task_count
@@ -61,7 +60,7 @@ class StepTable:
         related: list[StepVerdicts] = []
         names, counts = manifest.step_names, enumerate(np.bincount(self.indices).tolist())
         self.by_index = {index: Step(index, names[index], count, related) for index, count in counts if count}
-        self.unreproducible_indices: list[int] = []
+        self.suspected: dict[int, Step] = {}  # Those of by_index that have an unexplained_count.
         self._indices = self.indices.data
         self._first_task = graph.first_task
         for step in self.by_index.values() if manifest.partition_count == 1 else ():
@@ -70,7 +69,7 @@ class StepTable:
             self._record_commits(batch)
         self._unverified_indices = {index for index, step in self.by_index.items() if not step.has_verified_task}
         for index, evidence in batches[-1].unreproducible_steps.items() if batches else ():
-            self.mark_unreproducible(step := self.by_index[index])
+            step = self.suspected[index] = self.by_index[index]
             step.explained_count, step.unexplained_count = evidence
 
     def get_step(self, vertex: int) -> Step:
@@ -80,21 +79,15 @@ class StepTable:
         step = self.get_step(attempt.vertex)
         return step.retries if attempt.requirements.avoided else step.first_attempts
 
-    def mark_unreproducible(self, step: Step) -> None:
-        if step.is_reproducible:
-            step.is_reproducible = False
-            self.unreproducible_indices.append(step.index)
-
     def record_failed_audits(self, step: Step, are_explained: bool) -> None:
         step.explained_count += are_explained
         step.unexplained_count += not are_explained
-        if not (are_explained or step.has_mostly_explained_failures):
-            self.mark_unreproducible(step)
+        if not are_explained:
+            self.suspected[step.index] = step
 
-    def describe_unreproducible(self) -> dict[int, tuple[int, int]]:
+    def describe_suspected(self) -> dict[int, tuple[int, int]]:
         """Return CommitBatch.unreproducible_steps."""
-        steps = map(self.by_index.__getitem__, self.unreproducible_indices)
-        return {step.index: (step.explained_count, step.unexplained_count) for step in steps}
+        return {index: (step.explained_count, step.unexplained_count) for index, step in self.suspected.items()}
 
     def record_verified(self, attempts: list[Attempt]) -> None:
         if unverified := self._unverified_indices:
