@@ -165,6 +165,8 @@ class Batcher:
             output_bytes = subqueue.partition.reactor.parts.costs.estimate_output_bytes(attempt.vertex)
             is_small = output_bytes is not None and 2 * output_bytes < largest.size
             return None if is_small else SpreadLimit(own_slots, is_preference=True)
+        if self._tables.registry.is_recovering():  # The first workers to join would belong to every partition.
+            return SpreadLimit(0, largest.workers)
         has_waited = self._tables.demands.get_waited_s(subqueue.demand, pool, now) > delay_s
         admits_idle = age_s >= delay_s or (has_waited and self._loads.backlog_s > transfer_s)
         return SpreadLimit(own_slots, largest.workers, admits_idle)

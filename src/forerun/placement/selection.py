@@ -65,14 +65,18 @@ class Candidates(NamedTuple):
 class SpreadLimit(NamedTuple):
     """The workers that may run an execution with a large input."""
 
-    own_slots: float  # The partition's part of the pool.
+    own_slots: float  # The partition's part of the pool, or 0 while that is unknown.
     holders: Collection[str] = ()  # Of that input.
     admits_idle: bool = False
     is_preference: bool = False  # It applies only while it admits a worker with a grant.
 
     def admits_worker(self, load: WorkerLoad, pool: Pool) -> bool:
         is_own = not pool.loads[load] or pool.loads[load] + load.worker.size.slots / 2 <= self.own_slots
-        return is_own or load.worker.name in self.holders or (self.admits_idle and load.grant.idle_slots > 0)
+        return (
+            (is_own and self.own_slots > 0)
+            or load.worker.name in self.holders
+            or (self.admits_idle and load.grant.idle_slots > 0)
+        )
 
 
 class Request(NamedTuple):
@@ -173,25 +177,29 @@ class WorkerSelector:
     ) -> Candidates | None:
         """excluded_domain is never used. Avoided ones are if no other is healthy.
 
-        The least recently avoided domain comes first, or with needs_untried_worker any untried worker, however busy.
+        The least often avoided domains come first, or with needs_untried_worker any untried worker, however busy.
         """
         for pool in self.get_pools(key, size):
             if needs_untried_worker and pool.domain_slots.keys() <= {excluded_domain, *(s.domain for s in avoided)}:
                 untried = Candidates(pool, frozenset([excluded_domain]), avoided, frozenset(avoided))
                 if untried.list_loads():
                     return untried
-            for blocked in self._relax_blocked_domains(excluded_domain, avoided):
+            for blocked in self._relax_blocked_domains(pool, excluded_domain, avoided):
                 if not pool.domain_slots.keys() <= blocked:
                     return Candidates(pool, blocked, avoided)
         return None
 
-    def _relax_blocked_domains(self, excluded_domain: str, avoided: tuple[Site, ...]) -> Iterator[frozenset[str]]:
-        domains = [site.domain for site in avoided]
-        if domains:
+    def _relax_blocked_domains(
+        self, pool: Pool, excluded_domain: str, avoided: tuple[Site, ...]
+    ) -> Iterator[frozenset[str]]:
+        counts = Counter([site.domain for site in avoided])
+        if counts:
             # A host that fails quickly is always idle, and would otherwise get every retry.
-            yield frozenset([excluded_domain, *domains, *self._registry.last_error_domains])
-        for start in range(len(domains) + 1):
-            yield frozenset([excluded_domain, *domains[start:]])
+            yield frozenset([excluded_domain, *counts, *self._registry.last_error_domains])
+        if counts and len(pool.domain_slots) == 2:  # An attempt needs both, so they can change roles without a wait.
+            yield frozenset([excluded_domain, avoided[-1].domain])
+        for max_count in sorted({0, *counts.values()}):
+            yield frozenset([excluded_domain, *(domain for domain, count in counts.items() if count > max_count)])
 
     def can_fill(self, load: WorkerLoad, demand: DemandKey) -> bool:
         """Return whether the worker would serve demand no later than the one for which it has made its grant."""

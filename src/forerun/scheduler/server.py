@@ -208,9 +208,11 @@ class SchedulerServer:
             await self._sleep_interval(HEARTBEAT_INTERVAL_S)
 
     async def _report_status(self) -> None:
+        """Awaiting the reply takes several iterations of the event loop, each up to 0.8 s long at a night's peak."""
         while True:
             report = _log_failure(self._sink.report_status(build_status(self._core, GetStatus())), "report the status")
-            await asyncio.gather(report, asyncio.sleep(STATUS_INTERVAL_S))
+            self._tasks.create_task(report)
+            await asyncio.sleep(STATUS_INTERVAL_S)
 
     async def _run_ticks(self) -> None:
         while True:

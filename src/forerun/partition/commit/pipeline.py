@@ -299,7 +299,7 @@ class CommitPipeline:
             successes=[each for each in self._successes if each[0] not in committing],
             adoption_epoch=0 if self._adopted_ids is None else self._claim.ownership.epoch,
             adopted=self._adopted_ids or [],
-            unreproducible_steps=self._steps.describe_unreproducible(),
+            unreproducible_steps=self._steps.describe_suspected(),
             omissions=self._omissions.take_unlogged(),
             job_step_costs=self._costs.encode_job_samples() if self._is_settlement_recorded else b"",
             step_costs=self._costs.take_unlogged_samples(),
@@ -309,8 +309,8 @@ class CommitPipeline:
         )
 
     def _build_summary(self, batch: CommitBatch, vertices: NDArray[np.int32]) -> PartitionSummary:
-        steps = self._steps
-        self._statistics.set_unreproducible_steps([steps.by_index[each].name for each in steps.unreproducible_indices])
+        steps = self._steps.suspected.values()
+        self._statistics.set_unreproducible_steps([step.name for step in steps if step.is_unreproducible])
         summary = PartitionSummary(
             committed_count=self.committed_count + len(vertices),
             failed_count=self.failed_count + len(batch.failures),
