@@ -85,3 +85,9 @@ def test_every_scheme_is_refused(url):
 @pytest.mark.parametrize("path", ["", "night", "/data/s3:/night", "runs/s3:/night", "chr1:100-200", "10:30/night"])
 def test_colon_elsewhere_belongs_to_a_local_path(path):
     assert parse_local_path("ledger", path) == Path(path)
+
+
+@pytest.mark.parametrize("path", ["user@host:/data", "my_remote:/results", "10.0.0.1:/export"])
+def test_remote_path_of_scp_or_rclone_is_refused(path):
+    with pytest.raises(InvalidInputError, match="found the URL"):
+        Job().write(path)
