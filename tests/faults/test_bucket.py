@@ -394,8 +394,9 @@ def test_file_that_every_worker_needs_is_read_by_a_few_and_passed_on(open_bucket
 
 def test_task_reads_an_uploaded_cut_whose_commit_waits_for_another(open_bucket_cluster, s3_proxy):
     slow_digest = sha256(create_content("slow")).hexdigest()
-    # Both are in one commit, because "slow" reads "fast". Its recomputation then needs that.
-    tasks = [create_producer("fast", group="first"), create_producer("slow", group="first", inputs=["fast"])]
+    # Both are verified at once, and therefore share a commit. The recomputation of "slow" needs "fast".
+    tasks = [create_producer("fast", group="first", audit_delay_ms=3000)]
+    tasks.append(create_producer("slow", group="first", inputs=["fast"]))
     tasks.append(create_command("join", "cat inputs/*/output | wc -c > output", inputs=["fast", "slow"], cpus=5))
     with open_bucket_cluster() as cluster:
         outage = s3_proxy.add_fault("throttle", "PUT", key=slow_digest)

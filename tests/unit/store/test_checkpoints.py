@@ -210,7 +210,8 @@ async def test_cache_above_its_allowance_keeps_checkpoints_of_running_jobs(tmp_p
     await store.sync_tasks({1: [SECOND]}, job_key=2)
     store = Store(tmp_path, capacity_bytes=0)
     catalog = AsyncMock()
-    catalog.list_jobs.side_effect = [[Mock(key=1, state="running"), Mock(key=2, state="failed")], EOFError]
+    jobs = [Mock(key=1, state="running", is_final=False), Mock(key=2, state="failed", is_final=False)]
+    catalog.list_jobs.side_effect = [jobs, EOFError]
     catalog.list_tombstones.return_value = []
     monkeypatch.setattr(service, "COLLECTION_INTERVAL_S", 0)
 
