@@ -23,6 +23,7 @@ from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, OutputFile
+from forerun.store.objects.service import register_refusals
 from forerun.trees.versions import SYSTEM, PinnedTree
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionError, ExecutionRequest
@@ -163,6 +164,7 @@ class Harness:
         server = RpcServer()
         register_blob_handlers(server, self.store_blobs, [Role.WORKER])
         PieceServer(self.store_blobs).register_handlers(server)
+        register_refusals(server, "store-0")
         credentials = load_cluster_config(directory / "cluster", Role.STORE).credentials
         self.store_listener = self.call(Listener, "127.0.0.1:0", credentials, server.get_acceptors())
         self.config = replace(
