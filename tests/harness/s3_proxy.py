@@ -64,7 +64,7 @@ class Fault:
 class S3Proxy:
     """A context manager. Signatures stay valid, because the Host header is forwarded unchanged."""
 
-    def __init__(self, server):
+    def __init__(self, server, tls_context=None):
         self.requests = []
         self.late_uploads = []
         self._faults = []
@@ -72,7 +72,9 @@ class S3Proxy:
         self._server_port = server.port
         self._listener = _Listener((LOOPBACK_HOST, 0), _Handler)
         self._listener.proxy = self
-        self.endpoint_url = f"http://{LOOPBACK_HOST}:{self._listener.server_port}"
+        if tls_context:
+            self._listener.socket = tls_context.wrap_socket(self._listener.socket, server_side=True)
+        self.endpoint_url = f"{'https' if tls_context else 'http'}://{LOOPBACK_HOST}:{self._listener.server_port}"
         self.environment = server.environment | {"AWS_ENDPOINT_URL": self.endpoint_url}
 
     def __enter__(self):

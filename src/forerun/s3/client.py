@@ -1,22 +1,32 @@
-"""The requests that need credentials. Importing botocore takes 0.1 s, so import this module where it is needed."""
+"""The requests that need credentials. This imports botocore and aiohttp, so import it only where it is needed."""
 
+import asyncio
 import base64
 import hashlib
+import html
 import logging
 import os
+import random
+import re
 import threading
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from datetime import datetime
+from email.utils import parsedate_to_datetime
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
+from urllib.parse import parse_qs, quote, urlencode
 
 import botocore.exceptions
 import botocore.parsers
 import botocore.session
 import urllib3.exceptions
+from botocore.auth import S3SigV4QueryAuth
+from botocore.awsrequest import AWSRequest
 from botocore.config import Config
+from botocore.credentials import RefreshableCredentials
 
-from forerun.blocking import ThreadPool
+from forerun.blocking import CHUNK_BYTES, ThreadPool, run_blocking
 from forerun.concurrency import run_for_each, split_batches
 from forerun.s3.errors import (
     PermanentS3Error,
@@ -24,11 +34,14 @@ from forerun.s3.errors import (
     TransientS3Error,
     build_response_error,
     describe_request,
+    parse_response_error,
 )
 from forerun.s3.locations import ObjectInfo, ObjectPart, PresignedRequest, S3Location
-from forerun.s3.transfer import CONNECT_TIMEOUT_S, IDLE_TIMEOUT_S
+from forerun.s3.requests import send_request
+from forerun.s3.transfer import CONNECT_TIMEOUT_S, IDLE_TIMEOUT_S, upload_chunks
 
 T = TypeVar("T")
+_Fields = dict[str, str]
 
 # Limits of S3. Every part of an upload but the last has at least MIN_PART_BYTES.
 MIN_PART_BYTES = 5 << 20
@@ -37,8 +50,9 @@ MAX_PART_COUNT = 10_000
 _MAX_DELETED_KEYS = 1000
 
 _DEFAULT_EXPIRY_S = 3600
-_DIGEST_METADATA_NAME = "sha256"
-_WRITE_ONCE_METADATA_NAME = "write-once"
+_DIGEST_HEADER = "x-amz-meta-sha256"
+_WRITE_ONCE_HEADER = "x-amz-meta-write-once"
+_RETRY_DELAYS_S = (0.5, 1.0)
 _MAX_THREAD_COUNT = 32
 _COPY_CONCURRENCY = 4
 _THREAD_POOL = ThreadPool("s3-request", _MAX_THREAD_COUNT)
@@ -46,7 +60,7 @@ _CONFIG = Config(
     signature_version="s3v4",
     connect_timeout=CONNECT_TIMEOUT_S,
     read_timeout=IDLE_TIMEOUT_S,
-    retries={"mode": "standard", "total_max_attempts": 3},
+    retries={"mode": "standard", "total_max_attempts": len(_RETRY_DELAYS_S) + 1},
     max_pool_connections=_MAX_THREAD_COUNT,
     defaults_mode="legacy",  # "auto" would ask the instance metadata service for the region.
     proxies={},  # Transfers connect directly, so a missing route should fail the first request.
@@ -63,6 +77,12 @@ _NETWORK_ERRORS = (
 )
 
 logging.getLogger("botocore").setLevel(logging.WARNING)  # Its debug messages contain signatures.
+
+
+class _Bucket(NamedTuple):
+    client: Any
+    url: str  # A slash and the key follow it.
+    region: str  # For signatures.
 
 
 async def open_client(endpoint_url: str | None = None) -> "S3Client":
@@ -86,7 +106,7 @@ class S3Client:
 
     def __init__(self, endpoint_url: str | None) -> None:
         self._lock = threading.Lock()  # A botocore session is not thread-safe.
-        self._clients_by_bucket: dict[str, Any] = {}
+        self._buckets: dict[str, _Bucket] = {}
         try:
             session = create_session(os.environ)
             self._create_client = partial(session.create_client, "s3", endpoint_url=endpoint_url, config=_CONFIG)
@@ -101,12 +121,8 @@ class S3Client:
                 "AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or AWS_EC2_METADATA_DISABLED=false for an instance's role."
             )
 
-    def get_credentials(self) -> Any:
-        """Blocks if they must be refreshed."""
-        return self._credentials.get_frozen_credentials()
-
     def close(self) -> None:
-        for client in {self._default_client, *self._clients_by_bucket.values()}:
+        for client in {self._default_client, *(bucket.client for bucket in self._buckets.values())}:
             client.close()
 
     async def check_bucket(self, location: S3Location) -> None:
@@ -114,13 +130,31 @@ class S3Client:
         await self._call("list", location, "list_objects_v2", Prefix=location.key, MaxKeys=1)
 
     async def head_object(self, location: S3Location, version_id: str | None = None) -> ObjectInfo:
-        reply = await self._call("find", location, "head_object", Key=location.key, VersionId=version_id)
-        return _build_object_info(location.key, reply["ContentLength"], reply)
+        headers, _ = await self._send("find", "HEAD", location, {}, {"versionId": version_id} if version_id else {})
+        found_version_id = headers.get("x-amz-version-id", "null")
+        try:
+            return ObjectInfo(
+                location.key,
+                int(headers["Content-Length"]),
+                headers.get("ETag", ""),
+                None if found_version_id == "null" else found_version_id,
+                _convert_time(parsedate_to_datetime(headers["Last-Modified"])),
+                headers.get(_DIGEST_HEADER, ""),
+                _WRITE_ONCE_HEADER in headers,
+            )
+        except (KeyError, ValueError):
+            description = describe_request("find", location, self.endpoint_url)
+            raise PermanentS3Error(f"{description}: the response lacks a size or a modification time") from None
 
     async def list_objects(self, prefix: S3Location, page_size: int = 1000) -> AsyncIterator[list[ObjectInfo]]:
         """Yield every object whose key starts with prefix.key. Pages can be empty, and are no snapshot."""
         async for reply in self._list_pages(prefix, MaxKeys=page_size):
-            yield [_build_object_info(entry["Key"], entry["Size"], entry) for entry in reply.get("Contents", ())]
+            yield [
+                ObjectInfo(
+                    entry["Key"], entry["Size"], entry.get("ETag", ""), None, _convert_time(entry["LastModified"])
+                )
+                for entry in reply.get("Contents", ())
+            ]
 
     async def list_prefixes(self, prefix: S3Location) -> list[str]:
         """Return the distinct keys under prefix, each cut after its next slash. Keys without one are left out."""
@@ -134,17 +168,13 @@ class S3Client:
                 return
             parameters["ContinuationToken"] = reply["NextContinuationToken"]
 
-    async def read_object(self, location: S3Location) -> bytes:
-        def read_body(client: Any) -> bytes:
-            return bytes(client.get_object(Bucket=location.bucket, Key=location.key)["Body"].read())
+    async def read_object(self, location: S3Location, etag: str | None = None) -> bytes:
+        return (await self._send("read", "GET", location, {"If-Match": etag} if etag else {}))[1]
 
-        return await self._run("read", location, read_body)
-
-    async def put_object(self, location: S3Location, data: bytes, if_absent: bool = False, sha256: str = "") -> str:
-        """Return the ETag. With if_absent, PreconditionFailedError can also mean that an earlier try succeeded."""
-        parameters = {"Key": location.key, "IfNoneMatch": "*" if if_absent else None, **_describe_digest(sha256)}
-        reply = await self._call("write", location, "put_object", Body=data, ContentMD5=hash_md5(data), **parameters)
-        return str(reply["ETag"])
+    async def put_object(self, location: S3Location, data: bytes, if_absent: bool = False, sha256: str = "") -> None:
+        """With if_absent, PreconditionFailedError can also mean that an earlier try succeeded."""
+        headers = ({_DIGEST_HEADER: sha256} if sha256 else {}) | ({"If-None-Match": "*"} if if_absent else {})
+        await self._put_data(location, data, headers, {})
 
     async def copy_object_once(self, source: S3Location, destination: S3Location) -> None:
         """Return only if a single request has written destination, so that no late one can replace it."""
@@ -156,9 +186,8 @@ class S3Client:
     async def copy_object(self, parts: Sequence[ObjectPart], destination: S3Location, sha256: str = "") -> None:
         """Write the concatenation of parts, inside the server. All but the last need at least MIN_PART_BYTES."""
         if len(parts) == 1 and parts[0].size <= MAX_PART_BYTES:
-            parameters = {"MetadataDirective": "REPLACE", **_describe_source(parts[0]), **_describe_digest(sha256)}
-            action = f"copy {parts[0].location} to"
-            await self._call(action, destination, "copy_object", Key=destination.key, **parameters)
+            headers = {"x-amz-metadata-directive": "REPLACE"} | ({_DIGEST_HEADER: sha256} if sha256 else {})
+            await self._copy_part(parts[0], destination, headers, {})
             return
         ranges = [(part, byte_range) for part in parts for byte_range in _split_range(part.size)]
         etags = [""] * len(ranges)
@@ -166,10 +195,8 @@ class S3Client:
 
         async def copy_range(index: int) -> None:
             part, byte_range = ranges[index]
-            parameters = {"Key": destination.key, "UploadId": upload_id, "PartNumber": index + 1}
-            parameters |= {"CopySourceRange": byte_range, **_describe_source(part)}
-            reply = await self._call(f"copy {part.location} to", destination, "upload_part_copy", **parameters)
-            etags[index] = reply["CopyPartResult"]["ETag"]
+            headers = {"x-amz-copy-source-range": byte_range} if byte_range else {}
+            etags[index] = await self._copy_part(part, destination, headers, _describe_part(upload_id, index))
 
         try:
             await run_for_each(copy_range, range(len(ranges)), _COPY_CONCURRENCY)
@@ -185,8 +212,12 @@ class S3Client:
 
     async def start_upload(self, location: S3Location, sha256: str = "") -> str:
         """Return the id of a multipart upload. Its object appears only with complete_upload."""
-        parameters = {"Key": location.key, **_describe_digest(sha256)}
+        parameters = {"Key": location.key, "Metadata": {"sha256": sha256} if sha256 else {}}
         return str((await self._call("write", location, "create_multipart_upload", **parameters))["UploadId"])
+
+    async def upload_part(self, location: S3Location, upload_id: str, index: int, data: bytes) -> str:
+        """Return the part's ETag."""
+        return await self._put_data(location, data, {}, _describe_part(upload_id, index))
 
     async def complete_upload(self, location: S3Location, upload_id: str, etags: Sequence[str]) -> None:
         parts = {"Parts": [{"PartNumber": number, "ETag": etag} for number, etag in enumerate(etags, start=1)]}
@@ -216,41 +247,90 @@ class S3Client:
         expires_s: int = _DEFAULT_EXPIRY_S,
     ) -> PresignedRequest:
         """The request serves any range. With etag, it raises PreconditionFailedError once the object has changed."""
-        headers = {"If-Match": etag} if etag else {}
-        return await self._presign(location, "get_object", headers, expires_s, VersionId=version_id, IfMatch=etag)
+        headers, query = {"If-Match": etag} if etag else {}, {"versionId": version_id} if version_id else {}
+        return await self._presign("GET", location, headers, query, expires_s)
 
     async def presign_put(
         self, location: S3Location, expires_s: int = _DEFAULT_EXPIRY_S, if_absent: bool = True
     ) -> PresignedRequest:
         """With if_absent, the request replaces nothing, and its object has is_write_once."""
-        if not if_absent:
-            return await self._presign(location, "put_object", {}, expires_s)
-        headers = {"If-None-Match": "*", f"x-amz-meta-{_WRITE_ONCE_METADATA_NAME}": "true"}
-        metadata = {_WRITE_ONCE_METADATA_NAME: "true"}
-        return await self._presign(location, "put_object", headers, expires_s, IfNoneMatch="*", Metadata=metadata)
+        headers = {"If-None-Match": "*", _WRITE_ONCE_HEADER: "true"} if if_absent else {}
+        return await self._presign("PUT", location, headers, {}, expires_s)
 
-    async def presign_part(self, location: S3Location, upload_id: str, index: int, md5: str) -> PresignedRequest:
-        parameters = {"UploadId": upload_id, "PartNumber": index + 1, "ContentMD5": md5}
-        return await self._presign(location, "upload_part", {"Content-MD5": md5}, _DEFAULT_EXPIRY_S, **parameters)
+    async def _put_data(self, location: S3Location, data: bytes, headers: _Fields, query: _Fields) -> str:
+        if len(data) <= CHUNK_BYTES:
+            headers = headers | {"Content-MD5": _hash_md5(data)}
+            return (await self._send("write", "PUT", location, headers, query, data))[0].get("ETag", "")
+        headers = headers | {"Content-MD5": await run_blocking(_hash_md5, data)}
+
+        async def upload_data() -> str:
+            return await upload_chunks(await self._presign("PUT", location, headers, query), len(data), [data])
+
+        return await _try_repeatedly(upload_data)
+
+    async def _copy_part(self, part: ObjectPart, destination: S3Location, headers: _Fields, query: _Fields) -> str:
+        action, source = f"copy {part.location} to", quote(f"{part.location.bucket}/{part.location.key}")
+        headers = (
+            headers | {"x-amz-copy-source": source} | ({"x-amz-copy-source-if-match": part.etag} if part.etag else {})
+        )
+
+        async def copy_once() -> str:
+            request = await self._presign("PUT", destination, headers, query)
+            _, body = await send_request(action, "PUT", request, b"")
+            if etag := re.search(rb"<ETag>([^<]+)</ETag>", body):
+                return html.unescape(etag[1].decode())
+            # The status 200 only says that the copy has begun.
+            raise parse_response_error(describe_request(action, destination, request.url), 500, body)
+
+        return await _try_repeatedly(copy_once)
+
+    async def _send(
+        self,
+        action: str,
+        method: str,
+        location: S3Location,
+        headers: _Fields,
+        query: _Fields | None = None,
+        body: bytes | None = None,
+    ) -> tuple[Mapping[str, str], bytes]:
+        """This takes about a fifth of the CPU time of _call."""
+
+        async def send_once() -> tuple[Mapping[str, str], bytes]:
+            return await send_request(action, method, await self._presign(method, location, headers, query or {}), body)
+
+        await self._locate_bucket(action, location)
+        return await _try_repeatedly(send_once)
 
     async def _presign(
-        self, location: S3Location, operation: str, headers: dict[str, str], expires_s: int, **parameters: object
+        self, method: str, location: S3Location, headers: _Fields, query: _Fields, expires_s: int = _DEFAULT_EXPIRY_S
     ) -> PresignedRequest:
-        parameters = _omit_none(parameters) | {"Bucket": location.bucket, "Key": location.key}
-        url = await self._run(
-            "sign a request for",
-            location,
-            lambda client: client.generate_presigned_url(operation, parameters, expires_s),
+        action = "sign a request for"
+        bucket, freeze_credentials = (
+            await self._locate_bucket(action, location),
+            self._credentials.get_frozen_credentials,
         )
-        return PresignedRequest(url, headers, str(location))
+        if isinstance(self._credentials, RefreshableCredentials) and self._credentials.refresh_needed():
+            credentials = await self._run(action, location, freeze_credentials)
+        else:
+            credentials = freeze_credentials()
+        url = f"{bucket.url}/{quote(location.key)}" + (f"?{urlencode(query, quote_via=quote)}" if query else "")
+        S3SigV4QueryAuth(credentials, "s3", bucket.region, expires_s).add_auth(
+            request := AWSRequest(method, url, headers)
+        )
+        return PresignedRequest(request.url, headers, str(location))
 
     async def _call(self, action: str, location: S3Location, operation: str, **parameters: object) -> Any:
-        parameters = _omit_none(parameters) | {"Bucket": location.bucket}
-        return await self._run(action, location, lambda client: getattr(client, operation)(**parameters))
+        call = getattr((await self._locate_bucket(action, location)).client, operation)
+        return await self._run(action, location, partial(call, Bucket=location.bucket, **parameters))
 
-    async def _run(self, action: str, location: S3Location, function: Callable[[Any], T]) -> T:
+    async def _locate_bucket(self, action: str, location: S3Location) -> _Bucket:
+        if location.bucket not in self._buckets:
+            await self._run(action, location, partial(self._resolve_bucket, location.bucket))
+        return self._buckets[location.bucket]
+
+    async def _run(self, action: str, location: S3Location, function: Callable[[], T]) -> T:
         try:
-            return await _THREAD_POOL.start_call(lambda: function(self._find_regional_client(location.bucket)))
+            return await _THREAD_POOL.start_call(function)
         except botocore.exceptions.ClientError as error:
             description = describe_request(action, location, self.endpoint_url)
             status, fields = error.response["ResponseMetadata"]["HTTPStatusCode"], error.response.get("Error", {})
@@ -261,55 +341,50 @@ class S3Client:
             message = f"{describe_request(action, location, self.endpoint_url)}: {type(error).__name__}"
             raise (TransientS3Error if is_transient else PermanentS3Error)(message) from None
 
-    def _find_regional_client(self, bucket: str) -> Any:
+    def _resolve_bucket(self, name: str) -> None:
         """botocore follows a redirect to the bucket's region in requests, but not in presigned URLs."""
-        if bucket not in self._clients_by_bucket:
-            try:
-                reply = self._default_client.head_bucket(Bucket=bucket)
-            except botocore.exceptions.ClientError as error:
-                reply = error.response
-                if reply["ResponseMetadata"]["HTTPStatusCode"] != 403:  # A policy may permit only some objects.
-                    raise
-            default_region = self._default_client.meta.region_name
-            region = reply["ResponseMetadata"]["HTTPHeaders"].get("x-amz-bucket-region") or default_region
-            with self._lock:
-                if bucket not in self._clients_by_bucket:
-                    self._clients_by_bucket[bucket] = (
-                        self._default_client if region == default_region else self._create_client(region_name=region)
-                    )
-        return self._clients_by_bucket[bucket]
+        try:
+            reply = self._default_client.head_bucket(Bucket=name)
+        except botocore.exceptions.ClientError as error:
+            reply = error.response
+            if reply["ResponseMetadata"]["HTTPStatusCode"] != 403:  # A policy may permit only some objects.
+                raise
+        default_region = self._default_client.meta.region_name
+        region = reply["ResponseMetadata"]["HTTPHeaders"].get("x-amz-bucket-region") or default_region
+        with self._lock:
+            if name not in self._buckets:
+                client = self._default_client if region == default_region else self._create_client(region_name=region)
+                url, _, query = client.generate_presigned_url("get_object", {"Bucket": name, "Key": "_"}).rpartition(
+                    "/_?"
+                )
+                self._buckets[name] = _Bucket(client, url, parse_qs(query)["X-Amz-Credential"][0].split("/")[-3])
 
 
-def _omit_none(parameters: dict[str, object]) -> dict[str, object]:
-    return {name: value for name, value in parameters.items() if value is not None}
+async def _try_repeatedly(operation: Callable[[], Awaitable[T]]) -> T:
+    for max_delay_s in _RETRY_DELAYS_S:
+        with suppress(TransientS3Error):
+            return await operation()
+        await asyncio.sleep(max_delay_s * random.random())
+    return await operation()
 
 
-def hash_md5(data: bytes) -> str:
-    """Return the value of a Content-MD5 header."""
+def _hash_md5(data: bytes) -> str:
     return base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
 
 
 def _add_content_md5(request: Any, **_: object) -> None:
     """botocore sends a CRC32 instead since 1.36, which older compatible servers do not accept."""
     del request.headers["Content-MD5"]
-    request.headers["Content-MD5"] = hash_md5(request.body)
+    request.headers["Content-MD5"] = _hash_md5(request.body)
 
 
-def _build_object_info(key: str, size: int, fields: dict[str, Any]) -> ObjectInfo:
-    version_id = None if fields.get("VersionId") == "null" else fields.get("VersionId")
-    # A listing has milliseconds and a header does not.
-    modified_ns = int(fields["LastModified"].timestamp()) * 10**9
-    metadata = {name.lower(): value for name, value in fields.get("Metadata", {}).items()}
-    sha256, is_write_once = metadata.get(_DIGEST_METADATA_NAME, ""), _WRITE_ONCE_METADATA_NAME in metadata
-    return ObjectInfo(key, size, fields.get("ETag", ""), version_id, modified_ns, sha256, is_write_once)
+def _convert_time(time: datetime) -> int:
+    """A listing has milliseconds and a header does not."""
+    return int(time.timestamp()) * 10**9
 
 
-def _describe_digest(sha256: str) -> dict[str, Any]:
-    return {"Metadata": {_DIGEST_METADATA_NAME: sha256} if sha256 else None}
-
-
-def _describe_source(part: ObjectPart) -> dict[str, Any]:
-    return {"CopySource": {"Bucket": part.location.bucket, "Key": part.location.key}, "CopySourceIfMatch": part.etag}
+def _describe_part(upload_id: str, index: int) -> _Fields:
+    return {"uploadId": upload_id, "partNumber": str(index + 1)}
 
 
 def _split_range(size: int) -> list[str | None]:

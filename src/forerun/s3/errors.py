@@ -45,6 +45,11 @@ def describe_request(action: str, name: object, url: str) -> str:
     return f"cannot {action} {name} at {parts.scheme}://{parts.netloc.rpartition('@')[2]}"
 
 
+def parse_response_error(description: str, status: int, body: bytes) -> S3Error:
+    fields = dict(re.findall(r"<(Code|Message)>([^<]*)<", body.decode(errors="replace")))
+    return build_response_error(description, status, fields.get("Code", ""), fields.get("Message", ""))
+
+
 def build_response_error(description: str, status: int, code: str, server_message: str) -> S3Error:
     code = code if re.fullmatch(r"[A-Za-z][A-Za-z0-9]{0,63}", code) else ""
     message = f"{description}: HTTP {status} {code or _STATUS_PHRASES.get(status, '')}".rstrip()

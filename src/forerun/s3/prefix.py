@@ -12,13 +12,13 @@ from functools import partial
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
-from forerun.blocking import run_blocking
+from forerun.blocking import CHUNK_BYTES, run_blocking
 from forerun.concurrency import run_until_all
 from forerun.errors import ForerunError
-from forerun.s3.client import MAX_PART_COUNT, S3Client, hash_md5
+from forerun.s3.client import MAX_PART_COUNT, S3Client
 from forerun.s3.errors import ObjectNotFoundError, PermanentS3Error, PreconditionFailedError, TransientS3Error
 from forerun.s3.locations import ObjectInfo, ObjectPart, S3Location
-from forerun.s3.transfer import download_range, upload_chunks
+from forerun.s3.transfer import download_range
 
 T = TypeVar("T")
 
@@ -86,7 +86,7 @@ class S3Prefix:
 
     async def read_file(self, info: ObjectInfo, file: BinaryIO | None = None) -> bytes:
         """Return the SHA-256 of an object, and write its content to file."""
-        hasher, offset = hashlib.sha256(), 0
+        location, hasher, offset = S3Location(self.location.bucket, info.key), hashlib.sha256(), 0
 
         def consume_chunk(chunk: memoryview) -> None:
             nonlocal offset
@@ -96,7 +96,7 @@ class S3Prefix:
                 file.write(chunk)
 
         async def read_remainder() -> None:
-            request = await self._client.presign_get(S3Location(self.location.bucket, info.key), etag=info.etag)
+            request = await self._client.presign_get(location, etag=info.etag)
             start_offset = offset
             try:
                 await download_range(request, offset, info.size - offset, consume_chunk)
@@ -104,7 +104,9 @@ class S3Prefix:
                 if offset == start_offset:
                     raise
 
-        while offset < info.size:
+        if 0 < info.size <= CHUNK_BYTES:
+            consume_chunk(memoryview(await _retry(partial(self._client.read_object, location, info.etag))))
+        while max(offset, CHUNK_BYTES) < info.size:
             await _retry(read_remainder)
         return hasher.digest()
 
@@ -141,15 +143,11 @@ class S3Prefix:
             if hasher.digest() != digest:
                 raise ForerunError(f"cannot write {location}: its temporary copy {str(source)!r} was damaged")
 
-        async def send_part(upload_id: str, index: int, data: bytes, md5: str) -> None:
-            request = await self._client.presign_part(location, upload_id, index, md5)
-            etags[index] = await upload_chunks(request, len(data), [data])
-
         async def send_parts(file: BinaryIO, upload_id: str) -> None:
             for index in indices:
                 async with read_lock:  # It is fair, so parts are read in the order of their indices.
                     data = await run_blocking(read_part, file)
-                await _retry(partial(send_part, upload_id, index, data, await run_blocking(hash_md5, data)))
+                etags[index] = await _retry(partial(self._client.upload_part, location, upload_id, index, data))
 
         async def upload_parts(file: BinaryIO) -> None:
             upload_id = await _retry(partial(self._client.start_upload, location, digest.hex()))
@@ -165,7 +163,7 @@ class S3Prefix:
             if size > part_bytes:
                 await self._write_object(path, digest, upload_parts(file))
             else:
-                data = await run_blocking(read_part, file)
+                data = read_part(file) if size <= CHUNK_BYTES else await run_blocking(read_part, file)
                 check_digest()
                 await _retry(partial(self._client.put_object, location, data, False, digest.hex()))
 

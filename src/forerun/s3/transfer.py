@@ -4,7 +4,6 @@ Each transfer blocks one thread on its own connection, so that receiving, hashin
 """
 
 import os
-import re
 import socket
 import ssl
 import struct
@@ -22,8 +21,8 @@ from forerun.s3.errors import (
     PermanentS3Error,
     PreconditionFailedError,
     TransientS3Error,
-    build_response_error,
     describe_request,
+    parse_response_error,
 )
 from forerun.s3.locations import PresignedRequest
 
@@ -178,11 +177,8 @@ class _Transfer:
             response = self._response = connection.getresponse()
             if response.status in (200, 206):
                 return response
-            body = response.read(_MAX_ERROR_BYTES).decode(errors="replace")
-        fields = dict(re.findall(r"<(Code|Message)>([^<]*)<", body))
-        raise build_response_error(
-            self._description, response.status, fields.get("Code", ""), fields.get("Message", "")
-        )
+            body = response.read(_MAX_ERROR_BYTES)
+        raise parse_response_error(self._description, response.status, body)
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:

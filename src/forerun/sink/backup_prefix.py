@@ -19,6 +19,7 @@ from forerun.sink.client import SinkClient
 from forerun.sink.downloads import BlobDownloader, CopyRecorder
 
 MAX_OPEN_BYTES = 2 << 30
+_BLOBS_PER_DOWNLOAD = 8  # Their sizes are not known beforehand.
 
 
 class BackupPrefix(BackupArchive):
@@ -59,7 +60,12 @@ class BackupPrefix(BackupArchive):
         self, digests: Collection[bytes], download_blobs: BlobDownloader, record: CopyRecorder
     ) -> None:
         await copy_blobs(
-            self._sink, self._prefix, {get_blob_path(each): each for each in digests}, download_blobs, record
+            self._sink,
+            self._prefix,
+            {get_blob_path(each): each for each in digests},
+            download_blobs,
+            _BLOBS_PER_DOWNLOAD,
+            record,
         )
 
     async def write_blob(self, data: bytes) -> bytes:

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from forerun.blocking import run_blocking
-from forerun.concurrency import run_for_each
+from forerun.concurrency import run_for_each, split_batches
 from forerun.errors import BlobUnavailableError
 from forerun.s3.errors import PermanentS3Error
 from forerun.s3.prefix import CONCURRENT_REQUESTS, S3Prefix
@@ -13,7 +13,8 @@ from forerun.sink.client import SinkClient
 from forerun.sink.downloads import BlobDownloader, CopyRecorder
 from forerun.sink.objects.names import get_root, list_chunks
 
-_CONCURRENT_UPLOADS = 4
+_CONCURRENT_BATCHES = 2
+_CONCURRENT_UPLOADS = 4  # For each batch.
 
 
 async def copy_blobs(
@@ -21,12 +22,14 @@ async def copy_blobs(
     prefix: S3Prefix,
     digests: Mapping[str, bytes],
     download_blobs: BlobDownloader,
+    batch_size: int,
     record_copy: CopyRecorder = lambda digest, size: None,
 ) -> None:
     """Write the blob of each path, and call record_copy with its digest and size.
 
     A blob in the cluster's bucket is copied inside the server, if that has the very objects that were hashed before
-    the commit. Any other passes through a temporary file. BlobUnavailableError is raised after the others are written.
+    the commit. The others pass through temporary files, in batches of batch_size. A BlobUnavailableError that lists
+    lost blobs is raised after the rest are written.
     """
     names = await sink.blobs.objects.find_objects(set(digests.values())) if sink.config.bucket else {}
     remaining_paths = [path for path, digest in digests.items() if digest not in names]
@@ -41,21 +44,28 @@ async def copy_blobs(
         else:
             record_copy(digests[path], sum(part.size for part in parts))
 
-    async def upload_blob(path: str) -> None:
+    async def upload_blobs(paths: list[str]) -> None:
         directory = tempfile.TemporaryDirectory(prefix="forerun-")
+        files = {digests[path]: Path(directory.name, digests[path].hex()) for path in paths}
+
+        async def upload_blob(path: str) -> None:
+            if (file := files[digests[path]]).exists():
+                await prefix.upload_file(path, file, digests[path])
+                record_copy(digests[path], file.stat().st_size)
+
         try:
-            await download_blobs({(file := Path(directory.name, "blob")): digests[path]})
-            await prefix.upload_file(path, file, digests[path])
-            record_copy(digests[path], file.stat().st_size)
-        except BlobUnavailableError as error:
-            if not error.is_confirmed:
-                raise
-            errors.append(error)
+            try:
+                await download_blobs({file: digest for digest, file in files.items()})
+            except BlobUnavailableError as error:
+                if not error.is_confirmed:
+                    raise
+                errors.append(error)
+            await run_for_each(upload_blob, paths, _CONCURRENT_UPLOADS)
         finally:
             await run_blocking(directory.cleanup)
 
     await run_for_each(copy_blob, (path for path in digests if digests[path] in names), CONCURRENT_REQUESTS)
-    await run_for_each(upload_blob, remaining_paths, _CONCURRENT_UPLOADS)
+    await run_for_each(upload_blobs, split_batches(remaining_paths, batch_size), _CONCURRENT_BATCHES)
     if errors:
         errors[0].digests = [digest for error in errors for digest in error.digests]
         raise errors[0]

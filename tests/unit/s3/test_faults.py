@@ -1,15 +1,21 @@
 """The client and the transfers behind a faulty network."""
 
 import asyncio
+import json
 import os
+import ssl
+import subprocess
+from contextlib import ExitStack
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
 from forerun.s3.client import S3Client
-from forerun.s3.errors import TransientS3Error
+from forerun.s3.errors import PermanentS3Error, TransientS3Error
 from forerun.s3.locations import ObjectPart, S3Location
-from forerun.s3.transfer import download_range, read_range, send_chunks
+from forerun.s3.transfer import create_tls_context, download_range, read_range, send_chunks
 from tests.harness.coroutines import run_async, wait_until
+from tests.harness.s3_proxy import S3Proxy
 
 run = asyncio.run
 DATA = os.urandom(3_000_000)
@@ -40,12 +46,14 @@ def test_a_failed_transfer_is_transient_and_its_message_has_no_signature(client,
 
 @pytest.mark.parametrize("kind", ["down", "throttle", "error_in_200"])
 def test_a_copy_is_retried_and_then_fails_transiently(client, location, s3_proxy, s3_server, kind, monkeypatch):
-    monkeypatch.setattr("botocore.endpoint.time.sleep", lambda _: None)
+    monkeypatch.setattr("forerun.s3.client._RETRY_DELAYS_S", (0, 0))
     s3_server.write_object(location.bucket, "source", DATA)
     parts = [ObjectPart(S3Location(location.bucket, "source"), len(DATA))]
-    s3_proxy.add_fault(kind, "COPY", count=5)
+    fault = s3_proxy.add_fault(kind, "COPY")
     with pytest.raises(TransientS3Error):
         run(client.copy_object(parts, location))
+    fault.remove()
+    s3_proxy.add_fault(kind, "COPY", count=2)
     run(client.copy_object(parts, location))
     assert s3_server.read_object(location.bucket, "k") == DATA
 
@@ -78,3 +86,47 @@ async def test_a_cancellation_interrupts_a_stalled_transfer(client, location, s3
     task.cancel()
     with pytest.raises(asyncio.CancelledError):
         await task
+
+
+def test_https_needs_a_trusted_certificate(location, s3_server, tmp_path, monkeypatch):
+    certificate, key = tmp_path / "certificate", tmp_path / "key"
+    options = (
+        "-x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=s3 -addext subjectAltName=IP:127.0.0.1"
+    )
+    subprocess.run(["openssl", "req", *options.split(), "-out", certificate, "-keyout", key], check=True)
+    (context := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(certificate, key)
+    monkeypatch.setattr("forerun.s3.client._RETRY_DELAYS_S", ())
+    with S3Proxy(s3_server, context) as proxy, ExitStack() as stack:
+        stack.callback(create_tls_context.cache_clear)
+        create_tls_context.cache_clear()
+        monkeypatch.setenv("AWS_CA_BUNDLE", str(certificate))
+        client = S3Client(proxy.endpoint_url)
+        run(client.put_object(location, DATA))
+        request = run(client.presign_get(location))
+        assert run(client.read_object(location)) == b"".join(map(bytes, read_range(request, 0, len(DATA)))) == DATA
+        create_tls_context.cache_clear()
+        monkeypatch.delenv("AWS_CA_BUNDLE")
+        with pytest.raises(PermanentS3Error, match="AWS_CA_BUNDLE"):
+            list(read_range(request, 0, 1))
+        for untrusting_client in (client, S3Client(proxy.endpoint_url)):
+            with pytest.raises(PermanentS3Error, match=proxy.endpoint_url):
+                run(untrusting_client.head_object(location))
+
+
+def test_presigned_request_uses_refreshed_credentials(location, s3_server, tmp_path, monkeypatch):
+    """Credentials that expire within 10 minutes are refreshed before each use."""
+    expiration = (datetime.now(UTC) + timedelta(minutes=5)).isoformat()
+
+    def write_credentials(secret_key):
+        fields = {"AccessKeyId": s3_server.access_key, "SecretAccessKey": secret_key, "Expiration": expiration}
+        (tmp_path / "credentials").write_text(json.dumps({"Version": 1, **fields}))
+
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = cat {tmp_path / 'credentials'}\n")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    write_credentials("outdated")
+    client = S3Client(None)
+    with pytest.raises(PermanentS3Error, match="403"):
+        run(client.put_object(location, b"x"))
+    write_credentials(s3_server.secret_key)
+    run(client.put_object(location, b"x"))

@@ -52,7 +52,7 @@ class PrefixDestination:
                     await prefix.write_bytes(path, check_inline_data(file, file.data))
 
             await run_for_each(write_inline_file, files, CONCURRENT_REQUESTS)
-            await copy_blobs(sink, prefix, digests, download_blobs)
+            await copy_blobs(sink, prefix, digests, download_blobs, len(batch))
 
         yield write_batch
 
