@@ -369,7 +369,6 @@ def test_job_is_refused_if_only_the_client_reaches_the_bucket(client, bucket, pr
 
 
 def test_many_objects_are_found_like_one(client, bucket):
-    """More than a few are found without botocore's client."""
     bucket.server.client.put_bucket_versioning(Bucket=bucket.name, VersioningConfiguration={"Status": "Enabled"})
     files = {f"t{index}": bucket.write_file(f"a b/+%2F?#~é{index}", b"A" * index) for index in range(40)}
     bucket.proxy.add_fault("throttle", "HEAD", "7$", count=2)

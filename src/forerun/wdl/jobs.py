@@ -308,7 +308,7 @@ class JobSeries:
         state = _get_job_state(client, job_ids[index])
         if state == "failed" and not self._is_local and _get_job_state(client, job_ids[-1]) == "running":
             return job_ids[index]
-        return None if state in ("failed", "cancelled") else job_ids[index]
+        return None if state in ("failed", "cancelled", "expired") else job_ids[index]
 
     def _supersede_earlier_jobs(self, client: Client) -> list[str]:
         """Return the jobs of earlier invocations. Cancel those of this run or a local cluster, to free the slots."""
@@ -319,7 +319,11 @@ class JobSeries:
         return earlier_ids
 
     def _list_other_jobs(self, client: Client, job_ids: list[str]) -> list[str]:
-        return [each for each in job_ids if each not in self.job_ids and _has_job(client, each)]
+        return [
+            each
+            for each in job_ids
+            if each not in self.job_ids and _get_job_state(client, each) not in (None, "expired")
+        ]
 
     def _check_convergence(self) -> None:
         for task_id, count in self._replacement_counts.most_common(1):
@@ -407,7 +411,9 @@ def _submit_with_retries(
 
 
 def _get_job_state(client: Client, job_id: str) -> str | None:
-    return client.get_report(job_id).state if _has_job(client, job_id) else None
+    """A job whose files were deleted is "expired"."""
+    report = client.get_report(job_id) if _has_job(client, job_id) else None
+    return None if report is None else "expired" if report.has_expired_files else report.state
 
 
 def _has_same_calls(lines: list[TaskLine], submitted: list[TaskLine]) -> bool:

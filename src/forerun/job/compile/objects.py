@@ -1,6 +1,5 @@
 """Finds the sizes and versions of the objects and prefixes that a job names."""
 
-from collections import defaultdict
 from collections.abc import Coroutine, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
@@ -17,6 +16,7 @@ from forerun.job.format.versions import format_object_version, parse_object_vers
 from forerun.s3.client import S3Client, open_client
 from forerun.s3.errors import ObjectNotFoundError
 from forerun.s3.locations import ObjectInfo, S3Location, parse_location
+from forerun.s3.requests import close_session
 from forerun.s3.transfer import download_range
 
 T = TypeVar("T")
@@ -59,11 +59,6 @@ class ObjectLister:
 
     async def _list_urls(self, urls: list[str], is_required: bool) -> dict[str, ObjectListing]:
         listings: dict[str, ObjectListing] = {}
-        keys_by_bucket = defaultdict[str, list[str]](list)
-        for url in urls:
-            with _name_errors(url):
-                if not (location := parse_location(url)).is_prefix:
-                    keys_by_bucket[location.bucket].append(location.key)
 
         async def list_url(url: str) -> None:
             with _name_errors(url), suppress(*[] if is_required else [MissingObjectError]):
@@ -72,13 +67,7 @@ class ObjectLister:
                 listings[url] = await list_location(await self._open_client(), location)
 
         await list_url(urls[0])  # A wrong endpoint gets one request.
-        for bucket, keys in keys_by_bucket.items() if len(urls) > _CONCURRENT_REQUEST_COUNT else ():
-            from forerun.s3.heads import head_objects  # Importing aiohttp takes as long as that many requests.
-
-            with _name_errors(str(S3Location(bucket, keys[0]))):
-                for info in (await head_objects(await self._open_client(), bucket, keys)).values():
-                    listings[str(S3Location(bucket, info.key))] = ObjectListing([_build_entry("", bucket, info)], {})
-        await call_concurrently(list_url, [url for url in urls[1:] if url not in listings], _CONCURRENT_REQUEST_COUNT)
+        await call_concurrently(list_url, urls[1:], _CONCURRENT_REQUEST_COUNT)
         return listings
 
 
@@ -90,6 +79,7 @@ def _run_coroutine(coroutine: Coroutine[None, None, T]) -> T:
             return executor.submit(loop.run_until_complete, task).result()
         finally:
             loop.call_soon_threadsafe(task.cancel)
+            executor.submit(loop.run_until_complete, close_session())
 
 
 @contextmanager
