@@ -18,9 +18,10 @@ from forerun.net.tls import Role
 from forerun.s3.locations import PresignedRequest
 from forerun.sink.pool import StorePool
 from forerun.wdl import run_wdl
+from forerun.worker.cache.eviction import MAX_SPARE_BYTES
 from tests.harness.gate import build_gate_wait
 from tests.harness.s3_proxy import S3Proxy
-from tests.harness.support import TIMEOUT_S, run_forerun, wait_until
+from tests.harness.support import TIMEOUT_S, find_paths, run_forerun, wait_until
 from tests.unit.job.support import decode_tasks
 
 WORKER_COUNT = 5
@@ -190,6 +191,19 @@ def test_submission_reads_nothing_and_each_execution_reads_once(client, bucket, 
     (tmp_path / "flag").touch()
     wait_for_results(client, job_id)
     assert bucket.count_reads() == {"reads": 2}
+
+
+def test_cache_does_not_keep_the_reads_of_a_finished_task(client, cluster, directory, tmp_path):
+    """The kernel would write them to the disk, and they would displace outputs."""
+    reads, reference = directory.write_file("reads", b"A"), directory.write_file("reference", os.urandom(9))
+    os.truncate(reads.path, MAX_SPARE_BYTES + 1)
+    job = create_gated_job(reference, tmp_path / "flag")
+    job.add_command("early", "touch out", files={"reads": reads, "data": reference}, outputs="out")
+    job_id = client.submit(job)
+    wait_until(lambda: client.get_report(job_id).committed_count)
+    digests = {name: each.digest for name, each in client.explain_task(job_id, "early").external_files.items()}
+    wait_until(lambda: not find_paths(cluster.directory, f"**/blobs/{digests['reads']}"))
+    assert len(find_paths(cluster.directory, f"**/blobs/{digests['data']}")) == 2
 
 
 def test_sparse_petabyte_is_submitted_without_being_read(client, directory, tmp_path):

@@ -28,7 +28,8 @@ _FIRST_RETRY_DELAY_S = 0.1
 _MAX_RETRY_DELAY_S = 4.0
 _MAX_BATCH_FILE_COUNT = 64
 _MAX_BATCH_BYTES = 8 << 20
-_CONCURRENT_BATCH_COUNT = 8
+_CONCURRENT_OBJECT_BATCH_COUNT = 32  # Each waits a round trip for each object.
+_CONCURRENT_FILE_BATCH_COUNT = 4  # With small files, more threads only contend for the GIL.
 
 # Takes over the temporary file of each digest.
 InstallFiles = Callable[[dict[bytes, Path]], Awaitable[None]]
@@ -139,7 +140,9 @@ def _delete_copies(copies: list[PartialFile]) -> None:
 
 
 async def _run_in_batches(files: Sequence[SourceFile], function: Callable[[slice], Awaitable[None]]) -> None:
-    await call_concurrently(function, list(_split_files(files)), _CONCURRENT_BATCH_COUNT)
+    has_objects = any(_is_object(file) for file, _ in files)
+    concurrency = _CONCURRENT_OBJECT_BATCH_COUNT if has_objects else _CONCURRENT_FILE_BATCH_COUNT
+    await call_concurrently(function, list(_split_files(files)), concurrency)
 
 
 def _split_files(files: Sequence[SourceFile]) -> Iterator[slice]:

@@ -10,6 +10,7 @@ from functools import cached_property
 from hashlib import sha256
 from itertools import islice
 from pathlib import Path
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -24,6 +25,7 @@ from forerun.lru import LruCache
 from forerun.messages.sources import FindSource, SourceAdvice, SourceReport
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import DIGEST_BYTES, FileSet, OutputFile
+from forerun.sink.records import CommandRecord
 from forerun.worker.cache.blobs import MAX_FILES_ON_LOOP, BlobCache
 from forerun.worker.cache.disk import MOUNT_REMEDY
 from forerun.worker.request import ExecutionError, ExecutionRequest
@@ -40,6 +42,15 @@ _MIN_FILES_PER_S = 100
 
 # Holds stored files for the duration of a block.
 HoldFiles = Callable[[ExecutionRequest, list[ExternalFile]], AbstractAsyncContextManager[None]]
+
+
+class HeldSources(NamedTuple):
+    spec: CommandSpec  # Each of its files has a digest and a cached blob.
+    digests: tuple[bytes, ...]  # As in CommandRecord.source_digests.
+    unshared_digests: set[bytes]  # Of the blobs that no other execution will read from the cache.
+
+    def complete_record(self, record: CommandRecord | None) -> CommandRecord | None:
+        return record and replace(record, source_digests=self.digests)
 
 
 @dataclass(frozen=True)
@@ -102,15 +113,21 @@ class SourceResolver:
         self.locks = WeakValueDictionary[tuple[int, bytes], asyncio.Lock]()
 
     @asynccontextmanager
-    async def hold_sources(self, request: ExecutionRequest) -> AsyncIterator[tuple[CommandSpec, tuple[bytes, ...]]]:
-        """Yield a spec in which every file has a digest and a cached blob, and CommandRecord.source_digests."""
+    async def hold_sources(self, request: ExecutionRequest) -> AsyncIterator[HeldSources]:
         async with AsyncExitStack() as holds:
             resolution = _Resolution(self, request, holds)
+            contents = await resolution.obtain_contents()
+            pairs = zip(resolution.spec.sources, contents, strict=True)
+            held = HeldSources(
+                resolution.build_spec(contents),
+                tuple(each.digest for each in contents),
+                {digest for source, each in pairs if not source.is_shared for digest in each.file_digests},
+            )
             try:
-                contents = await resolution.obtain_contents()
-                yield resolution.build_spec(contents), tuple(each.digest for each in contents)
-            except ExecutionError:
+                yield held
+            except ExecutionError as error:
                 self.forget_contents()
+                error.set_report(str(error), held.complete_record(error.command))
                 raise
 
     async def hash_sources(self, request: ExecutionRequest) -> bytes:
