@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Container, Sequence
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, suppress
 from itertools import chain
 from pathlib import Path
@@ -97,11 +97,12 @@ class Executor:
             self._background_tasks.start_task(self.trees.own.hash_system_tree())
         return self._address
 
-    async def run_request(self, request: ExecutionRequest) -> ExecutionResult:
+    async def run_request(self, request: ExecutionRequest, spare_digests: Container[bytes] = ()) -> ExecutionResult:
         """Execute request and hold its output, or raise ExecutionError.
 
         A cancellation kills the process tree and holds no output. The inputs stay held either way, for other
-        consumers. A synthetic task's sleep_ms and cpu_ms are left to the caller.
+        consumers. A synthetic task's sleep_ms and cpu_ms are left to the caller. The job holds every external
+        file but those with spare_digests.
         """
         await self._command_runner.startup_window.wait_until_passed()
         if not isinstance(spec := request.spec, CommandSpec):
@@ -109,9 +110,9 @@ class Executor:
             plan.allow_packs(math.inf)
             return await self._execute_task(request, plan, self._synthetic_runner.run_task(request))
         if spec.sources:
-            async with self._convert_errors(), self.sources.hold_sources(request) as (spec, digests):
-                result = await self.run_request(replace(request, spec=spec))
-            return replace(result, command=result.command and replace(result.command, source_digests=digests))
+            async with self._convert_errors(), self.sources.hold_sources(request) as held:
+                result = await self.run_request(replace(request, spec=held.spec), held.unshared_digests)
+            return replace(result, command=held.complete_record(result.command))
         request = replace(request, settings=(settings := get_task_settings(request.settings, spec)))
         layouts = []
         async with self._convert_errors():
@@ -121,7 +122,7 @@ class Executor:
                     layouts = await self._manifests.load_layouts(spec.directories)
         files = [file for file in (*spec.files, settings.image) if file and not file.is_directory]
         files += chain.from_iterable(each.sources for each in layouts)
-        plan = await self._hold_inputs(request.partition_key, request.input_tasks, request.inputs, files)
+        plan = await self._hold_inputs(request.partition_key, request.input_tasks, request.inputs, files, spare_digests)
         plan.allow_packs(_MAX_PACKED_INPUT_BYTES, _MAX_PACKED_TOTAL_BYTES)
         if not method.has_overlay:
             plan.require_copies()
@@ -271,10 +272,17 @@ class Executor:
             await self._fetcher.check_inputs(plan, copies)
 
     async def _hold_inputs(
-        self, key: PartitionKey, tasks: list[int], inputs: Sequence[Output], external_files: list[ExternalFile]
+        self,
+        key: PartitionKey,
+        tasks: list[int],
+        inputs: Sequence[Output],
+        external_files: list[ExternalFile],
+        spare_digests: Container[bytes] = (),
     ) -> InputPlan:
         plan = await plan_inputs(key, inputs, external_files)
-        self.holds.hold_external_files(key.job_key, external_files)
+        self.holds.hold_external_files(
+            key.job_key, (each for each in external_files if each.digest not in spare_digests)
+        )
         for task, value, digest in zip(tasks, inputs, plan.output_digests, strict=False):
             if isinstance(value, FileSet):
                 self.holds.hold_file_set(HoldKey(*key, task, digest), value)
