@@ -4,7 +4,7 @@
 slots alone add under 5 ms to bash. The figures below are for the same job with 1,000 to 2,000 commands, on 6 workers with 2 slots
 each. The 32 cores were shared, with 4,800 threads on the host, so compare figures only within a table.
 
-[Reused supervisors](large-worker.md) have since replaced the pool of network namespaces and the permits.
+[Reused supervisors](large-worker.md) have since replaced the pool of network namespaces and the permits, and [keep their mounts](command-cost.md).
 
 ## The profile
 

@@ -1,0 +1,100 @@
+# What one command costs, and what a supervisor can keep
+
+[Pinned trees](roots-and-frontier-figures.md) made `panel` 9% slower than 9f95422, and its commands used 11 to 16 ms more CPU per execution. A trace of the full night
+on the dedicated machine then showed where slots were lost: staging took 218 ms per execution on tmpfs with 96 slots, and 30 ms with 16.
+
+Unless it says otherwise, a figure is from a shared 32-core VM at load averages of 10 to 60. There one loop's speed varied threefold between cores, so only
+alternating runs compare. The script is `/bin/echo 1 > out`, for which plain bash takes 5.5 to 6.5 ms of CPU time.
+
+## The profile and the roofline
+
+`perf record -g` on a cluster, in ms per execution. It loses a thread's samples from the start of its exit, where the mounts are torn down; `getrusage` gave about 10 ms more in all.
+
+| Part | ms |
+| --- | --- |
+| Forking the supervisor for bash: the fork 1.4, page faults of both 2.1, the child's Python 0.4, and most of an `execve` of 1.9 that drops its copy | About 5 |
+| `mount`, `openat2`, `setns`, `unshare` and `open_tree` | 3.8 |
+| The supervisor's Python | 3.9 |
+| Directories and files on ext4 | 1.7 |
+| Installing the seccomp filter | 0.6 |
+
+The fork had not been among the suspects, and the tracer, which had, was not in this profile. Each primitive alone, in a warm loop:
+
+| Primitive, with its teardown | CPU ms |
+| --- | --- |
+| `fork` and `execve` of `bash -c :` from the launcher's Python; `posix_spawn` | 6.7; 3.2 |
+| One bind; one recursive bind of 41 mounts; a namespace with 61 | 0.08; 0.45; 0.5 |
+| A tmpfs, `proc` or `devpts` | 0.13 to 0.15 |
+| An overlay, with the directories that it creates | 0.9 |
+| A directory; a file | 0.16; 0.06 |
+| A thread; a filter of 200 instructions | 0.3; 0.8 |
+
+One namespace, two private filesystems, a thread, a filter and three files make a floor of about 2 ms above bash, without any Python. The code took 20 ms.
+
+## Changes
+
+| Change | Supervisor and command, CPU ms | Before it, in alternation |
+| --- | --- | --- |
+| Start bash without a fork | 21.5 | 26.6 |
+| Also mount the system tree, `/proc` and `/sys` once per supervisor | 17.9 | 26.8 without both |
+| Reuse directories, and mount no overlay without a shared file | 17.9, 17.8 | 20.1, 18.8 |
+| Copy the system's mounts once, not twice; try holding a deleted file once per supervisor | 18.1, 18.3 | 19.7, 20.1 |
+
+The load differed between the rows. [The end](#results) has the total on a dedicated machine.
+
+### No fork
+
+The child must have its filter and its tracer before bash's first instruction, and `posix_spawn` can arrange neither.
+
+| Option | Verdict |
+| --- | --- |
+| Filter the execution's thread, and let the child inherit that | A stop without a tracer fails the call, so the supervisor could not delete or kill. |
+| A filtered thread that stays, and spawns each shell | On paper it saves the filter's 0.6 ms, and spends half of that on entering and leaving namespaces. It would keep capabilities, and take a process id. |
+| `PTRACE_TRACEME` | It cannot listen to a group stop or interrupt a thread. |
+| Chain the C library's functions with `makecontext` | No step can check the previous one, so a refused filter would still lead to `execve`. |
+| `clone(CLONE_VM)` into `syscall(SYS_pause)`, and make the child's two calls through ptrace (chosen) | It costs five stops. The descriptors, directory and signal dispositions are inherited from the thread. |
+
+The child shares the supervisor's memory, and therefore its dumpable flag. That is set for the one call that attaches, while no command exists in the PID namespace.
+
+### Templates
+
+Each supervisor has its own mount namespace, in which it builds the system's 34 binds, and `/proc` and `/sys` for each machine size, once. An execution binds each outermost
+directory with one call. Keeping the whole root was rejected on paper: the root directory is the overlay, which differs for each execution with a shared file, and mounts cannot be moved onto another.
+
+| What identifies a template | Verdict |
+| --- | --- |
+| Its sources and destinations | Wrong. A damaged copy is rebuilt at the same path, and the template would show the deleted one. |
+| Also the inode of each source | Wrong, found by reasoning. If the host replaces a directory of a live part, Linux detaches the copy that was mounted on it, and the template would show the host's version. |
+| The serial number of the tree's plan (chosen) | Every such change already ends the plan. |
+
+A lasting `/proc` keeps its dentries, so a thread takes longer to release its id after `kill` no longer finds it. One test then saw `$$` as 4 instead of 3.
+The supervisor now waits with `F_SETOWN`, which fails only once the number is free.
+
+### Directories
+
+An execution created and deleted nine directories, and three more for an input. On an ext4 without a journal and with `discard`, each deletion waits for the disk. Four were the overlay's, which a
+command without large inputs needed only to get its mount points from a shared layer.
+
+Now a supervisor keeps one directory. It empties `/tmp`, the working directory and the mount points' parents, and keeps each only if its device, inode flags and extended attributes equal
+those of a new one and it has at most one block. It resets modes and times. Anything else is deleted, and if that is a mount point's parent, the supervisor exits.
+
+- The gain in CPU time is only 1 to 2 ms, because checking 16 directories from Python costs half as much as creating them.
+- Skipping a directory whose ctime is unchanged would save about 1 ms more. It was not built: the directories that change every time would still need the other check.
+- The first version listed the directory through a descriptor from before the execution. Btrfs shows only the entries that precede the `open`, so every second command failed there.
+- A `noexec` data directory works only through an overlay, so there every execution still has one.
+
+## The slot
+
+With an idle worker, a script of `panel` holds its slot 0.7 to 1.0 ms longer than plain bash takes. In the full night the slot outlasted the command by 9 to 11 ms, because a slot passed
+from one command to the next in three iterations of the worker's loop, each behind whatever else was ready. The callback that reads a result now releases the slot and starts the next script.
+
+Letting bash initialize before it has a slot would save 2 ms more. It was rejected: `$SECONDS` would include the wait.
+
+At 128 slots, a fifth of the main thread's time went into summing the capacity of the running executions. Without calls, that loop takes 0.43 to 0.56 of the time. The rest of that profile is flat.
+
+A JVM's start took 1.45 times as long as in plain bash, and the tracer was the suspect. But a JVM that sees one processor chooses the serial collector. With `-XX:+UseG1GC` on both sides the
+ratio is 1.05, and with the task's machine size on both it is 1.2. What remains is a stop at each `sysinfo` or `sched_getaffinity`, of which its compiler threads make over a hundred.
+
+On tmpfs, Btrfs and overlayfs, which may have a quota, the [probe](supervision.md#full-disks) runs every 100 ms. On tmpfs its 4 MiB cost an execution of `panel` about 11 ms. A benchmark in `/dev/shm` therefore overstates the cost.
+
+## Results
