@@ -83,6 +83,7 @@ places where the manual promised less than the README.
 - [Supervision follows processes, not lookups](supervision.md)
 - [The modification times of staged files](command-timestamps.md)
 - [Where a short command's CPU time goes](sandbox-cpu.md)
+- [What one command costs, and what a supervisor can keep](command-cost.md)
 - [A slot only executes](slot-pipeline.md)
 - [A one-slot worker's cost per execution](worker-overhead.md)
 - [One worker on a large machine](large-worker.md)
