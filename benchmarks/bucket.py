@@ -25,6 +25,7 @@ from tests.harness.s3 import run_s3_server
 from tests.harness.support import write_job_file
 
 MIN_MB, MAX_MB = 2, 90  # The sizes of the real night's results.
+IDLE_S = 4  # The CPU time of the idle nodes is measured for this long, and subtracted.
 
 
 @cache
@@ -38,25 +39,30 @@ def get_content():
     return os.urandom(MAX_MB * 10**6)
 
 
-def transfer_object(bucket, method, item):
+def transfer_object(bucket, directory, method, item):
     key, size = f"plain/{item[0]}", item[1]
     if method == "PUT":
         get_plain_client().put_object(Bucket=bucket, Key=key, Body=get_content()[:size])
-    else:
-        for _ in get_plain_client().get_object(Bucket=bucket, Key=key)["Body"].iter_chunks(1 << 20):
-            pass
+        return
+    with open(os.devnull if method == "GET" else directory / str(item[0]), "wb") as file:
+        file.writelines(get_plain_client().get_object(Bucket=bucket, Key=key)["Body"].iter_chunks(1 << 20))
+        if method == "download":
+            file.flush()
+            os.fsync(file.fileno())
 
 
-def measure_plain_client(server, sizes, process_count):
-    """Return the seconds for PUT and GET. The client computes no digest, and writes no file."""
+def measure_plain_client(server, sizes, directory, process_count):
+    """Return the seconds for PUT, GET, and a GET into flushed files. The client computes no digest."""
     durations_s, bucket = {}, server.create_bucket()
     get_content()
+    directory.mkdir()
     with ProcessPoolExecutor(process_count, get_context("fork")) as pool:
-        list(pool.map(partial(transfer_object, bucket, "PUT"), enumerate([1000] * 4 * process_count)))
-        for method in "PUT", "GET":
+        list(pool.map(partial(transfer_object, bucket, directory, "PUT"), enumerate([1000] * 4 * process_count)))
+        for method in "PUT", "GET", "download":
             started_at = time.monotonic()
-            list(pool.map(partial(transfer_object, bucket, method), enumerate(sizes)))
+            list(pool.map(partial(transfer_object, bucket, directory, method), enumerate(sizes)))
             durations_s[method] = time.monotonic() - started_at
+    shutil.rmtree(directory)
     server.client.delete_bucket(Bucket=bucket)
     return durations_s
 
@@ -81,11 +87,17 @@ def measure_cluster(server, sizes, directory, arguments):
         }
         processes["server"] = [psutil.Process(server.process_id)]
         job_id = client.submit(write_job_file(directory / "job.jsonl", [gate, *tasks]))
-        time.sleep(arguments.compute_s - 1)
-        cpu_s, report = read_cpu_s(processes), client.get_report(job_id)
+        time.sleep(arguments.compute_s - 1 - IDLE_S)
+        idle_cpu_s = read_cpu_s(processes)
+        time.sleep(IDLE_S)
+        cpu_s, report, started_at = read_cpu_s(processes), client.get_report(job_id), time.monotonic()
         assert report.running_count <= 1 and not report.committed_count, "raise --compute-s"
         assert client.wait(job_id).state == "succeeded"
-        cpu_s = {role: value - cpu_s[role] for role, value in read_cpu_s(processes).items()}
+        idle_share = (time.monotonic() - started_at) / IDLE_S
+        cpu_s = {
+            role: value - cpu_s[role] - idle_share * (cpu_s[role] - idle_cpu_s[role])
+            for role, value in read_cpu_s(processes).items()
+        }
         times = [result.record.committed_at for result in client.iterate_results(job_id)]
         started_at = time.monotonic()
         client.export_results(job_id, output_directory=directory / "export")
@@ -110,8 +122,8 @@ def main():
             sizes = []
             while sum(sizes) < arguments.total_mb * 10**6:
                 sizes.append(random.randint(MIN_MB * 10**6, MAX_MB * 10**6))
-            durations_s = measure_plain_client(server, sizes, arguments.processes)
-            durations_s["PUT+GET"] = sum(durations_s.values())
+            durations_s = measure_plain_client(server, sizes, Path(name, "plain"), arguments.processes)
+            durations_s["PUT+GET"] = durations_s["PUT"] + durations_s["GET"]
             cluster_durations_s, cpu_s = measure_cluster(server, sizes, Path(name), arguments)
             rates = (
                 f"{key} {sum(sizes) / each / 1e6:.0f}" for key, each in (durations_s | cluster_durations_s).items()

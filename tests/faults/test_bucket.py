@@ -392,20 +392,21 @@ def test_file_that_every_worker_needs_is_read_by_a_few_and_passed_on(open_bucket
         assert read_count < len(find_paths(cluster.directory, f"data/worker-*/executor/blobs/{'?' * 64}"))
 
 
-def test_task_reads_an_uploaded_cut_whose_commit_waits_for_another(open_bucket_cluster, s3_proxy):
-    slow_digest = sha256(create_content("slow")).hexdigest()
-    # Both are verified at once, and therefore share a commit. The recomputation of "slow" needs "fast".
-    tasks = [create_producer("fast", group="first", audit_delay_ms=3000)]
-    tasks.append(create_producer("slow", group="first", inputs=["fast"]))
-    tasks.append(create_command("join", "cat inputs/*/output | wc -c > output", inputs=["fast", "slow"], cpus=5))
+def test_task_reads_an_uploaded_result_whose_commit_waits_for_its_input(open_bucket_cluster, s3_proxy):
+    tasks = [create_producer("input", publish=True), create_producer("result", inputs=["input"], publish=True)]
+    tasks.append(create_command("size", "wc -c < inputs/*/output > output", inputs=["result"], cpus=SLOT_COUNT + 1))
+    for task in tasks:
+        task["group"] = task["id"]
     with open_bucket_cluster() as cluster:
-        outage = s3_proxy.add_fault("throttle", "PUT", key=slow_digest)
+        outage = s3_proxy.add_fault("throttle", "PUT", key=sha256(create_content("input")).hexdigest())
         job = SubmittedJob(cluster, tasks)
-        wait_until(lambda: outage.hit_count > 4 and any(each.status == 206 for each in s3_proxy.requests))
+        wait_until(lambda: any(each.status == 206 for each in s3_proxy.requests))
+        hit_count = outage.hit_count
+        wait_until(lambda: outage.hit_count > hit_count + 4)  # The read-back has been reported meanwhile.
         cluster.kill_nodes(*cluster.workers)
+        cluster.add_workers(2, slot_count=SLOT_COUNT + 1)
+        job.wait_while_running(lambda report: report.verified_count == len(tasks))
         outage.remove()
-        cluster.add_workers(2, slot_count=5)
 
-        report = job.run_to_end()
-        assert job.read_outputs() == {"join": f"{2 * SIZE}\n"}
-        assert report.recomputed_count == 1
+        assert job.run_to_end().recomputed_count == 1
+        assert job.read_outputs()["size"] == f"{SIZE}\n"
