@@ -78,6 +78,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--count", type=int, default=40_000)
     parser.add_argument("--size", type=int, default=200_000_000, help="of an in-place file, in bytes")
+    parser.add_argument("--slots", type=int, default=2, help="of each worker")
+    parser.add_argument("--workers", type=int, default=2)
     for name in ("--s3", "--prefix", "--wdl", "--reuse"):
         parser.add_argument(name, action="store_true")
     arguments = parser.parse_args()
@@ -91,7 +93,7 @@ def main() -> None:
             script = "find {reads} -type f | wc -l > count"
             job.add_command(f"s{index}/count", script, reads=File(path, in_place=True), outputs="count")
         job.write(directory / "job.jsonl")
-        client = stack.enter_context(start_local_cluster(workers=2, slots=2))
+        client = stack.enter_context(start_local_cluster(workers=arguments.workers, slots=arguments.slots))
         job_id = time_job(client, directory / "job.jsonl", [], arguments.reuse)
         if arguments.reuse:
             time_job(client, directory / "job.jsonl", [job_id], True)

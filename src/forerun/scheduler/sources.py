@@ -12,7 +12,7 @@ from forerun.messages.sources import FindSource, SourceAdvice, SourceReport
 from forerun.partition.failures.retries import Site
 from forerun.placement.registry import Worker
 
-MAX_SOURCE_COUNT = 50_000
+MAX_SOURCE_COUNT = 10_000
 MAX_HOLDER_COUNT = 16
 NAMED_HOLDER_COUNT = 3  # Each holder introduces its downloaders to each other, so few and constant ones are best.
 

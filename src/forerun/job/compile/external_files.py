@@ -163,7 +163,8 @@ class FileResolver:
             for entry in () if is_url(path) else self._listings[path]:
                 if entry.version and not os.access(entry.path, os.R_OK):
                     raise self._create_read_error(rows[0], entry.path, PermissionError("Permission denied"))
-            self._keys[path] = sha256(msgpack.encode(self._listings[path])).digest()[:_SOURCE_KEY_BYTES]
+            listing = msgpack.encode((self._listings[path], self._directory_mtimes[path]))
+            self._keys[path] = sha256(listing).digest()[:_SOURCE_KEY_BYTES]
         self._use_counts[self._keys[path]] += len(rows)
 
     def _hash_sources(
