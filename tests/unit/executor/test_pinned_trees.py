@@ -488,6 +488,13 @@ def test_donor_replaces_its_deleted_copy_before_an_upgrade(harness, start_host, 
     assert tree.read_stdout(donor, "{}/bin/tool") == "v1\n"
 
 
+def test_flag_whose_file_cannot_be_created_still_watches(tmp_path):
+    flag = change_flag.ChangeFlag(tmp_path / "missing" / "flag")
+    assert flag.watch_entries(bytes(tmp_path)) and not flag.is_set()
+    write_file(tmp_path / "file")
+    assert flag.is_set()
+
+
 def test_processes_of_a_host_share_the_watches_of_copies(tmp_path):
     script = "import sys, pathlib; from forerun.worker.trees.change_flag import ChangeFlag\n"
     script += "ChangeFlag(pathlib.Path(sys.argv[1], 'flag')).watch_entries(sys.argv[1].encode() + b'/copy')"

@@ -310,8 +310,7 @@ def _get_flag(cache_root: Path) -> ChangeFlag:
     with _flag_lock:
         if not (flag := _flags.get(cache_root)) or flag.is_set():
             name = f"flag-{os.stat('/proc/self/ns/pid').st_ino}"  # A process sees only the holders in its namespace.
-            (directory := cache_root / "files").mkdir(exist_ok=True)
-            flag = _flags[cache_root] = ChangeFlag(directory / name)
+            flag = _flags[cache_root] = ChangeFlag(cache_root / "files" / name)
         return flag
 
 

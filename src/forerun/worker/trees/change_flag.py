@@ -26,17 +26,18 @@ class ChangeFlag:
     """Once it is set, it stays so. Each process that has it locks the byte of path at its descriptor's number."""
 
     def __init__(self, path: Path) -> None:
-        """Take the unset flag of another process, or else create one. Raises OSError."""
+        """Take the unset flag of another process, or else create one."""
         fds: list[int] = []
         weakref.finalize(self, _close_descriptors, fds)
         self._fd = _take_descriptor(path)
-        if self.is_set():
+        if is_new := self.is_set():
             _close_descriptors([self._fd])
-            path.unlink(missing_ok=True)
             self._fd = _LIBC.inotify_init1(os.O_CLOEXEC)
         fds.append(self._fd)
-        fds.insert(0, os.open(path, os.O_RDWR | os.O_CREAT, 0o600))  # The lock must end before the descriptor.
-        if self._fd >= 0:
+        with suppress(OSError):  # On a full disk, it is only not shared.
+            if is_new:
+                path.unlink(missing_ok=True)
+            fds.insert(0, os.open(path, os.O_RDWR | os.O_CREAT, 0o600))  # The lock must end before the descriptor.
             fcntl.lockf(fds[0], fcntl.LOCK_SH | fcntl.LOCK_NB, 1, self._fd)
 
     def is_set(self) -> bool:
