@@ -42,4 +42,46 @@ Cuts and checkpoints are freed all the time, and a fence for them would stop eve
 ## Deletion
 
 The sweeper lists keys first, and reads the records afterwards. A bit flip in one store's set of live names would delete the only copy of a result, so
-a majority must each derive the same verdict, and every name has a checksum.
+a majority must each derive the same verdict, and every name has a checksum. Garbage stays garbage, so a deletion needs no lock and may arrive late.
+
+| Case | Rule | Rejected |
+| --- | --- | --- |
+| A submission has no epoch. | A record closes the upload, and a closed upload cannot become a job. A live client's open request only postpones that. | Advancing the deletion counter would make every long upload start again. |
+| A late upload can arrive after any sweep. | An owner is listed again after as long as it has been unchanged, at most a day. | Stopping once its URLs have expired trusts two clocks and the server. |
+| A lost history may name an object of an earlier generation. | An unlogged one stays until its job is deleted. None goes while a store is absent or has a set-aside copy. | Deleting them once all stores answer fails for the disk that an operator mounts a day later. |
+| No log names a checkpoint. | Its store vetoes, so all stores must answer. | Deleting at the drop would be a second path, and would still need the sweep after a crash. |
+
+The price of the third rule: a power cut leaves the uploads that were in flight. Those of a submission have no job whose deletion would take them, so they are only logged.
+A restored job's cuts are in its submission's list, and stay until it is deleted.
+
+## Mistakes
+
+| Mistake | Found by | Repair |
+| --- | --- | --- |
+| A store that read back alone took one mismatch of a copy, and one of its source, for a lost source. The reused cut was given up. | A test with three damaged downloads | Every verdict of damage needs two reads. |
+| The copy inside the server used botocore's retries, so a late first request could replace the object that had been hashed. | Reading AWS's page on conditional writes | A copy that needed a retry is discarded. `If-None-Match` on a copy was not used, because servers gained it at different times. |
+| Any error gave the whole blob a new name. If 1% of requests are throttled, 400 chunks pass once in 56 tries. | Arithmetic | A chunk that the server has refused for throttling is sent again. A dropped connection still costs the whole try; that needs a nonce for each chunk in the log. |
+| Between its upload and its entry, no reader could find an object. A consumer whose holders had gone caused a recomputation. | Comparing with the stores' unlogged blobs | A store remembers its last 8,192 names. The first two tests of this passed without it, because the output had already committed. |
+| Every worker read a shared reference from the bucket: 18 TB for 30 GB and 600 workers. | Comparing with the swarm | One store admits 8 readers, and sends the others to those that have finished. Serving an unfinished download was not built: the swarm introduces no peers through such a source. |
+
+A marker object would show that a store was started with another endpoint that has a bucket of the same name. It was left out, because a wiped prefix would then keep the stores from starting.
+
+Twelve guards were each removed once, and a test failed for each: the read-back, the epoch's fence, the generation, the vote, the closed upload, sharing, the single copy request, recent names,
+set-aside copies, absent stores for both reasons, and the limit on readers.
+
+## Thirty nights
+
+`python -m benchmarks.bucket_log --nights 30 --stored 30000`, once, on a machine with a load of 30 to 70 on 32 cores. The logs name 120,000 objects a night. Figures are those of the busiest store.
+
+| Step | CPU | Memory afterwards | Disk |
+| --- | --- | --- | --- |
+| Start | | 86 MB | 13 MB |
+| Night 1 | 7.1 s | 112 MB | 73 MB |
+| Night 10 | 8.4 s | 128 MB | 546 MB |
+| Night 30 | 9.3 s | 142 MB | 1,544 MB |
+| Look up 120,000 digests | 4.6 s | | |
+| Confirm 30,000 reused results | 7.8 s | | |
+| List and delete 30,000 objects | 11.0 s | 145 MB | |
+
+The first index had the name in its primary key, which SQLite repeats in every other index: 110 MB and 12 s a night. A row id and six bytes of the digest made that 50 MB and 8 s.
+The slowest probe of a store took 0.1 to 0.6 s in a night, and 1.3 s during the deletion. How much of that was the machine's load is not known.

@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from hashlib import sha256
+from http import HTTPStatus
 
 from forerun.concurrency import run_for_each
 from forerun.s3.errors import TransientS3Error
@@ -15,6 +16,7 @@ from forerun.sink.objects.names import OBJECT_CHUNK_BYTES, list_chunk_ranges
 _CONCURRENT_CHUNKS = 4
 _MIN_RETRY_DELAY_S = 0.1
 _MAX_RETRY_DELAY_S = 5.0
+_THROTTLE_TIMEOUT_S = 30.0
 _READ_BACK_TIMEOUT_S = 2.0  # Without progress. A dropped connection should not cost the whole upload.
 
 
@@ -27,11 +29,24 @@ async def wait_before_retry(outage_started_at: float) -> None:
 async def write_chunks(
     requests: Sequence[PresignedRequest], size: int, read_range: Callable[[int, int], Iterable[memoryview]]
 ) -> None:
-    """Send each request once: a failed one may still take effect. read_range takes an offset and a size."""
+    """read_range takes an offset and a size. After an error, a request may still take effect, so use another name.
+
+    Only a throttled chunk of several is sent again. Otherwise some chunk of a huge object would fail every try.
+    """
 
     async def write_chunk(chunk: tuple[PresignedRequest, tuple[int, int]]) -> None:
         request, (offset, chunk_size) = chunk
-        await upload_chunks(request, chunk_size, read_range(offset, chunk_size))
+        throttled_at = None
+        while True:
+            try:
+                await upload_chunks(request, chunk_size, read_range(offset, chunk_size))
+                return
+            except TransientS3Error as error:
+                throttled_at = throttled_at or time.monotonic()
+                is_throttled = error.status == HTTPStatus.TOO_MANY_REQUESTS or error.code == "SlowDown"
+                if len(requests) == 1 or not is_throttled or time.monotonic() - throttled_at >= _THROTTLE_TIMEOUT_S:
+                    raise
+            await wait_before_retry(throttled_at)
 
     await run_for_each(write_chunk, zip(requests, list_chunk_ranges(size), strict=True), _CONCURRENT_CHUNKS)
 

@@ -11,7 +11,7 @@ from forerun.blobs.files import hash_file
 from forerun.blobs.protocol import MAX_BATCH_BLOBS
 from forerun.blocking import run_blocking
 from forerun.concurrency import run_for_each, split_batches
-from forerun.errors import InvalidInputError
+from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.s3.errors import PermanentS3Error, TransientS3Error
 from forerun.s3.locations import PresignedRequest
 from forerun.s3.transfer import read_file_range
@@ -111,7 +111,7 @@ class ObjectUpload:
                     return name
                 await _check_file(digest, path)
                 failure = f"the bucket returned other bytes than those of {path} for {requests[0].name}"
-            except TransientS3Error as error:
+            except (TransientS3Error, BlobUnavailableError) as error:
                 failure = str(error)
             except PermanentS3Error:
                 await _check_file(digest, path)

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from msgspec import Struct
 
+from forerun.blobs.protocol import MAX_READ_S
 from forerun.concurrency import split_batches
 from forerun.errors import ClusterUnavailableError
 from forerun.sink.objects.names import get_job_owner, get_owner_job_key, list_chunk_ranges, parse_name
@@ -177,7 +178,7 @@ class Sweeper:
 
     async def _call_stores(self, request: Struct, reply_type: Any) -> list[Any]:
         """Return the reply of every store that answers, which must be a majority."""
-        calls = (link.call(request, reply_type) for link in self._pool.links.values())
+        calls = (asyncio.wait_for(link.call(request, reply_type), MAX_READ_S) for link in self._pool.links.values())
         outcomes = await asyncio.gather(*calls, return_exceptions=True)
         replies = [each for each in outcomes if not isinstance(each, BaseException)]
         if len(replies) < self._pool.majority:
