@@ -84,6 +84,8 @@ def run_night(arguments, seed):
             if len(busy_counts) % 8 == 0:
                 held = (sizes.get(digest, 0) for each in cluster.list_workers() for digest in each.executor.blobs)
                 peak_bytes = max(peak_bytes, sum(held))
+    if arguments.verbose:
+        print("releases", [release_times[task] for task in sorted(release_times, key=lambda each: each.id)][::5])
     metrics = {
         "night_s": len(busy_counts) * INTERVAL_S,
         "busy_s": sum(busy_counts) * INTERVAL_S / arguments.workers / arguments.slots,
@@ -118,6 +120,7 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="+", default=[5201])
     parser.add_argument("--order", choices=["makespan", "groups"])
     parser.add_argument("--independent", action="store_true", help="without the joins of several samples")
+    parser.add_argument("--verbose", action="store_true", help="print every fifth sample's release time")
     arguments = parser.parse_args()
     values = defaultdict(list)
     with ProcessPoolExecutor(len(arguments.seeds)) as pool:

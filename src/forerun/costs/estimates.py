@@ -197,6 +197,10 @@ class CostEstimates:
         row = self._find_row(vertex)
         return None if row is None else _convert_unknown(self._mean_output_bytes.item(row))
 
+    def has_output_above(self, size: int) -> bool:
+        """Return whether the mean output of some step has more than size bytes."""
+        return bool((self._mean_output_bytes > size).any())
+
     def _find_row(self, vertex: int) -> int | None:
         """Return None for a remote input. A step does not stay unknown while its first sample is recorded."""
         if vertex >= len(self.row_indices):

@@ -169,10 +169,11 @@ class DemandTable:
     def _send_to_worker(self, load: WorkerLoad, indices: dict[DemandKey, int]) -> None:
         asked, shares = self._asked.get(load, {}), self._progress.shares
         demands = [
-            # The square makes a partition that lags gain workers before the others have finished.
+            # The square makes a partition that lags gain workers before the others have finished. Partitions
+            # that share their first workers have no preceding slots there, and differ only in their shares.
             Demand(
                 key,
-                round(LEAD_STEPS_PER_DOUBLING * log2(1 + asked[key] / shares[key.partition_key] ** 2)),
+                round(LEAD_STEPS_PER_DOUBLING * log2((1 + asked[key]) / shares[key.partition_key] ** 2)),
                 self._max_durations_s.get(key, inf) if load.worker.size.slots > 1 else inf,
                 (load, key) in self._reservations,
             )

@@ -65,7 +65,7 @@ class Dispatcher:
         )
         count += 2 * self._shortlist.count_deferred()
         slot_count = self._selector.slot_count * progress.total_share
-        loads.record_backlog(count, slot_count)
+        loads.record_backlog(count, slot_count, self._selector.slot_count / (len(loads.by_name) or 1))
         self._selector.set_backlog(
             backlogged := Counter([each.key.partition_key for each in subqueues]), count > slot_count
         )

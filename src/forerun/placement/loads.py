@@ -7,8 +7,9 @@ from forerun.messages.worker import MIN_HORIZON_S, Grant, Occupancy
 from forerun.placement.registry import Worker
 
 MAX_HORIZON_S = 0.4  # The horizon grows to this while at least as much work remains to be launched.
-# While inputs are transferred, it spans this many executions instead, so that transfers overlap the running one.
-TRANSFER_HORIZON_COUNT = 5
+# While inputs are transferred, it spans the executions that a worker runs or prepares instead: two for each slot, and
+# this many more. A longer queue would overlap nothing, and delay each level of a chain that lags.
+EXTRA_PREPARED_COUNT = 3
 MAX_TRANSFER_HORIZON_S = 10.0
 # Limits for one worker and for all of them, unless MAX_PREFETCH_PER_SLOT allows more. The results of everything
 # prefetched can arrive in one iteration of the event loop, and commits and heartbeats wait for that iteration.
@@ -124,11 +125,12 @@ class LoadTable:
 
     # The horizon
 
-    def record_backlog(self, execution_count: int, slot_count: float) -> None:
+    def record_backlog(self, execution_count: int, slot_count: float, slots_per_worker: float) -> None:
         """Set the horizon from the number of executions that wait for slot_count slots."""
         limit_s, self._max_depth = MAX_HORIZON_S, MAX_TOTAL_PREFETCH_COUNT / max(slot_count, 1)
         if self.has_transfers:
-            limit_s = min(TRANSFER_HORIZON_COUNT * self.mean_duration_s, MAX_TRANSFER_HORIZON_S)
+            depth = 2 + EXTRA_PREPARED_COUNT / max(slots_per_worker, 1)
+            limit_s = min(depth * self.mean_duration_s, MAX_TRANSFER_HORIZON_S)
         self.even_batch_size = execution_count // (len(self.spare) or 1) + 1
         self.backlog_s = execution_count * self.mean_duration_s / max(slot_count, 1)
         self.horizon_s = max(min(self.backlog_s, limit_s), MIN_HORIZON_S)

@@ -5,6 +5,7 @@ from forerun.costs.estimates import CostEstimates
 from forerun.job.compile.compiler import compile_tasks
 from forerun.job.format.codec import decode_graph, decode_names
 from forerun.lineage.tasks import TaskTable
+from forerun.outputs import MAX_INLINE_BYTES
 from forerun.partition.commit.segments import SegmentTable
 from forerun.partition.launch.paths import MAX_ANALYZED_HEIGHTS
 from forerun.partition.launch.policy import ReadyQueue
@@ -262,6 +263,16 @@ def order_samples(task_s, output_size=0, **options):
     driver.queue.update_ranks()
     driver.record_unrelated_verdicts(1, 0, turnaround_s=100)
     return driver.run_tasks(audit=True, duration_s=0.1)
+
+
+@pytest.mark.parametrize(
+    ("task_s", "output_size", "is_overlapping"),
+    [(0.1, 1 << 20, True), (0.1, MAX_INLINE_BYTES, False), (5, 1 << 20, False)],
+)
+def test_groups_of_short_tasks_with_large_outputs_start_apart_and_end_together(task_s, output_size, is_overlapping):
+    order = order_samples(task_s, output_size)
+    assert (order.index("s1-2") < order.index("s79-0")) == is_overlapping
+    assert order.index("s1-7") > order.index("s79-6")
 
 
 def test_ordered_groups_finish_in_turn_and_leave_time_between_their_tasks():

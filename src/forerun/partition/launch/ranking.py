@@ -6,6 +6,9 @@ and its consumers, so few descendants exist when an audit fails. It also finishe
 job that is long enough is split into *waves* that run one after another. A task belongs to the first wave whose sinks
 depend on it.
 
+A job that is too short for waves would write all of its large outputs at once, and publish them in one burst. Its
+groups therefore start one after another and end together: an early group leaves more time between its short tasks.
+
 In the order "groups", each group is due when the work that precedes it is done. A task launches by the time that its
 first dependent group is due, less its remaining path (journal/panel-night.md).
 
@@ -23,6 +26,7 @@ from forerun.costs.estimates import CostEstimates
 from forerun.costs.samples import BUCKET_EDGES_S
 from forerun.job.format.graph import LAST_POSITION, PartitionGraph
 from forerun.lineage.tasks import TaskTable, copy_to_narrow_array, narrow_integers
+from forerun.outputs import MAX_INLINE_BYTES
 from forerun.partition.commit.segments import SegmentTable
 from forerun.partition.launch.paths import RemainingPaths
 
@@ -43,6 +47,7 @@ class Ranking:
         self._step_levels = np.ones(len(costs.task_counts))
         self._path_levels = self._compute_path_levels()
         self._stagger_levels = float(LEVELS_PER_VERDICT)
+        self._slack_levels: NDArray[Any] | None = None  # The part of each path that is no execution.
         self._positions = graph.positions
         self._level_s = 0.0
         self._job_levels = float(MAX_JOB_LEVELS)
@@ -69,16 +74,20 @@ class Ranking:
             return False
         level_s = max(latency_s / LEVELS_PER_VERDICT, durations_s.max() / MAX_LEVELS_PER_TASK, BUCKET_EDGES_S[0])
         step_levels, self._level_s = durations_s / level_s, level_s
+        has_large_outputs = not self._is_staggered and costs.has_output_above(MAX_INLINE_BYTES)
         # Below one level, a duration matters only for the offsets between groups.
-        floor = 1 / RANKS_PER_LEVEL if self._is_staggered else 1
+        floor = 1 / RANKS_PER_LEVEL if self._is_staggered or has_large_outputs else 1
         errors = np.log(step_levels.clip(floor) / self._step_levels.clip(floor))
-        if np.abs(errors).max() < np.log(MAX_LEVEL_ERROR):
+        if np.abs(errors).max() < np.log(MAX_LEVEL_ERROR) and (self._slack_levels is not None) >= has_large_outputs:
             return False
         self._step_levels = step_levels
         self._path_levels = self._compute_path_levels()
         if self._is_staggered:
             work_levels = self.paths.compute_lengths(step_levels[costs.row_indices] * (costs.groups > 0), 0, 0)
             self._stagger_levels = max(float(work_levels.max()), LEVELS_PER_VERDICT)
+        elif has_large_outputs:
+            busy_levels = self.paths.compute_lengths(step_levels[costs.row_indices], 0, 0)
+            self._slack_levels = (self._path_levels - busy_levels).clip(0).astype(np.float16)
         return True
 
     def apply_job_duration(self, duration_s: float) -> bool:
@@ -102,6 +111,8 @@ class Ranking:
             ranks += np.float32(self._job_levels / LAST_POSITION) * self._positions
         elif self._is_staggered:
             ranks += self._stagger_levels * self._compute_group_shares()
+        elif self._slack_levels is not None:
+            ranks -= self._slack_levels * (1 - self._compute_group_shares())
         span = ranks.max() - np.quantile(ranks, LONG_PATH_SHARE, method="lower") + 1
         ranks += span * (self._waves // (MAX_WAVE_COUNT // wave_count))
         self._align_siblings(ranks)
