@@ -67,7 +67,7 @@ def run_night(arguments, seed):
     ):
         cluster = start_cluster(workers, scheduler_count=arguments.schedulers, step_delay_s=0.002)
         tasks = build_tasks(arguments, seed)
-        partition_count = choose_partition_count(len(tasks), arguments.schedulers)
+        partition_count = choose_partition_count(len(tasks), arguments.schedulers, arguments.order == "groups")
         job = cluster.submit_job(
             tasks, partition_count=partition_count, audit_failure_rate=arguments.failure_rate, injection_seed=seed
         )

@@ -13,7 +13,7 @@ from tests.simulation.scenarios import (
     start_cluster,
     sum_counter,
 )
-from tests.simulation.worker import WorkerOptions
+from tests.simulation.worker import WorkerOptions, WorkerProcess
 
 
 @pytest.mark.parametrize("scheduler_count", [1, 3])
@@ -215,3 +215,24 @@ def test_executions_of_several_schedulers_share_the_memory_of_a_worker():
     job = cluster.submit_job(make_tasks("a", 30, sleep_ms=100, memory_mb=600), partition_count=3)
 
     assert finish_job(cluster, job) >= 30 * 0.1
+
+
+def test_lagging_partition_gets_the_workers_that_it_shares():
+    cluster = start_cluster(make_workers(2, slots=8), scheduler_count=2)
+    lines = make_tasks("short", 400, sleep_ms=40) + make_tasks("long", 400, sleep_ms=120)
+    job = cluster.submit_job(lines, partitions=[0] * 400 + [1] * 400)
+    cluster.run_until(lambda: any(summary.settled for summary in job.summaries))
+
+    assert sum(summary.committed_count for summary in job.summaries) > 0.8 * len(lines)
+
+
+@pytest.mark.parametrize(("slots", "max_depth"), [(1, 6), (16, 3)])
+def test_worker_with_transfers_queues_about_what_it_can_prepare(monkeypatch, slots, max_depth):
+    monkeypatch.setattr(WorkerProcess, "take_transferred_bytes", lambda *_: 1)
+    cluster = start_cluster(make_workers(2, slots=slots))
+    cluster.submit_job(make_tasks("a", 60 * slots, sleep_ms=300))
+    cluster.run_for(5)
+    executions = [each for each in cluster.executions.values() if each.worker.name == "worker-0"]
+    unfinished_count = len(executions) - slots * int(5 / 0.3)
+
+    assert 0.6 * max_depth * slots <= unfinished_count <= max_depth * slots

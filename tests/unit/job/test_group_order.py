@@ -67,3 +67,8 @@ def test_builder_sets_the_order_even_of_a_job_without_groups():
 def test_cycle_is_refused():
     with pytest.raises(InvalidInputError, match="cycle"):
         compile_tasks([create_task("a", "b", group="a"), create_task("b", "a")], header={"order": "groups"})
+
+
+def test_ordered_job_has_larger_partitions(tmp_path):
+    Workload("nightly", 160).write_job_file(path := tmp_path / "job.jsonl")
+    assert [compile_job_file(path, 8, order=order).manifest.partition_count for order in (None, "groups")] == [4, 1]
