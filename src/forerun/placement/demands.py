@@ -15,10 +15,11 @@ from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.progress import JobProgress
 from forerun.placement.selection import Pool, WorkerSelector
-from forerun.placement.waiting import CONTINUING
+from forerun.placement.waiting import CONTINUING, NEW
 
 MAX_DEMAND_COUNT = 32  # On one worker. The rest wait until one of these has been served.
 LEAD_STEPS_PER_DOUBLING = 8
+MIN_LEAD = -1024  # Of a partition that has all remaining tasks of its job. Any smaller share stays below 0 too.
 # A reservation that moves loses the slots that it has gathered. Once the first answers have arrived, it moves only to a
 # worker that will be free about four times sooner.
 MOVE_MARGIN_DOUBLINGS = 2
@@ -169,11 +170,9 @@ class DemandTable:
     def _send_to_worker(self, load: WorkerLoad, indices: dict[DemandKey, int]) -> None:
         asked, shares = self._asked.get(load, {}), self._progress.shares
         demands = [
-            # The square makes a partition that lags gain workers before the others have finished. Partitions
-            # that share their first workers have no preceding slots there, and differ only in their shares.
             Demand(
                 key,
-                round(LEAD_STEPS_PER_DOUBLING * log2((1 + asked[key]) / shares[key.partition_key] ** 2)),
+                _compute_lead(key, asked[key], shares[key.partition_key]),
                 self._max_durations_s.get(key, inf) if load.worker.size.slots > 1 else inf,
                 (load, key) in self._reservations,
             )
@@ -185,3 +184,13 @@ class DemandTable:
         if (by_partition := sorted(demands, key=_get_partition_key)) != self._sent.get(load):
             self._sent[load] = by_partition
             self._outbox.queue_message(load.worker.name, Demands(demands))
+
+
+def _compute_lead(key: DemandKey, preceding_slots: int, share: float) -> int:
+    """The square makes a partition that lags gain workers before the others have finished.
+
+    Partitions that have the same first workers open attempts there by their shares alone, which keeps them in step.
+    """
+    if preceding_slots or key.rank.stage != NEW:
+        return round(LEAD_STEPS_PER_DOUBLING * log2(1 + preceding_slots / share**2))
+    return MIN_LEAD - round(LEAD_STEPS_PER_DOUBLING * log2(share**2))
