@@ -114,7 +114,7 @@ def compile_blocks(
     listeners = listeners or Listeners()
     header, table = _load_table(blocks, listeners.on_sources)
     header.order = order or header.order
-    partition_count = choose_partition_count(len(table), scheduler_count)
+    partition_count = choose_partition_count(len(table), scheduler_count, header.order == "groups")
     return _compile_table(header, table, base_directory, partition_count, DEFAULT_HUB_REACH, listeners)
 
 

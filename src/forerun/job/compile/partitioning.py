@@ -32,6 +32,8 @@ from forerun.job.arrays import (
 from forerun.job.compile.analysis import Traversal, label_components
 
 TASKS_PER_PARTITION = 2000
+# In the order "groups", a partition that lags delays every join. Unequal groups average out only in large partitions.
+ORDERED_TASKS_PER_PARTITION = 20_000
 LARGE_JOB_TASK_COUNT = 500_000
 MIN_CLUSTERED_TASK_COUNT = 256
 MIN_UNITS_PER_PARTITION = 16
@@ -60,11 +62,12 @@ class _Edges(Struct, frozen=True):
         return _Edges(producers[kept], consumers[kept], self.fans[kept])
 
 
-def choose_partition_count(task_count: int, scheduler_count: int) -> int:
+def choose_partition_count(task_count: int, scheduler_count: int, is_ordered: bool = False) -> int:
     """Return the number of partitions. A large job gets two per scheduler, so a failed one's load is split."""
     if task_count >= LARGE_JOB_TASK_COUNT:
         return 2 * scheduler_count
-    return max(1, min(scheduler_count, task_count // TASKS_PER_PARTITION))
+    min_size = ORDERED_TASKS_PER_PARTITION if is_ordered else TASKS_PER_PARTITION
+    return max(1, min(scheduler_count, task_count // min_size))
 
 
 def create_layout(order: Array, partitions: Array) -> Layout:
