@@ -31,8 +31,7 @@ Each was reproduced on real processes, and each control without the trigger held
 
 The simulator's seeds missed the first because its workers could read the stores during an outage. e4225277 changes that.
 
-After the third fix, the mixed report is still committed in the intermediate job, under the group `s1/incomplete`, and is archived in `previous/`. The group `s1` is
-withheld from that job, and the final outputs agree. The reproduction's verdict was narrowed to those two; it first counted every committed or archived report.
+The third fix still committed the mixed report in an intermediate job, and its reproduction was narrowed to released groups and final outputs. [The second check](#a-second-check) replaced it.
 
 ## What held
 
@@ -70,7 +69,33 @@ violation of P1 to P5. It did exit with 235 violations of two other checks:
 ## Not reproduced
 
 - At 6d904f0e, a partition that is first claimed after the retry reads no summaries, so it would still drop a plan on which another partition has committed. It now reads them.
-- 2a12099 could evict a retained output. Replay takes each logged, unfreed one as durable, so a drain might discard the last copies of one that was evicted.
 - A published result whose sibling has failed needs the sibling's input in its cut. If the stores cannot hold that, the job waits for space instead of failing. That is the documented rule.
 
-Not tried: network partitions and corrupt store disks with dated outputs, tasks with `network`, omissions with dated outputs on real processes, power loss, and several machines.
+## A second check
+
+Another model that had written none of the frontier began at c9d58189, with what the first had left open. It wrote the fixes below. Except for `mesh`, all runs were on one busy machine.
+
+| Finding | Cause and fix |
+| --- | --- |
+| An unfinished job of 2a12099 lost a committed output, in the simulator. | [An evicted output counted as durable.](bugs/evicted-output-counts-as-durable.md) |
+| A WDL report with an old value and a new file was committed and archived, on real processes. | [The next job now requires the earlier digests.](bugs/wdl-group-released-with-outdated-value.md) |
+| Two jobs that each need nearly all of the stores both wait. | [No rule removes that at a lower price.](cut-space.md#sharing-the-disk) It remains a known issue. |
+| An undisturbed `nightly` reported a scheduler as down. | At the night's peak the throttle's walks of tags kept a scheduler from its next tick for up to 1.3 s. Each status waited for the reply to the one before, which takes several iterations of the event loop, so 2.9 and 3.6 s passed between two. Statuses now leave at a fixed rate. The longest gap was then 2.5 s, in one run on 20 workers of 30 slots, against a timeout of 3 s. The walks are as long as before. |
+| A retry waited 600 s beside an idle worker. | [It required the domain that had failed least recently.](machine-faults.md#what-failed) |
+| Replaced workers fetched too many references. | [The first to join belonged to every partition.](drains.md) |
+| A deterministic step stayed "unreproducible". | Two wrong executions in one audit look like a date, so a first warning cannot be avoided. It now ends with the evidence. |
+
+The first guess for the silent scheduler was one long callback. A watchdog on asyncio's loop showed none, but only because nodes run uvloop.
+
+| What held | Trial |
+| --- | --- |
+| Dated outputs of 1.2 MB with an omission, `network` tasks, a mount that is edited during the job, crossing edges, `--reuse`, and cancellation with `retry` | 64 jobs in two runs, under 38 faults: one-way and two-way cuts of links, reset connections, kills, drains, emptied disks of every role, and corrupted blobs on one store. Each job had one stamp for each task and one version of the mount, each digest matched the stamps, and nothing was retracted. |
+| Upgrades from 903259a, 9f95422 and 2a12099 | A running and a cancelled dated job each. After the upgrade every worker was drained and emptied. All six succeeded without a recomputation. |
+| The general load | Three runs of 90 s found no violation of P1 to P5. One gave a false warning about a step although no worker corrupted outputs. Two injections in one audit can cause that, but the record was not kept, and the same seed gave no warning again. |
+| The reproductions of lost data | All 17, and their controls |
+| `mesh --workers 60 --slots 10`, three alternating pairs on a dedicated 32-core machine | 96.5 to 96.9 s, against 96.2 to 96.8 s at 2a12099 |
+| Turnover, in simulated time | 113 s drained with no recomputation, and 132 s killed at once, against 84 s |
+
+The same two jobs of db27b0b failed after their upgrade, with "was lost and cannot be recomputed". Its workers delete their outputs whenever they start, so a dated one does not outlive the restart. No result was retracted.
+
+Not tried: power loss, several machines, and a cluster with a bucket.
