@@ -245,3 +245,14 @@ It ran the tests that it restored or tightened, and seeds 0 to 615 with the tigh
 
 After that reading, `test_checkpoint_is_given_up_only_after_its_failed_reads_have_cost_as_much` failed in one case, because e4225277 had widened its fault from checkpoints to every blob of the stores,
 for ever. A committed cut is rightly awaited then. The test is unchanged, and its fault has its old meaning again; outages and partitions still keep simulated workers from all blobs.
+
+## A second reading of two later edits
+
+A model that wrote neither read them against 2a12099.
+
+| Edit | Verdict |
+| --- | --- |
+| `reaches_stores` in the simulator's executor, after 28ec7a3f | Stricter. The flag affects only checkpoints, as at 2a12099, and the three tests that set it are about those. Outages and cut links now also keep a worker from every blob of the stores, which they did not. |
+| `test_wdl_version_finds_the_true_variants` read the last job's groups instead of the second's. | **Was weaker:** it accepted any number of further jobs, and hid the cost of [a fix](bugs/wdl-group-released-with-outdated-value.md). That fix is replaced. The test reads the second job again, and the two job counts in `test_workflows.py` are those of 2a12099. |
+
+The limit of `test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait` is 56 again in both cases.
