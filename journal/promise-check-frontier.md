@@ -89,7 +89,7 @@ The first guess for the silent scheduler was one long callback. A watchdog on as
 
 | What held | Trial |
 | --- | --- |
-| Dated outputs of 1.2 MB with an omission, `network` tasks, a mount that is edited during the job, crossing edges, `--reuse`, and cancellation with `retry` | 64 jobs in two runs, under 38 faults: one-way and two-way cuts of links, reset connections, kills, drains, emptied disks of every role, and corrupted blobs on one store. Each job had one stamp for each task and one version of the mount, each digest matched the stamps, and nothing was retracted. |
+| Dated outputs of 1.2 MB with an omission, `network` tasks, a mount that is edited during the job, crossing edges, `--reuse`, and cancellation with `retry` | 64 jobs in two runs, under 350 s of random faults: one-way and two-way cuts of links, reset connections, kills, drains, emptied disks, and corrupted blobs on one store. Each job had one stamp for each task and one version of the mount, each digest matched the stamps, and nothing was retracted. |
 | Upgrades from 903259a, 9f95422 and 2a12099 | A running and a cancelled dated job each. After the upgrade every worker was drained and emptied. All six succeeded without a recomputation. |
 | The general load | Three runs of 90 s found no violation of P1 to P5. One gave a false warning about a step although no worker corrupted outputs. Two injections in one audit can cause that, but the record was not kept, and the same seed gave no warning again. |
 | The reproductions of lost data | All 17, and their controls |
