@@ -7,6 +7,7 @@ import pytest
 
 from forerun import Client, ClusterUnavailableError, InvalidInputError, verify_ledger
 from forerun.sink.backup_archive import get_blob_path
+from forerun.sink.objects.names import OBJECT_CHUNK_BYTES
 from tests.harness.objects import SIZE, BucketView, create_content, create_producer, list_large_store_files
 from tests.harness.support import TIMEOUT_S, run_forerun, wait_until, write_job_file
 
@@ -94,10 +95,13 @@ def test_backup_repairs_damage_that_restore_refuses(start_cluster, s3_proxy, s3_
 
 
 def test_objects_are_copied_inside_the_server_unless_one_was_replaced(
-    start_cluster, s3_proxy, s3_server, s3_bucket, tmp_path
+    start_cluster, s3_proxy, s3_server, s3_bucket, tmp_path, monkeypatch
 ):
     view, ledger = BucketView(s3_server, s3_server.create_bucket()), tmp_path / "ledger"
-    with Client(start_cluster(**OPTIONS, bucket=view.url).directory) as client:
+    with monkeypatch.context() as patch:  # Only the client's requests pass through the proxy.
+        patch.setenv("AWS_ENDPOINT_URL", s3_server.endpoint_url)
+        cluster = start_cluster(**OPTIONS, bucket=view.url)
+    with Client(cluster.directory) as client:
         run_jobs(client, tmp_path)
         s3_proxy.requests.clear()
         client.export_results("done", ledger=ledger, output_directory=f"s3://{s3_bucket}/out")
@@ -105,6 +109,20 @@ def test_objects_are_copied_inside_the_server_unless_one_was_replaced(
         assert count_moved_bytes(s3_proxy) < SIZE
         assert verify_ledger(ledger, f"s3://{s3_bucket}/out").file_count == 4
         assert verify_ledger(ledger, f"s3://{s3_bucket}/out").passed
+
+        command = f"echo first > output; truncate -s {OBJECT_CHUNK_BYTES} output; echo last >> output"
+        job_file = write_job_file(tmp_path / "huge.jsonl", [{"id": "a", "command": command, "outputs": ["output"]}])
+        client.wait(client.submit(job_file, job_id="huge"), timeout_s=TIMEOUT_S)
+        s3_proxy.requests.clear()
+        faults = [
+            s3_proxy.add_fault(kind, "COPY", r"output", count=1, skip=skip)
+            for skip, kind in enumerate(["error_in_200", "down"])
+        ]
+        client.export_results("huge", ledger=tmp_path / "huge", output_directory=f"s3://{s3_bucket}/huge")
+        assert count_moved_bytes(s3_proxy) < SIZE and all(fault.hit_count for fault in faults)
+        with monkeypatch.context() as patch:  # The proxy would hold the object in memory.
+            patch.setenv("AWS_ENDPOINT_URL", s3_server.endpoint_url)
+            assert verify_ledger(tmp_path / "huge", f"s3://{s3_bucket}/huge").passed
 
         (key,) = (key for key, name in view.list_objects().items() if name.digest == sha256(CONTENTS["a"]).digest())
         s3_server.write_object(view.name, key, CONTENTS["b"])
@@ -114,3 +132,5 @@ def test_objects_are_copied_inside_the_server_unless_one_was_replaced(
         s3_server.write_object(view.name, key, CONTENTS["a"])  # It no longer has the metadata, so it is read.
         client.export_results("done", output_directory=f"s3://{s3_bucket}/again")
         assert verify_ledger(ledger, f"s3://{s3_bucket}/again").passed
+    cluster.stop()
+    s3_server.client.delete_bucket(Bucket=view.name)

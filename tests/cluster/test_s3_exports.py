@@ -9,7 +9,16 @@ import pytest
 
 from forerun import Client, ClusterUnavailableError, InvalidInputError, Job, verify_ledger
 from forerun.s3.prefix import PART_BYTES
-from tests.harness.support import TIMEOUT_S, read_ledger, run_forerun, start_forerun, wait_until, write_gated_job
+from tests.harness.gate import build_gate_wait
+from tests.harness.support import (
+    TIMEOUT_S,
+    read_ledger,
+    run_forerun,
+    start_forerun,
+    wait_until,
+    write_gated_job,
+    write_job_file,
+)
 
 LARGE_PATH = "s1/align/a.bam"
 FILE_COUNT = 5
@@ -175,3 +184,23 @@ def test_wrong_bucket_endpoint_or_key_fails_at_once_and_names_itself(
     assert "SignatureDoesNotMatch" in stderr and s3_server.access_key not in stderr
     s3_proxy.add_fault("down")
     assert s3_proxy.endpoint_url in run_forerun(*export, url, expected_status=3).stderr
+
+
+def test_follower_without_a_ledger_writes_only_released_samples(
+    client, shared_cluster, url, s3_server, s3_bucket, tmp_path
+):
+    def create_task(task_id, inputs=(), **fields):
+        return {"id": task_id, "group": task_id[0], "inputs": list(inputs), "publish": True, **fields}
+
+    gated = f"{build_gate_wait(tmp_path / 'gate')}; echo 1 > n"
+    tasks = [create_task(task_id, synthetic={}) for task_id in ("a1", "b1")]
+    tasks += [create_task("a2", ["a1"], command=gated, outputs=["n"], network=True)]
+    tasks += [create_task("b2", ["b1"], command="exit 65"), create_task("c1", ["a1", "b1"], synthetic={})]
+    job_id = client.submit(write_job_file(tmp_path / "job.jsonl", tasks))
+    follow = "results", job_id, "--cluster", shared_cluster.directory, "--follow", "--output-dir", url
+    with start_forerun(*follow, "--print-groups") as process:
+        assert json.loads(process.stdout.readline())["group"] == "c"  # Therefore a1 and b1 are committed.
+        assert s3_server.list_keys(s3_bucket) == ["night 1/c1/output"]
+        (tmp_path / "gate").touch()
+        assert process.wait(TIMEOUT_S) == 1
+    assert s3_server.list_keys(s3_bucket) == ["night 1/a1/output", "night 1/a2/n", "night 1/c1/output"]

@@ -8,7 +8,10 @@ import pytest
 
 from forerun.errors import InvalidInputError
 from forerun.job.compile.compiler import compile_tasks
+from forerun.sink.backup import back_up_sink
 from forerun.sink.formats import BATCH_FORMAT
+from tests.cluster import test_store_space as space
+from tests.harness.backups import load_saved_jobs
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores, serve_worker_blobs
 
@@ -60,3 +63,38 @@ async def test_job_that_is_submitted_again_keeps_its_inputs(tmp_path):
         await cluster.client.submit_job("job", compiled, True, time.time())
         await cluster.restart_stores(*cluster.stores)
         assert count_copies(cluster, [digest]) == 3
+
+
+@run_async
+async def test_files_are_deleted_from_full_disks(tmp_path, require_mount_namespaces):
+    async with space.run_small_stores(tmp_path, 40) as (cluster, disks):
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        (digest,) = await space.append_blobs(cluster, writer, [30 << 20])
+        await wait_until(lambda: space.count_copies(disks, digest) == 3)
+        job = await cluster.client.cancel_job("job")
+        for disk in disks:
+            disk.fill_space(0)
+
+        assert await cluster.client.delete_run(job, files_only=True)
+
+        await wait_until(lambda: not space.count_copies(disks, digest))
+        await writer.check_log()
+
+
+@run_async
+async def test_backup_saves_the_ledger_of_a_job_whose_files_are_deleted_meanwhile(tmp_path, monkeypatch):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        (digest,) = await space.append_blobs(cluster, writer, [2 << 20])
+        job, download_blobs = await cluster.client.cancel_job("job"), cluster.client.blobs.download_blobs
+
+        async def download_after_deletion(digests):
+            if digest in digests.values():
+                await cluster.client.delete_run(job, files_only=True)
+                await wait_until(lambda: not count_copies(cluster, [digest]))
+            await download_blobs(digests)
+
+        monkeypatch.setattr(cluster.client.blobs, "download_blobs", download_after_deletion)
+        await back_up_sink(cluster.client, tmp_path / "backup")
+        ((saved, _, _),) = await load_saved_jobs(tmp_path / "backup")
+        assert saved.image.assignment.job.has_expired_files

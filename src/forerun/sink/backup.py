@@ -76,13 +76,14 @@ async def back_up_sink(sink: BackupSource, root: Path | BackupArchive) -> Backup
             try:
                 index.append((job, await writer.save_job(job, previous_digest)))
             except (InvalidInputError, BlobUnavailableError) as error:
-                if all(each.key != job.key for each in await sink.list_jobs(deleted=True)):
+                # The job may have been deleted, or have lost its files. `restore` replaces it by deleting its key.
+                is_deleted = any(each.key == job.key for each in await sink.list_jobs(deleted=True))
+                current = [each for each in await sink.list_jobs() if identify_job(each) == identify_job(job)]
+                if is_deleted or any(each.has_expired_files != job.has_expired_files for each in current):
+                    pending.extendleft(current)
+                else:
                     errors.append(f"job {job.id!r}: {error}")
                     index += [(job, previous_digest)] if previous_digest else []
-                else:  # `restore` replaces a job by deleting its key.
-                    pending.extendleft(
-                        each for each in await sink.list_jobs() if identify_job(each) == identify_job(job)
-                    )
         await archive.write_index(last_number + 1, index)
     if errors:
         raise BlobUnavailableError(f"backup {last_number + 1} could not copy {len(errors)} jobs; {errors[0]}")

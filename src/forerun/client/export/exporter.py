@@ -1,6 +1,7 @@
 """Exports a job's ledger and published files: as one snapshot, or continuously with crash-safe resumption."""
 
 import json
+from collections import defaultdict
 from collections.abc import AsyncGenerator
 from contextlib import AsyncExitStack, suppress
 from hashlib import sha256
@@ -14,6 +15,7 @@ from forerun.client.export.ledger_file import LedgerAppender, append_to_ledger
 from forerun.client.export.locations import LedgerLocation, LedgerTarget
 from forerun.client.reading.commits import Commits, iterate_commits
 from forerun.errors import InvalidInputError
+from forerun.outputs import OutputFile
 from forerun.sink.client import SinkClient
 from forerun.sink.records import JobRecord
 
@@ -23,6 +25,19 @@ MAX_BUFFERED_BYTES = 32 << 20
 class ExportProgress(NamedTuple):
     record_count: int  # So far.
     released_groups: list[str]  # Those whose files and lines have been written since the previous value.
+
+
+class _UnreleasedFiles:
+    """Holds back the files of each group until its release, for a reader that has no ledger to follow."""
+
+    def __init__(self) -> None:
+        self._files: defaultdict[str | None, dict[str, list[OutputFile]]] = defaultdict(dict)  # By group and task id.
+
+    def release_files(self, commits: Commits) -> dict[str, list[OutputFile]]:
+        for entry in commits.entries:
+            self._files[entry.group][entry.id] = commits.published_files[entry.id]
+        groups = None, *commits.released_groups
+        return {task_id: files for group in groups for task_id, files in self._files.pop(group, {}).items()}
 
 
 async def export_results(
@@ -42,6 +57,8 @@ async def export_results(
     chunks: list[bytes] = []  # Lines that wait until their files are durable.
     existing_lines: set[bytes] = set()
     released_groups: list[str] = []
+    is_bucket = output_directory is not None and isinstance(output_directory.get_location(), str)
+    unreleased_files = _UnreleasedFiles() if is_bucket and follow and ledger is None else None
     async with AsyncExitStack() as stack:
         exporter = None
         if output_directory:
@@ -57,11 +74,13 @@ async def export_results(
         else:
             writer = stack.enter_context(append_to_ledger(ledger.local_path))
             existing_lines = await _recover_ledger(sink, job, writer, ledger.local_path)
-        async for commits in iterate_commits(sink, job, follow, ledger is None, track_groups):
-            released_groups += commits.released_groups
+        async for commits in iterate_commits(sink, job, follow, ledger is None, track_groups or bool(unreleased_files)):
+            released_groups += commits.released_groups if track_groups else ()
             record_count += commits.record_count
             if exporter:
-                await exporter.add_files(commits.published_files)
+                await exporter.add_files(
+                    unreleased_files.release_files(commits) if unreleased_files else commits.published_files
+                )
             if writer:
                 chunks.append(encode_entries(_select_new_entries(commits, existing_lines)))
                 buffered_bytes += len(chunks[-1])
