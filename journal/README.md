@@ -102,6 +102,9 @@ places where the manual promised less than the README.
 - [Stores on full disks](full-disks.md)
 - [Bulk writes and the quorum](bulk-writes.md)
 - [Large blobs in a bucket](bucket.md)
+- [The S3 client, and what S3 promises](s3-client.md)
+- [Exports and backups in a bucket](s3-outputs.md)
+- [Deleting a job's files and keeping its ledger](expiry.md)
 - [Space for cuts, without eviction](cut-space.md)
 - [Restoring into a cluster that holds jobs](restore.md)
 - [Slow links](slow-links.md)
