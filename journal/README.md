@@ -140,6 +140,7 @@ places where the manual promised less than the README.
 - [The promise check of grants, preemption, adoption and checkpoints](promise-check-scheduler.md)
 - [The promise check of reuse, shared logs, flushes and power losses](promise-check-final.md)
 - [What pinned trees and the durable frontier cost on whole nights](roots-and-frontier-figures.md)
+- [Where the time of `panel` goes, and the order `groups`](panel-night.md)
 - [The promise check of the durable frontier](promise-check-frontier.md)
 
 ## Invariants
