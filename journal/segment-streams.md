@@ -1,0 +1,63 @@
+# Segment streams
+
+Publication ran at 120 to 270 MB/s and cost 29 CPU seconds per GB, and a copy between workers 9.3. The targets were 600 MB/s, 14.6 s and 4.8 s.
+`benchmarks/transfers.py` measures each phase on a real cluster. Figures are from a busy 32-core machine with tmpfs and are single runs, unless stated.
+
+## Roofline
+
+| For one copy | CPU s/GB |
+| --- | --- |
+| TLS and TCP, on each side | 1.0 to 1.2, half of it AES-GCM |
+| SHA-256 | 0.85 |
+| Reading and writing the file: tmpfs; ext4's page cache | 0.2 and 0.5; 0.05 and 0.2 |
+
+That is about 3.7 s, and three times as much for a publication. One thread that decrypts therefore ends near 900 MB/s, and an event loop that must also send three copies near 300.
+The kernel's copies do not apply: `sendfile` and `splice` need kernel TLS, which Python 3.11 cannot switch on and this kernel lacks.
+
+## First attempt: a cheaper RPC
+
+A profile of a serving worker had 17% of its time in the cipher, 26% in Python, 14% in wakeups and 11% in `memmove`. Each MiB passed a task, two timers, a semaphore and a thread.
+
+| Change | What it removes |
+| --- | --- |
+| Records are decrypted into the frame's buffer, and a system call moves 256 KiB | Two copies, and three of four wakeups |
+| A worker reads cached chunks on its event loop | One switch to a thread for each MiB |
+| A download writes and hashes four pieces in one call, from memory | Seven of eight switches to a thread |
+
+Together they took publication from 25 to about 17 to 21 s/GB, and left it at 200 MB/s. A timeline showed the three stores in lockstep behind one worker's event loop. They stay, because broadcasts use pieces.
+
+## Threads or processes
+
+A blocking TLS socket in each thread, which also hashes and writes what it receives:
+
+| Streams in one process | Sending, s/GB | Receiving, s/GB | MB/s |
+| --- | --- | --- | --- |
+| 1 | 1.12 | 3.21 | 286 |
+| 2 | 1.17 | 3.31 | 500 |
+| 4 | 1.06 | 4.03 | 413 |
+| 4, beside a thread that runs Python half of the time | 1.00 | 4.48 | 245 |
+
+The two directions differ. `SSL_write` takes a whole MiB without the GIL, so threads can send. `SSL_read` returns one record of 16 KiB, so a receiver takes the GIL 61,000 times per GB, and needs a process.
+
+| What the process does | Verdict |
+| --- | --- |
+| It hashes and writes, as a submission's receivers do | Not built. The stores' window, their space accounting and each caller's target would span processes. |
+| It returns the bytes through a socket, as the fetchers do | Not built. That is two more copies. |
+| **It only decrypts one segment into shared memory** | Chosen |
+
+A decryptor has no state and touches no disk, so one pool serves stores, workers and clients. Hashing, writing and flushing stay where they were, and release the GIL for 4 MiB at a time.
+Any decryptor takes any segment, so one large file uses several cores. A stream diagnoses nothing: the blob continues over RPC at the same offset, where missing files, slow disks and slow links are already handled.
+
+A buffer is lent again only when its decryptor has answered or has been reaped. Otherwise a late write could fall between a store's hash and its write.
+
+## What went wrong on the way
+
+- `TCP_CORK` saved the sender about 10%, but with four streams one segment in a hundred took 100 ms. The pool moved 500 to 990 MB/s with it, and 1,170 to 1,370 without.
+- `SO_RCVLOWAT` on the receiver stays. It took the two sides from 1.62 and 1.57 s/GB to 1.54 and 1.40.
+- The sender first called the RPC path's `read_chunk` for each MiB. Twelve threads then spent 12% of their time on the GIL. Opening the file once for each segment took a worker from 7.7 to 5.4 s per published GB.
+- The first benchmark charged a store's idle seconds to the bytes, which added 2.7 s/GB to a small run.
+
+## Not done
+
+The submission's receivers remain, although they and the decryptors are alike. An upload is pushed and passed on to a second store as it arrives, which a pull of finished files cannot do, and it
+was already near its floor. The fetchers remain too: they batch blobs of up to 1 MiB, whose cost is in requests and flushes.
