@@ -52,10 +52,12 @@ places where the manual promised less than the README.
 - [How long to wait for absent holders](absent-holders.md)
 - [A worker cache that survives restarts](worker-cache.md)
 - [Which outputs a worker flushes](power-loss.md)
+- [Which intermediates reach the disk](intermediates.md)
 - [Files on a worker](worker-files.md)
 - [Outputs just above the inline limit](small-outputs.md)
 - [Blob transfer](blob-transfer.md)
 - [Spreading a large blob](broadcast.md)
+- [Segment streams](segment-streams.md)
 - [The worker's disk budget](disk-budget.md)
 - [Disk as a scheduled resource](disk-pressure.md)
 
