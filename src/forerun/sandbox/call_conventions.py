@@ -2,6 +2,7 @@
 
 import ctypes
 import struct
+from operator import itemgetter
 
 from forerun.sandbox import linux, seccomp
 from forerun.sandbox.linux import ORIG_RAX, R8, R10, RAX, RCX, RDI, RDX, RIP, RSI
@@ -9,6 +10,7 @@ from forerun.sandbox.transfers import Call
 
 _RBP, _RBX, _R9 = 4, 5, 8
 _NATIVE_REGISTERS = (RDI, RSI, RDX, R10, R8, _R9)
+_get_native_arguments = itemgetter(*_NATIVE_REGISTERS)
 _I386_REGISTERS = (_RBX, RCX, RDX, RSI, RDI, _RBP)
 # By the number on x86-64, that on i386.
 _I386_NUMBERS = {0: 3, 1: 4, 17: 180, 19: 145, 20: 146, 40: 187, 44: 369, 45: 371, 46: 370, 47: 372, 275: 313}
@@ -26,7 +28,7 @@ _ELF32_SIGNATURE = b"\x7fELF\x01"
 def read_call(pid: int, registers: list[int]) -> Call:
     """A 32-bit call that neither transfers bytes nor stops has the number -1."""
     if linux.is_native_call(registers):
-        return Call(registers[ORIG_RAX], [registers[each] for each in _NATIVE_REGISTERS])
+        return Call(registers[ORIG_RAX], list(_get_native_arguments(registers)))
     return _convert_i386_call(pid, registers[ORIG_RAX], [registers[each] for each in _I386_REGISTERS])
 
 

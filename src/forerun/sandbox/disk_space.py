@@ -51,10 +51,9 @@ class _SpaceGauge:
 
     def measure_remaining_s(self) -> float:
         """Return the shortest time in which the reserve can be reached. It is negative once that has happened."""
-        self.free_space = measure_free_space(self._fd)
+        self.free_space = free_bytes, free_inodes = measure_free_space(self._fd)
         return min(
-            (free - reserve) / rate
-            for free, reserve, rate in zip(self.free_space, self._reserves, _MAX_USE_PER_S, strict=True)
+            (free_bytes - self._reserves[0]) / _MAX_USE_PER_S[0], (free_inodes - self._reserves[1]) / _MAX_USE_PER_S[1]
         )
 
 

@@ -53,6 +53,9 @@ _MAX_PATH_BYTES = 4096
 _VECTOR = struct.Struct("Pn")  # A struct iovec.
 _SYS_PIDFD_OPEN, _SYS_OPENAT2, _SYS_PIDFD_GETFD = 434, 437, 438
 _OPEN_WITHOUT_LINKS = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 4)  # A struct open_how with RESOLVE_NO_SYMLINKS.
+# Only a supervisor's tracer uses these buffers.
+_REGISTERS, _PATH = array("q", [0]) * REGISTER_COUNT, ctypes.create_string_buffer(_MAX_PATH_BYTES + 1)
+_REGISTERS_ADDRESS, _PATH_VECTOR = _REGISTERS.buffer_info()[0], _VECTOR.pack(ctypes.addressof(_PATH), _MAX_PATH_BYTES)
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.process_vm_readv.argtypes = (*(ctypes.c_long, ctypes.c_char_p) * 2, ctypes.c_long, ctypes.c_long)
@@ -207,9 +210,8 @@ def call_ptrace(request: int, pid: int, address: int, data: int) -> None:
 
 
 def read_registers(pid: int) -> list[int]:
-    buffer = array("q", [0]) * REGISTER_COUNT
-    call_ptrace(_PTRACE_GETREGS, pid, 0, get_address(buffer))
-    return buffer.tolist()
+    call_ptrace(_PTRACE_GETREGS, pid, 0, _REGISTERS_ADDRESS)
+    return _REGISTERS.tolist()
 
 
 def write_registers(pid: int, registers: list[int]) -> None:
@@ -231,7 +233,10 @@ def read_memory(pid: int, address: int, size: int) -> bytes:
 
 
 def read_path(pid: int, address: int) -> str:
-    return os.fsdecode(read_memory(pid, address, _MAX_PATH_BYTES).partition(b"\0")[0])
+    if (size := _libc.process_vm_readv(pid, _PATH_VECTOR, 1, _VECTOR.pack(address, _MAX_PATH_BYTES), 1, 0)) < 0:
+        raise _build_error("process_vm_readv")
+    _PATH[size] = b"\0"
+    return os.fsdecode(_PATH.value)
 
 
 def copy_descriptor(pid: int, fd: int) -> int:

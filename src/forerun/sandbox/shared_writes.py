@@ -47,8 +47,10 @@ class SharedWriteDetector:
 
     def has_write(self) -> bool:
         """Update written_paths. A write through a mapping shows only once the file is closed."""
+        if self._fd is None:
+            return bool(self.written_paths)
         with suppress(BlockingIOError):
-            while self._fd is not None:
+            while True:
                 data = os.read(self._fd, size := _EVENT.size * _MAX_EVENT_COUNT)
                 for watch, mask in _EVENT.iter_unpack(data):
                     self._handle_event(self._fd, watch, mask)

@@ -102,7 +102,7 @@ def _read_open_flags(pid: int, call: Call) -> int:
 def read_path_argument(pid: int, call: Call, fd_index: int | None, path_index: int) -> str:
     """Return a path by which the supervisor reaches the file that the call names."""
     path = linux.read_path(pid, call.arguments[path_index])
-    for prefix, name in _PROCESS_LINKS.items():
+    for prefix, name in _PROCESS_LINKS.items() if path.startswith("/") else ():
         if path.startswith(prefix):
             return f"/proc/{pid}/{name}{path.removeprefix(prefix)}"
     if fd_index is None or ctypes.c_int(call.arguments[fd_index]).value < 0:

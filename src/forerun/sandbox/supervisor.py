@@ -18,10 +18,13 @@ from forerun.sandbox.shared_writes import SharedWriteDetector
 from forerun.sandbox.tracing import Tracer
 
 _WAIT_ALL = 0x4000_0000  # __WALL: also threads.
+_PEEK_OPTIONS = os.WEXITED | os.WNOWAIT | os.WNOHANG | _WAIT_ALL
+_EXIT_CODES = (os.CLD_EXITED, os.CLD_KILLED, os.CLD_DUMPED)
 _KILL_EVENT = (os.CLD_KILLED, signal.SIGKILL)
 _MAX_STOP_BATCH_SIZE = 64  # Busy tracees must not keep the supervisor from enforcing limits.
 _MIN_STALLED_CHECK_COUNT = 3
 _TAIL_BYTES = 4096
+_SIGNALFD_READ_BYTES = 256
 _MAX_PIPE_BYTES = 1 << 20
 _SAMPLE_INTERVAL_S = 0.1
 # After a failure, lets `exec 2> >(tee log >&2)` pass the error message on.
@@ -146,7 +149,7 @@ class Supervisor:
         while self._reap_children():
             _signal_descendants()
             if select.select([self._wakeup_fd], [], [], _SAMPLE_INTERVAL_S)[0]:
-                os.read(self._wakeup_fd, _TAIL_BYTES)
+                os.read(self._wakeup_fd, _SIGNALFD_READ_BYTES)
 
     def _start_shell(self) -> None:
         """It stays in this process's group, which is the terminal's foreground."""
@@ -206,26 +209,28 @@ class Supervisor:
 
     def _handle_events(self, timeout_s: float) -> bool:
         """Wait for output, or a stop or exit of a tracee. Return False if the worker has closed its socket."""
-        ready_fds = dict(self._poller.poll(1000 * timeout_s))
-        for fd in ready_fds.keys() - {self._worker_fd}:
-            if not ready_fds[fd] & select.POLLIN:
+        is_connected = True
+        for fd, events in self._poller.poll(1000 * timeout_s):
+            if fd == self._wakeup_fd:
+                os.read(fd, _SIGNALFD_READ_BYTES)
+            elif fd == self._worker_fd:
+                is_connected = False
+            elif not events & select.POLLIN:
                 self._poller.unregister(fd)
-            elif self._interceptor and fd == self._interceptor.fd:
-                self._interceptor.answer_call()
             elif fd in self._tails:
                 self._tails[fd] = (self._tails[fd] + os.read(fd, _MAX_PIPE_BYTES))[-_TAIL_BYTES:]
-            else:
-                os.read(fd, _TAIL_BYTES)
-        return self._worker_fd not in ready_fds
+            elif self._interceptor:
+                self._interceptor.answer_call()
+        return is_connected
 
     def _reap_children(self) -> bool:
         """Resume stopped tracees, collect the children that have exited, and return whether any descendant is left."""
         with suppress(ChildProcessError):
             for _ in range(_MAX_STOP_BATCH_SIZE):
                 self._stalled_check_count = 0
-                if (event := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT | os.WNOHANG | _WAIT_ALL)) is None:
+                if (event := os.waitid(os.P_ALL, 0, _PEEK_OPTIONS)) is None:
                     return True
-                if event.si_code in (os.CLD_EXITED, os.CLD_KILLED, os.CLD_DUMPED):
+                if event.si_code in _EXIT_CODES:
                     self._tracer.prepare_reaping(event.si_pid, (event.si_code, event.si_status) == _KILL_EVENT)
                 try:
                     pid, wait_status, usage = os.wait4(event.si_pid, os.WNOHANG | _WAIT_ALL)
