@@ -20,7 +20,7 @@ So a scheduler without any overhead would take about 1.02 times the model, and 1
 
 ## The measurements
 
-One traced run each on the dedicated machine. The last two columns include [cheaper commands and fewer writes](README.md), which made most of the difference.
+One traced run each on the dedicated machine. The last two columns include [cheaper commands](command-cost.md) and fewer writes, which made most of the difference.
 
 | Seconds of every slot | At first | The same on tmpfs | Afterwards | With `--order groups` |
 | --- | --- | --- | --- | --- |
@@ -60,6 +60,8 @@ added 1.4 s to each level of a chain that had been rolled back. One-slot workers
 
 We then suspected that fewer partitions would gain 5 s. With seeds 4 to 7, one, three and eight took 159.2, 159.2 and 160.3 s, so their count is unchanged.
 
+Simulated `nightly --samples 1600` on 24 slots took 75.4, 76.0 and 76.5 s with seeds 1 to 3, against 75.9, 76.8 and 77.2 s before.
+
 The first version ranked audits by their partition's share too. A partition with one task left then never got a slot for the audit that all others waited for, which two simulated
 scenarios caught. Only new attempts are ranked that way.
 
@@ -94,7 +96,7 @@ This change was not timed alone on real processes.
 Each group is due when the work before it would be done, and a task launches by that time less its remaining path. That needs no constant: the partition measures its launch rate.
 
 The target for independent samples, a median at 55% of the default's night, is out of reach on this workload: the late reference takes 15 s, half of the work 61 s and a sample's last verdict 11 s,
-which is 57% before any rollback. No order in the model gets below 62%.
+which is 57% before any rollback. No order in the model gets below 62%. The simulated state machines release it after 101.9 s, 63% of their default's 162.3 s, and end after 168.1 s.
 
 The usual partitions are ranges of the file, which would all start at once. The compiler therefore deals the samples in turn, and every worker fetches every reference: 16 GB move instead of 6.
 That was not enough. With 8 partitions, each had six samples of a batch, and the one with the largest held back every join while the others ran ahead.
