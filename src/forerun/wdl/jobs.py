@@ -4,10 +4,12 @@ An expansion sees the results of the latest job alone. A value in a command has 
 those same results for the value's source and its ancestors. One that changes fails, and runs again without its values.
 """
 
+import gc
 import time
 import warnings
 from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import replace
 from hashlib import sha256
 from itertools import chain
@@ -54,6 +56,18 @@ class FailedCall(NamedTuple):
     line: TaskLine
     job_id: str  # Of the job that executed line.
     message: str
+
+
+@contextmanager
+def _pause_garbage_collection() -> Iterator[None]:
+    """With 40,000 calls, the collector takes 30% of the time to traverse objects that stay in use."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 class JobSeries:
@@ -211,6 +225,7 @@ class JobSeries:
     def _create_files(self, results: JobResults) -> RunFiles:
         return RunFiles(self._directory.path / "files", self._invocation.host_paths, results)
 
+    @_pause_garbage_collection()
     def _expand_workflow(self, results: JobResults) -> None:
         """A task that did not keep a file which its outputs name gets a line that does, and counts as uncommitted."""
         target, inputs = self._invocation.target, self._invocation.inputs
@@ -263,11 +278,13 @@ class JobSeries:
         """The id ends in a digest of the job, so an interrupted invocation's jobs are found again."""
         lines = _set_placeholder_images(list(map(self._replace_failed_line, lines)))
         header = {"job": {"name": self._invocation.target.name, "entrypoint": False}}
-        with open_atomically(job_file := self._directory.path / "job.jsonl") as file:
-            file.writelines([json.encode(header), b"\n", *_encode_lines(lines)])
         listings = {url: each for url, each in self._invocation.host_paths.objects.listings.items() if each.entries}
+        with _pause_garbage_collection():
+            with open_atomically(job_file := self._directory.path / "job.jsonl") as file:
+                file.writelines([json.encode(header), b"\n", *_encode_lines(lines)])
+            job = prepare_job(job_file, client.scheduler_count, Listeners(object_listings=listings), self._order)
         job = replace(
-            prepare_job(job_file, client.scheduler_count, Listeners(object_listings=listings), self._order),
+            job,
             keeps_programs=keeps_programs,
             required_digests=self._required_digests,
             continued_job_id="".join(self.job_ids[-1:]),
