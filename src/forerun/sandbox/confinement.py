@@ -27,13 +27,12 @@ from forerun.sandbox.templates import Templates
 _BASE = "/dev/pts"
 _ROOT = f"{_BASE}/root"
 _TEMPLATES = f"{_BASE}/templates"
-_MEMORY = f"{_ROOT}/dev/shm"
+_MEMORY = "/dev/shm"
 
 # What a command can leave in a network namespace, such as a connection in TIME_WAIT, shows in these files of /proc.
 _NETWORK_STATE_PATHS = ("net/sockstat", "net/dev", "net/snmp", "net/snmp6", "net/ip6_flowlabel")
 _MAX_REUSED_SIZE_KB = 24 << 10  # A command's peak resident size is never below its supervisor's.
 _THREAD_POLL_INTERVAL_S = 0.005
-_RESTRICTIONS = linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV
 
 _DEVICES = ("null", "zero", "full", "random", "urandom", "tty")
 _DEVICE_LINKS = {
@@ -107,10 +106,8 @@ class Confinement:
         linux.unshare_namespaces(linux.CLONE_FS | linux.CLONE_FILES | linux.CLONE_NEWIPC)
         linux.enter_namespace(self._mount_namespace_fd)
 
-    def mount_root(self, launch: Launch) -> None:
-        """Mount the staged root over launch.layers."""
-        if not launch.layers:
-            return linux.bind_tree(f"{launch.directory}/{ROOT_NAME}", _ROOT)
+    def mount_overlay(self, launch: Launch) -> None:
+        """Mount the staged root over launch.layers, which is not empty."""
         # Relative paths need no escapes, and keep the options within their limit of one page.
         parent, name = os.path.split(launch.directory)
         os.chdir(parent)
@@ -128,31 +125,32 @@ class Confinement:
             (launch.cpus, launch.memory_mb), partial(self.machine_files.create_files, launch)
         )
         self.machine_files.open_statistics(launch, machine)
-        linux.bind_tree(f"{machine}/proc", f"{_ROOT}/proc")
-        system_mounts = self._list_system_mounts(launch)
+        templates = [(f"{machine}/proc", "/proc"), (f"{machine}/sys", "/sys"), *self._list_system_mounts(launch)]
         mounts = launch.mounts + (write_resolver_files(launch.directory) if self._has_network else [])
-        if mounts:  # They may lie in the system's directories. Otherwise _enter_root copies those once, not twice.
-            system_mounts, mounts = [], system_mounts + mounts
-        add_mounts(_ROOT, [(f"{machine}/sys", "/sys"), *mounts], launch.directory, dict(launch.inodes))
+        root = _ROOT if launch.layers else f"{launch.directory}/{ROOT_NAME}"
+        # Other mounts may lie in the templates, and an image may have links. Otherwise each is copied once, not twice.
+        if mounts or not launch.system_mounts:
+            if root != _ROOT:
+                linux.bind_tree(root, _ROOT)
+            add_mounts(root := _ROOT, templates + mounts, launch.directory, dict(launch.inodes))
+            templates = []
+        device_fd = linux.clone_tree(f"{_BASE}/dev")
+        self._enter_root(root, templates)
         # This covers /proc, where the root user needs no capability to change the kernel's settings.
-        linux.restrict_tree(_ROOT, _RESTRICTIONS)
-        linux.clear_mount_attributes(_ROOT, linux.MOUNT_ATTR_RDONLY)
-        linux.bind_tree(f"{_BASE}/dev", f"{_ROOT}/dev")
-        linux.mount_filesystem("devpts", f"{_ROOT}/dev/pts", "ptmxmode=0666,mode=620")
+        linux.restrict_tree("/", linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV)
+        linux.clear_mount_attributes("/", linux.MOUNT_ATTR_RDONLY)
+        linux.attach_tree(device_fd, "/dev")
+        linux.mount_filesystem("devpts", "/dev/pts", "ptmxmode=0666,mode=620")
         linux.mount_filesystem("tmpfs", _MEMORY)
-        self._enter_root(system_mounts)
         linux.drop_capabilities()
 
     def _list_system_mounts(self, launch: Launch) -> list[Mount]:
         """Return the outermost of launch.system_mounts, from a template in which they contain the others."""
-
-        def build_template(path: str) -> None:
-            add_mounts(path, mounts, path, dict(launch.inodes))
-            linux.restrict_tree(path, _RESTRICTIONS)
-
         if not (mounts := launch.system_mounts):
             return []
-        path = self._templates.get_path((launch.system_key, mounts), build_template)
+        path = self._templates.get_path(
+            (launch.system_key, mounts), lambda path: add_mounts(path, mounts, path, dict(launch.inodes))
+        )
         return [(path + destination, destination) for destination in list_outer_destinations(mounts)]
 
     def _read_state(self) -> list[object]:
@@ -163,13 +161,14 @@ class Confinement:
                 state.append(file.read().partition(b"\nTCP: ")[0])  # From there on, sockstat has the host's totals.
         return state
 
-    def _enter_root(self, mounts: list[Mount]) -> None:
-        """Make a copy of the sandbox, with mounts added, the root of a namespace that has none of the host's mounts.
+    def _enter_root(self, root: str, mounts: list[Mount]) -> None:
+        """Make a copy of root, with mounts added, the root directory of a namespace that has none of the host's mounts.
 
         pivot_root would visit every thread of the host while it holds the lock that all mount calls need.
         """
-        root_fd = linux.clone_tree(_ROOT)
-        linux.detach_tree(_ROOT)
+        root_fd = linux.clone_tree(root)
+        if root == _ROOT:
+            linux.detach_tree(_ROOT)
         tree_fds = {destination: linux.clone_tree(source) for source, destination in mounts}
         linux.enter_namespace(self._empty_namespace_fd)
         linux.unshare_namespaces(linux.CLONE_NEWNS)

@@ -17,24 +17,30 @@ from forerun.sandbox.trees import create_tree, open_directory, read_inode_flags,
 
 OVERLAY_NAME = "overlay"  # Beside ROOT_NAME, an overlay's work directory.
 
-_MAX_REUSED_BYTES = 4096  # A directory keeps its size when it is emptied.
-_OWN_ENTRIES: list[Entry] = [(name, stat.S_IFDIR | 0o755, b"", None) for name in (ROOT_NAME, OVERLAY_NAME)]
+_MODE = stat.S_IFDIR | 0o755
+_OWN_ENTRIES: list[Entry] = [(name, _MODE, b"", None) for name in (ROOT_NAME, OVERLAY_NAME)]
 
 
 class ExecutionDirectory:
-    """Names are relative to Launch.directory, which the worker deletes after the supervisor's exit."""
+    """Names are relative to Launch.directory, which the worker deletes after the supervisor's exit.
+
+    The end of an execution's thread closes the descriptors that these methods leave open.
+    """
 
     def __init__(self) -> None:
+        self._new_properties: tuple[object, ...] = ()  # From _reset_directory, for a directory that was never used.
         self._expected_names: set[str] = set()  # Of the present execution's directories that may stay.
         self._left_names: dict[str, bool] = {}  # What clear_files has left, innermost first: is it a directory?
 
     def stage_files(self, launch: Launch, check_cancellation: Callable[[], None]) -> None:
+        if not self._new_properties:
+            self._new_properties = _reset_directory(open_directory(launch.directory, None))
         entries = _OWN_ENTRIES + [(f"{ROOT_NAME}/{entry[0]}", *entry[1:]) for entry in launch.entries]
         prefix = f"{ROOT_NAME}{launch.working_directory}/"
         self._expected_names = {
             name
             for name, mode, _, _ in entries
-            if stat.S_ISDIR(mode) and (not name.startswith(prefix) or name == prefix + INPUTS_DIRECTORY)
+            if mode == _MODE and (not name.startswith(prefix) or name == prefix + INPUTS_DIRECTORY)
         }
         for name, is_directory in self._left_names.items():
             if not (is_directory and name in self._expected_names):
@@ -46,12 +52,12 @@ class ExecutionDirectory:
         """Raises OSError or RecursionError, after which the directory must not be used again."""
         self._left_names = {}
         fd = os.open(".", os.O_RDONLY, dir_fd=directory_fd)  # Btrfs lists only the entries that precede the open.
-        self._clear_directory(fd, "", _read_properties(fd))
+        self._clear_directory(fd, "")
 
-    def _clear_directory(self, fd: int, prefix: str, properties: object) -> None:
+    def _clear_directory(self, fd: int, prefix: str) -> None:
         for entry in list(os.scandir(fd)):
             if entry.is_dir(follow_symlinks=False):
-                self._clear_subdirectory(fd, entry.name, prefix + entry.name, properties)
+                self._clear_subdirectory(fd, entry.name, prefix + entry.name)
                 continue
             try:
                 os.unlink(entry.name, dir_fd=fd)
@@ -60,12 +66,12 @@ class ExecutionDirectory:
                     raise
                 self._left_names[prefix + entry.name] = False
 
-    def _clear_subdirectory(self, parent_fd: int, base_name: str, name: str, properties: object) -> None:
+    def _clear_subdirectory(self, parent_fd: int, base_name: str, name: str) -> None:
         if name in self._expected_names:
             fd = open_directory(base_name, parent_fd)
             try:
-                if _reset_directory(fd) and _read_properties(fd) == properties:
-                    self._clear_directory(fd, f"{name}/", properties)
+                if _reset_directory(fd) == self._new_properties:
+                    self._clear_directory(fd, f"{name}/")
                     os.utime(fd)
                     self._left_names[name] = True
                     return
@@ -74,18 +80,18 @@ class ExecutionDirectory:
         remove_directory(base_name, parent_fd)
 
 
-def _reset_directory(fd: int) -> bool:
-    """Undo what a command or an overlay may have set, and return whether the directory is small."""
-    os.chmod(fd, stat.S_IRWXU)
+def _reset_directory(fd: int) -> tuple[object, ...]:
+    """Undo what a command or an overlay may have set. Returns all that can then differ, but for entries and times."""
+    if (status := os.fstat(fd)).st_mode != _MODE:
+        os.chmod(fd, stat.S_IMODE(_MODE))
+    attributes = []
     for name in _list_attributes(fd):
         if name.startswith("user."):
             os.removexattr(fd, name)
-    return os.fstat(fd).st_blocks * BLOCK_BYTES <= _MAX_REUSED_BYTES
-
-
-def _read_properties(fd: int) -> object:
-    """Return what a directory has beside its entries, size, mode and times. A Btrfs subvolume has its own device."""
-    return os.fstat(fd).st_dev, read_inode_flags(fd), [(name, os.getxattr(fd, name)) for name in _list_attributes(fd)]
+        else:
+            attributes.append((name, os.getxattr(fd, name)))
+    is_large = status.st_blocks * BLOCK_BYTES > status.st_blksize  # It may keep that size when it is emptied.
+    return status.st_dev, is_large, read_inode_flags(fd), attributes  # A Btrfs subvolume has its own device.
 
 
 def _list_attributes(fd: int) -> list[str]:

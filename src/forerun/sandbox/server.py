@@ -156,7 +156,8 @@ class _Session:
             copy_tree(launch.copied_root, f"{launch.directory}/{ROOT_NAME}", self._raise_if_closed)
         collector = OutputCollector(launch, scratch_fd, self._raise_if_closed)
         self._error_outcome = "no-sandbox"
-        self._confinement.mount_root(launch)
+        if launch.layers:
+            self._confinement.mount_overlay(launch)
         self._error_outcome = "not-started"
         self._confinement.enter_sandbox(launch)
         machine_files = self._confinement.machine_files

@@ -24,7 +24,7 @@ _DIRECTORY_FLAGS = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
 def create_tree(
     root: str, entries: list[Entry], check_cancellation: Callable[[], None], existing_names: Container[str] = ()
 ) -> None:
-    """Create entries in the directory root, whatever the umask is. Directories in existing_names may exist."""
+    """Create entries in root, whatever the umask is. A directory in existing_names may exist, with its mode."""
     os.makedirs(root, exist_ok=True)
     for name, mode, content, _ in entries:
         check_cancellation()
@@ -38,6 +38,8 @@ def create_tree(
             except FileExistsError:
                 if name not in existing_names:
                     raise
+                if not content:
+                    continue
             if content == OPAQUE_DIRECTORY:
                 os.setxattr(path, "user.overlay.opaque", b"y")
         else:
