@@ -21,7 +21,7 @@ from forerun.s3.transfer import download_range
 
 T = TypeVar("T")
 
-_CONCURRENT_REQUEST_COUNT = 32
+_CONCURRENT_REQUEST_COUNT = 64
 
 
 class MissingObjectError(ValueError):
