@@ -21,7 +21,7 @@ import botocore.exceptions
 import botocore.parsers
 import botocore.session
 import urllib3.exceptions
-from botocore.auth import S3SigV4QueryAuth
+from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from botocore.config import Config
 from botocore.credentials import RefreshableCredentials
@@ -314,9 +314,11 @@ class S3Client:
         else:
             credentials = freeze_credentials()
         url = f"{bucket.url}/{quote(location.key)}" + (f"?{urlencode(query, quote_via=quote)}" if query else "")
-        S3SigV4QueryAuth(credentials, "s3", bucket.region, expires_s).add_auth(
-            request := AWSRequest(method, url, headers)
-        )
+        request = AWSRequest(method, url, headers)
+        if method == "HEAD":  # A submission sends one for each object, and signing the query takes twice as long.
+            S3SigV4Auth(credentials, "s3", bucket.region).add_auth(request)
+            return PresignedRequest(url, dict(request.headers.items()), str(location))
+        S3SigV4QueryAuth(credentials, "s3", bucket.region, expires_s).add_auth(request)
         return PresignedRequest(request.url, headers, str(location))
 
     async def _call(self, action: str, location: S3Location, operation: str, **parameters: object) -> Any:
