@@ -41,3 +41,26 @@ between stores and objects. It was not built. A killed command leaves those file
 
 A restore used to open all files of a job at once. From a bucket it downloads 2 GiB, stages them, and names them in the final write. It first asks which blobs
 an existing job lacks, so a repeated restore downloads no file.
+
+## Measurements
+
+All are from one busy 32-core machine (load 30 to 70), on tmpfs, with three stores and TLS. Each includes about a second of start-up, so trust the ratios.
+
+| 30 files of 33 MB, six runs each, alternating | 740fee73 | Now |
+| --- | --- | --- |
+| `results` from the stores to a directory | 5.4-9.8 s, 5.3-7.8 CPU s | 2.3-3.7 s, 5.2-6.5 CPU s |
+| `verify` | 1.5-2.0 s | 1.4-1.7 s |
+
+The export's gain includes the faster streams from the stores, which were built at the same time; the two were not separated. Those streams decrypt in child
+processes, and hashing and writing run in threads, so the exporter got no processes of its own. With 20,000 files of 8 KB, `results` took 8.6-9.4 s against 8.0-8.9 s.
+Their `verify` first went from 1.8 to 2.8 CPU s, through `Path` objects and buffered reads, and is now at 1.9-2.2 against 1.8-2.1.
+
+`python -m benchmarks.outputs --files 24 --megabytes 33`, one run each:
+
+| 792 MB | From the stores | From the cluster's bucket |
+| --- | --- | --- |
+| `results` to a bucket | 10.9 s, 10.5 CPU s | 4.8 s, 1.7 CPU s |
+| `backup` to a bucket | 9.9 s, 9.4 CPU s | 4.4 s, 2.9 CPU s |
+| The same copies by botocore in 16 threads, without start-up or checks | | 2.8 s |
+
+SeaweedFS copies by reading and writing the bytes, at about 280 MB/s there, so it is the limit. The client's time no longer grows with the bytes.

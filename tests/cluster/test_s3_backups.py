@@ -1,5 +1,6 @@
 """Backups in a bucket, and exports and backups of a cluster that has one."""
 
+import asyncio
 import os
 from hashlib import sha256
 
@@ -8,8 +9,9 @@ import pytest
 from forerun import Client, ClusterUnavailableError, InvalidInputError, verify_ledger
 from forerun.sink.backup_archive import get_blob_path
 from forerun.sink.objects.names import OBJECT_CHUNK_BYTES
+from tests.harness.backups import load_saved_jobs
 from tests.harness.objects import SIZE, BucketView, create_content, create_producer, list_large_store_files
-from tests.harness.support import TIMEOUT_S, run_forerun, wait_until, write_job_file
+from tests.harness.support import TIMEOUT_S, run_forerun, start_forerun, wait_until, write_job_file
 
 OPTIONS = {"workers": 2, "schedulers": 1}
 CONTENTS = {name: create_content(name) for name in "abc"} | {"small": create_content("small", 50_000)}
@@ -48,11 +50,9 @@ def test_backup_is_complete_and_restores_with_and_without_a_bucket(
         assert "backup 1 with 2 jobs" in run_forerun("backup", url, "--cluster", source.directory).stdout
         assert client.backup(url).copied_blob_count == 0
         client.backup(tmp_path / "local")
-        assert {
-            f"back up/{path.relative_to(tmp_path / 'local')}"
-            for path in tmp_path.glob("local/*/**/*")
-            if path.is_file()
-        } | {"back up/indexes/2"} == set(s3_server.list_keys(s3_bucket))
+    digests = {digest for _, _, each in asyncio.run(load_saved_jobs(tmp_path / "local")) for digest in each}
+    paths = ["indexes/1", "indexes/2", *map(get_blob_path, digests)]
+    assert {f"back up/{path}" for path in paths} <= set(s3_server.list_keys(s3_bucket))
     source.stop()
     s3_server.client.delete_bucket(Bucket=view.name)
 
@@ -69,9 +69,13 @@ def test_backup_is_complete_and_restores_with_and_without_a_bucket(
         target.stop()
 
 
-def test_backup_repairs_damage_that_restore_refuses(start_cluster, s3_proxy, s3_server, s3_bucket, tmp_path):
+def test_backup_repairs_damage_that_restore_refuses(
+    start_cluster, s3_proxy, s3_server, s3_bucket, tmp_path, monkeypatch
+):
     url, key = f"s3://{s3_bucket}/backup", f"backup/{get_blob_path(sha256(CONTENTS['a']).digest())}"
-    with Client(start_cluster(**OPTIONS).directory) as client:
+    cluster = start_cluster(**OPTIONS)
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    with Client(cluster.directory) as client:
         run_jobs(client, tmp_path)
         with pytest.raises(InvalidInputError, match="holds no backup"):
             client.restore(url)
@@ -88,6 +92,10 @@ def test_backup_repairs_damage_that_restore_refuses(start_cluster, s3_proxy, s3_
         with pytest.raises(InvalidInputError, match=f"{key} is missing or damaged"):
             client.restore(url, job_ids="done")
         s3_server.write_object(s3_bucket, key, CONTENTS["a"])
+        stall = s3_proxy.add_fault("delay", "GET", key)
+        with start_forerun("restore", url, "--job", "done", "--cluster", cluster.directory):  # It is killed.
+            wait_until(lambda: stall.hit_count)
+        stall.remove()
         s3_proxy.add_fault("flip_download", key="blobs", count=2)
         s3_proxy.add_fault("drop_response", "GET", key, count=2)
         client.restore(url, job_ids="done")

@@ -54,7 +54,7 @@ class BackupDirectory(BackupArchive):
     async def select_damaged(self, digests: Collection[bytes]) -> set[bytes]:
         """Hashes the files."""
         self._checked_digests.update(digests)
-        expected_digests = {self.get_path(digest): digest for digest in digests}
+        expected_digests = {f"{self.root}/{get_blob_path(digest)}": digest for digest in digests}
         return {expected_digests[path] for path in await select_damaged_files(expected_digests)}
 
     async def select_present(self, digests: Collection[bytes]) -> set[bytes]:

@@ -63,15 +63,17 @@ async def _inspect_directory(directory: Path, ledger: Path | None, expected_file
     findings = dict.fromkeys(_list_files(directory, expected_directories), "")
     for own_path in (ledger.resolve(), get_lock_path(ledger)) if ledger else ():
         findings.pop(os.path.relpath(own_path, directory.resolve()), None)
-    paths = {path: directory / path for path in findings if not path.endswith("/")}
+    paths = {path: f"{directory}/{path}" for path in findings if not path.endswith("/")}
     files = {path: expected_files[path] for path in paths.keys() & expected_files.keys()}
     damaged_paths = await select_damaged_files({paths[path]: file.digest for path, file in files.items()})
     for path, full_path in paths.items():
         if (file := files.get(path)) is None or full_path in damaged_paths:
             if file and os.path.isfile(full_path):
-                full_path.open("rb").close()  # An unreadable file is no difference.
-            findings[path] = describe_broken_link(full_path) or (_describe_mismatch(path, file.digest) if file else "")
-        elif file.executable and not full_path.stat().st_mode & stat.S_IXUSR:
+                open(full_path, "rb").close()  # An unreadable file is no difference.
+            findings[path] = describe_broken_link(Path(full_path)) or (
+                _describe_mismatch(path, file.digest) if file else ""
+            )
+        elif file.executable and not os.stat(full_path).st_mode & stat.S_IXUSR:
             findings[path] = f"{path!r} is not executable"
     return findings
 
