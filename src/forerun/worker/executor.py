@@ -104,7 +104,7 @@ class Executor:
         consumers. A synthetic task's sleep_ms and cpu_ms are left to the caller. The job holds every external
         file but those with spare_digests.
         """
-        await self._command_runner.startup_window.wait_until_passed()
+        await self._command_runner.startup_window.wait_until_passed(request.slot)
         if not isinstance(spec := request.spec, CommandSpec):
             plan = await self._hold_inputs(request.partition_key, request.input_tasks, request.inputs, [])
             plan.allow_packs(math.inf)

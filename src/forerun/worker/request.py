@@ -57,6 +57,10 @@ class Slot:
         finally:
             self.set_blocked(False)
 
+    def has_idle_slots(self) -> bool:
+        """Return whether the worker has one."""
+        return False
+
     def set_grant_callback(self, callback: Callable[[], None]) -> None:
         """callback may be called at the grant, before the next acquire returns. It must not block or raise."""
 

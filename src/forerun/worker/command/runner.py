@@ -174,7 +174,7 @@ class CommandRunner:
                     raise _SharedWriteError
                 if not (_is_final(result) or (result.outcome == "disk-full" and policy.has_optional_copies)):
                     request.slot.release()
-                await self.startup_window.wait_until_passed()
+                await self.startup_window.wait_until_passed(request.slot)
             if shell_fds and result.outcome == "exited" and result.exit_status is not None:
                 return ProducedOutput(bytes([result.exit_status]), {})
             if _has_succeeded(result):

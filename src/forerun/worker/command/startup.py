@@ -5,6 +5,8 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from forerun.worker.request import Slot
+
 MAX_STARTUP_S = 0.02
 MAX_STARTUP_FRACTION = 0.25  # Of the mean duration, so that the delayed work still ends before the command does.
 
@@ -33,6 +35,8 @@ class StartupWindow:
         has_passed.set()
         self._mean_duration_s += (min(time.monotonic() - started_at, 1) - self._mean_duration_s) / 8
 
-    async def wait_until_passed(self) -> None:
+    async def wait_until_passed(self, slot: Slot) -> None:
+        """A worker with an idle slot does not wait: it has a core to spare, and that slot may be waiting for this."""
         await asyncio.sleep(0)  # A command that was just granted a slot opens its window now.
-        await self._has_passed.wait()
+        if not slot.has_idle_slots():
+            await self._has_passed.wait()

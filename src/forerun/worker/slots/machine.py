@@ -108,6 +108,10 @@ class WorkerSlots:
     def is_idle(self) -> bool:
         return not any(self._iterate_accepted()) and self._results.flush_at == inf
 
+    @property
+    def has_idle_slots(self) -> bool:
+        return self._free_slots > 0
+
     def _iterate_accepted(self) -> Iterator[AcceptedExecution]:
         return chain(self._finishing, self._running, self._queue.executions)
 
