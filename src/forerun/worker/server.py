@@ -72,6 +72,9 @@ class _QueuedSlot(Slot):
     def set_blocked(self, is_blocked: bool) -> None:
         self._slots.set_blocked(self._execution, is_blocked)
 
+    def has_idle_slots(self) -> bool:
+        return self._slots.has_idle_slots
+
     def set_grant_callback(self, callback: Callable[[], None]) -> None:
         self._on_grant = callback
 
