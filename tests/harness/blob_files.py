@@ -81,6 +81,8 @@ def make_reads_hang(path):
     try:
         yield
     finally:
+        if path.is_fifo():  # A later open, such as that of a writeback, would hang for ever.
+            path.unlink()
         os.close(os.open(f"/proc/self/fd/{handle}", os.O_RDWR))
         os.close(handle)
 
