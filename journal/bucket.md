@@ -85,3 +85,22 @@ set-aside copies, absent stores for both reasons, and the limit on readers.
 
 The first index had the name in its primary key, which SQLite repeats in every other index: 110 MB and 12 s a night. A row id and six bytes of the digest made that 50 MB and 8 s.
 The slowest probe of a store took 0.1 to 0.6 s in a night, and 1.3 s during the deletion. How much of that was the machine's load is not known.
+
+## Throughput
+
+`python -m benchmarks.bucket --total-mb 6000 --compute-s 22`, six times on a dedicated 32-core machine: one SeaweedFS on loopback without TLS, everything on tmpfs, 6 workers, synthetic
+results of 2 to 90 MB that are all verified at one moment. The plain client is botocore in 16 processes, and hashes nothing.
+
+| MB/s | Plain client | forerun | The first run, of each |
+| --- | --- | --- | --- |
+| Write | 1,286 to 1,355 | | 328 |
+| Write and read back | 1,085 to 1,119 | 872 to 960 | 313, 296 |
+| Download into files | 5,652 to 6,489 | 1,583 to 1,863 | 2,589, 1,531 |
+
+Above their idle use, the three stores together took 0.3 CPU seconds for each published GB, which is 14 ms a file, the workers 1.8 and the server 13. So the server limits publication.
+A partition copies 32 batches at once instead of 2, because one connection to a real bucket may be slow; that gain was not measured by itself. Nor were several servers, or TLS.
+
+The export reaches under a third of the plain download, and the cause was not found. Two guesses failed on a busy machine. The GIL changes hands only about twice for each MB, and a trace showed 11
+downloads in progress on average, of 16. Receiving, hashing and writing cost 2.3 CPU seconds a GB, so the one process used about 4 cores. Several processes are the next thing to try.
+
+The 47 fault tests of crashes, disks, clients, changed histories and lost or dated outputs also pass with `--with-bucket`, which makes the larger outputs of their load objects.
