@@ -105,7 +105,7 @@ class TreeProvider:
             find_copies = partial(self._find_copies, request, tree_ids)
             for tree in trees:
                 versions |= await tree.check_tree(request.submitted_at, find_copies)
-            if not await check_copies(shared_root.stubs.copies, self._calls):
+            if record and not await check_copies(shared_root.stubs.copies, self._calls):
                 raise ExecutionError(ErrorKind.TERMINATED, "this worker's cache was changed while the task ran")
             return record and replace(record, tool_set=encode_tool_set(ToolSet(versions, programs, tree_ids)))
 
