@@ -64,3 +64,6 @@ Their `verify` first went from 1.8 to 2.8 CPU s, through `Path` objects and buff
 | The same copies by botocore in 16 threads, without start-up or checks | | 2.8 s |
 
 SeaweedFS copies by reading and writing the bytes, at about 280 MB/s there, so it is the limit. The client's time no longer grows with the bytes.
+
+From the cluster's bucket to a directory, 1.5 GB cost 2.4 CPU s/GB, of which the event loop had 0.07 and writing to tmpfs 0.75. Eight batches at once were no faster than four, at a
+load of 96, which says little. On a dedicated 32-core machine, `benchmarks/bucket.py` exported 1.6 to 1.9 GB/s, where 16 plain processes download 6.0. That gap is not explained.
