@@ -39,6 +39,7 @@ One namespace, two private filesystems, a thread, a filter and three files make 
 | Also mount the system tree, `/proc` and `/sys` once per supervisor | 17.9 | 26.8 without both |
 | Reuse directories, and mount no overlay without a shared file | 17.9, 17.8 | 20.1, 18.8 |
 | Copy the system's mounts once, not twice; try holding a deleted file once per supervisor | 18.1, 18.3 | 19.7, 20.1 |
+| Also attach `/proc`, `/sys` and `/dev` in the command's namespace, which saves an unmount; fewer calls per directory | 18.9 to 19.3 | 19.6 to 20.1 |
 
 The load differed between the rows. [The end](#results) has the total on a dedicated machine.
 
@@ -90,11 +91,53 @@ from one command to the next in three iterations of the worker's loop, each behi
 
 Letting bash initialize before it has a slot would save 2 ms more. It was rejected: `$SECONDS` would include the wait.
 
+The [start-up window](slot-pipeline.md#the-start-up-window) also delayed the preparation of a command whose slot was already idle. It now applies only while every slot is busy.
+With commands of 0.6 s on 16 slots, three simultaneous pairs ran 21.9, 23.1 and 22.6 a second, against 21.5, 22.2 and 20.7. The ideal is 26.7.
+
+Part of the remaining gap is the scheduler's horizon of at most 0.4 s. Nothing is queued behind a longer execution, so its slot idles for a round trip and the staging. On an overloaded worker with 128 slots,
+commands of 0.3 s reached that limit, every queued execution was still being prepared, and half of the slots were idle. Queueing a few long executions was not tried.
+
 At 128 slots, a fifth of the main thread's time went into summing the capacity of the running executions. Without calls, that loop takes 0.43 to 0.56 of the time. The rest of that profile is flat.
 
 A JVM's start took 1.45 times as long as in plain bash, and the tracer was the suspect. But a JVM that sees one processor chooses the serial collector. With `-XX:+UseG1GC` on both sides the
 ratio is 1.05, and with the task's machine size on both it is 1.2. What remains is a stop at each `sysinfo` or `sched_getaffinity`, of which its compiler threads make over a hundred.
 
+## The tracer
+
+A process costs its supervisor about 1.1 ms in five stops, a created file 0.2 ms in one, and a deleted file as much. Half of that is Python. Reused buffers and a shorter event loop took the supervisor's
+CPU time, in three alternating runs, from 0.62-0.75 to 0.51-0.68 s for 600 processes, from 0.67-1.18 to 0.44-0.84 s for 5,000 created files, and from 0.50-0.64 to 0.37-0.61 s for 3,000 deletions.
+A sample of memory now searches descriptors only after a `memfd_create`. That had been a quarter of its 1.2 ms.
+
+No filter can skip the stop at an `open` with `O_TRUNC` of a file that does not exist, and ptrace cannot follow a fork without stopping parent and child.
+
 On tmpfs, Btrfs and overlayfs, which may have a quota, the [probe](supervision.md#full-disks) runs every 100 ms. On tmpfs its 4 MiB cost an execution of `panel` about 11 ms. A benchmark in `/dev/shm` therefore overstates the cost.
 
 ## Results
+
+On the dedicated machine, with the first three changes, in one run each:
+
+| | Result |
+| --- | --- |
+| `panel`, together with changes of placement and of the cache | 169 s instead of 209 s. Its commands used 1,785 CPU seconds instead of 2,620, and the 96 slots waited 1 s for staging instead of 41 s. |
+| `short_commands.py forerun` on 9 cores | 677 executions/s at 12.3 ms: supervisors and commands 10.2, workers 1.3, stores 0.5, schedulers 0.25 |
+| `short_commands.py xargs` | 1,716 executions/s at 3.5 ms |
+
+850 executions/s would leave 10.6 ms. Of the 6.7 ms that the sandbox adds, about 2 are the floor above, and nearly half is Python on cold caches, with no hot spot.
+
+`command_shapes.py` ran once, with 8 slots at load averages of 30 to 120. GNU parallel suffers from that load too, so only the large ratios mean much.
+
+| Shape | forerun, s | GNU parallel, twice each, s | CPU s of commands and workers; of GNU parallel |
+| --- | --- | --- | --- |
+| 1,000 starts of Python and Perl | 17.5 | 23.4 | 134; 133 |
+| 40 outputs of 2,000 files, each read by a consumer | 34.7 | 9.4 | 295; 35 |
+| 60 commands that create and delete 3,000 files | 77.3 | 64.0 | 272; 106 |
+| 40 commands of 500 processes | 24.0 | 14.6 | 170; 103 |
+| 10 joins of 1,500 inputs | 22.0 | 52.4 | 101; 76 |
+| 400 sleeps with a long tail | 22.7 | 36.3 | 21; 17 |
+| 1,000 commands with a mount each | 32.2 | 26.6 | 84; 37 |
+
+Small files are the worst gap, and it remains. Alone on a worker, such a file costs 0.2 ms at its creation, 0.1 ms each to collect and to cache, and 0.2 ms to stage; the cluster's run took over twice that.
+Only packing a directory's small files, from the collection to the consumer, would remove most of it. With a mount each, workers spent about 15 ms on scanning each tree.
+
+FastQC, cutadapt, bwa, Picard, freebayes, bcftools and MultiQC, with the dates removed from their outputs, took 39.1 to 43.2 s for 8 samples on 6 slots. GNU parallel took 55.0 to 82.5 s
+to run each level twice, in three alternating runs at load averages of 60 to 80. It used 341 to 382 CPU seconds against 245, probably because its JVMs size themselves for 32 cores.
