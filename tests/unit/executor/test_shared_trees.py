@@ -76,7 +76,8 @@ def test_files_beyond_the_layer_limit_are_not_copied(harness, worker, monkeypatc
 
 
 @pytest.mark.parametrize("is_in_place", [False, True])
-def test_large_directory_is_built_once_and_never_changed(harness, worker, share_large_files, is_in_place):
+@pytest.mark.parametrize("method", ["overlay"], indirect=True)  # With reflinks, each command has its own inodes.
+def test_large_directory_is_built_once_and_never_changed(harness, method, worker, share_large_files, is_in_place):
     add_file = harness.share_file if is_in_place else harness.store_file
     entries = [
         add_file("a", b"a"),
