@@ -57,6 +57,28 @@ A buffer is lent again only when its decryptor has answered or has been reaped. 
 - The sender first called the RPC path's `read_chunk` for each MiB. Twelve threads then spent 12% of their time on the GIL. Opening the file once for each segment took a worker from 7.7 to 5.4 s per published GB.
 - The first benchmark charged a store's idle seconds to the bytes, which added 2.7 s/GB to a small run.
 
+## Results
+
+On a dedicated 32-core machine with 4 workers and one partition. These are single runs, in this order, of 12 files of 100 MB unless stated. The plain copy of the phase `floor` took 3.8 s/GB there.
+
+| | Publication, MB/s | Its CPU s/GB: stores, workers | Export, MB/s | Between workers, CPU s/GB |
+| --- | --- | --- | --- | --- |
+| Before, on tmpfs | 192 | 20.1, 7.5 | 292 | 12.3 |
+| Streams, on tmpfs | 441 | 18.1, 5.0 | 703 | 5.6 |
+| The same with four batches in flight instead of two (chosen) | 1,006 | 10.5, 5.4 | 802 | |
+| Two batches, 250 files of 4 MB | 382 | 12.7, 4.6 | 649 | |
+| Two batches, on the disk | 693 | 8.8, 4.8 | 768 | |
+| Two batches, 4 files of 1 GB on tmpfs | 460 | 18.0, 4.2 | 1,249 | |
+
+The stores' CPU time on tmpfs varies by a factor of two. We attribute that to the virtual machine's first touch of its memory, which the first two rows and the last one needed, so the third row overstates
+the gain of its change. With two batches, each of one file, a timeline showed both ending together, and the store then idle for 20 ms or more.
+
+On the disk, a store writes a segment with direct I/O, straight from the shared memory, while another thread hashes it. An earlier run on another such machine, with the page cache, `TCP_CORK` and a read for each
+MiB, took 300 MB/s and 20.0 s/GB.
+
+A copy between workers misses its target by 0.8 s/GB. Starting a decryptor takes about 0.1 s, which we estimate at 0.6 s/GB of so short a run. Files of 2.5 MB gain little: 10.9 s/GB against 11.7 over RPC,
+at a load average of 78. Their cost is the requests and the switches to threads of each file.
+
 ## Not done
 
 The submission's receivers remain, although they and the decryptors are alike. An upload is pushed and passed on to a second store as it arrives, which a pull of finished files cannot do, and it
