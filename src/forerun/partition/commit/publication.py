@@ -16,7 +16,7 @@ from forerun.partition.state.durability import Durability
 from forerun.partition.state.outputs import BlobOutput, OutputTable
 from forerun.sink.objects.names import MIN_OBJECT_BYTES
 
-MAX_PUBLICATIONS_IN_FLIGHT = 2  # Of results, and as many of cuts. Small outputs pass while a large one is copied.
+MAX_PUBLICATIONS_IN_FLIGHT = 4  # Of results, and as many of cuts. Small outputs pass while a large one is copied.
 MAX_BUCKET_PUBLICATIONS_IN_FLIGHT = 32  # One connection to a bucket may carry less than 100 MB/s.
 MAX_PUBLICATION_BLOBS = 2048
 MAX_PUBLICATION_BYTES = 64 << 20
