@@ -63,6 +63,7 @@ A restored job's cuts are in its submission's list, and stay until it is deleted
 | Any error gave the whole blob a new name. If 1% of requests are throttled, 400 chunks pass once in 56 tries. | Arithmetic | A chunk that the server has refused for throttling is sent again. A dropped connection still costs the whole try; that needs a nonce for each chunk in the log. |
 | Between its upload and its entry, no reader could find an object. A consumer whose holders had gone caused a recomputation. | Comparing with the stores' unlogged blobs | A store remembers its last 8,192 names. The first two tests of this passed without it, because the output had already committed. |
 | Every worker read a shared reference from the bucket: 18 TB for 30 GB and 600 workers. | Comparing with the swarm | One store admits 8 readers, and sends the others to those that have finished. Serving an unfinished download was not built: the swarm introduces no peers through such a source. |
+| A loss was noticed only under a listed prefix, and only for the job that wrote the object. A lifecycle rule empties whole prefixes, and reuse outlives that job. | A model's check of the manual's promises | The index supplies the owners that should exist, and the submissions' lists the shared names. |
 
 A marker object would show that a store was started with another endpoint that has a bucket of the same name. It was left out, because a wiped prefix would then keep the stores from starting.
 

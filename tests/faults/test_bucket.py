@@ -410,3 +410,21 @@ def test_task_reads_an_uploaded_result_whose_commit_waits_for_its_input(open_buc
 
         assert job.run_to_end().recomputed_count == 1
         assert job.read_outputs()["size"] == f"{SIZE}\n"
+
+
+def test_wiped_prefix_is_reported_after_a_restart_even_if_its_job_is_gone(open_bucket_cluster, view):
+    with open_bucket_cluster() as cluster:
+        client, path = cluster.observer, write_file_job(cluster.directory, "file")
+        SubmittedJob(cluster, [create_producer("reused")], "first").run_to_end()
+        client.wait(client.submit(cluster.directory / "first.jsonl", reuse="first"))
+        for job_id in "uploading", "sharing":
+            client.wait(client.submit(path, job_id=job_id))
+        SubmittedJob(cluster, [create_producer("own")], "own").run_to_end()
+        for job_id in "first", "uploading":
+            client.delete(job_id)
+
+        with cluster.keep_killed(*cluster.stores):
+            view.server.client.delete_bucket(Bucket=view.name)
+            view.server.client.create_bucket(Bucket=view.name)
+
+        wait_until(lambda: any("has lost 3 of" in each.text for each in cluster.get_status().notices), 60)

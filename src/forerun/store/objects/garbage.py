@@ -34,7 +34,7 @@ class GarbageSelector:
         self._is_job_held = is_job_held
 
     async def select_garbage(self, owner: str, names: Collection[str]) -> tuple[set[str], set[str]]:
-        """Return the garbage among names, which were listed before this call, and the permanent objects of the job.
+        """Return the garbage among names, which were listed before this call, and the owner's results and files in use.
 
         A checkpoint is garbage only if every store says so, or the job needs none.
         """
@@ -48,7 +48,8 @@ class GarbageSelector:
         elif (assignment := tables.get_assignment(records, job_key)) and not assignment.job.has_expired_files:
             garbage, permanent_names = await self._select_unlogged_or_freed(assignment, origins, generation)
         elif assignment or records.get_record(tables.TOMBSTONES, tables.format_job_key(job_key)):
-            garbage = await self._exclude_shared(set(origins), await self._catalog.list_jobs())
+            permanent_names = await self._list_submitted_names(owner, await self._catalog.list_jobs())
+            garbage = origins.keys() - permanent_names
         else:
             garbage = set()  # The job belongs to another history.
         set_aside_copies = await asyncio.to_thread(list_set_aside_copies, self._data_dir)
@@ -87,13 +88,15 @@ class GarbageSelector:
         garbage = origins.keys() - own_names if is_closed else set()
         if garbage and not (own_jobs or any(_has_upload(job, owner) for job in await self._catalog.list_tombstones())):
             garbage = {name for name in garbage if origins[name].generation == generation}
-        return await self._exclude_shared(garbage, jobs), {name for name in own_names if name.startswith(owner)}
+        has_own_list = any(not job.has_expired_files for job in own_jobs)  # Other jobs then share only what it names.
+        needed_names = await self._list_submitted_names(owner, own_jobs if has_own_list and not garbage else jobs)
+        return garbage - needed_names, needed_names
 
-    async def _exclude_shared(self, names: set[str], jobs: list[JobRecord]) -> set[str]:
+    async def _list_submitted_names(self, owner: str, jobs: list[JobRecord]) -> set[str]:
         """A submission that shares an object of a job that is not among jobs has an outdated deletion_revision."""
-        for job in reversed(jobs):
-            if names:
-                names.difference_update(await read_submitted_names(job, self._read_blobs))
+        names, prefix = set[str](), f"{owner}/"
+        for job in jobs:
+            names.update(name for name in await read_submitted_names(job, self._read_blobs) if name.startswith(prefix))
         return names
 
 

@@ -37,6 +37,7 @@ PRAGMA synchronous = NORMAL;
 PRAGMA journal_size_limit = 8388608;
 CREATE TABLE IF NOT EXISTS jobs (job_key INTEGER PRIMARY KEY, fingerprint BLOB);
 CREATE TABLE IF NOT EXISTS objects (job_key INTEGER, digest_prefix INTEGER, name TEXT);
+CREATE TABLE IF NOT EXISTS owners (job_key INTEGER, owner TEXT, PRIMARY KEY (job_key, owner));
 CREATE INDEX IF NOT EXISTS objects_by_job ON objects (job_key);
 CREATE INDEX IF NOT EXISTS objects_by_digest ON objects (digest_prefix);
 """
@@ -80,6 +81,11 @@ class ObjectIndex:
             return {digest: objects[digest] for digest in digests if digest in objects}
 
         return await self._run_transaction(select_rows)
+
+    async def list_owners(self) -> set[str]:
+        """Return the owners of the objects that any job has named, as of the last update."""
+        query = "SELECT DISTINCT owner FROM owners"
+        return await self._run_transaction(lambda connection: {owner for (owner,) in connection.execute(query)})
 
     async def update_index(self) -> None:
         """Include every write that was acknowledged before the call. Concurrent calls share the work."""
@@ -130,7 +136,9 @@ class ObjectIndex:
 
         def write_rows(connection: sqlite3.Connection) -> None:
             if follower is not previous:
-                connection.execute("DELETE FROM objects WHERE job_key = ?", (job.key,))
+                _delete_job(connection, job.key)
+            owners = {(job.key, name.partition("/")[0]) for name in added}
+            connection.executemany("INSERT OR IGNORE INTO owners VALUES (?, ?)", owners)
             for batch in split_batches(added, MAX_BATCH_BLOBS):  # executemany would take the GIL for each row.
                 values = [value for name in batch for value in build_row(name)]
                 connection.execute(f"INSERT INTO objects VALUES {', '.join(['(?, ?, ?)'] * len(batch))}", values)
@@ -142,11 +150,7 @@ class ObjectIndex:
         progress.followers[job.key], progress.fingerprints[job.key] = follower, fingerprint
 
     async def _remove_job(self, progress: "_Progress", job_key: int) -> None:
-        def delete_rows(connection: sqlite3.Connection) -> None:
-            for table in ("objects", "jobs"):
-                connection.execute(f"DELETE FROM {table} WHERE job_key = ?", (job_key,))
-
-        await self._run_transaction(delete_rows, progress)
+        await self._run_transaction(lambda connection: _delete_job(connection, job_key), progress)
         progress.fingerprints.pop(job_key, None)
 
     async def _run_transaction(
@@ -194,6 +198,11 @@ class _Progress:
         self.fingerprints: dict[int, bytes] = {}
         self.pending_jobs: dict[int, JobRecord | None] = {}  # Those that run or have changed. None if deleted.
         self.followers: dict[int, ObjectFollower] = {}
+
+
+def _delete_job(connection: sqlite3.Connection, job_key: int) -> None:
+    for table in ("objects", "owners", "jobs"):
+        connection.execute(f"DELETE FROM {table} WHERE job_key = ?", (job_key,))
 
 
 def _get_prefix(digest: bytes) -> int:

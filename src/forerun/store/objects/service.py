@@ -71,7 +71,7 @@ class ObjectService:
         self._selector = GarbageSelector(
             node.data_dir, records, catalog, blobs.read_blobs, blobs.is_checkpoint_needed, blobs.is_job_held
         )
-        self._sweeper = Sweeper(bucket, records, pool, self._selector)
+        self._sweeper = Sweeper(bucket, records, pool, self._selector, self._index)
         self._readers = ReaderTable()
         self._recent_names: LruCache[bytes, str] = LruCache(_MAX_RECENT_NAMES)
         self._hold_counts: Counter[str] = Counter()  # By the owner of an upload.

@@ -6,6 +6,7 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, NamedTuple, NoReturn
 
@@ -22,6 +23,7 @@ from forerun.store import commands, tables
 from forerun.store.maintenance.retries import DUTY_CYCLE, REPAIR_INTERVAL_S, ErrorLog
 from forerun.store.objects.bucket import Bucket
 from forerun.store.objects.garbage import GarbageSelector
+from forerun.store.objects.index import ObjectIndex
 from forerun.store.ordering.replication import ReplicatedRecords
 from forerun.store.ordering.table import RecordReader
 
@@ -54,12 +56,15 @@ class _Schedule:
 class Sweeper:
     """Only etcd's leader sweeps, to save requests. Any number of stores could do so at once."""
 
-    def __init__(self, bucket: Bucket, records: ReplicatedRecords, pool: StorePool, selector: GarbageSelector) -> None:
+    def __init__(
+        self, bucket: Bucket, records: ReplicatedRecords, pool: StorePool, selector: GarbageSelector, index: ObjectIndex
+    ) -> None:
         self.deleted_count = 0
         self._bucket = bucket
         self._records = records
         self._pool = pool
         self._selector = selector
+        self._index = index
         self._errors = ErrorLog()
         self._schedules: dict[str, _Schedule] = {}  # By owner.
         self._revision = 0  # The last CONTROL_REVISION.
@@ -86,15 +91,14 @@ class Sweeper:
         interval_s = min(self._listed_at - self._changed_at, _MAX_IDLE_LISTING_INTERVAL_S)
         if now < self._next_listing_at or now - self._listed_at < interval_s:
             return
-        owners = await self._bucket.list_owners()
-        started_at = time.monotonic()
-        for owner, state in _describe_owners(self._records.get_records(), owners).items():
-            if owner not in self._schedules or self._schedules[owner].state != state:
-                self._schedules[owner] = _Schedule(state, now)
-        # An owner that has vanished although a job needs it is swept, and so reported.
-        for owner, state in _describe_owners(self._records.get_records(), self._schedules.keys() - owners).items():
-            if state.job is None or state != self._schedules[owner].state or state.deletion_revision:
-                del self._schedules[owner]
+        owners = set(await self._bucket.list_owners())
+        with suppress(ClusterUnavailableError):  # The index adds only those whose objects are all lost.
+            owners |= await self._index.list_owners()
+        started_at, previous = time.monotonic(), self._schedules
+        self._schedules = {
+            owner: previous[owner] if owner in previous and previous[owner].state == state else _Schedule(state, now)
+            for owner, state in _describe_owners(self._records.get_records(), owners).items()
+        }
         self._listed_at, self._next_listing_at = now, now + (time.monotonic() - started_at) / _OWNER_DUTY_CYCLE
 
     async def _sweep_due_owners(self) -> float:
