@@ -5,6 +5,8 @@ average of 13-130. They are noisy.
 
 ## Chunks over RPC
 
+[Segment streams](segment-streams.md) now carry most bytes, and fall back to this.
+
 A 2 GiB output must move at half the speed of `sha256sum` or better, with no process above 300 MB. A separate streaming
 protocol would save copies, but would need its own port or multiplexing, role checks and error encoding, so it was not
 built. Blobs move as RPCs of 1 MiB, four in flight, and only the receiver hashes. After a mismatch it asks the source to

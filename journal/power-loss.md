@@ -1,5 +1,7 @@
 # Which outputs a worker flushes
 
+Since [the outages on a shared disk](intermediates.md), only the primary's worker flushes an output.
+
 ## Problem
 
 A power cut of 60 machines during `lab` recomputed 10,417 of 10,484 committed tasks. A worker flushed only the outputs of executions
