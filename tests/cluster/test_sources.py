@@ -300,6 +300,17 @@ def test_reuse_notices_an_edit_that_keeps_the_size_and_the_time(client, director
     assert run_job(client, job, reuse=first_id)["cohort"].read_text() == expected
 
 
+def test_change_after_a_submission_with_reuse_fails_the_task(client, storage, tmp_path):
+    job = create_gated_job(file := storage.write_file("reads", b"ACGT"), flag := tmp_path / "flag")
+    flag.touch()
+    wait_for_results(client, first_id := client.submit(job))
+    flag.unlink()
+    job_id = client.submit(job, reuse=first_id)
+    storage.write_file("reads", b"TTTT")
+    flag.touch()
+    assert f"{file.path!r} changed after submission" in wait_for_failure(client, job_id).message
+
+
 @pytest.mark.parametrize("is_versioned", [False, True])
 def test_reuse_hashes_each_object_once_unless_its_version_is_immutable(client, bucket, is_versioned):
     if is_versioned:
