@@ -118,6 +118,7 @@ places where the manual promised less than the README.
 - [Compiling 2M tasks in Python](job-compiler.md)
 - [Assigning steps](steps.md)
 - [External files: directory manifests and the upload](external-files.md)
+- [Sources: inputs that only workers read](sources.md)
 - [Where the builder stages external files](builder-files.md)
 - [Reading sample sheets](sample-sheets.md)
 - [WDL as a series of jobs](wdl.md)
