@@ -23,8 +23,8 @@ this is the very object that was hashed. What is trusted is what the fault model
 faithfully within itself. Any permanent error, such as a missing mark, another endpoint or no permission, leads to the first row, which hashes. `verify` always reads every byte.
 
 An upload sends `Content-MD5` with each part, computed from the same buffer as a second SHA-256, and is completed only if that digest matches. A late or damaged
-PUT is therefore refused, and any accepted write of a key has the same content. That is why a prefix needs no lock. A backup's index is the only key with two possible
-contents, and is written with `If-None-Match`.
+PUT is therefore refused, and any accepted write of a key has the same content. That is why a prefix needs no lock. Two kinds of key can have several
+contents: a backup's index is written with `If-None-Match`, and [a ledger](promise-check-objects.md#findings) as a multipart upload.
 
 A repeated export or backup skips an object by its `sha256` metadata. Hashing, as for a directory, would read 120 TB for each nightly backup of thirty nights.
 The price is that damage which keeps the metadata is found only by `verify` or `restore`.

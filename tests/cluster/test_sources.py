@@ -462,7 +462,7 @@ def test_workflow_reads_sources_that_a_sheet_names(run_workflow, storage):
     assert result.outputs == {"w.text": "5 a genome,6 bb genome a", "w.original": storage.locate_file("run/bb").path}
     assert len(result.job_ids) > 1
     if isinstance(storage, Bucket):  # A further job of the run does not hash them again.
-        assert (storage.count_reads()["run/bb"], storage.count_reads()["sheet"]) == (2, 1)
+        assert (storage.count_reads()["run/bb"], storage.count_reads()["sheet"]) == (2, 2)
 
 
 def test_workflow_never_mixes_two_versions_of_a_source(run_workflow, storage):

@@ -266,7 +266,7 @@ class S3Client:
         async def upload_data() -> str:
             return await upload_chunks(await self._presign("PUT", location, headers, query), len(data), [data])
 
-        return await _try_repeatedly(upload_data)
+        return await try_repeatedly(upload_data)
 
     async def _copy_part(self, part: ObjectPart, destination: S3Location, headers: _Fields, query: _Fields) -> str:
         action, source = f"copy {part.location} to", quote(f"{part.location.bucket}/{part.location.key}")
@@ -282,7 +282,7 @@ class S3Client:
             # The status 200 only says that the copy has begun.
             raise parse_response_error(describe_request(action, destination, request.url), 500, body)
 
-        return await _try_repeatedly(copy_once)
+        return await try_repeatedly(copy_once)
 
     async def _send(
         self,
@@ -299,7 +299,7 @@ class S3Client:
             return await send_request(action, method, await self._presign(method, location, headers, query or {}), body)
 
         await self._locate_bucket(action, location)
-        return await _try_repeatedly(send_once)
+        return await try_repeatedly(send_once)
 
     async def _presign(
         self, method: str, location: S3Location, headers: _Fields, query: _Fields, expires_s: int = _DEFAULT_EXPIRY_S
@@ -362,7 +362,7 @@ class S3Client:
                 self._buckets[name] = _Bucket(client, url, parse_qs(query)["X-Amz-Credential"][0].split("/")[-3])
 
 
-async def _try_repeatedly(operation: Callable[[], Awaitable[T]]) -> T:
+async def try_repeatedly(operation: Callable[[], Awaitable[T]]) -> T:
     for max_delay_s in _RETRY_DELAYS_S:
         with suppress(TransientS3Error):
             return await operation()

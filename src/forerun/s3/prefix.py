@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import random
+import re
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
@@ -29,6 +30,7 @@ CONCURRENT_REQUESTS = 16
 _MAX_RETRY_DELAY_S = 5.0
 _MAX_DAMAGED_READS = 3  # The network may have caused the damage.
 _CONCURRENT_PARTS = 3  # Of one file.
+_DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 
 
 class S3Prefix:
@@ -119,6 +121,16 @@ class S3Prefix:
                 file.seek(0)
         return False
 
+    async def download_file(self, path: str, file: BinaryIO) -> bool:
+        """Return False if path does not exist. A read that lacks the digest in the object's metadata is repeated."""
+        if (info := await self.find_file(path)) is None:
+            return False
+        if _DIGEST_PATTERN.fullmatch(info.sha256):
+            await self.read_checked_file(info, bytes.fromhex(info.sha256), file)
+        else:
+            await self.read_file(info, file)
+        return True
+
     async def write_bytes(self, path: str, data: bytes, if_absent: bool = False) -> None:
         """With if_absent, raise PreconditionFailedError if path has other content."""
         digest = hashlib.sha256(data).digest()
@@ -128,11 +140,15 @@ class S3Prefix:
             if not await self.has_file(path, digest):
                 raise
 
-    async def upload_file(self, path: str, source: Path, digest: bytes) -> None:
-        """Write the content of source, unless it no longer has digest."""
+    async def upload_file(self, path: str, source: Path, digest: bytes, is_mutable: bool = False) -> None:
+        """Write the content of source, unless it no longer has digest.
+
+        With is_mutable, other writes of path have other content. It is then always a multipart upload, whose late
+        requests have no effect once it is completed or aborted.
+        """
         size, hasher = source.stat().st_size, hashlib.sha256()
         location, part_bytes = self.location.join(path), max(PART_BYTES, -(-size // MAX_PART_COUNT))
-        etags = [""] * -(-size // part_bytes)
+        etags = [""] * max(-(-size // part_bytes), 1)
         indices, read_lock = iter(range(len(etags))), asyncio.Lock()
 
         def read_part(file: BinaryIO) -> bytes:
@@ -159,8 +175,10 @@ class S3Prefix:
                 await self._client.abort_upload(location, upload_id)
                 raise
 
+        if is_mutable:
+            await self._abort_earlier_uploads(path)
         with open(source, "rb") as file:
-            if size > part_bytes:
+            if is_mutable or size > part_bytes:
                 await self._write_object(path, digest, upload_parts(file))
             else:
                 data = read_part(file) if size <= CHUNK_BYTES else await run_blocking(read_part, file)

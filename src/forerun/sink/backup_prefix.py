@@ -106,9 +106,8 @@ class BackupPrefix(BackupArchive):
             await run_blocking(directory.cleanup)
 
     async def _read_index_file(self, path: str) -> bytes:
-        if (info := await self._prefix.find_file(path)) is None:
+        if not await self._prefix.download_file(path, buffer := io.BytesIO()):
             raise DamagedBackupError(f"{self.name}{path} is missing")
-        await self._prefix.read_file(info, buffer := io.BytesIO())
         return buffer.getvalue()
 
     async def _write_index_file(self, path: str, data: bytes) -> None:

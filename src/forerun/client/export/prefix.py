@@ -1,4 +1,4 @@
-"""A prefix in a bucket as the destination of an export. It needs no lock, because all writes of one key are equal."""
+"""A prefix in a bucket as the destination of an export. It needs no lock: all writes of a result's key are equal."""
 
 import tempfile
 from collections.abc import AsyncIterator
@@ -63,16 +63,16 @@ class PrefixDestination:
         with tempfile.TemporaryDirectory(prefix="forerun-") as directory:
             with replace_ledger(file := Path(directory, f"ledger{Path(path).suffix}")) as writer:
                 yield writer
-            await self._prefix.upload_file(path, file, (await run_blocking(hash_file, file))[0])
+            await self._prefix.upload_file(path, file, (await run_blocking(hash_file, file))[0], is_mutable=True)
 
     @asynccontextmanager
     async def fetch_file(self, path: str) -> AsyncIterator[Path]:
         await self._prefix.check_access()
         with tempfile.TemporaryDirectory(prefix="forerun-") as directory:
             file = Path(directory, f"file{Path(path).suffix}")
-            if info := await self._prefix.find_file(path):
-                with file.open("wb") as writer:
-                    await self._prefix.read_file(info, writer)
+            with file.open("wb") as writer:
+                if not await self._prefix.download_file(path, writer):
+                    file.unlink()
             yield file
 
     async def list_names(self) -> set[str]:

@@ -13,7 +13,7 @@ from forerun.job.compile.sources import ObjectListing, SourceEntry, UnreadableFi
 from forerun.job.format import limits
 from forerun.job.format.paths import find_path_violation, iterate_ancestors
 from forerun.job.format.versions import format_object_version, parse_object_version
-from forerun.s3.client import S3Client, open_client
+from forerun.s3.client import S3Client, open_client, try_repeatedly
 from forerun.s3.errors import ObjectNotFoundError
 from forerun.s3.locations import ObjectInfo, S3Location, parse_location
 from forerun.s3.requests import close_session
@@ -22,6 +22,7 @@ from forerun.s3.transfer import download_range
 T = TypeVar("T")
 
 _CONCURRENT_REQUEST_COUNT = 64
+_MAX_READ_COUNT = 4
 
 
 class MissingObjectError(ValueError):
@@ -43,15 +44,22 @@ class ObjectLister:
         return _run_coroutine(self._list_urls(urls, is_required))
 
     def read_object(self, entry: SourceEntry) -> bytes:
+        """Return what two reads agree on, because no audit covers a value that the client puts into a command."""
+
         async def read_content() -> bytes:
             (etag, version_id), content = parse_object_version(entry.version), bytearray()
-            with _name_errors(entry.path):
-                client = await self._open_client()
-                request = await client.presign_get(parse_location(entry.path), version_id, None if version_id else etag)
-                await download_range(request, 0, entry.size, content.extend)
+            client = await self._open_client()
+            request = await client.presign_get(parse_location(entry.path), version_id, None if version_id else etag)
+            await download_range(request, 0, entry.size, content.extend)
             return bytes(content)
 
-        return _run_coroutine(read_content())
+        contents: list[bytes] = []
+        with _name_errors(entry.path):
+            while (content := _run_coroutine(try_repeatedly(read_content))) not in contents:
+                contents.append(content)
+                if len(contents) == _MAX_READ_COUNT:
+                    raise ValueError(f"{_MAX_READ_COUNT} reads of {entry.path!r} have each returned other bytes")
+        return content
 
     async def _open_client(self) -> S3Client:
         self._client = self._client or await open_client()
