@@ -1,5 +1,7 @@
 """Decides whether the processes that outlive a script are still working. See journal/command-processes.md."""
 
+import os
+
 from forerun.sandbox.process_tree import Usage
 
 SAMPLES_PER_TIMEOUT = 10
@@ -19,10 +21,7 @@ class IdlenessDetector:
         self._usage: Usage | None = None
         self._first_sleeps: frozenset[tuple[str, int]] = frozenset()  # Those that have lasted since the first sample.
         self._sampled_at = self._active_at = self._busy_at = now
-
-    @property
-    def next_sample_at(self) -> float:
-        return self._sampled_at + self._idle_timeout_s / SAMPLES_PER_TIMEOUT
+        self._schedule_sample()
 
     @property
     def is_idle(self) -> bool:
@@ -49,3 +48,9 @@ class IdlenessDetector:
         elif cores >= _LOW_ACTIVITY_CORES or written_bytes or self._first_sleeps:
             self._active_at = now
         self._usage, self._sampled_at = usage, now
+        self._schedule_sample()
+
+    def _schedule_sample(self) -> None:
+        """At a fixed interval, a loop with the same period would be found running in every sample."""
+        factor = 1 - os.urandom(1)[0] / 512
+        self.next_sample_at = self._sampled_at + factor * self._idle_timeout_s / SAMPLES_PER_TIMEOUT

@@ -185,7 +185,7 @@ class Supervisor:
                 return "exited"
             if launch.timeout_s is not None and now - self._started_at >= launch.timeout_s:
                 return "timeout"
-            if now >= next_sample_at:
+            if is_sample_due := now >= next_sample_at:
                 self._machine_files.update_statistics()
                 self._tree.sample_memory(limit_kb, self._is_shell or self._tracer.has_memfds)
                 if self._exit_status == 0:  # Samples of usage can keep falling between the programs of a loop.
@@ -196,7 +196,7 @@ class Supervisor:
                     return "memory"
             if self._exit_status == 0:
                 detector = detector or IdlenessDetector(launch.idle_timeout_s, now)
-                if now >= detector.next_sample_at:
+                if is_sample_due and now >= detector.next_sample_at:  # A tracee's event would wake a thread.
                     detector.add_sample(self._tree.measure_usage(), now)
                     if not has_ended_sleeps and (sleeps := self._tree.end_orphaned_sleeps(detector.is_idle)):
                         detector, has_ended_sleeps = None, True

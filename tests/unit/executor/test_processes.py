@@ -16,6 +16,7 @@ from forerun.sandbox.process_tree import Usage
 from forerun.worker.command import runner
 from tests.harness.programs import require_programs
 from tests.unit.executor.harness import Harness, count_processes, create_command, create_sleep_command
+from tests.unit.executor.test_full_disk import patch_launcher
 
 
 def create_process_tree(sleep_command):
@@ -333,3 +334,21 @@ def test_missing_output_after_a_full_java_heap_is_out_of_memory(worker, exit_sta
     message = 'Exception in thread "Thread-0" java.lang.OutOfMemoryError: Java heap space'
     error = worker.get_error(f"echo '{message}' >&2; exit {exit_status}", memory_mb=512)
     assert error.kind == ErrorKind.OUT_OF_MEMORY
+
+
+def test_polling_loop_is_idle_although_it_runs_after_each_exit(harness, monkeypatch):
+    """After each exit the loop waits 20 ms for a core, and it causes most of the supervisor's wake-ups."""
+    code = """
+import time
+from forerun.sandbox import supervisor
+supervisor._SAMPLE_INTERVAL_S = disk_space._MAX_SAMPLE_INTERVAL_S = 1
+def forget_tracee(*arguments, forget=tracing.Tracer.forget_tracee):
+    process_tree.runs_until = time.monotonic() + 0.02
+    forget(*arguments)
+tracing.Tracer.forget_tracee = forget_tracee
+process_tree._list_running_threads = lambda pid: [str(pid)] * (time.monotonic() < process_tree.runs_until)
+"""
+    patch_launcher(monkeypatch, code)
+    monkeypatch.setattr(runner, "IDLE_TIMEOUT_S", 4)
+    error = harness.start_worker().get_error("while sleep 0.3; do :; done & touch out", timeout_s=40)
+    assert "stayed idle" in str(error)
