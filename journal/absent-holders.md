@@ -71,3 +71,18 @@ output in a chain of short tasks is recent, so the whole chain is lost however l
 | --- | --- |
 | 10 s after an outage | The connections' own timeout of 12 s. Until then a holder is not known to be silent, so no cost can replace it. |
 | A draining worker waits 60 s for a silent owner | It waits as long as it had worked for that job, plus the same 12 s. A worker that holds hours of work outlasts a long failover, and one with seconds of work exits sooner. |
+
+## The rules in 0.5.0
+
+### Absent workers
+
+- The executions of a worker that has disconnected, or is silent for 2.5 s, are **duplicated**. The first result of each
+  role counts. A duplicate is cancelled if the worker returns and its original has run for longer.
+- That timeout doubles, up to 20 s, each time that a silent worker responds again.
+- An absent worker's outputs get a second copy again if that is cheaper than their expected loss. Tasks
+  wait for an output without any copy for as long as the longest chain of executions that would be repeated, and until the
+  idle slots could have redone all awaited outputs. The second limit halves after each wait in vain, and does not apply to hubs or to the inputs
+  of a recomputation. The wait starts again whenever an awaited output returns, and ends if its worker returns without it.
+- A worker that has been absent for 15 s is still a source of another partition's output if it responds to that partition's owner.
+- A draining worker hands over the outputs that no other worker or store holds, to other workers or else as checkpoints. It exits when the
+  owners of all its partitions agree. An attempt whose output left with it unverified runs again unless that returns.

@@ -149,3 +149,24 @@ that shares one core with a busy event loop, and 0.6 s of adoption. A timeout of
 caused more false takeovers. So the successor now loads while the timeout runs. It reads the log's length before the load and
 again after the claim, and loads anew if they differ. The partitions were then ready 2.1 s after the fault instead of 2.5 and
 3.1 s. The margin is small, and the rest is adoption. The shorter makespan of the last row is due to other changes.
+
+## The rules in 0.5.0
+
+### Adoption
+
+Executions outlive connections and owners. A worker keeps running them, and keeps each result in memory until the owner
+says that the log has its attempt. Each log entry also lists the attempts that were launched since the previous one. No
+launch waits for that entry, which follows within a second.
+
+1. A new owner defines the partition on every worker. That fences the earlier epochs there, lifts their revocations, and
+   is answered by an **inventory** of executions, results and cached outputs. The owner waits for the responsive
+   workers, for at most 1.5 s after they have had time to reconnect.
+2. It adopts each attempt that an inventory or the log lists, unless one of them shows it superseded, its executions
+   disagree, or one of its local inputs is neither committed nor adopted. Both name the attempts of its remote inputs;
+   those count as live until their partition's snapshot says otherwise.
+3. It logs the adopted set, which supersedes every other attempt of the earlier epochs, and only then launches anything.
+4. An attempt that only the log lists is **pending**. Only its descendants wait for it. It gets new executions, like the
+   work of any absent worker, and a late inventory restores the originals and cancels the duplicates.
+
+A reconnection within one epoch uses the same inventory. So does a **handover**: a scheduler that stops tells its peers,
+which claim its partitions at once. One with several unfinished partitions offers one to a peer that has had none for 10 s.

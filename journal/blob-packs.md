@@ -55,3 +55,20 @@ A timeout in the client cannot tell a queue from a dead disk, so the server time
 the read is slow; the client tries the other sources, and returns with a timeout of 120 s only if they fail. No second
 thread blocks on a file that hangs. After 10 s a store replaces the file. Damaged bytes are never deleted for being damaged,
 and a store scans its packs again before it calls a blob lost, since EIO can be temporary.
+
+## The rules in 0.5.0
+
+### Repair
+
+| Activity | When |
+| --- | --- |
+| Copy the blobs of new commits that this store missed, and replace damaged ones | Every 2 s |
+| Test that the disk accepts writes, and that reads can start | Every 10 s |
+| Look for deleted files and truncated packs | At start-up and every 10 s; with over 100 jobs, every 0.1 s per job |
+| Hash every referenced blob, newest job first | After start-up and daily, using at most 10% of the time. 10,000 jobs take at least 3 hours. |
+| Look again for blobs that no store holds | Every 10 minutes |
+
+A copy that is corrupt, returns an error or blocks a read for 10 s is replaced, or read again if no other store has one. A reader turns to another store after 1 s.
+
+At start-up a store checks the references of running jobs, and of ended jobs that it has not yet found complete or that a
+set-aside copy holds too.

@@ -94,3 +94,19 @@ With two racks joined by 400 Mbit/s, some references took 15 to 25 s to arrive. 
 reading, the distant ones occupied them. A holder is now not asked for the pieces of one whose latest request was four times faster. In a test with one
 slow and one fast source, the slow one sends at most 3 of 40 pieces instead of 20. [locality.md](locality.md#after-grants) has the runs, in which this
 change was not isolated.
+
+## The rules in 0.5.0
+
+### Files
+
+A file of up to 1 MiB comes from one holder, in batches of about 1 MiB. A larger one comes in pieces of 1 MiB, from every
+named holder or store and from up to eight other downloaders. A holder introduces its downloaders to each other, and asks all
+but eight to prefer those peers, which serve their pieces as soon as they have them. A downloader whose peers supply nothing
+for a few seconds uses the holder again.
+
+A large file is shared as a layer of the command's overlay, which holds the cached file itself. An image is a layer too; without layers there is no overlay. A file
+that concurrent commands see under several names or times takes one more copy for each further layer. A layer is deleted 30 s after its
+last use. inotify watches and the tracer's stop at `rename` show a change, after which the execution is repeated with a copy.
+
+While the kernel has more than 2 GiB left to write, a worker with many short synthetic tasks deletes their outputs on
+release if they are less than 30 s old.

@@ -77,3 +77,10 @@ A scheduler that is silent for 1.75 s still loses its partitions, since a paused
 
 Another program that fills the page cache of a slow store disk still delays everything on it. With 0.7 or 1 GB of that at 30 MB/s, there was one loss of the quorum instead of five, and no restart instead of three. We infer that etcd's plain writes
 wait for ext4's journal. Keeping etcd's files in `/dev/shm` would avoid that, at 128 MB of memory for each store; it was not built, because the records' own flush would wait just the same.
+
+## The rules in 0.5.0
+
+### Bulk writes
+
+A flush of the records can queue behind every unflushed byte. So each writer of blobs flushes every 4 MiB, and at most 8 MiB are in progress (`store/disk/window.py`).
+Writers share that window by bytes, so a commit passes large files. Receivers together write one block of 2 MiB at a time.

@@ -152,3 +152,22 @@ two minutes. All three array tasks drained once, and Slurm recorded them as comp
 At 40cdf95, `mixed` with workers killed in turn took 158 to 194 s on 8-core VMs, against 129 to 137 s at 92dfff6. Six commits with three
 seeds each, on 18 such VMs, showed no step: 92dfff6 itself took 142 to 198 s. The time followed the schedulers' CPU time for the same
 work, from 122 s at 166 CPU-seconds to 204 s at 364. With the whole cluster on 8 cores, this benchmark measures the VM.
+
+## The rules in 0.5.0
+
+### Checkpoints
+
+A partition's owner decides which outputs get a checkpoint. It has one request in flight to each
+store, which names the outputs to pull and to drop. The reply lists everything that the store holds of the job. The log does
+not mention checkpoints: a new owner asks the stores, and learns of evictions in the same way.
+
+| Term | Value, in slot-seconds |
+| --- | --- |
+| Expected loss | The work of recomputing the output from what the stores hold, times the square of the share of workers that have left. That share is the larger of this job's and that of the previous job with the same name. It is 1 for an output that has been lost before, and each loss adds its work again. |
+| Cost of the copy | The output's size plus 32 KiB, at 100 MB/s, times the slots per store |
+
+Outputs that protect the most work per byte go first. A failed read suspends a checkpoint for up to a second.
+Once those seconds add up to the time that it takes to recompute, the output is recomputed, and the checkpoint stays.
+
+A failed or cancelled job has no owner. A draining worker offers its outputs to any scheduler, which checks them against the log
+and has the stores pull them (`scheduler/ended_jobs.py`).

@@ -94,3 +94,28 @@ generations unbounded. A rival now costs a fault.
 
 The model reads all reports at one instant, has no network partitions, and trusts Raft. `tests/cluster/test_store_damage.py` covers the real
 processes: it damages every kind of file on a minority, and kills stores after each of twelve steps of a recovery.
+
+## The rules in 0.5.0
+
+### Restarts
+
+A store assumes that its disk may be old, empty or damaged, so its etcd member never resumes its previous identity.
+
+| Situation | What happens |
+| --- | --- |
+| The other stores have a quorum | They replace the old member with a learner, which votes once it has caught up. The store copies the durable records, verifies them and applies the later commands. Only then does it replace its record file. |
+| No quorum, and every store answers | A cold start. All members stop, and one store proposes a generation. Every store must support it, and a majority must flush that promise. The proposer then starts a new etcd cluster from the copy that contains the others, and they join. |
+| No quorum, and a majority is *current* | A cold start among the stores that answer. A store is current if its process has caught up since it started, and its disk still holds its last flush. |
+| No quorum, no current majority, and a store does not answer | The others wait for it and name it: it may hold the only copy of an acknowledged write. |
+| A majority of disks is empty or damaged | The stores wait for those disks or for `recover`, also with `--bootstrap`. |
+| The copies have forked | The branch that a majority is on continues, and the other copies are set aside. An ancestor of both branches counts for neither. Without such a majority, or a current one, the stores wait for `recover`. |
+| No store has records | With `--bootstrap` they create an empty sink. Without it they wait. `--bootstrap` has no effect if any store has records, even damaged ones. |
+
+The same procedure runs if etcd exits, or has no quorum for about 15 s although the other stores answer. A slow member keeps running while no cold start could replace its vote.
+
+A store without a quorum counts as not answering once its disk has hung for 10 s. A restarted store does not join a mere minority
+while another store is absent, because it may have left that generation with the absent ones.
+
+A new generation may come from old disks, so each scheduler then adopts the workers' executions as after a crash. Workers order
+generations by their first revision, a time, and drop a partition's executions only if its epoch was lost. If a slow clock gave a lost generation the greater number,
+the scheduler confirms its own with the stores.

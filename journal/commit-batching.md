@@ -43,3 +43,21 @@ attempt as unverified until it is committed; see [crossing-edges.md](crossing-ed
 0.2 s. Against 0.05 s it halves store CPU (0.75 cores instead of 1.5) and releases a task about 75 ms later, after an audit that took
 seconds or minutes. 1 s would save another 0.4 cores for 415 ms more. The minimum does not apply to a full entry, to a partition's
 last entry, or when a partition has no ready task and something may be waiting for the commit.
+
+## The rules in 0.5.0
+
+### Commits
+
+A scheduler sends a batch to any store. That store forwards it to the others. When a majority has flushed the batch and its
+published outputs, one command appends the batch to the partition's log if:
+
+- the job is still running in the same run, so `cancel`, `retry` and `delete` fence earlier writers;
+- the scheduler still owns the partition in the same epoch, and claimed it in this generation;
+- the log has the expected length;
+- each acknowledging store still has the same *incarnation*. A store registers a new one after every restart and before
+  it deletes any blob.
+
+The command that settles a job's last partition also ends the job. A repeated request is compared with the logged entry.
+
+The commands' stdout and stderr go into a blob beside the batch. After 64 entries or 4,096 tasks, an entry also has an index of
+those tasks, so that a reader of one task needs only its batch.

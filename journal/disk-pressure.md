@@ -48,3 +48,17 @@ full stores is repeated without using an attempt, at most every 16 s. One that f
 the missing audits needed its disk. No store may take unverified bytes, and the other worker had released its second copies. We had expected the release of outputs that await their other
 execution to cover this, but these had both results. A full worker on which an execution did not fit, and from which nothing can leave, now rolls back its last speculative attempt at each check.
 That task then waits for verified inputs, so it cannot fill the disk that way again. `test_speculative_outputs_yield_their_space_to_the_audits_of_their_ancestors` is that layout.
+
+## The rules in 0.5.0
+
+### Disk pressure
+
+| Use of a worker's disk budget | Response |
+| --- | --- |
+| 40%, on average; or 80%, so that a task has too few failure domains with space | Tasks nearest to a final result launch first, so that samples finish and free their files. |
+| 60% | Third and later copies are released. A checkpoint or a cut counts as one copy. |
+| 80% | Second copies are released, and the verified outputs that are needed last get checkpoints. The worker is chosen last. It starts a new attempt only if nothing can leave it, and no execution or commit is in progress. |
+| Any, for 20 s after an execution did not fit | As at 80%, for all its verified outputs. Then it releases the outputs that their attempts' other executions will supply again. Each scheduler gives it one retry at a time. |
+| 80%, after an execution did not fit, and nothing can leave | Its speculative attempts are rolled back, one each second and the last first. |
+
+A worker never gives up the last copy of a verified output. `OutputTable.may_drop_copy` decides every drop.

@@ -135,3 +135,38 @@ A verified hub still leaves the tags at once. Keeping it until its commit would 
 cancelled by id instead, and safety rests on the walk in either case.
 
 One differing recomputation revokes. Asking a second domain would save a segment when a faulty worker is to blame, but costs an execution of every ancestor whenever a date is.
+
+## The rules in 0.5.0
+
+### Commit
+
+An audit compares the digests, the input digests and every reported field of the files. The task id that names an input
+directory comes from the job.
+
+1. When an attempt's tag is empty, the owner compares the input digests that both executions really read with the
+   inputs' verified digests. This check does not use the tags. A mismatch rolls the attempt back, logs at level
+   `critical` and raises `input_mismatch_count`.
+2. The attempt is now verified. If its output is inline and its inputs are committed, it commits with the next entry. Otherwise the
+   entry has it as a **revocable row**, which no reader of results sees.
+3. The verified tasks of a segment become one commit once none of their outputs is **open**, which means needed only by
+   unverified tasks of that segment. A **root** that is still revocable at its deadline forces the commits of its ancestors' segments,
+   with the open outputs in their cuts. So does a segment that has filled an entry.
+4. A majority of stores pulls the commit's results and cut from the workers, in batches. After the commits of its inputs, and a second check of the
+   input digests, the commit is irrevocable.
+5. It goes into one batch, which lists the cut again for exactly its rows. One fenced etcd transaction appends the batch to the
+   partition's log, and fails unless a majority has those blobs.
+6. Only then do other partitions hear that those tasks are verified, so the logs at any revision are closed under
+   ancestry.
+
+So after every entry, each committed output that has an uncommitted consumer is inline in the log or on a majority of stores. The
+one exception is a reused result whose consumers are all certain to be reused.
+
+| Event | Response |
+| --- | --- |
+| All consumers of an output that is in no cut are verified | The workers release it. |
+| All consumers of a cut output have committed | The entry frees it on the stores, and the workers release it. |
+| A revocable output is lost and needed | It is recomputed. If it differs or fails, it is **revoked**: it and its verified descendants become live again, and are rolled back. |
+| A cut output is refused for space, or lost | Its commit is merged with those of its consumers, up to 65,536 tasks, so that it needs no copy. If no further task can be verified, the copy is **required**, and may use more of the stores. |
+| A takeover or a retry | Each revocable row becomes an audited attempt and is verified again, unless it omits inputs or ran on other pins. |
+
+Each output has one durability state (`partition/state/durability.py`), and `OutputTable.may_drop_copy` decides every drop of a needed copy.

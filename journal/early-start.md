@@ -48,3 +48,15 @@ gains nothing: throughput with submission needs the first design.
   The first 1,024 sources therefore carry a flag that gives them the full limit.
 - The simulator found two bugs, each in one of several thousand seeds. An execution that was claimed while queued and then cancelled
   stayed in the worker's table. A replaced first owner that had read a later epoch's log claimed a task that had already run.
+
+## The rules in 0.5.0
+
+### Early start
+
+While a client compiles a job of more than 4 MiB, a scheduler with no running job starts up to 1,024 synthetic source tasks of its
+first MiB on pairs of workers. Such an **early execution** belongs to no partition and is reported to nobody. Workers offer
+theirs to every scheduler, and the partition's first owner claims one with an ordinary dispatch, which the worker matches
+against it field by field. An unclaimed one is dropped 5 s after the client last renewed its lease.
+
+A command does not start early, because its trees are not pinned yet. Nor does any task of a job with `--reuse`, which may not need it, or of
+`forerun run`, which compiles before its cluster starts.

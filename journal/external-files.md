@@ -122,3 +122,11 @@ token from an authenticated request keeps strangers from starting processes. The
 
 That is 860 MB/s. Two copies on that one disk allow 750 to 1,450 MB/s, and the reference alone needs 1.7 s, because the client and then the stores each hash it on one core.
 The third store and the workers still read through the stores' event loops, at up to about 700 MB/s from each.
+
+## The rules in 0.5.0
+
+### Submitted files
+
+The client hashes files in up to 32 threads, and sends each large one once, as soon as it is hashed. After the first 64 MiB, files above 1 MiB travel on up to four
+*upload streams*. For each, a store starts one of at most 16 *receivers*: a child process that checks the digests, writes with direct I/O and passes
+the bytes to the next store of a majority. The other stores copy the files later. After a stream fails, the client uses ordinary requests for 30 s.

@@ -58,3 +58,24 @@ One run each: SIGKILL and restart of all stores, SIGTERM and restart, `results` 
 | XFS | 16,384 | All passed, once the lock file was kept | 1.2 s |
 
 `tests/cluster/test_full_disks.py` uses tmpfs, which needs no root. Copy-on-write file systems and quotas were not tried.
+
+## The rules in 0.5.0
+
+### Deletion and full disks
+
+Only a permanent *tombstone*, never a missing record, lets a store delete a job's directories. Its cuts go once it has succeeded,
+or once every partition has freed them.
+
+A copied blob is durable only once an entry lists it. After a store has refused a write or a reservation, it deletes the blobs of results and cuts that no
+log lists and that no request has named for 15 s. An entry that lists one later pulls it again. Apart from those, a store evicts only checkpoints.
+
+A scheduler reserves a cut's space on a majority first (`store/cut_space.py`). An entry that may free blobs can use half of the disk's reserve.
+
+Releases up to 2a12099 could evict a retained blob whose entry did not pin it. Such a blob is optional: its absence from a store or a backup is no damage, and
+a store copies it if it fits. Their eviction markers are blobs that no log lists.
+
+| Data | Without free space |
+| --- | --- |
+| The records, and a local cluster's `cluster.json` | Are replaced through a preallocated `.spare` file |
+| etcd's directory | Moves to `/dev/shm`, which needs 160 MiB free, until the store next starts. The 128 MB that it vacated stay reserved. |
+| The index of the blobs | Stays in memory until it can be written |

@@ -42,3 +42,13 @@ and the past.
 
 The submission's time was the store's, so a store whose clock was ahead dated inputs in the future. It is now the earlier of that and the
 client's. The wait covers a smaller lead of both, and an external file that is dated slightly after the submission.
+
+## The rules in 0.5.0
+
+### Times of inputs
+
+An input is dated at the submission plus 1 ms for each level of its task in the graph, so it is newer than the external files
+and its ancestors. Different inputs of one size are dated a second apart, before the submission. If an external
+file is too recent for that, they move forward. If that would take them over 60 s past the submission, the task instead sees its recent external files as that much older.
+
+The submission's time is the earlier of the client's and the store's. A command waits up to 60 s for the time of its newest input, and starts at once if that is further ahead.

@@ -93,3 +93,21 @@ entry with failures now has a second, small blob with only those.
 Whether tasks are committed comes from a bitmap: from the partition's owner while the job runs, accepted only if it has at least the
 sink's count, and from the last summary of a partition that has failed. Only a cancelled job, or a partition without an owner, still
 needs its log. Names are searched in their packed form, without 2M Python strings.
+
+## The rules in 0.5.0
+
+### Monitoring
+
+Schedulers report to the stores, which observe each running job once a second and write its history about every 5 s. So a
+lost worker is remembered while the schedulers restart. Downsampling keeps the peaks of unverified tasks. Running tasks of
+under 0.2 s are averaged over a second.
+
+The time left is the longest of three times, plus the wait for the last verdicts and the expected
+time to redo the last failed audits. A scheduler forecasts only its 256 largest partitions.
+
+- All remaining executions, on the share of the slots that the job has had.
+- The remaining tasks of one size of `memory_mb`, on the workers that fit them.
+- The longest chain of remaining tasks.
+
+The dashboard queries the cluster only while a tab is visible, and all tabs share the replies. It asks each node for its status
+once a second, and once more for each running job that is shown.

@@ -100,3 +100,33 @@ The same VMs, median of seeds 1-5, each seed's two runs on one VM. None of these
 | `nightly --samples 1600`, 24 slots | 77.8 s, 1.4% extra | 77.4 s, 1.2% |
 | `mesh`, 600 slots | 100.9 s, 21.8% | 97.7 s, 20.2% |
 | `storm`, 600 slots | 42.2 s | 42.7 s |
+
+## The rules in 0.5.0
+
+### Launch order
+
+Each partition launches the runnable task with the **longest remaining path** first, by the job's
+step costs.
+
+| Part of the path | Counts as |
+| --- | --- |
+| A task | Its step's mean duration, and at least an eighth of the mean wait for a verdict. Short tasks therefore run level by level, and have few descendants when their audit returns. |
+| A task of an unknown step | The mean duration of the known steps, weighted by their work. One task of each such step launches before all others. |
+| A join of 32 or more inputs, or an edge to another partition | One more wait for a verdict. Its inputs run early, and other work fills the slots while they are audited. |
+
+If the tasks with a `group` differ in `cpus` or `memory_mb`, the groups are **staggered**: the last starts one verdict,
+or one group's path if that is longer, behind the first. Steps with different needs then overlap, and a step that few
+workers fit gets its inputs early.
+
+Level by level, every sample would finish near the end, so a long job runs in **waves** (`partition/launch/ranking.py`).
+With large outputs, groups of short tasks also start apart and end together, which spreads their writes and publications.
+In the order `groups`, a task instead launches by the time that the first group that needs it is due, less its remaining path.
+Once disks fill up, a partition launches the shortest remaining path first instead, for
+as long as it keeps its owner.
+
+The throttle limits a task's **exposure**, the number of unaudited attempts among its ancestors.
+
+- Within a partition, exposure is counted exactly when a cheap upper bound exceeds the limit.
+- An input from another partition carries its exposure at launch. How far that has fallen since is inferred from the
+  share of the throttled task's inputs that have been verified.
+- A partition with many remote inputs also estimates exposure from levels (`partition/launch/level_window.py`).

@@ -226,3 +226,14 @@ It succeeded in 810 s, of which 11.3 s for the submission, and its ledger has no
 
 Nothing broke. The expected digests take an hour of CPU, and were computed for the eight panels in parallel. Half of the samples were released in the last 25 s,
 because each report waits for its panel's join of 5,000 samples.
+
+## The rules in 0.5.0
+
+### Locality
+
+- An execution whose inputs are not inline goes to the worker with the least waiting plus transfer time. While there is
+  more work than slots, a short one waits up to 0.4 s longer to avoid a transfer, even beyond the holder's grant. That
+  keeps a sample on one pair of workers.
+- An execution takes idle workers of its job's other partitions only after three times the duration of the transfer that they
+  would need, and busy ones a minute later. A backlog that has lasted as long, and will outlast the transfer, takes idle ones too.
+- A reference belongs to a partition that reads it, and is built on that partition's workers if they have capacity.

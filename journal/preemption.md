@@ -32,3 +32,17 @@ When both executions are slow, the evidence points to a long task. The primary i
 For a step without samples, 120 s would give every long task of a first night a third execution while slots are idle. Never duplicating it was
 tried, and let two hanging executions block a job for ever, so it waits an hour. Dropping the floor
 altogether would duplicate 10 ms tasks whenever two workers pause together, so the longest timeout for a silent worker is added.
+
+## The rules in 0.5.0
+
+### Preemption
+
+An audit or recomputation that speculative executions may depend on, and that has waited 5 s for a slot or for disk space, stops one of them
+a second, because they may hang on a bad input. The victim has unverified inputs and no higher priority, and runs again when its inputs are verified. The
+replacement for an absent worker's execution starts to count only after 20 s. While an execution in one of those slots waits for its share of a disk, the victim
+may also be on another worker whose blob address has the same host.
+
+| The victim's step | It is stopped once |
+| --- | --- |
+| Has known durations | It has run four times as long as the longest |
+| Has none | The wait has lasted as long as its attempt's oldest execution had run when the wait began. The partition's nth victim gets n times that. |

@@ -125,3 +125,15 @@ At 20eb28c, alternating on the development machine. In parentheses: the CPU-seco
 
 A separate run with `status` polling took 86.3 s, shortly after a plain one of about 82.1 s. These runs neither show nor exclude
 the 5% target. The median on a dedicated machine had been 3.3% before the early start.
+
+## The rules in 0.5.0
+
+### Publication
+
+A scheduler sends every store the digests of verified outputs and the workers that hold them, in batches of at most 1,024
+blobs or about 256 MiB. Each store pulls a blob once, from a worker or else from another store. The results join a commit
+when a majority has them. A store that is more than 32 requests behind a sender is skipped, and copies the blobs later.
+
+Child processes (`store/fetchers`) fetch and check a burst of blobs of up to 1 MiB.
+
+Each request type has a window of 256 requests or about 16 MiB on a connection. A request is cancelled when its caller stops waiting.

@@ -150,3 +150,58 @@ Within a term, readings are ranked by their greatest revision, which the old dat
 the newest, and lost the fixture's last job. A reading is now refused if a revision exceeds etcd's own or the length of its Raft log.
 
 A directory with 104,000 log entries, far above the old 4 MiB limit, was upgraded and ready in 17 s with the first version.
+
+## The rules in 0.5.0
+
+### Records
+
+Each store runs one etcd member. etcd only puts commands in order: every store executes them on its own copy of the records,
+and appends the changes to its record file. No store depends on etcd's files after a restart, so etcd does not flush them.
+
+A copy's *position* has three parts:
+
+| Part | Meaning |
+| --- | --- |
+| Generation | Grows with each cold start, which creates a new etcd cluster. |
+| Revision | Grows with each command, also across generations. A job's key is the revision that created it. |
+| Digest | A running hash of every command, its result and all records. |
+
+Stores tell one another each position that they flush. A position is durable once a majority has flushed that same one, so a
+store that executed a command wrongly is outvoted. A read asks a majority for its revisions, waits until the greatest is
+durable, and is served from the store's own copy, so no vote detects a memory error during a read. Reads are linearizable, and long ones come in pages.
+
+A copy also has an *ancestry*: for each of the last 64 generations that changed the records, a random id and the revision of the
+last change. One copy *contains* another if its ancestry has the other's last change. A store replaces its records only with a
+copy that contains them, and otherwise sets them aside first.
+
+Every record has a checksum over its key and value, which each read verifies. A store also compares its memory and its record
+file with its position every 2 s, plus 5 s for each MB of the file. It rewrites a damaged file from
+memory, and reloads damaged memory from another store.
+
+Within 0.25 s, each store also flushes the revisions that it saw the others flush, so that an old disk is reported as damage even after a full stop.
+
+Log entries are *sealed* into blobs of 1,024 entries, and when their job ends, so the records grow only by 1 to 2 KB for each partition.
+
+### Upgrade
+
+Without `records`, each store runs etcd alone on a copy of its old directory, and applies the whole log, including entries not known to be committed.
+A cold start from the newest log follows, and once a majority has flushed it the old directory is renamed. A repeated upgrade includes what the earlier
+release has written meanwhile; if both have written, one history is set aside.
+
+### Tables
+
+| Table | One record for each | Content |
+| --- | --- | --- |
+| `jobs` | Job | State, run, manifest digest, pinned trees, and each partition's owner and epoch |
+| `job-pin-sets`, `pin-set-*` | Job; pin set | The pins of its large mounted files, and an earlier release's of its hosts' files |
+| `job-keys`, `running-jobs`, `resumable-jobs` | Job | Indexes by id and by state |
+| `tombstones` | Deleted job | Its last state |
+| `closed-uploads` | Upload with garbage | That no submission may name it |
+| `job-histories` | Job | A `job-history` |
+| `job-fragments` | Job id | The parts so far of a submission or restore that exceeds one command |
+| `log-states` | Partition | The log's length, its sealed length, and the counts as of its last entry |
+| `segments`, `sealable-logs` | Partition | Digests of `log-segment` blobs; whether another is due |
+| `log-entries` | Unsealed entry | Digests of a `commit-batch` and, if needed, of a `published-list`, a `commit-batch` with only its failures, `command-logs` and a `log-index` |
+| `incarnations` | Store | The revision at which it last registered |
+| `worker-records` | Worker | Up to 512 bytes from the schedulers, for at most 4,096 workers |
+| `counters` | | The revisions of the last changes and deletions |

@@ -133,3 +133,22 @@ With a load average of 60 to 75, the last two took 65 to 112 ms and 104 to 121 m
 
 The broadcast for hubs, and the cascade for everything else. Only the broadcast meets 100 ms, but it costs two messages per worker
 however small the rollback is, which the main job's 10,000 ordinary audit failures could not afford.
+
+## The rules in 0.5.0
+
+### Rollback
+
+1. If the failed attempt is a hub, its owner sends every worker one revocation, which names the hub and up to 128
+   aliases that contain it. Workers drop the matching queued and running executions and delayed audit results, and any
+   that arrive later.
+2. The owner walks the launched descendants and withdraws their execution ids. This step alone provides safety.
+3. It sends one cancellation to each worker that still has an execution that the revocation did not cover, and one
+   message to each partition that consumed a superseded output. Those partitions continue at step 2.
+4. It logs the superseded attempt ids. Their tasks run again only then, so no later owner can adopt a replaced attempt.
+
+Every result, verdict and error passes one check of job, partition, attempt and execution id
+(`ExecutionTable.end_executions`). The attempt number contains the epoch that launched it. Whatever fails the check is
+counted and changes nothing.
+
+An error on unverified inputs is held like a result: a rollback discards it. Once those inputs are verified, it is evidence that its
+whole step fails, but it uses none of the task's retries.

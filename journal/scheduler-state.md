@@ -59,3 +59,25 @@ also have a backlog, and all three must hold for 1.5 s.
 
 The main job on 600 workers now takes 288 and 291 B per task (loaded machine, seed 2). About 125 B of that are arrays and specs,
 32 B digests, 100 B live attempts and outputs, and the rest buffers. roofline.md has the CPU time.
+
+## The rules in 0.5.0
+
+### Partitions and failover
+
+A partition **subscribes** to each partition that produces its inputs. It gets a snapshot and then every change, in
+order. It subscribes again whenever the connection or the producer's epoch changes, and the snapshot supersedes every
+uncommitted attempt that it omits.
+
+Schedulers exchange heartbeats through a majority of stores four times a second. Timeouts count the observer's own
+successful heartbeats, so an outage of the stores expires nobody.
+
+| The owner | Is replaced after |
+| --- | --- |
+| Has closed its connections | 3 missed heartbeats |
+| Is silent (paused or cut off) | 7 missed heartbeats |
+| Talks to its peers but reaches no majority of stores, workers in fewer than two failure domains, or under half as many as a peer | 20 missed heartbeats |
+| Cannot reach another owner of the same job whose name sorts first | 20 heartbeats without contact |
+
+The first three timeouts double, up to a factor of 16, for a replaced scheduler that was alive. A silent owner's
+successor loads the partition after 3 missed heartbeats, and uses that state if the log has not grown by the time that
+its claim succeeds.

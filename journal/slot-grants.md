@@ -137,3 +137,55 @@ tasks of a step are the long ones.
 
 A reservation never moved, so a wide task waited 100 s for one outlier while other workers turned over every second. An execution that
 has outlasted its estimate is expected to run as long again, so the reservation now moves once another worker looks four times sooner.
+
+## The rules in 0.5.0
+
+### Placement
+
+Workers own their slots and memory, and schedulers ask for them.
+
+1. A scheduler divides its ready tasks and waiting executions into **subqueues** by what decides their eligible workers: the partition, the
+   failure domain of the partner, the tools, and the size class of `cpus` and `memory_mb`.
+2. It sends a **demand** for each subqueue to twice as many of those workers as it has executions, and to more while
+   none answers. A task that no two failure domains can run causes no demand, and `forerun status` says why it waits.
+3. A worker **grants** its free capacity to the first demand that fits. The grant travels with its reports.
+4. The scheduler fills the grant, and launches tasks only then. A grant that it does not fill lapses, and one that it does
+   not answer within 0.5 s goes to the next demand.
+
+Capacity that no demand fits is granted to every scheduler, so an idle cluster needs no round trip. A worker returns the
+executions that collide there, that a long execution blocks, or that others keep overtaking.
+
+Instant executions need no grant (`placement/loads.py`), and a step examines a bounded number of partitions
+(`placement/shortlist.py`).
+
+### Order
+
+| A worker ranks demands by | First |
+| --- | --- |
+| 1. Priority | The job with the highest |
+| 2. Stage | Hubs and retries, then audits and recomputations, then new attempts |
+| 3. Scarcity | The size that can use the fewest of the cluster's slots, in powers of two |
+| 4. Job | The one that has had the fewest slot-seconds of this worker |
+| 5. Partition | The one that prefers the fewest other slots to this worker's, relative to its remaining tasks |
+| 6. Task | The first in launch order |
+
+A job's partitions prefer different workers, so each keeps its files on its own, also after a failover. Claims, loads and
+commits go in order of priority too.
+
+### Queues
+
+Idle slots are filled first. Then up to a **horizon** of work, by the steps' estimated durations, is queued behind each
+slot, so that frames carry many executions and inputs arrive in advance. Nothing is queued behind a longer execution.
+
+The horizon is 200 ms, and longer while there is a backlog (`placement/loads.py`). **Urgent** executions overtake the queue. Hubs and
+retries are urgent, and so is a job with fewer than 10,000 remaining tasks, beside one of a lower priority or of ten times its size.
+
+### Wide tasks
+
+- Each waiting execution that needs several slots or much memory **reserves** one worker. That worker grants others only
+  what the execution will leave free, or what they have always returned in time. The second applies within one priority.
+  The reservation moves if another worker will be free much sooner.
+- Idle slots go to the widest execution that they fit, of the job that ranks first, because gathering them again would
+  idle them longer. After eight such grants in a row, the rank decides. An urgent demand is never bypassed.
+- After an urgent execution, the worker keeps its capacity from lower priorities for as long as it took to free, and at
+  least 0.1 s. An urgent job therefore waits once for its workers, not once for each level.

@@ -46,3 +46,13 @@ The figures are the medians of three runs.
 | Publish 4,000 blobs | 1.02, 1.24, 1.07 s | 1.14, 1.03, 1.01 s |
 
 A job whose blobs travel in the request has no uploads, so it no longer sends `HoldUploads`. That change was not measured.
+
+## The rules in 0.5.0
+
+### Slow stores
+
+| Condition | Consequence |
+| --- | --- |
+| A store answers nothing for 0.3 to 2 s, or its etcd takes 0.4 to 1.5 s for a probe. Both limits follow the recent delays. | Callers also send their request to another store. They keep waiting for the first, as long as it says that it serves. |
+| Its etcd knows no leader for 1.2 s, or orders nothing for 5 s | The store has no quorum. |
+| No majority answers it for 3 s, or flushes a command for 20 s | Likewise. |

@@ -47,3 +47,44 @@ named beside others at 2,400 MB/s.
 
 The next run named exactly the six and took 102.1 s. It used the median, and named the lossy link for sending at 14 MB/s. Three runs on healthy
 machines named none, nor did 13 minutes on 67 larger ones.
+
+## The rules in 0.5.0
+
+### Slow workers
+
+A worker that is more than four times worse than the median worker in one of these measures is **slow**, and `forerun status`
+names it. The first three need transfers with four other hosts. Measurements of transfers expire after 10 minutes.
+
+| `status` says | Measure |
+| --- | --- |
+| `receives` | The fastest piece of a large file |
+| `sends` | The fastest connection, by TCP's counters |
+| `loses` | The share of packets that it retransmits to each of three quarters of its peers, if that exceeds 1% |
+| `writes` | The fastest flush of a large download. It is compared with the median link, if that is slower than the median disk. |
+| `takes` | Its durations over those of the same attempts' other executions |
+
+If another worker could run an execution, the scheduler declines a slow worker's grant for up to 60 s when
+
+- the added time exceeds the wait for another slot, which counts as zero for an urgent execution; or
+- moving the inputs and the output would add more than the execution's own duration.
+
+A large input is fetched from its auditor too, and from a slow worker only if no other is known to hold it.
+
+### Stragglers
+
+| The execution | Is duplicated after |
+| --- | --- |
+| Has a partner that has ended | 4 times the partner's time, plus the time that work waits in a worker's queue |
+| Recomputes a lost output | 4 times the longest execution of its step, plus that time |
+| Runs on verified inputs, has no partner with a result, and is the primary or the only execution | 16 times the longest execution of its step, plus the 20 s for which a worker may be silent, or an hour if none has ended; only if a slot is idle |
+
+If no duplicate gets a slot, as in a cluster of two workers, the execution is stopped and started again. That happens after
+16 times the partner's time and its inputs' transfer, plus 20 s, or after the timeout of the last row if the partner has
+failed. If both executions still run, and only such outliers hold the slots that a duplicate could get, the youngest primary
+among them is restarted after 4 times that timeout, or after 16 hours if no execution of its step has ended. Each slow duplicate and each restart multiplies the next timeout by 4.
+
+These timeouts cover every phase, so they also apply to a worker whose disk hangs, once it has
+prepared or finished an execution for 5 s. An execution that waits for disk space is not restarted.
+
+Each scheduler judges workers for quarantine by the verdicts that it sees,
+without the results that it has adopted. `placement/health.py` describes the test.

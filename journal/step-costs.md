@@ -37,3 +37,21 @@ A partition tracks its 512 most frequent steps. The others stay unknown, which t
 runs launch in different orders: a stretched run took 96 to 104 times as long. Its first night, of many short tasks, loses too little in a
 fault to show anything. The second, whose tasks outlast the fault, fails without pending attempts (863 s for 515 s). It also found that
 preemption judged an attempt by a 42 s old duplicate, and so discarded its original after 343 s.
+
+## The rules in 0.5.0
+
+### Step costs
+
+Each job has one table of costs by step: histograms of the time that an execution holds its slots
+and of the time from an attempt's first result to its second, and the mean size of an output. The
+order of launches, placement, checkpoints and the time left read it.
+No result depends on it.
+
+| Source | How it reaches a partition's owner |
+| --- | --- |
+| The partition's executions | Workers report each duration. An estimate is scaled by how long the same group's earlier tasks took. |
+| The job's other partitions | Their owners send their samples whenever a step's count has doubled. |
+| The partition's previous owner | The log has its samples. |
+| The latest retained job with the same `name` that succeeded or failed | Its last log entry has its whole table, which counts for an eighth. |
+
+A step without a sample is unknown, and is never presumed short. A partition tracks its 512 most frequent steps.

@@ -58,3 +58,15 @@ few paused peers would hold every permit. 16 rather than 4, because a busy sched
 The aim was that a paused peer's connection always stays open. The last row misses it, because Linux applies the user
 timeout to a closed receive window too. That is kept: it bounds what queues for a paused peer, and a reconnection
 reconciles state anyway.
+
+## The rules in 0.5.0
+
+### Connections
+
+| Event | Behaviour |
+| --- | --- |
+| A link is cut, or a host loses power | The connection closes after about 12 s. Nodes redial with jittered pauses of at most 1 s. |
+| A link is slow | No request to a node times out while part of a frame arrives there, or from there. |
+| A peer is paused | The connection stays open, unless the peer's receive buffer stays full for 12 s. |
+| A peer has another protocol version | The connection is refused, and the log names both versions. |
+| A frame is malformed or exceeds 64 MiB | That connection closes. Schedulers and workers send a longer message in fragments. |

@@ -150,3 +150,12 @@ file was 1.19 to 1.23 there, which says nothing about an idle machine.
 A `write_` function or a read cost two fsyncs, so a call with `write_lines` took 3.6 ms on a loaded machine. The files are named
 by their digests, so they are now checked instead of flushed: 0.6 ms. Six other shapes (gathers, indexing, conditional and nested scatters)
 took the same time for each call at 1,000 and 4,000 iterations.
+
+## The rules in 0.5.0
+
+### WDL
+
+Each job of a run holds every call whose command is known, and reuses the results of the job before it. It commits each
+reused call again, and the stores retain the reused files that its new calls read. Outputs are written only when the last job's own
+results lead to exactly the commands that it ran. If a task was not reused and its value has changed, the workflow is
+expanded again. A fifth different value ends the run with an error.

@@ -10,7 +10,7 @@ from forerun.sink.records import Assignment, Assignments, JobRecord, Ownership, 
 from tests.simulation.sink_checks import check_append, check_durable_frontier, check_outcome
 from tests.simulation.storage import BlobStorage
 
-SPREAD_DELAY_S = 10  # As docs/architecture.md states.
+SPREAD_DELAY_S = 10  # As journal/adoption.md states.
 
 
 class Sink:
