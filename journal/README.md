@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their numbers, and what failed. An entry
-describes the code of its time; [architecture.md](../docs/architecture.md) describes today's.
+describes the code of its time; [architecture.md](../docs/architecture.md) describes today's. A last section, "The rules in 0.5.0", has the details that the manual leaves out.
 
 [bugs/](bugs) has one entry for each bug: how it showed, its cause, the fixes that failed, and the cost.
 [loosened-checks.md](loosened-checks.md) reviews the tests that were changed, and [documented-limits.md](documented-limits.md) the

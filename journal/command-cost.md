@@ -141,3 +141,25 @@ Only packing a directory's small files, from the collection to the consumer, wou
 
 FastQC, cutadapt, bwa, Picard, freebayes, bcftools and MultiQC, with the dates removed from their outputs, took 39.1 to 43.2 s for 8 samples on 6 slots. GNU parallel took 55.0 to 82.5 s
 to run each level twice, in three alternating runs at load averages of 60 to 80. It used 341 to 382 CPU seconds against 245, probably because its JVMs size themselves for 32 cores.
+
+## The rules in 0.5.0
+
+### Executions on a worker
+
+| Phase | Work | Uses a slot |
+| --- | --- | --- |
+| Preparing | Waiting for disk space, fetching, staging, starting the sandbox | No |
+| Running | The task's processes | Yes |
+| Finishing | Hashing the outputs, cleaning up | No |
+
+A worker prepares its queue in order, until one execution per slot, and three more, are ready. The first prepared execution takes the
+next free slot. While no slot is idle, preparing and finishing wait for up to 20 ms after a command starts, to leave it the CPU.
+
+The worker's own process only plans a command. A **launcher**, started through bubblewrap, forks **supervisors**, each PID 1
+of its own PID and network namespaces. A supervisor stages, runs, hashes and deletes the files of one command at a time, in a
+thread with new mount and IPC namespaces and no capabilities. It mounts the system tree once and reuses its emptied directories,
+and takes another command only if the last one has left no trace in what they would share. Tasks with `network` have a second launcher, in the host's network.
+
+The supervisor follows the command's processes with ptrace. A seccomp filter stops them only at calls that send or take a signal, free or
+preallocate space, or ask for the machine's size. Each signal is attributed to the process that it reaches. A deleted file stays allocated
+until the next check of the disk, so no shortage ends unseen.

@@ -33,3 +33,19 @@ The price: with exactly two domains, one of them broken, the job waits instead o
 | Cap a memory retry at the largest known worker | It waited for workers that had left. The doubled figure is now a preference, and placement grants what two present domains have. |
 
 Health at first pooled the verdicts of all jobs; see [quarantine.md](quarantine.md#jobs-and-steps-with-different-failure-rates).
+
+## The rules in 0.5.0
+
+### Retries
+
+Nothing that only one failure domain reports can fail a task: an execution is repeated elsewhere until two have had an error,
+and differing outputs count only if no single domain explains them. The limits on
+errors are four times higher if some execution of the task has succeeded. A retry goes
+to a domain in which the task has not failed. Without one, it waits for a worker on which it has not, once it has used half
+of its attempts of one kind, rounded down, or has failed twice in one domain in an attempt. If its step has a verified task, a task that has used its attempts still runs on such workers, in at most 12 attempts in all. It awaits an absent one
+for as long as an attempt takes.
+
+Until some task of a step is verified, only the first and the last of its tasks to fail are retried, so a typo runs twice per
+sample, as a correct step does. The others wait, and fail once no task of the step can run. A task that
+declares bad data does not wait for its step. Likewise, only the first two commands of such a step that fail an
+audit on verified inputs are retried. The others wait, and fail only if two have used all their attempts and none has agreed.

@@ -106,3 +106,27 @@ from which every worker computes the same names. Where the file is small in anot
 - While a host's first copy is made, its other workers bind the live tree and get an event for each file that is read. With 16 workers on a new host, at a load of 94, jobs
   of one command took 3 to 10 s in that time.
 - A link in `/usr` to an unmounted directory dangles, as in a container. Tracing could refuse its use.
+
+## The rules in 0.5.0
+
+### Pinned trees
+
+The first scheduler with commands of a job pins its trees:
+
+1. It asks every worker for the digests of its own. It waits for all answers, a majority for one version, 16 failure domains, or 30 s after two.
+2. Without a majority, it fetches a **listing** of up to 16 versions, with two hashes per file, and counts the outvoted files (`placement/donors.py`).
+3. The sink logs the first proposal for each tree in the job's record. It lasts until `retry --accept-changed-mounts` starts another run, which fences the earlier results.
+4. Every worker is told to hold both donors' trees, and two to copy them. A worker is eligible for a command once it reports that it holds that command's trees.
+
+On a worker (`worker/trees`), a tree consists of **parts**: subdirectories of about 512 MB, each with its own digests. A part is bound live if it is equal and shows nothing that the
+tree omits, and otherwise from a copy. The system's copy is preferred wherever it exists. After an execution, inotify's events and the ctimes of the opened files tell
+whether a live part has changed; only an event, or a filesystem without them, causes a scan. A query always scans, and counts once two scans are equal.
+
+Each result and error names the trees that it saw, and is discarded unless they are the pins of its role. If the two trees differ, a repeated error
+or a failed audit makes the two failure domains change roles, and an omission needs exit status 65 on both trees.
+
+A large mounted file is hashed after any process on the host has opened it during an
+execution, at most 100,000 for each execution. Large files that changed since the submission are hashed with it, and without
+inotify all are. The result waits; the slot does not. The sink holds their pins in a table per job, and an attempt gets its verdict only once those that both executions opened are pinned.
+
+An unfinished job of an earlier release accepts as donors only hosts that match its pinned mounts and files (`worker/earlier_pins.py`).

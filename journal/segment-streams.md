@@ -83,3 +83,11 @@ at a load average of 78. Their cost is the requests and the switches to threads 
 
 The submission's receivers remain, although they and the decryptors are alike. An upload is pushed and passed on to a second store as it arrives, which a pull of finished files cannot do, and it
 was already near its floor. The fetchers remain too: they batch blobs of up to 1 MiB, whose cost is in requests and flushes.
+
+## The rules in 0.5.0
+
+### Segment streams
+
+Once a node or client has requested 64 MiB of large blobs, it reads them in segments of 4 MiB (`blobs/streams`). A thread of the source
+sends each, and one of up to four *decryptors*, which are child processes, receives it into shared memory. The parent hashes and writes it.
+After an error or 2 s, the blob continues with ordinary requests, as does that source for 30 s. A blob that over two workers download spreads in pieces.

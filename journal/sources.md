@@ -104,3 +104,13 @@ A source with one task is not held for the job. It leaves the cache with the oth
 
 SeaweedFS 4.18 compares `If-Match` with the latest version even if the request names another, so a request has the version id or the ETag, never both. It answers 412 for a deleted key.
 An outage moves an execution after 20 s and uses no retry, like an unavailable input; three failed attempts would have failed a night in a minute.
+
+## The rules in 0.5.0
+
+### Sources
+
+A command's result has the digest of each source, and the audit compares them. A source that the job names more than once is
+pinned like a large mounted file. An execution that contradicts the pin is repeated with the pin in its spec, so that the worker refuses the content.
+
+A worker asks one scheduler, chosen by the source's key, before it reads a shared source (`scheduler/sources.py`). Two may read at a time,
+and their copies are offered once two failure domains agree. For reuse, an execution with the role `HASH` precedes the match.
