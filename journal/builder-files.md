@@ -33,3 +33,27 @@ that has a file of the same stem. Two candidates are an error.
 
 A task with a pattern output cannot stand for its paths. Expanding to a bash glob was considered, but a pattern can also match
 the task's literal outputs, which would then be listed twice, and inside quotes it would not expand. The user writes the glob.
+
+## The rules in 0.5.0
+
+### Refused placeholders
+
+A value that needs quotes is refused in a comment, `${...}`, `$((...))` or `$'...'`, and anywhere after a here-document, a
+backquote or `)#`, and where it matters whether an earlier `|#`, `(#` or `\;#` starts a comment. Start the command with `name={name}` and use `$name` there. In those places, a number directly before `<` or `>`
+and a word directly after `$variable` are refused too; add a space or braces, or use `:raw`. Quoting covers one level: text that the command
+passes to `eval`, `bash -c` or an `awk` program is interpreted again.
+
+### External files
+
+A relative path is resolved against the current directory. Within one command, each source directory gets a directory of its
+own, so a tool finds a file's own index beside it, and never another sample's.
+
+| Value | Becomes |
+| --- | --- |
+| `Path("tumor/recal.bam")` | `files/recal.bam` |
+| `Path("normal/recal.bam")` | `files-2/recal.bam` |
+| `Path("normal/recal.bam.bai")` | `files-2/recal.bam.bai` |
+
+Only the files that you name are staged. A name in `files=` directly under `files/` or `files-N/` declares a companion:
+the values from its source directory go beside it. If none of those has its stem, the part of the name before the first
+dot, so do the values from the directory that has one. A companion that fits two directories is refused.

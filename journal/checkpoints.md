@@ -171,3 +171,20 @@ Once those seconds add up to the time that it takes to recompute, the output is 
 
 A failed or cancelled job has no owner. A draining worker offers its outputs to any scheduler, which checks them against the log
 and has the stores pull them (`scheduler/ended_jobs.py`).
+
+### Checkpoints
+
+Workers may come and go during a job, and `status` shows the cost. A **checkpoint** is a copy, on one store,
+of a verified output that a task still needs. It saves only time.
+
+| An output gets a checkpoint | When |
+| --- | --- |
+| In a drain | No worker that stays can take it. The outputs of a failed or cancelled job go to the stores first. |
+| Under turnover | Its expected loss exceeds the cost of the copy. That needs a departure in this job or the previous one with its name. |
+| Under disk pressure | Its last worker must give it up. |
+
+A checkpoint is deleted once no uncommitted task would need it if every worker vanished. A failed or cancelled job keeps its
+checkpoints for `retry`.
+
+Checkpoints are a cache in each store's `DATA_DIR/checkpoints`. They survive restarts, failovers and power cuts, but are not
+repaired or backed up, and a store deletes them when results or cuts need the space. Those of ended jobs yield to a running job's. The files of a `submit` or `restore` never displace those of a running job: a store refuses the files, or copies them later if a majority had room. A job has at most 1,048,576 on one store.

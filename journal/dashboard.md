@@ -111,3 +111,48 @@ tests fail on any script error.
 ## Limits
 
 The 1,000 workers and the input-mismatch alarm were stubs, and only Chromium was tested.
+
+## The rules in 0.5.0
+
+### Dashboard
+
+The page updates once a second, needs no internet access, and shows times in the browser's time zone. It follows the newest
+running job until you select one or that job fails, and its URL holds the selected job and sample. Without a majority of
+stores, or after 3 s without a reply, it says "Not live" and dims its figures.
+
+| Panel | Note |
+| --- | --- |
+| Jobs | The filter matches an ended job's name, id or state, or its day or month of submission. |
+| Failures | Select a cause to list its tasks, and a task to read its diagnosis. |
+| Tasks by level | Level 1 holds the tasks without inputs. *Launched* tasks run or are queued for a slot. |
+| Largest rollbacks | The attempt that caused each one, and the figures of the report's `largest_rollback` |
+| Workers | A pale square is an idle worker. The most severe states come first. *Assigned* executions include queued ones. The filter matches names, failure domains and states. |
+
+| Task state | Meaning |
+| --- | --- |
+| Committed | A final result, recorded by a majority of stores |
+| Verified | It and its ancestors have passed their audits. It commits with its sample's other tasks, and may run again until then. |
+| Unverified | Has an output, but it or an ancestor awaits an audit. Its consumers may already run. |
+| Running | Occupies slots, and has no output yet. Audits take about half of the slots, and a task can take several. |
+| Not started | Waits for an input, the speculation throttle or a slot (*ready*), also in a worker's queue. A rollback returns tasks to this state. |
+| Failed, Blocked | Exhausted its retries; descends from such a task |
+
+### Samples and tasks
+
+A sample is *released* once all the tasks of its group are committed.
+
+```
+$ forerun status --find S10
+group S10 is in 2 jobs:
+  JOB                       NAME     SUBMITTED         SAMPLE
+  20270108-060212-5bf7ad9f  rerun    2027-01-08 06:02  released
+  20270107-220005-429b6ad8  nightly  2027-01-07 22:00  failed
+```
+
+Only an exact name gets a state. Otherwise the lookup lists up to 20 names that contain the text, in any case. Samples are
+searched in every retained job, and the newest 10 jobs are listed. Tasks are searched in the given or selected job.
+
+Within one job, a lookup also shows the failed tasks that the release depends on, and the first 50 unverified tasks that
+wait for no other. `explain` adds a task's provenance and its unverified ancestors.
+
+Released samples are not counted for a job of `job-manifest` version 1, or with over 100,000 groups that each span several partitions.

@@ -170,3 +170,30 @@ one exception is a reused result whose consumers are all certain to be reused.
 | A takeover or a retry | Each revocable row becomes an audited attempt and is verified again, unless it omits inputs or ran on other pins. |
 
 Each output has one durability state (`partition/state/durability.py`), and `OutputTable.may_drop_copy` decides every drop of a needed copy.
+
+### Commits and cuts
+
+A task whose audit has passed on verified inputs is **verified**. It is **committed**, and a client can read it, once the job could
+continue from it without any worker. So each committed output that an uncommitted task reads is inline or on a majority of stores.
+The exception is a reused output whose consumers are all reused too. Once a reused result has committed, the rest stay reusable, even after `retry --accept-changed-mounts`.
+
+To copy little, the tasks of a group commit together, up to an edge that leaves the group and leads back to it. That
+is a **segment**, such as a sample's steps before a cohort step. Only its **cut** is copied: the outputs that other segments read.
+Without groups, a task with more than 16 inputs or consumers separates segments. Give each sample a group, so that its
+intermediates stay on the workers.
+
+| Task | Commits |
+| --- | --- |
+| Its output is inline, and its inputs are committed | At once |
+| Other partitions or a task with `network` read it, over 1,000 tasks descend from it, it has `network`, or it omits inputs | As soon as the cut is copied |
+| Published, or without consumers | With its segment, but after 3 s at the latest, plus the copy of the cut |
+| A task that reads it is ready, but fits no worker | After 20 s, if the stores have space for the cut |
+| Any other | With its segment, or with a descendant |
+
+An early commit also copies the outputs that the rest of the segment has yet to read. A job that fails commits its verified tasks of the
+first three rows, and as many others as the stores take in 10 s. `retry` and `--reuse` use the remaining verified tasks too, as they do those of a cancelled job.
+
+The stores repair and back up a cut like a result, and free it when its consumers have committed. A failed or cancelled job keeps its cuts
+until it is deleted. If the stores lack space for a cut, the job goes on, and commits the segment together with
+its consumers. If that is impossible, `status` says that commits wait for space, and they continue once there is some. A task
+fails if the job needs a copy of its output, and one of its files is larger than the stores' disks.

@@ -60,3 +60,8 @@ against it field by field. An unclaimed one is dropped 5 s after the client last
 
 A command does not start early, because its trees are not pinned yet. Nor does any task of a job with `--reuse`, which may not need it, or of
 `forerun run`, which compiles before its cluster starts.
+
+### Early start
+
+On an idle cluster, the first synthetic tasks of a large job start during its submission. If that fails,
+the workers discard them within 5 s.

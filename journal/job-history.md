@@ -111,3 +111,38 @@ time to redo the last failed audits. A scheduler forecasts only its 256 largest 
 
 The dashboard queries the cluster only while a tab is visible, and all tabs share the replies. It asks each node for its status
 once a second, and once more for each running job that is shown.
+
+### Notices and incidents
+
+A notice shows a present fault. While a job runs, each fault of the nodes is also recorded as an incident of that job.
+A notice names three nodes; `--all`, or "Show all" on the page, lists the others.
+
+| `kind` | Meaning | Ends |
+| --- | --- | --- |
+| `outage` | No majority of stores is ready, or the cluster was stopped. | When a majority is ready |
+| `input-mismatch` | The check of input digests stopped an attempt, which was redone. Search the schedulers' logs for `critical`. | 12 hours after the job |
+| `store` | A store is unreachable or not ready. | When it is ready |
+| `disk` | A store is full. It does not count towards an outage. | When it has space |
+| `bucket` | Only a notice: the bucket has just failed, or has lost objects. | |
+| `set-aside` | Only a notice: a store holds a set-aside copy. | |
+| `slow` | Only a notice: a worker's link, disk or processor is much slower than the median worker's. | |
+| `low-space` | Only a notice: less than 20% of a store's disk is available. | |
+| `no-sandbox` | Only a notice: a worker cannot run commands. The text gives the remedy. | |
+| `certificate` | Only a notice: a certificate in use expires within 60 days. | With its renewal |
+| `scheduler` | A scheduler does not answer. | When it answers |
+| `worker` | A worker is silent, or has disconnected without draining. | When it returns; otherwise once an hour has passed and the jobs that ran in that hour have ended |
+| `quarantine` | A worker is quarantined for wrong outputs. | With the quarantine |
+| `failures` | Only a notice: a job has failed tasks. The three jobs with the most failed and blocked tasks are named. | 12 hours after the job, or with its `retry` or `delete` |
+| `retry` | Only an incident: the time between two runs of the job. | |
+
+In JSON, `notices` of the cluster and `incidents` of a report have `kind`, `text`, `nodes`, `started_at`,
+`ended_at` and `job_id`. Nodes that fail together and return together share one item.
+
+### History
+
+Each job has a timeline of up to 240 points, and up to 2,000 incidents, counting each node; the shortest absences of workers
+are dropped first. The stores keep both, so they need no dashboard, survive restarts, are part of a backup, and are deleted
+with the job.
+
+A fault is recorded if it lasts about 1 s for a worker, 2 s for a store or 4 s for a scheduler. If every store stops, that takes 10 s,
+the last seconds before it are lost, and the incident names no nodes.

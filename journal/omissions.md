@@ -132,3 +132,25 @@ Only the omitted inputs stay failed. Their failed ancestors run again, because a
 
 The simulator derives each attempt's inputs from the omissions in the sink, and checks those against the whole graph.
 Eight seeded bugs in `experiments/mutations` cover this design.
+
+## The rules in 0.5.0
+
+### Lists in the builder
+
+With `max_failed_inputs`, a list leaves out the paths of an omitted input when the command runs. A tuple
+or nested list with exactly one task, such as `("-V", vcf)`, is left out whole. A task outside a list always gives its path.
+
+To pass each sample's name too, pair it with its task: `pairs=list(zip(names, counts))`. `paste - - < {pairs:file}` then
+prints a name and a path on each line. Two separate lists would shift against each other after an omission, so the builder
+refuses these beside a list of tasks, in a value or in `inputs`:
+
+- a list without tasks that has at least as many words as the tasks have samples, such as a header;
+- a list of other tasks of the same length;
+- a value, or a variable in the task's `environment`, that names most of the tasks or of their groups.
+
+If the value is unrelated, write `names=[[names]]`, which gives the same words. The builder does not read the script's own text
+or external files: derive a header from the pairs or from `$FORERUN_INPUT_LIST`, not from a file of names.
+
+A list of such tasks is also refused with `:raw`, wherever a value that needs quotes is refused, if it mixes text or numbers with tasks, as in
+`["-V", a, "-V", b]`, if it has a word or a file for each sample, if one of its tuples has several tasks, and if its nested lists are rows such as
+`[tumor, normal]` or `[name, lanes]`. Combine a row's tasks in one task: an omission moves all later items of a list, so no position is kept.

@@ -112,3 +112,40 @@ It refused three drafts. A `SoftwareApplication` needs a URL and a version, whic
 `File`, so scripts became files of the crate. Those had to be in `hasPart`. All 93 required checks that run now pass; three
 others, for web resources and detached crates, are skipped. Its recommendations include an agent, a publisher, a license and tool
 URLs, which forerun does not know and does not invent.
+
+## The rules in 0.5.0
+
+### Names of other samples
+
+A sample's ledger leaves out what names another sample. forerun knows no identifier but the `group`, so set it on every task
+of a sample.
+
+| Task | What its line leaves out |
+| --- | --- |
+| Any | In `tools`, the path of a mount or program, an image's tag and the name of a variable, if they name another group. Likewise a `step` that is no part of the id. |
+| In the group | `command`, if it names another group. The name and `path` of an external file, and the list of unpublished output files, likewise. |
+| In the group, and reading another group's task, as in a tumour-normal pair | The same, but `command` stays if it names only that group. The name is replaced by `<other>`, and the id of such an input by its digest. This also holds for the task's descendants in the group. |
+| Without a group, such as a reference index | The list of its output files. Also `command` and `external_files` if either names another group. |
+| Without a group, and descending from another group, such as a cohort step | The same, but always `command` and `external_files`. |
+| Without a group, with an id that names another group | Everything. It counts as that group's task. |
+
+A text names a group if it contains, in any case, a `/`-separated part of the group's name that the exported group does not
+share. That includes `-sNA12878` and `\tNA12878`, but not part of a longer number. A name of one letter or up to two digits, and
+any name in a task's id, must be a whole word. In doubt the text is left out: with a sample `2`, so is a script with `head -n 2`.
+In the group's own tasks, a part of one of the group's ids is no name. Of two groups that differ only in case or punctuation, only the exact spelling
+is the exported one. The group's own ids and published files are never changed.
+
+| Added field | Meaning |
+| --- | --- |
+| `scope` | On every line: the `group`, and as `task_count` the number of lines that `verify` expects. |
+| `redacted` | The fields that differ from the job's ledger. A line without it has the same `record_digest` as there. |
+| `command_digest` | SHA-256 of the original script, if `command` is redacted. |
+
+### The files of a crate
+
+| Path | Content |
+| --- | --- |
+| `ro-crate-metadata.json` | One `CreateAction` for the run, and one for each task with its script, tools, inputs, outputs, time and memory. It is written last. |
+| `results/`, `ledger.jsonl` | The group's export, for `forerun verify`. |
+| `workflow.jsonl` | The main workflow: each task's id, inputs, command and external files, redacted like the ledger. It is not a runnable job file. |
+| `scripts/`, `README.md` | Each task's script, and a description of these files for the recipient. |

@@ -118,3 +118,22 @@ and waiting out their audit delay.
 Reissuing only to an idle worker looked free and saved nothing. The slow runs have twice the extra attempts, which points
 to the corrupt reference's audit being stuck on the slow worker: speculation on that reference keeps every other worker
 busy. A straggling execution is now reissued whenever another worker is large enough for it.
+
+## The rules in 0.5.0
+
+### Workers that corrupt outputs
+
+When a retry is verified, the worker that had failed or computed another output on the same inputs is **blamed**, unless
+workers of several failure domains did, which points to the task. A worker is **quarantined** if its audits fail far more
+often than those of the other workers in the same period and steps. `forerun status` shows both; test that machine's memory
+and disk.
+
+| State | Meaning |
+| --- | --- |
+| `healthy` | Receives executions. |
+| `quarantined` | For 5 minutes, receives only tasks that fit no other worker. The time doubles with each repetition, up to 6 hours. |
+| `probation` | Receives executions, and less evidence quarantines it again. Lasts as long as the quarantine did, and for at least 200 audits. |
+
+At most a quarter of the live workers, rounded up, are quarantined, and at least two stay in use. Quarantine often comes
+before any retry is verified, so a quarantined worker can have a blame count of 0. The sink holds each quarantine, so it
+binds every scheduler and survives restarts.

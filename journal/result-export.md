@@ -137,3 +137,19 @@ that it has written or kept, and stops before it replaces one of them with other
 | Batches read into memory and written by one thread (efd8507) | 2.9-3.6 s | 2.5-2.8 s |
 
 The export uses `download_blobs`, so that batching exists once. The last row shows what its threads and renames cost.
+
+## The rules in 0.5.0
+
+### The differences that verify reports
+
+| Difference | Meaning |
+| --- | --- |
+| committed twice, published twice | A task has two lines, or two tasks claim one path. |
+| missing lines, extra lines | The number of tasks is not `task_count`. `--partial` allows fewer, for a job that has not succeeded. |
+| missing input, wrong input digest | An input has no line, or a task did not read its committed output. |
+| audited on the same worker or in the same failure domain, missing failure domain | Version 1 lines have no domains; stderr counts them. |
+| wrong digest | The file listing does not hash to `digest`. |
+| altered record | A field of a line with a `record_digest` was changed, added or removed. Spacing and the order of keys do not matter. An unknown or repeated field makes a malformed line. |
+| wrong omission | An omitted input has a line, or is not among `inputs`. |
+| malformed line, different job | A line is not a commit record of this job. |
+| missing file, missing directory, extra file, altered file | The directory does not hold exactly the published files' contents, or an executable has lost its mode. The ledger itself may be inside it. |

@@ -45,3 +45,45 @@ barcodes legitimately differ between lanes. `constant_columns` used to replace t
 the patient; it now only adds.
 
 Three sheets were rewritten in 175 ways. None merged two samples. Three changed a lane's id, as `1.0` for `1` does, because ids stay text.
+
+## The rules in 0.5.0
+
+### Mix-ups
+
+Rows with one sample id become one sample only if they differ in nothing but these. Otherwise the error names the column and both lines.
+
+| Rows | May differ in |
+| --- | --- |
+| Any | `varying_columns` |
+| Told apart by a lane, flowcell or library column (`library`, `library_id`, `lb`) with a value in each | Also the reads, notes, and columns whose names describe sequencing, such as `index2`, `run_date`, `read_group`, `yield`, `md5` or `path`. An empty cell differs from nothing, except in `patient`. |
+
+A column without a name counts too, and is `""` in `varying_columns`. The exception is a data frame's index in the first column: numbers
+without a gap from `0`, as pandas writes them, or from a quoted `"1"`, as R does. Other numbers, such as those of a filtered frame, could
+be patients' numbers, so they are an index only beside a filled `patient` column.
+
+These are refused too:
+
+- a repeated row or lane, also one that is spelled `1` and `L001` for the same reads, or that names them `a.fq` and `./a.fq`;
+- a second table, also below a `#` header, a total, a footer or a subheading, also one in brackets;
+- a row above the header that resembles the samples below it, or that sorting would have put there;
+- a lone id directly above the header, such as `NTC,,`. It is a title if an empty row follows, if it has fewer cells than every
+  sample, if it has a space, `:`, `=` or `/` and no id does, or if it is a generic heading such as `Samples`;
+- two stray quotes or ditto marks that enclose other cells or rows;
+- a row with more cells than the header, even empty ones;
+- where rows omit trailing cells, a row whose cells resemble the next or the previous column of the other rows, or
+  a longer row with a comma that looks like punctuation;
+- two rows whose id stands for a missing value, such as `NA`, `nan` or `None`;
+- two ids that differ only in case, and an id that a spreadsheet has replaced, such as `1.23457E+11`, `1-Mar`, `#######`, `#N/A` or a translation such as `#N/D`.
+
+If every row has all of its cells, no row is compared with the others, and a lone word in the sample column is an id. Otherwise, among values that all
+look alike, a missing or surplus cell cannot be told from an omitted trailing one. Give every row all of its cells, and set `required_columns` to include the last column that is never empty.
+
+### Layout
+
+The header is the first row, among the first 100, that has the sample column; it sets the delimiter to a comma, a tab or a
+semicolon. Column names ignore case, treat a space, `-` and `_` alike, and may repeat unless that column is required or read.
+Titles, empty rows and rows that start with `#` are skipped, though such a row is the header if no other can be. A row that starts with an English
+spreadsheet error such as `#N/A` is data. One that starts with a cell of that form, such as `#N/B` or `#P2?`, is refused; a space after the `#` skips it. Trailing
+cells may be omitted. Of an Illumina sheet, only `[Data]` or `[BCLConvert_Data]` is read; pass `sample_column="Sample_ID"`.
+
+Ids are normalized to Unicode NFC, and may not contain `/` or unprintable characters. A sheet may have up to 256 Mi characters.

@@ -39,3 +39,11 @@ The column adds 12 kB to the 28 MB that `nightly` uploads, because it is periodi
 
 Their steps are derived from the stored names on loading. Their ledger lines get no `step`: a follower resumes a ledger only if every
 line is exported again byte for byte.
+
+## The rules in 0.5.0
+
+### Merging default steps
+
+In a job with several groups, defaults that only one task has, and that differ only in numbers, become one name with `*` for each
+number. Above 256 defaults, the largest such sets are merged too, and then the most varied words become `*`.
+`forerun status JOB_ID --steps` shows the result.

@@ -63,3 +63,13 @@ in part.
 With all workers and before the last fixes, twice the samples gave -9 to +7% on `mixed` (3 runs), and an unchanged `mesh` -13 to +4%.
 The three results beyond 15% coincide with the load average reaching 170 during that night or the one before, but were not repeated on a quiet
 machine. In the last row the remaining work was also 12% too low from the start, for a reason that was not found.
+
+## The rules in 0.5.0
+
+### Time left
+
+The estimate comes from the durations of the job's steps and the workers that respond now. Give every night the same job
+`name`, so that it starts with the previous night's durations. It is marked `uncertain` while a remaining step has never run
+in either job, or while the job waits mostly for a task that is overdue or keeps failing its audit. There is none before the first duration is known, during a
+failover, while no two workers are large enough for a remaining task, or while a step has failed every audit, which the progress line, `status` and the
+dashboard say at once. The percentage is the share of committed tasks.

@@ -68,3 +68,23 @@ of an idle machine, in three runs:
 The guess was 0.13 ms for one more switch to a thread; it is 0.3 ms. The first version had two more, and took 1.5-2.0 ms
 against 1.2-1.3 ms under load. The last row was rejected because an append can wait for writeback or for a compaction,
 and would stop the worker's network loop. Packs of small outputs would share these costs.
+
+## The rules in 0.5.0
+
+### Disk budget
+
+The cache may use 75% of the space that would be free without it. `--disk-mb` on `forerun worker` and
+`forerun cluster up` sets a lower budget, in MiB. A running command's own files do not count.
+
+| Cached file | Deleted |
+| --- | --- |
+| Fetched or produced by an audit, and no longer needed | First, and at once beyond 128 MiB. The primary's worker keeps the output. |
+| No running job needs it. `submit --reuse` may. | Next, least recently used first. At most 100,000 stay. Without `--disk-mb`, they also go once half of the space that the worker found at its start is used, by any program. |
+| External file of a running job | Next, least recently used first. It is fetched again when needed. |
+| Output of a failed or cancelled job, kept for `retry` | When a file did not fit, or 60% of the budget cannot be evicted. The oldest job goes first. |
+| Output that a running job needs | Only when its scheduler releases it. These can exceed the budget; the schedulers then change the launch order and release copies. |
+
+An execution waits while its inputs, and as much again for its outputs, do not fit in the budget beside those of earlier
+ones. One always proceeds. A command that fills the disk makes the worker delete the files of the first three rows, and is
+executed again while the schedulers move that worker's verified outputs to the stores. If the stores have no space for them, the task
+waits and `status` says so. It continues when the workers or the stores get space.
