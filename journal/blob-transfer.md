@@ -46,3 +46,12 @@ instead sends a probe, which skips the queue, and gives up only on a source that
 4,096 blobs of 8 KiB take 0.7-0.8 s in batches of up to 256 (2-5 s with fsync), and 9-15 s at one a call. A single fetch
 passes through three threads. Doing small writes on the event loop would shorten it, but a stalled disk would then
 silence the worker, so that was not tried.
+
+## The rules in 0.5.0
+
+### Transfers
+
+A small output travels inside the scheduler's messages. This *inline limit* is 128 MiB divided by the job's task count, but
+at least 1 KiB and at most 4 KiB. Published outputs, hubs and tasks that may start early always have 4 KiB. Larger files move
+between workers, and are checked on arrival. The receiver fetches a corrupt piece again, and logs its sender. A sender that logs
+the same piece only relayed it. A node or client that receives many large files starts child processes for TLS.

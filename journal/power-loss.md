@@ -54,3 +54,23 @@ Packs are flushed too. `run.py nightly --samples 10000 --output-bytes 16384 --wo
 | --- | --- | --- |
 | be67c78 | 10,417 of 10,484 committed | 164 s |
 | 2db9759 | 43 of 9,337, with a correct ledger | 125 s, against 98 s without the fault |
+
+## The rules in 0.5.0
+
+### Restarts and damage
+
+The cache survives a restart, a crash or a power loss, apart from its newest files. Those are fetched or computed again.
+
+| After | A worker has lost |
+| --- | --- |
+| A crash | The last 0.5 s of the small outputs that it writes in batches: up to 256 KiB each, from synthetic tasks of at most 0.5 s |
+| A power loss | Primaries' outputs since its last flush, and the recent files of audits and fetches, which it never flushes |
+
+A worker writes each primary's output to its disk at once, 4 MiB at a time. It flushes every 0.5 s, or less often if that would
+take more than 5% of its time. The kernel writes its other files, which can delay a store on the same disk.
+
+A worker that cannot read `executor/pins.log` in its data directory exits and keeps its outputs. Deleting that file discards them.
+
+A cached file is hashed on arrival, after a restart, after a failed audit or an error in an execution that read it, and
+about hourly while it is needed. Its size and mtime are compared before and after each execution. A damaged copy is
+deleted and uses none of the task's retries.

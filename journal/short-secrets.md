@@ -12,3 +12,11 @@ Replacing a chance occurrence discloses a value that was never printed, because 
 
 So two limits remain: a single character, and up to five letters or digits inside a longer word or number. Everything else is replaced. `mysql -padmin` leaked under the earlier definition
 of a word, so an option's letter now ends one. A secret of that length is no protection against anyone who can submit a job.
+
+## The rules in 0.5.0
+
+### Diagnoses
+
+Where a failure's diagnosis quotes the command's files, processes or stderr, `${NAME}` stands for a value of any task of the job, or for eight or
+more characters of one that is no absolute path. A single character is not replaced, nor are up to five letters or digits inside a longer word or number.
+Published files, and the stdout and stderr in `forerun logs`, are what the command wrote.
