@@ -105,3 +105,22 @@ The export reaches under a third of the plain download, and the cause was not fo
 downloads in progress on average, of 16. Receiving, hashing and writing cost 2.3 CPU seconds a GB, so the one process used about 4 cores. Several processes are the next thing to try.
 
 The 47 fault tests of crashes, disks, clients, changed histories and lost or dated outputs also pass with `--with-bucket`, which makes the larger outputs of their load objects.
+
+## The rules in 0.5.0
+
+### Uploads and reads
+
+A store signs each try, has a holder upload it and another domain hash it, and returns its name. The entry's `published-list`, or the submission's `object-list`,
+then has that name, and the stores acknowledge only the list. Readers look names up in an index that each store derives from the logs.
+At most 8 workers read one large object at once; the others fetch it from those.
+
+### Garbage
+
+etcd's leader lists each owner, at growing intervals after its last change. It deletes what every store that answers, and at least a majority, derives as garbage:
+
+| Objects | Garbage once |
+| --- | --- |
+| Of a deleted or expired job, or of a closed upload | No job's `object-list` has them. A submission that shares one is refused if any job was deleted meanwhile. An upload is closed 10 s after its client has gone. |
+| A logged cut | Its partition has freed it, or the job has succeeded. Cuts are copied, never shared. |
+| An unlogged result or cut | Its epoch is fenced, in the present generation. |
+| A checkpoint | No store lists it. |
