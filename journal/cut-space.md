@@ -71,3 +71,17 @@ A restore no longer omits outputs to make a job fit. `tests/cluster/fixtures/evi
 
 At first a store repaired an optional blob only while a fifth of its disk was free, so that it would not fetch again what it had evicted. On a disk that was 85% full for other reasons, replacing each store
 in turn then lost blobs that would have fitted, which the fixture's test showed. They are now repaired whenever they fit.
+
+## The rules in 0.5.0
+
+### Cuts
+
+*Cuts* are committed intermediates whose consumers have not all committed. A failed or cancelled job keeps them, for `retry`.
+
+| Cuts | Share of the space that is available or holds cuts of running jobs |
+| --- | --- |
+| Those that a job can postpone, by committing later | Only while all cuts stay within half |
+| Those of the job that has the most | All of it |
+| Those of all other running jobs | A quarter between them, unless the first job has itself waited 30 s for space |
+
+So one job can always use three quarters of that space, finish and free it for the next. A job that waits for space says so in `status`.
