@@ -313,10 +313,10 @@ def test_earlier_mapping_of_a_large_input_shows_a_write(harness, worker, share_l
 
 
 def evict_dentries(pid):
-    """Evict the unused dentries of the root filesystem of the sandboxed pid, by reconfiguring it."""
+    """Evict the unused dentries of the root filesystem of the sandboxed pid, if it is an overlay, and return that."""
     with open(f"/proc/{pid}/mounts") as file:
-        if not file.readline().startswith("overlay "):  # The repetition has a copy, and so no overlay.
-            return
+        if [fields[2] for fields in map(str.split, file) if fields[1] == "/"] != ["overlay"]:
+            return False
     code = f"""from forerun.sandbox import linux
 import ctypes, os
 for fd in [os.open(f"/proc/{pid}/ns/{{name}}", os.O_RDONLY) for name in ("user", "mnt")]:
@@ -324,6 +324,7 @@ for fd in [os.open(f"/proc/{pid}/ns/{{name}}", os.O_RDONLY) for name in ("user",
 fd = ctypes.CDLL(None).syscall(433, -100, b"/", 0)  # fspick.
 assert ctypes.CDLL(None).syscall(431, fd, 7, None, None, 0) == 0  # fsconfig with FSCONFIG_CMD_RECONFIGURE."""
     subprocess.run([sys.executable, "-c", code], check=True)
+    return True
 
 
 @pytest.mark.parametrize(
@@ -344,18 +345,19 @@ socket.create_connection(("127.0.0.1", {server.getsockname()[1]})).recv(1)
 open("b", "r+b", 0).write(b"x"); os.system("{after}"); print(view[:1])"""
         request = create_command(f"python3 -c '{code}' < a > out", files=[harness.store_file("a", bytes(5_000_000))])
         request.spec.network = True
-        task = harness.start_task(harness.start_worker().executor.run_request(request))
+        task, evictions = harness.start_task(harness.start_worker().executor.run_request(request)), []
 
         def resume_execution():
             with suppress(BlockingIOError), server.accept()[0]:
                 for process in list_launcher_processes():
                     with suppress(psutil.NoSuchProcess):
                         if process.cmdline()[-1:] == [code]:
-                            evict_dentries(process.pid)
+                            evictions.append(evict_dentries(process.pid))
             return task.done()
 
         harness.wait_until(resume_execution)
     assert task.result().output.files[0].data == b"b'x'\n"
+    assert evictions[0]  # The repetition has a copy, and so no overlay.
 
 
 def test_many_inputs_of_one_size_are_not_dated_in_the_future(harness, worker):
