@@ -67,12 +67,14 @@ def measure_xargs(directory: Path, arguments: argparse.Namespace) -> str:
 def measure_hyperqueue(directory: Path, arguments: argparse.Namespace) -> str:
     command = [sys.executable, __file__, "--hyperqueue-directory", str(directory), *sys.argv[1:]]
     initial_cpu_s = measure_children_cpu_s()
-    duration_s = float(subprocess.check_output(isolate_command(command)).split()[-1])  # Each server prints a table.
+    environment = os.environ | {"TMPDIR": str(directory), "TQDM_DISABLE": "1"}
+    output = subprocess.check_output(isolate_command(command), env=environment)
+    duration_s = float(output.split()[-1])  # Each server prints a table.
     return describe_run(directory, arguments, duration_s, initial_cpu_s)
 
 
 def run_hyperqueue_clusters(arguments: argparse.Namespace) -> float:
-    """Return the time from their submissions to the end of the last one."""
+    """Return the time from their submissions to the last output. Their clients poll only once a second."""
     require_isolation()
     count = arguments.hyperqueue_clusters or len(os.sched_getaffinity(0))
     barrier = multiprocessing.Barrier(count + 1)
@@ -80,12 +82,11 @@ def run_hyperqueue_clusters(arguments: argparse.Namespace) -> float:
         indices = range(index, arguments.executions, count)
         multiprocessing.Process(target=run_hyperqueue_cluster, args=(arguments, indices, barrier), daemon=True).start()
     barrier.wait(60)
-    started_at = time.perf_counter()
-    barrier.wait(600)
-    duration_s = time.perf_counter() - started_at
+    started_at = time.time()
     for process in multiprocessing.active_children():
         process.join()
-    return duration_s
+    paths = (arguments.hyperqueue_directory / str(index) for index in range(arguments.executions))
+    return max(path.stat().st_mtime for path in paths) - started_at
 
 
 def run_hyperqueue_cluster(arguments: argparse.Namespace, indices: range, barrier: Barrier) -> None:
@@ -100,7 +101,6 @@ def run_hyperqueue_cluster(arguments: argparse.Namespace, indices: range, barrie
         client = cluster.client()
         barrier.wait()
         client.wait_for_jobs([client.submit(job)])
-        barrier.wait()
 
 
 def describe_run(directory: Path, arguments: argparse.Namespace, duration_s: float, initial_cpu_s: float) -> str:
