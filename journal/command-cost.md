@@ -124,6 +124,21 @@ On the dedicated machine, with the first three changes, in one run each:
 
 850 executions/s would leave 10.6 ms. Of the 6.7 ms that the sandbox adds, about 2 are the floor above, and nearly half is Python on cold caches, with no hot spot.
 
+The finished code ran only on the shared machine, at load averages of 30 to 80:
+
+| `short_commands.py`, three alternating runs | Executions/s | CPU ms |
+| --- | --- | --- |
+| `xargs` | 664 to 904 | 6.4 to 6.5 |
+| HyperQueue 0.27, as nine clusters of its Python package, which has no `hq` binary | 465 to 534 | 16.2 to 19.0 |
+| forerun | 346 to 393 | 20.7 to 23.5 |
+
+So HyperQueue is still faster. Its first timing was up to 1 s too long, because its client polls; the benchmark now uses its last output's time.
+
+`benchmarks.sandbox start` gave a pipeline of five processes 10.1 ms in its slot against 9.0 ms, Python 1.04 times plain bash, MultiQC 0.81 and a JVM 1.33. The load fell during MultiQC's ten pairs.
+
+A worker with 128 slots is still bound by its main process: 224 commands a second at 3.9 ms each, where `xargs` runs 410. One run on the dedicated machine, before the changes to the slot,
+gave 132 a second at 9.5 ms, against 300 at 2.8 ms for 9f95422. That run was not profiled or repeated. The profile here is flat, so the next step is to plan commands in several processes.
+
 `command_shapes.py` ran once, with 8 slots at load averages of 30 to 120. GNU parallel suffers from that load too, so only the large ratios mean much.
 
 | Shape | forerun, s | GNU parallel, twice each, s | CPU s of commands and workers; of GNU parallel |
