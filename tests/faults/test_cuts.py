@@ -83,7 +83,7 @@ def test_cut_that_does_not_fit_is_avoided_by_a_larger_commit(open_cluster):
 
 def test_required_cut_waits_for_space_and_says_so(open_cluster):
     """A task with a network starts only on committed inputs."""
-    with open_cluster(worker_count=2, tmpfs_nodes=STORES) as cluster:
+    with open_cluster(worker_count=2, tmpfs_nodes=STORES, bucket=None) as cluster:
         size = min(store.disk.available_bytes for store in cluster.get_status().stores) * 2 // 3
         fillers = [cluster.get_data_dir(name) / "filler" for name in STORES]
         for path in fillers:

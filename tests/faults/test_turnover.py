@@ -28,7 +28,7 @@ def add_waiting_join(parts, cpus=2 * SLOT_COUNT):
 @pytest.mark.parametrize("is_synthetic", [False, True])
 def test_drain_of_every_worker_keeps_verified_outputs_in_the_stores(open_cluster, fault, is_synthetic):
     commands = [create_command(f"part-{size}", f"head -c {size} /dev/zero > output") for size in SIZES]
-    with open_cluster(worker_count=2) as cluster:
+    with open_cluster(worker_count=2, bucket=None) as cluster:
 
         def list_checkpoint_files():
             return [path for path in find_paths(cluster.directory, "data/*/checkpoints/blobs/*") if path.is_file()]
@@ -88,7 +88,7 @@ def test_drain_hands_over_the_outputs_of_a_partition_without_an_owner(open_clust
 @pytest.mark.parametrize("fault", ["lost checkpoints", "no checkpoints"])
 def test_drain_leaves_a_checkpoint_or_a_holder_of_a_cancelled_jobs_outputs(open_cluster, fault):
     tasks = add_waiting_join(create_parts())
-    with open_cluster(worker_count=2) as cluster:
+    with open_cluster(worker_count=2, bucket=None) as cluster:
         directories = [cluster.directory / "data" / name / "checkpoints" for name in cluster.stores]
         for directory in directories if fault == "no checkpoints" else ():
             directory.touch()
