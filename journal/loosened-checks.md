@@ -256,3 +256,22 @@ A model that wrote neither read them against 2a12099.
 | `test_wdl_version_finds_the_true_variants` read the last job's groups instead of the second's. | **Was weaker:** it accepted any number of further jobs, and hid the cost of [a fix](bugs/wdl-group-released-with-outdated-value.md). That fix is replaced. The test reads the second job again, and the two job counts in `test_workflows.py` are those of 2a12099. |
 
 The limit of `test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait` is 56 again in both cases.
+
+## The edits that came with the bucket and sources
+
+A model that wrote none of them read every removed or changed line under `tests/` since 740fee73.
+
+| Edit | Verdict |
+| --- | --- |
+| `test_mapping_shows_a_write_through_a_link_with_an_evicted_dentry` skips the eviction without an overlay. | **Vacuous, repaired.** It looked at the first mount, which is `/dev`, and so never evicted. It now looks at the root, asserts that it evicted, and passes. |
+| `test_worker_that_misreads_an_in_place_file_fails_no_task` gives each task its own file. | **Lost a scenario, restored:** `test_first_reader_that_misreads_a_shared_source_fails_no_task` passes. The rest is stricter. |
+| `test_use_of_a_tool_keeps_its_version_and_stops_at_most_one_execution`, `test_value_that_changes_in_a_further_job_is_expanded_again` | **Weaker in cost,** to close wrong results: a new hard link repeats one execution on a local disk too, and a changed value takes one more job. Results and counts are exact. |
+| `test_backup_is_complete_and_restores_with_and_without_a_bucket` | **Weaker, accepted.** It no longer notices a surplus key. The equality was wrong, because a job's record changes between backups. The restore still shows that nothing is missing. |
+| `test_a_copy_is_retried_and_then_fails_transiently` | Slightly weaker: it has no exact number of requests, which aiohttp does not fix. Two faults must pass, and endless ones must fail. |
+| In-place files are restored with their mtime, and not hashed at submission. `gs://` is the refused URL. | Decided behaviour. The assertions are the same, or the opposite on purpose. The second accepted message is also a refusal. |
+| Three job counts and a released group in WDL, the limit of 56 fetches, the false warning of `is_first`, the restored summaries | Stricter. The deleted WDL test's scenario is `test_no_job_commits_a_value_beside_the_replacement_of_its_source`. |
+| The simulator | Audits' outputs are no longer flushed, as in the product, which is harsher. Executions that only hash a source are exempt from the checks of attempts, because they belong to none. |
+| Asynchronous backup helpers, the awaited partial file, the supervisor's directories, `rm -r`, the FIFO's removal, stand-in stores, the forced overlay, one message's wording | As strict. |
+
+The same model changed `test_workflow_reads_sources_that_a_sheet_names` from one read of the sheet to exactly two, which is [its own repair](promise-check-objects.md#findings).
+It also exempted three tests of the stores' disks from `--with-bucket`, which leaves their default runs as they were.
