@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -396,6 +397,19 @@ def test_workers_share_a_scan_that_starts_after_their_queries(harness, worker, r
     assert first.result()[str(root)].id.version == version
     assert all(task.result()[str(root)].id.version != version for task in others)
     assert walk_gate.walk_count == 4  # A scan that finds a change walks three times.
+
+
+def test_scan_that_overlaps_the_first_execution_creates_no_watcher_in_its_thread(harness, worker, root, monkeypatch):
+    tree, create_watcher = worker.executor.trees.own.get_tree(str(root)), watcher.Watcher.__init__
+
+    def scan_and_create(*arguments):
+        monkeypatch.setattr(watcher.Watcher, "__init__", create_watcher)
+        with ThreadPoolExecutor() as executor:
+            assert executor.submit(tree._update_state).result().scan
+        create_watcher(*arguments)
+
+    monkeypatch.setattr(watcher.Watcher, "__init__", scan_and_create)
+    assert harness.runner.run(tree.watch_tree()).scan and tree.is_watched
 
 
 def test_scan_that_overlaps_an_upgrade_does_not_mix_versions(worker, root, monkeypatch):

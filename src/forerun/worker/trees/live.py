@@ -92,8 +92,8 @@ class LiveTree:
 
     async def watch_tree(self) -> LiveState:
         """Return the state before an execution that may bind the tree."""
-        self.used_at, self._needs_watches = time.monotonic(), True
         self._host.get_watcher(), self._host.get_large_file_watcher()  # They must be created on the event loop.
+        self.used_at, self._needs_watches = time.monotonic(), True  # From here on, a running scan may use them.
         if self._is_watching and (scan := self.state.scan):
             is_recent = not self.is_watched and time.monotonic() < scan.started_at + MAX_UNWATCHED_AGE_S
             if is_recent or self._has_no_events():
