@@ -59,3 +59,23 @@ async def test_read_error_deletes_no_pack(tmp_path, is_restart):
         (store := PackStore(tmp_path)).restore_packs()
     await store.check_blobs([digest])
     assert digest in store and store.read_blob(digest) == b"data"
+
+
+@run_async
+async def test_compaction_keeps_new_blobs_out_of_the_flushed_pack(tmp_path, monkeypatch):
+    store, contents = PackStore(tmp_path), [bytes([index]) * 1000 for index in range(10)]
+    new_digest, moved_digest, *discarded = digests = [sha256(each).digest() for each in contents]
+    for digest, content in zip(digests[1:], contents[1:], strict=True):
+        store.add_blob(digest, content)
+    await store.write_changes()
+    flushed_paths = set()
+    monkeypatch.setattr(os, "fsync", lambda fd: flushed_paths.add(Path(os.readlink(f"/proc/self/fd/{fd}"))))
+    for digest in discarded:
+        store.discard_blob(digest)
+    store.add_blob(new_digest, contents[0])
+
+    await store.close()
+
+    assert list(store.read_blobs([new_digest, moved_digest])) == contents[:2]
+    assert store.locate_blob(moved_digest)[0] in flushed_paths
+    assert store.locate_blob(new_digest)[0] not in flushed_paths
