@@ -112,6 +112,7 @@ places where the manual promised less than the README.
 - [Slow links](slow-links.md)
 - [Certificate renewal](certificate-renewal.md)
 - [Idle stores with many jobs](idle-stores.md)
+- [Overhead per event: ticks, rechecks and flushed packs](overhead-per-event.md)
 
 ## Jobs and clients
 

@@ -248,10 +248,10 @@ class Replicate(Message):
 
 
 class Recheck(Message):
-    """An execution that read these tasks' outputs failed its audit, so the worker hashes its copies again."""
+    """An execution that read these outputs failed its audit, so the worker hashes its copies again."""
 
     partition_key: PartitionKey
-    tasks: list[int]
+    replicas: list[tuple[int, bytes]]  # (task index, output digest)
 
 
 class GetToolVersions(Message):

@@ -1,7 +1,7 @@
 """The scheduler's state machine. It performs no I/O: events are method calls, and actions go to SchedulerEffects.
 
 The caller delivers any number of events, then calls run_step. It also calls run_tick every TICK_INTERVAL_S while
-there are running jobs.
+it has a partition, and otherwise every LIVENESS_INTERVAL_S while there are running jobs.
 """
 
 from collections.abc import Sequence

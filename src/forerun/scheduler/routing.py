@@ -112,9 +112,9 @@ class PartitionRouter:
         size = Size(requirements.cpus, requirements.memory_mb, requirements.mounts)
         return self._tables.registry.list_capable(self._key.job_key, size)
 
-    def recheck_inputs(self, sites: list[Site], tasks: list[int]) -> None:
+    def recheck_inputs(self, sites: list[Site], replicas: list[tuple[int, bytes]]) -> None:
         for site in sites:
-            self._tables.outbox.queue_message(site.worker, Recheck(self._key, tasks))
+            self._tables.outbox.queue_message(site.worker, Recheck(self._key, replicas))
 
     def send_to_partition(self, receiver: int, owner: Ownership, body: EdgeMessage | StepMessage) -> Message:
         envelope = Envelope(

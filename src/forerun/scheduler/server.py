@@ -34,6 +34,7 @@ from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.partition.failures.sink_checks import CHECK_BATCH_ID
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
+from forerun.placement.registry import LIVENESS_INTERVAL_S
 from forerun.placement.tables import Partition
 from forerun.scheduler.connections import NamedConnections
 from forerun.scheduler.core import TICK_INTERVAL_S, Scheduler
@@ -104,6 +105,7 @@ class SchedulerServer:
         self._objects: dict[Claim, ObjectPublisher] = {}
         self._operations: dict[PartitionKey, set[asyncio.Task[None]]] = {}
         self._has_jobs = asyncio.Event()
+        self._has_claims = asyncio.Event()
         self._is_step_scheduled = False
         self._stopped: asyncio.Future[None] = self._loop.create_future()
 
@@ -193,10 +195,11 @@ class SchedulerServer:
             elif assignments.generation != known.generation:
                 raise _GenerationEndedError
             self._deliver_event(self._core.apply_assignments, assignments)
-            if assignments.jobs:
-                self._has_jobs.set()
-            else:
-                self._has_jobs.clear()
+            for event, items in (self._has_jobs, assignments.jobs), (self._has_claims, self._core.partitions.claims):
+                if items:
+                    event.set()
+                else:
+                    event.clear()
             await asyncio.sleep(WATCH_PAUSE_PER_JOB_S * len(assignments.jobs))
 
     async def _exchange_heartbeats(self) -> None:
@@ -215,9 +218,13 @@ class SchedulerServer:
             await asyncio.sleep(STATUS_INTERVAL_S)
 
     async def _run_ticks(self) -> None:
+        """Without a partition, only the ticks that check liveness have any work."""
         while True:
             await self._sleep_interval(TICK_INTERVAL_S)
             self._deliver_event(self._core.run_tick)
+            if self._has_jobs.is_set() and not self._has_claims.is_set():
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._has_claims.wait(), LIVENESS_INTERVAL_S)
 
     async def _sleep_interval(self, interval_s: float) -> None:
         await asyncio.sleep(interval_s)

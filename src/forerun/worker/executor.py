@@ -215,9 +215,9 @@ class Executor:
             sentence += f"; {len(pairs):,} files differ in all"
         return f"{sentence}. {DIFFERENCE_REMEDY}{newline}{lines}"
 
-    def recheck_inputs(self, job_key: int, partition: int, tasks: list[int]) -> None:
-        """Hash the outputs of tasks in the background. They and the job's external files are hashed before any use."""
-        digests = self.holds.list_blob_digests(job_key, partition, tasks)
+    def recheck_inputs(self, job_key: int, partition: int, replicas: list[tuple[int, bytes]]) -> None:
+        """Hash replicas in the background. They and the job's external files are hashed before any use."""
+        digests = self.holds.list_blob_digests(job_key, partition, replicas)
         self._cache.suspect_blobs(digests + self.holds.list_external_digests(job_key))
         self._manifests.clear()
         self.sources.forget_contents()

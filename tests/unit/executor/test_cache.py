@@ -308,7 +308,8 @@ def test_recheck_finds_damaged_inputs_and_external_files(harness, peer):
     worker.read_stdout(command, **options)
     corrupt_silently(get_path(worker, options["inputs"][0]))
     corrupt_silently(worker.get_blob_path(options["files"][0].digest))
-    harness.call(worker.executor.recheck_inputs, JOB_KEY, 0, [FIRST_INPUT_TASK, 99])
+    digest = compute_output_digest(options["inputs"][0])
+    harness.call(worker.executor.recheck_inputs, JOB_KEY, 0, [(FIRST_INPUT_TASK, digest), (99, digest)])
     harness.wait_until(lambda: not list_replicas(worker)[0][2])
     assert worker.read_stdout(command, **options) == "400000\nACGT\n"
 

@@ -193,7 +193,7 @@ class FailureHandler:
     def _recheck_inputs(self, vertex: int, sites: list[Site]) -> None:
         blob_inputs = self._outputs.list_blob_inputs(vertex)
         if blob_inputs or self._tasks.flags[vertex] & COMMAND_FLAG:
-            self._instructions.recheck_inputs(sites, [blob.task for blob in blob_inputs])
+            self._instructions.recheck_inputs(sites, [(blob.task, blob.digest) for blob in blob_inputs])
 
     def _get_mismatch_limit(self, vertex: int) -> int:
         return MAX_COMMAND_MISMATCHES if self._tasks.flags[vertex] & COMMAND_FLAG else MAX_SYNTHETIC_MISMATCHES

@@ -121,10 +121,10 @@ class HoldTable:
         entries = self._holds.get((job_key, partition), {}).values()
         return [(each.key.task, each.key.digest, self._cache.contains_blobs(each.blobs)) for each in entries]
 
-    def list_blob_digests(self, job_key: int, partition: int, tasks: Iterable[int]) -> list[bytes]:
-        """Return the blobs of every held output of tasks."""
-        holds, task_set = self._holds.get((job_key, partition), {}), set(tasks)
-        return [digest for key in holds if key.task in task_set for digest in holds[key].blobs]
+    def list_blob_digests(self, job_key: int, partition: int, replicas: Iterable[tuple[int, bytes]]) -> list[bytes]:
+        """Return the blobs of each (task, output digest) that is held."""
+        entries = (self._find_hold(HoldKey(job_key, partition, *replica)) for replica in replicas)
+        return [digest for entry in entries if entry for digest in entry.blobs]
 
     def list_external_digests(self, job_key: int) -> list[bytes]:
         return [key.digest for key in self._holds.get((job_key, _EXTERNAL), ())]

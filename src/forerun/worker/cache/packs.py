@@ -14,7 +14,7 @@ from collections.abc import Container, Iterable, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from hashlib import sha256
-from itertools import starmap
+from itertools import chain, starmap
 from pathlib import Path
 
 from msgspec import Struct
@@ -311,11 +311,20 @@ class PackStore:
             await run_blocking(unlink_files)
 
     def _write_packs(self, blobs: dict[bytes, bytes], moved_digests: list[bytes], new_packs: list[_Pack]) -> None:
-        replaces_packs = bool(moved_digests) or any(digest in self._extents for digest in blobs)
+        """Replacements get packs of their own. New blobs would be flushed with them, and soon leave those sparse."""
+        replacements = {digest: data for digest, data in blobs.items() if digest in self._extents}
+        self._write_batches([item for item in blobs.items() if item[0] not in replacements], False, new_packs)
+        moved_digests = [digest for digest in moved_digests if digest not in blobs]
+        moved = zip(moved_digests, self.read_blobs(moved_digests), strict=True)
+        self._write_batches(chain(replacements.items(), moved), True, new_packs)
+
+    def _write_batches(
+        self, blobs: Iterable[tuple[bytes, bytes | None]], replaces_packs: bool, new_packs: list[_Pack]
+    ) -> None:
         batch: dict[bytes, bytes] = {}
         batch_bytes = 0
-        for digest in [*blobs, *moved_digests]:
-            if (data := blobs[digest] if digest in blobs else self.read_blob(digest)) is not None:
+        for digest, data in blobs:
+            if data is not None:
                 batch[digest] = data
                 batch_bytes += len(data) + _ENTRY.size
             if batch_bytes >= 2 * _PACK_BYTES or len(batch) >= _MAX_PACK_BLOBS:

@@ -34,8 +34,8 @@ class FileRequests:
         match message:
             case Release(key, replicas):
                 self._executor.holds.release_replicas(*key, replicas)
-            case Recheck(key, tasks):
-                self._executor.recheck_inputs(*key, tasks)
+            case Recheck(key, replicas):
+                self._executor.recheck_inputs(*key, replicas)
             case Replicate():
                 self._tasks.start_task(self._replicate_outputs(scheduler, message))
             case GetToolVersions():
