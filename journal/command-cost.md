@@ -57,6 +57,8 @@ The child must have its filter and its tracer before bash's first instruction, a
 
 The child shares the supervisor's memory, and therefore its dumpable flag. That is set for the one call that attaches, while no command exists in the PID namespace.
 
+The supervisor resets every signal with the raw system call. The C library's `posix_spawn` ignores signal 32 in its child and refuses to restore it, so commands of a worker under `make` had inherited that.
+
 ### Templates
 
 Each supervisor has its own mount namespace, in which it builds the system's 34 binds, and `/proc` and `/sys` for each machine size, once. An execution binds each outermost

@@ -37,6 +37,7 @@ _SYS_QUOTACTL_FD, _Q_GETINFO = 443, 0x8000_0500
 _USER_QUOTA, _GROUP_QUOTA = 0, 1
 _QUOTA_INFO_BYTES = 24  # A struct if_dqinfo.
 _CAPABILITY_VERSION_3 = 0x2008_0522
+_SYS_RT_SIGACTION = 13
 _SIOCSIFFLAGS = 0x8914
 _IFF_UP = 1
 _SYS_SECCOMP, _SECCOMP_SET_MODE_FILTER, _FILTER_SPEC_ALLOW, _FILTER_NEW_LISTENER = 317, 1, 0x4, 0x8
@@ -180,6 +181,11 @@ def install_filter(program: bytes, has_listener: bool = False) -> int:
     header = struct.pack("HP", len(program) // 8, get_address(buffer))
     flags = _FILTER_SPEC_ALLOW | _FILTER_NEW_LISTENER * has_listener
     return _call_libc("syscall", _SYS_SECCOMP, _SECCOMP_SET_MODE_FILTER, flags, header)
+
+
+def reset_signal(signal_number: int) -> None:
+    """Restore the default action. The C library refuses that for its own signals, which its posix_spawn ignores."""
+    _call_libc("syscall", _SYS_RT_SIGACTION, signal_number, bytes(32), None, 8)
 
 
 def create_signalfd(signal_number: int) -> int:

@@ -51,8 +51,8 @@ def serve_worker(arguments: list[str]) -> None:
         sys.exit(str(error))
     gc.freeze()  # A collection in a supervisor would copy the pages that it shares with the launcher.
     # The launcher and each supervisor are PID 1, which no signal without a handler ends. Commands inherit the default.
-    for signal_number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
-        signal.signal(signal_number, signal.SIG_DFL)
+    for signal_number in set(range(1, signal.NSIG)) - {signal.SIGKILL, signal.SIGSTOP}:
+        linux.reset_signal(signal_number)
     signal.signal(signal.SIGCHLD, _reap_supervisors)
     with socket.socket(fileno=os.dup(sys.stdin.fileno())) as worker_socket, suppress(ConnectionError):
         with open(os.devnull, "rb") as null_device:
