@@ -1,9 +1,11 @@
 """A machine's fault never fails a task, and never changes a result."""
 
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
+from forerun.messages.trees import HeldTrees, HoldTrees
 from forerun.messages.worker import ErrorKind
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
@@ -93,6 +95,22 @@ def test_memory_of_a_retry_fits_the_workers_that_have_the_mount():
         worker.executor.error_kind = None
 
     finish_job(cluster, job)
+
+
+def test_memory_retry_waits_for_larger_workers_that_are_obtaining_the_trees():
+    def answer_without_trees(answer_message, message):
+        return HeldTrees(message.job_key, [], [], {}) if isinstance(message, HoldTrees) else answer_message(message)
+
+    cluster = start_cluster([*make_workers(2, memory_mb=1500), *make_workers(4, memory_mb=4000)[2:]])
+    for worker in cluster.list_workers()[:2]:
+        worker.executor.error_kind = ErrorKind.OUT_OF_MEMORY
+    for trees in (worker.executor.trees for worker in cluster.list_workers()[2:]):
+        trees.answer_message = partial(answer_without_trees, trees.answer_message)
+    job = cluster.submit_job([make_command("a", [], Program(duration_s=1), memory_mb=1000)])
+
+    cluster.run_for(60)
+
+    assert len(job["a"].attempts) == 2  # The second waits. On the small workers, all four would have failed.
 
 
 def test_memory_of_a_retry_shrinks_to_the_remaining_workers():

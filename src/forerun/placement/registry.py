@@ -119,6 +119,15 @@ class WorkerRegistry:
     def list_eligible(self, job_key: int | None = None, size: Size | None = None) -> list[Worker]:
         return [worker for worker in self.workers.values() if self.is_eligible(worker, job_key, size)]
 
+    def list_prospective(self, job_key: int, size: Size) -> list[Worker]:
+        """Like list_eligible, but with the workers that are still obtaining the job's trees."""
+        tools = self.tools.jobs.get(job_key)
+        return [
+            worker
+            for worker in self.list_eligible(size=size)
+            if not (tools and (worker.confinement_error or tools.is_unable(worker.name, size.mounts)))
+        ]
+
     def list_healthy(self, job_key: int | None = None) -> list[Worker]:
         """Like list_eligible, but without the quarantined workers."""
         return [worker for worker in self.list_eligible(job_key) if worker.name not in self.health.quarantined]

@@ -151,7 +151,7 @@ class WorkerSelector:
         if self._version != self._registry.version:
             self._version, eligible = self._registry.version, self._registry.list_eligible()
             self.slot_count = sum([worker.size.slots for worker in eligible])
-            self._waiting.set_workers(eligible, self._registry.list_eligible)
+            self._waiting.set_workers(eligible, self._registry.list_prospective)
             self._pools, self._orders = {}, {}
 
     def get_pools(self, key: PartitionKey, size: Size | None) -> list[Pool]:

@@ -38,7 +38,7 @@ class WaitingQueue:
     def __init__(self) -> None:
         self.version = 0  # Grows when get_largest changes.
         self._size_classes = SizeClasses.from_workers([])
-        self._list_eligible: Callable[[int, Size], list[Worker]] = lambda _job_key, _size: []
+        self._list_prospective: Callable[[int, Size], list[Worker]] = lambda _job_key, _size: []
         self._memory_limits_mb: dict[tuple[int, Size], int] = {}  # Of memory retries, by job key and least size.
         self._subqueues: list[dict[SubqueueKey, deque[Attempt]]] = [{} for _ in STAGES]
         self._largest: dict[PartitionKey, dict[Size, tuple[int, int]]] = {}
@@ -63,11 +63,11 @@ class WaitingQueue:
         return reactor.count_launchable_by_size()
 
     def grant_memory(self, job_key: int, requirements: Requirements) -> int:
-        """A retry gets its preferred memory as far as two domains have it on workers that can run it."""
+        """A retry gets its preferred memory as far as two domains have it on workers that can or will run it."""
         if requirements.preferred_memory_mb <= requirements.memory_mb:
             return requirements.memory_mb
         if (key := (job_key, Size(requirements.cpus, 0, requirements.mounts))) not in self._memory_limits_mb:
-            self._memory_limits_mb[key] = find_pair_memory_mb(self._list_eligible(*key))
+            self._memory_limits_mb[key] = find_pair_memory_mb(self._list_prospective(*key))
         return max(requirements.memory_mb, min(requirements.preferred_memory_mb, self._memory_limits_mb[key]))
 
     def find_class(self, job_key: int, requirements: Requirements) -> Size:
@@ -131,10 +131,10 @@ class WaitingQueue:
         job_keys = {key.job_key for key in self._largest} if self._memory_limits_mb else ()
         self._memory_limits_mb = {key: limit for key, limit in self._memory_limits_mb.items() if key[0] in job_keys}
 
-    def set_workers(self, eligible: list[Worker], list_eligible: Callable[[int, Size], list[Worker]]) -> None:
-        """Call whenever eligibility has changed. list_eligible takes a job key and a size."""
-        size_classes, self._list_eligible = SizeClasses.from_workers(eligible), list_eligible
-        limits_mb = {key: find_pair_memory_mb(list_eligible(*key)) for key in self._memory_limits_mb}
+    def set_workers(self, eligible: list[Worker], list_prospective: Callable[[int, Size], list[Worker]]) -> None:
+        """Call whenever eligibility has changed. list_prospective takes a job key and a size."""
+        size_classes, self._list_prospective = SizeClasses.from_workers(eligible), list_prospective
+        limits_mb = {key: find_pair_memory_mb(list_prospective(*key)) for key in self._memory_limits_mb}
         if (size_classes, limits_mb) != (self._size_classes, self._memory_limits_mb):
             self._size_classes, self._memory_limits_mb = size_classes, limits_mb
             self._classified.clear()
