@@ -9,10 +9,10 @@ say why, so `experiments/slot_trace/analyze.py` records every execution's phases
 
 | Limit | Need | Of the machine |
 | --- | --- | --- |
-| Slots | 117.4 s of drawn durations on each of 96; every 10 ms per execution adds 4.3 s | |
+| Slots | 118.1 s of drawn durations on each of 96; every 10 ms per execution adds 4.3 s | |
 | The late reference | No work counts before 14.9 s | |
 | Later rollbacks; the tail of verdicts and repeated failures | 1.8 s; 20 s, with a standard deviation of 3 s | |
-| The commands' own slot time (`plain_bash.py`) | 16 ms beyond the drawn duration on a busy machine. Supervised on the dedicated one, they take 8 to 9 ms. | 3.5 s |
+| The commands' own slot time (`plain_bash.py`) | 16 ms beyond the drawn duration on a busy machine. Supervised on the dedicated one, they take 7 to 9 ms. | 3.5 s |
 | The commands' own CPU | 29 ms each, 1,250 s in all | 8 of 32 hyperthreads; the host withholds time from about 20 on |
 | Disk | 32 GB if both executions' outputs reach it, of which 18 GB are alive at once level by level | 300 to 570 MB/s, against a peak of 1,360 MB/s level by level |
 
@@ -38,6 +38,10 @@ We expected slots that idle for a round trip between executions, because a mean 
 Nor did the throttle or publication hold anything back. The loss was staging, which took 30 ms on 16 slots and seven times that on 96, and stopped altogether during writeback.
 A slice therefore hid it.
 
+Alternating with f34fb1a2, untraced, 36e8c961 took 170.0, 164.4 and 169.4 s against 243.0, 217.2 and 216.0 s. The host withheld 616 CPU seconds in the first run of f34fb1a2, and each of its runs had a
+store incident; the new commit had none. That is 1.10 times the model, not 1.05. Of the 15 s, the traced run shows 5 s of slot time beyond the drawn durations and 3 s of waits for references. Rollbacks
+other than the largest repeat 4 to 5% of the tasks, against about 2% in the model. The rest is the tail. The throttle of joins is the next thing to try.
+
 ## Partitions in step
 
 Eight partitions on six workers share their first workers. There each had the lead 0, so they took turns, and one with large samples or more neighbours ended a minute after
@@ -57,6 +61,9 @@ work was done too. Each row is the mean of seeds 5201, 2 and 3, and includes the
 
 Together they gain about 2 s, and the night's own time cannot resolve that. A worker prepares only one execution per slot and three more, so a longer queue overlapped nothing, and
 added 1.4 s to each level of a chain that had been rolled back. One-slot workers keep their five.
+
+We also tried that horizon for commands without transfers, which get no queue once they take 0.4 s. `large_worker.py --slots 128` then ran 248 commands a second instead of 286, in one run each: its
+main process is the limit, and took 4.0 ms per command instead of 3.3 ms. It was not kept.
 
 We then suspected that fewer partitions would gain 5 s. With seeds 4 to 7, one, three and eight took 159.2, 159.2 and 160.3 s, so their count is unchanged.
 
