@@ -268,7 +268,7 @@ class SchedulerProcess(Process):
         self.checker.defer_check(self._start_publication, claim, batch_id, blobs, retained_digests, is_required)
 
     def sync_checkpoints(self, claim, store_index, request):
-        check_checkpoints(self._sink.jobs[claim.job.key], request)
+        self.checker.defer_check(check_checkpoints, self._sink.jobs[claim.job.key], request)
         self._start_operation(claim, self._sync_checkpoints(claim, store_index, request))
 
     def has_bucket(self):
