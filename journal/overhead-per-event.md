@@ -36,6 +36,9 @@ and depends on most outputs dying in the page cache. The new blobs then died, le
 
 The first attempt missed that one second copy of a digest, as after a rollback, also flushed its whole round. The scan accounts for 3 to 4 points of the 4 to 6% of CPU time.
 
+The full job has not been timed since. These changes alone are unlikely to reach 100 s unless the disk was its limit, which these slices cannot show.
+One attempt on the dedicated machine ended in its set-up: installing and `--generate-only` took more than the 240 s allowed.
+
 ## Periodic work
 
 Cores used by 8 schedulers, 3 stores and 6 workers during 20 s of a job with one sleeping task, both versions side by side:
