@@ -54,10 +54,16 @@ The checker first objected to five refusals of `delete` beside a `retry`, whose 
 `pytest tests/faults --with-bucket` passed 208 of 222 cases. Six failed because the source tree was edited during the run, and pass on an unchanged one. Eight count files or free space on the stores'
 disks, so their three tests now ask for a cluster without a bucket. `test_drained_workers_leave_checkpoints_in_the_bucket` has the drain with one.
 
+## A silent server
+
+While the server accepted connections and answered nothing, `status` did not name it within 70 s. A store knew only of requests that had ended, and a listing ends after three timeouts of 60 s.
+Now a pending listing, HEAD or deletion counts as a problem after 10 s, the time for which a failure counts. The sweeper lists continuously while a job runs, so no probe is needed.
+Shorter timeouts were rejected, because they would fail requests to a slow server. The test is `test_status_names_a_server_that_accepts_connections_and_never_answers`.
+
 ## What remains
 
-- An abandoned submission's objects stay if a majority of stores restarts before the sweep, as the manual says. Another history might name them.
+- An abandoned submission's objects stay if a majority of stores restarts before the sweep, as the manual says. Another history might name them, and no record of this one can rule that out.
+  `test_abandoned_upload_is_deleted_after_a_restart_of_all_stores` is expected to fail.
 - SeaweedFS stores `a\b` under the key `a/b`. The export succeeds, and `verify` reports a missing and an extra file.
-- While the server accepted connections and answered nothing, `status` did not name it within 70 s. It said that outputs were being copied.
 - Exporting another job to a used prefix has the ledger's window for every file. The manual asks for one directory per job.
 - Not run: another server than SeaweedFS, TLS to the bucket, temporary credentials, several machines, and faults aimed at segment streams beyond their own tests.
