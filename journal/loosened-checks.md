@@ -275,3 +275,14 @@ A model that wrote none of them read every removed or changed line under `tests/
 
 The same model changed `test_workflow_reads_sources_that_a_sheet_names` from one read of the sheet to exactly two, which is [its own repair](promise-check-objects.md#findings).
 It also exempted three tests of the stores' disks from `--with-bucket`, which leaves their default runs as they were.
+
+A further model, which wrote none of them, read those and the later edits up to 8aaadbad.
+
+| Edit | Verdict |
+| --- | --- |
+| `test_workflow_reads_sources_that_a_sheet_names` expects two reads of the sheet. | As strict. The count is exact, two is the minimum that can agree, and a further job that read the sheet again would still fail it. |
+| `bucket=None` in `test_required_cut_waits_for_space_and_says_so` and two tests of drains | As strict by default. With `--with-bucket` they now repeat the default run. A drain with a bucket has its own test, but not for a cancelled job. |
+| `test_mapping_shows_a_write_through_a_link_with_an_evicted_dentry` asserts its eviction. | Stricter. |
+| `test_recheck_finds_damaged_inputs_and_external_files` passes digests. | As strict. It follows the new signature, keeps the unknown task and changes no assertion. |
+| The simulator checks a checkpoint request after its event. | Accepted. The checker records an event's verifications only at its end, so it objected to a correct request. The condition is unchanged. As for publications, the order within one event is not checked. |
+| The other edits | They only add tests. |

@@ -428,3 +428,35 @@ def test_wiped_prefix_is_reported_after_a_restart_even_if_its_job_is_gone(open_b
             view.server.client.create_bucket(Bucket=view.name)
 
         wait_until(lambda: any("has lost 3 of" in each.text for each in cluster.get_status().notices), 60)
+
+
+def test_status_names_a_server_that_accepts_connections_and_never_answers(open_bucket_cluster, s3_proxy):
+    with open_bucket_cluster() as cluster:
+        delay = s3_proxy.add_fault("delay")
+        job = SubmittedJob(cluster, [create_producer("large")])
+        job.wait_for_status_line("The bucket fails", s3_proxy.endpoint_url, "no response for")
+
+        delay.remove()
+
+        job.run_to_end()
+        check_outputs(job, "large")
+        wait_until(lambda: not any("The bucket fails" in each.text for each in cluster.get_status().notices), 60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another history might name the objects")
+def test_abandoned_upload_is_deleted_after_a_restart_of_all_stores(open_bucket_cluster, s3_proxy, view):
+    with open_bucket_cluster() as cluster:
+
+        def is_prefix_logged():
+            return any("belongs to no job" in path.read_text() for path in cluster.directory.glob("*.log"))
+
+        delay = s3_proxy.add_fault("delay", "GET", key="upload-")
+        arguments = "submit", write_file_job(cluster.directory, "file"), "--cluster", cluster.config_directory
+        with start_forerun(*arguments) as client:
+            wait_until(lambda: delay.hit_count >= 1, 60)
+            with cluster.keep_killed(*cluster.stores):
+                client.kill()
+                client.wait()
+        cluster.wait_until_ready()
+        wait_until(lambda: not view.list_objects() or is_prefix_logged(), 120)
+        assert not view.list_objects()

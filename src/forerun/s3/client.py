@@ -9,8 +9,9 @@ import os
 import random
 import re
 import threading
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from datetime import datetime
 from email.utils import parsedate_to_datetime
 from functools import partial
@@ -107,6 +108,7 @@ class S3Client:
     def __init__(self, endpoint_url: str | None) -> None:
         self._lock = threading.Lock()  # A botocore session is not thread-safe.
         self._buckets: dict[str, _Bucket] = {}
+        self._pending_requests: dict[object, tuple[float, str, S3Location]] = {}  # Oldest first.
         try:
             session = create_session(os.environ)
             self._create_client = partial(session.create_client, "s3", endpoint_url=endpoint_url, config=_CONFIG)
@@ -125,12 +127,29 @@ class S3Client:
         for client in {self._default_client, *(bucket.client for bucket in self._buckets.values())}:
             client.close()
 
+    def describe_overdue_request(self, timeout_s: float) -> str:
+        """Return a message if a listing, HEAD or deletion has had no response for timeout_s, or an empty string."""
+        for started_at, action, location in self._pending_requests.values():
+            if (elapsed_s := time.monotonic() - started_at) >= timeout_s:
+                return f"{describe_request(action, location, self.endpoint_url)}: no response for {elapsed_s:.0f} s"
+        return ""
+
+    @contextmanager
+    def _track_request(self, action: str, location: S3Location) -> Iterator[None]:
+        """Only for requests whose duration does not depend on an object's size."""
+        self._pending_requests[key := object()] = time.monotonic(), action, location
+        try:
+            yield
+        finally:
+            del self._pending_requests[key]
+
     async def check_bucket(self, location: S3Location) -> None:
         """Raise an error unless the endpoint answers, the bucket exists and location may be listed."""
         await self._call("list", location, "list_objects_v2", Prefix=location.key, MaxKeys=1)
 
     async def head_object(self, location: S3Location, version_id: str | None = None) -> ObjectInfo:
-        headers, _ = await self._send("find", "HEAD", location, {}, {"versionId": version_id} if version_id else {})
+        with self._track_request("find", location):
+            headers, _ = await self._send("find", "HEAD", location, {}, {"versionId": version_id} if version_id else {})
         found_version_id = headers.get("x-amz-version-id", "null")
         try:
             return ObjectInfo(
@@ -163,7 +182,9 @@ class S3Client:
 
     async def _list_pages(self, prefix: S3Location, **parameters: object) -> AsyncIterator[Any]:
         while True:
-            yield (reply := await self._call("list", prefix, "list_objects_v2", Prefix=prefix.key, **parameters))
+            with self._track_request("list", prefix):
+                reply = await self._call("list", prefix, "list_objects_v2", Prefix=prefix.key, **parameters)
+            yield reply
             if not reply.get("IsTruncated"):
                 return
             parameters["ContinuationToken"] = reply["NextContinuationToken"]
@@ -233,7 +254,8 @@ class S3Client:
         """Keys that do not exist count as deleted."""
         for batch in split_batches(keys, _MAX_DELETED_KEYS):
             objects = {"Objects": [{"Key": key} for key in batch], "Quiet": True}
-            reply = await self._call("delete", S3Location(bucket, batch[0]), "delete_objects", Delete=objects)
+            with self._track_request("delete", location := S3Location(bucket, batch[0])):
+                reply = await self._call("delete", location, "delete_objects", Delete=objects)
             for error in reply.get("Errors", ()):  # The status is 200 even if no key was deleted.
                 if error["Code"] != "NoSuchKey":
                     description = describe_request("delete", S3Location(bucket, error["Key"]), self.endpoint_url)
@@ -380,9 +402,9 @@ def _add_content_md5(request: Any, **_: object) -> None:
     request.headers["Content-MD5"] = _hash_md5(request.body)
 
 
-def _convert_time(time: datetime) -> int:
+def _convert_time(timestamp: datetime) -> int:
     """A listing has milliseconds and a header does not."""
-    return int(time.timestamp()) * 10**9
+    return int(timestamp.timestamp()) * 10**9
 
 
 def _describe_part(upload_id: str, index: int) -> _Fields:

@@ -162,6 +162,15 @@ def test_key_that_is_copied_into_a_mount_reaches_no_result_no_report_and_no_late
     assert run_during_change(harness, worker, request, lambda: None).result().output.files[0].data == b"public\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new file in a cache is no change of the mount")
+def test_key_that_is_copied_into_a_live_pycache_reaches_no_result(harness, worker, tmp_path):
+    write_file((cache := tmp_path / "mount/__pycache__") / "notes", "public\n")
+    command = f"{WAIT_FOR_TEST}; grep -rl 'PRIVATE KEY' {quote(str(cache))} > out || true"
+    request = create_command(command, mounts=[str(cache.parent)], trees=worker.pin_trees(cache.parent))
+    task = run_during_change(harness, worker, request, lambda: shutil.copy(harness.config.path, cache))
+    assert task.exception() or task.result().output.files[0].data == b""
+
+
 def create_large_mount(tmp_path):
     (tmp_path / "mount").mkdir()
     for index in range(2100):

@@ -57,13 +57,15 @@ class Bucket:
         self._failed_at = -math.inf
 
     def record_failure(self, problem: str) -> None:
-        if not self.describe_problem():
+        if time.monotonic() - self._failed_at >= _PROBLEM_LIFETIME_S:
             logger.warning("the bucket fails: %s", problem)
         self._problem, self._failed_at = problem, time.monotonic()
 
     def describe_problem(self) -> str:
-        """Return the latest failure of an upload or a listing, unless its next try is overdue."""
-        return self._problem if time.monotonic() - self._failed_at < _PROBLEM_LIFETIME_S else ""
+        """Return the latest failure of an upload or a listing, unless it is old, or else an overdue request."""
+        if time.monotonic() - self._failed_at < _PROBLEM_LIFETIME_S:
+            return self._problem
+        return self._client.describe_overdue_request(_PROBLEM_LIFETIME_S)
 
     async def sign_reads(self, name: str) -> list[PresignedRequest]:
         lifetime_s = compute_lifetime_s(parse_name(name).size)
