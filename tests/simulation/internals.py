@@ -68,6 +68,13 @@ def reduce_limits(names):
         yield
 
 
+def request_checkpoint(partition, task_index, now):
+    """Queue the task for a checkpoint regardless of its state, and send the requests that are due."""
+    parts = partition.reactor.parts
+    parts.checkpoints.table.set_queue([parts.tasks.get_vertex(task_index)])
+    parts.checkpoints.table.send_requests(now)
+
+
 class PartitionProbe:
     """Reports the tasks of a partition, remote inputs included, whose state or attempt has changed."""
 

@@ -54,7 +54,8 @@ def _draw_stores(rng, sink):
 
     def submit_job(job, *arguments, submit_job=sink.submit_job):
         outputs = (task.program.compute_output(task.id, []) for task in job.tasks)
-        sink.storage.capacity_bytes += BLOB_BYTES * sum(len(list_blobs(output)) for output in outputs) + len(job.tasks)
+        files = (file for output in outputs if list_blobs(output) for file in output.files)
+        sink.storage.capacity_bytes += sum(file.size for file in files if file.data is None)
         submit_job(job, *arguments)
 
     sink.storage.bytes_per_s = rng.choice([inf, 50, 4]) * BLOB_BYTES

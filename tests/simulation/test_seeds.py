@@ -16,6 +16,7 @@ REGRESSION_SEEDS = [
     *(7100129, 7100180, 7100571, 7101241, 7101252, 7101371, 7102255),  # A hung worker has early offers.
     *(7100863, 7102070, 7102586),  # An audit fails with the correct digest and a misreported size.
     7201977,  # A hung scheduler's last message crosses a grant.
+    7311256,  # The stores have space for each output once, and an edited task's output has grown.
 ]
 
 

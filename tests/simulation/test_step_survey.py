@@ -1,7 +1,10 @@
 """The survey of steps that have undecided tasks."""
 
+import pytest
+
 from tests.simulation.jobs import Behavior, Program, make_command
 from tests.simulation.scenarios import finish_job, start_cluster, wait_for_commit
+from tests.simulation.violations import ViolationError
 
 
 def test_failure_does_not_wait_for_many_other_undecided_steps():
@@ -46,6 +49,18 @@ def test_tasks_that_wait_for_a_disagreeing_step_run_again_once_one_agrees():
         make_command("delay", [], Program(duration_s=60)),
         make_command("late/qc", ["delay"], Program(), step="qc"),
     ]
+    cluster = start_cluster(tick_interval_s=0.1)
+    job = cluster.submit_job(lines)
+
+    finish_job(cluster, job, "failed")
+
+    assert job.get_failures().keys() == {"bad0/qc", "bad1/qc"}
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="journal/bugs/one-mismatch-fails-a-healthy-task.md")
+def test_one_corrupt_execution_fails_no_task_of_a_disagreeing_step():
+    lines = [make_command(f"bad{index}/qc", [], Program(Behavior.NEVER_AGREES), step="qc") for index in range(2)]
+    lines.append(make_command("healthy/qc", [], Program(duration_s=1), step="qc", corrupt_attempts=1))
     cluster = start_cluster(tick_interval_s=0.1)
     job = cluster.submit_job(lines)
 

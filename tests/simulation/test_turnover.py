@@ -5,6 +5,7 @@ from functools import partial
 import pytest
 
 from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
+from tests.simulation import internals
 from tests.simulation.jobs import BLOB_BYTES, Job, make_synthetic
 from tests.simulation.reuse import submit_with_reuse
 from tests.simulation.scenarios import (
@@ -187,6 +188,19 @@ def test_drain_ends_if_the_stores_have_no_space():
     add_wide_workers(cluster)
     finish_job(cluster, job)
     assert (cluster.counts["checkpoint reads"], sum_counter(job, "recomputed_count")) == (2 * 4, 2 * 2)
+
+
+def test_outdated_queue_entry_does_not_checkpoint_an_unverified_output():
+    """A task can be revoked and run again while it is queued for a checkpoint. The test injects that entry."""
+    cluster = start_cluster()
+    lines = [make_step("producer", audit_delay_ms=5000), make_step("consumer", ["producer"], cpus=WIDE_CPUS)]
+    job = cluster.submit_job(lines)
+    wait_for_output(cluster, job["producer"])
+    (partition,) = cluster.nodes[get_owner_name(job, "producer")].core.partitions.active.values()
+    internals.request_checkpoint(partition, job["producer"].index, cluster.loop.now)
+    cluster.run_for(1)
+    assert not job["producer"].attempts[-1].is_verified
+    assert list_checkpoints(cluster, job) == []
 
 
 def test_output_that_a_drain_left_unverified_is_not_logged():
