@@ -286,3 +286,30 @@ A further model, which wrote none of them, read those and the later edits up to 
 | `test_recheck_finds_damaged_inputs_and_external_files` passes digests. | As strict. It follows the new signature, keeps the unknown task and changes no assertion. |
 | The simulator checks a checkpoint request after its event. | Accepted. The checker records an event's verifications only at its end, so it objected to a correct request. The condition is unchanged. As for publications, the order within one event is not checked. |
 | The other edits | They only add tests. |
+
+## The deferred check of checkpoint requests
+
+At 36e8c961, seed 12 failed with "unverified bytes: a store is told to pull". 8aaadbad moved `check_checkpoints` to the end of the event. A model that did not write that change read it.
+
+**The checker was wrong, and invariant 6 held.** The attempt's two results, from different hosts, had agreed at 15.806 s, and it has no inputs. Both of its workers had drained, so its release was withheld.
+At 15.883 s one tick ran `release_withheld`, which verified it, and then `checkpoints.run_tick`, which requested its copy. The checker reads state changes only after an event, so it still had the state from before that tick.
+A gap after a late inventory was a wrong guess: the checker had both results, and counted the audit as passed, before the tick.
+
+**The deferred check is as strict.** The request leaves only after the event, in the product too, and the checker tests every release of that event against its own record of the audit first.
+Both forms were evaluated on every request of seeds 0 to 59, with a seeded bug. They never differed.
+
+| Seeded bug | Seeds that the immediate check fails | Seeds that the deferred check fails |
+| --- | --- | --- |
+| Checkpoint outputs that await their audit | 42 | The same 42 |
+| Checkpoint audited outputs that are not released | 29 | The same 29 |
+| Only remove the `is_live` guard from `_take_batch` | 0 | 0 |
+
+The last bug needs a task that is revoked and runs again while it is queued. The 222 scenarios of turnover, the frontier and full disks missed it too.
+`test_outdated_queue_entry_does_not_checkpoint_an_unverified_output` now catches it, and it is the mutation `checkpoint-unverified-output`.
+
+Two ranges of 1,500 new seeds, from 7310000 and from 7320000, had one failure each.
+
+| Seed | Verdict |
+| --- | --- |
+| 7311256, no progress | The simulator was wrong. Stores that should have "space for each output once" got 1 MiB per blob and a byte per task, but repeated edits had grown an output by 3 bytes. It lacked 2 bytes, and the job rightly waited for space. The capacity is now the exact sum of the sizes, without slack. Seeds 0 to 599 pass, and the second range ran with it. This change has had no second reader. |
+| 7321051, needless failure | The product is wrong: [an open bug](bugs/one-mismatch-fails-a-healthy-task.md). |

@@ -203,6 +203,7 @@ MUTATIONS = {
         "return need is Need.LAST and self._tasks.states[vertex] in (RUNNING, PRODUCED)",
         "return need is not Need.SURPLUS",
     ),
+    "checkpoint-unverified-output": edit_source("partition/checkpoints/table", " or self._tasks.is_live(vertex)", ""),
     "commit-only-with-published-results": edit_source(
         "partition/commit/segments", "units.astype(np.int64) << 32 | stages + 1", "0 * stages"
     ),
