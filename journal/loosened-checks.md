@@ -316,3 +316,6 @@ Two ranges of 1,500 new seeds, from 7310000 and from 7320000, had one failure ea
 
 A model that did not write the new capacity in `_draw_stores` read it, and found it as strict: the stores get exactly the bytes that the function's docstring states, and the
 former byte of slack per task is gone. No limit, timing or seed changed.
+
+`test_file_that_is_deleted_from_an_unfinished_copy_is_not_missed` hung in some runs: its `find` walked the whole cache, and failed when another part's directory was renamed meanwhile.
+It now deletes the file from the part that is being built. One model proposed that and another checked it. The fault and the assertions are the same.

@@ -467,7 +467,7 @@ def test_file_that_is_deleted_from_an_unfinished_copy_is_not_missed(start_host, 
 
     def create_and_delete(*arguments):
         entry_count = create_entries(*arguments)
-        subprocess.run(["find", worker.cache_directory, "-name", "data", "-type", "f", "-delete"], check=True)
+        subprocess.run(["find", arguments[1], "-name", "data", "-type", "f", "-delete"], check=True)
         return entry_count
 
     tree.pin(donor := start_host())
