@@ -78,6 +78,28 @@ NFS, each result of a live mount waits for a scan, as before.
 - It also replaced the watches at each scan. With a position per execution, each scan would then have caused one for every running execution. They are kept now.
 - The ancestors of each part are watched for moves, so a parent that is swapped and restored is noticed.
 
+### Watching the caches: not kept
+
+A key that is copied into `__pycache__` during an execution reaches its output. A scan would make that part unbindable, which discards the execution, and without inotify it does.
+With inotify nothing causes that scan, because most caches have no watches. The attempt watched every directory of a bindable part. An event in a cache was still no write, but could cause the scan.
+
+| Option | An execution that overlaps one `.pyc` write, in a mount of 10,000 files (3 runs, busy machine) |
+| --- | --- |
+| No watches on caches (kept) | 0.07 to 0.11 s |
+| Each event in a cache causes a scan. | 0.76 to 1.03 s |
+| A changed entry causes a scan unless it is absent, or a world-readable regular file without a key's label. | 0.03 to 0.05 s |
+
+The last discarded executions after a key in `__pycache__`, `conda-meta`, `.git/objects` or a font cache, and after a FIFO in a cache. All of those are accepted without it.
+The first tests of them passed even so, because their commands opened recently written files, which causes a scan anyway.
+
+It needed a fourth watch set: by reading, a host that keeps creating `__pycache__` directories would otherwise exhaust the three rounds of adding watches, and repeat executions. And it left three ways open:
+
+- The key is deleted from the cache before the check (reproduced). Its events equal those of Git's `index.lock`, so rejecting them would repeat executions after a `git status`.
+- The key has a skipped name, such as that of a Vim swap file, which no scan reads (reproduced).
+- The key is written into a cache's file through a hard link elsewhere, which causes no event (by reading).
+
+Another tier with three exceptions is no fix, so it was dropped. Binding only copies would close all of them, at the [costs](#live-directory-or-copy) for which mounts are bound live.
+
 ## Copies that cannot be trusted
 
 | Fault | Rule |

@@ -52,7 +52,7 @@ Two windows remain, because they belong to binding a live directory at all:
   That is outside the assumption that private keys stay private.
   A second model agrees that the read is: the user has put the key where the job is declared to read, and a live bind cannot hide a file before an event reports it. P1 to P5 do not depend on it.
   But the outputs are not always discarded. With the key copied to the mount's top or into `.git`, the execution was rejected. Copied into `__pycache__`, which is no change, it was read and the executor accepted the output.
-  The manual promises roots without keys, so this is a known issue: `test_key_that_is_copied_into_a_live_pycache_reaches_no_result`. A fix would check each new file of a cache for keys.
+  The manual promises roots without keys, so this is a known issue: `test_key_that_is_copied_into_a_live_pycache_reaches_no_result`. [Watching the caches](pinned-trees.md#watching-the-caches-not-kept) closed only a part of it.
 - Two hosts list a directory in different orders unless both bind one shared filesystem. So `find | xargs cat` fails its audit on local disks, and on a shared one once the mount has changed. It never commits a wrong result.
   No filesystem that a worker can mount without root lets it choose the order.
 
