@@ -319,3 +319,14 @@ former byte of slack per task is gone. No limit, timing or seed changed.
 
 `test_file_that_is_deleted_from_an_unfinished_copy_is_not_missed` hung in some runs: its `find` walked the whole cache, and failed when another part's directory was renamed meanwhile.
 It now deletes the file from the part that is being built. One model proposed that and another checked it. The fault and the assertions are the same.
+
+## A store that undid a worker's flipped bit
+
+`test_nodes_with_bad_memory_neither_damage_nor_delete_a_result` committed a damaged object in 3 of 6 runs at 52680e18 and shortly after. Its faulty module flipped the same bit in every node, also in the
+store whose only intended fault is to take every object for garbage. When that store directed an upload, a healthy worker reported the mismatch, and the store's own read then undid the damage exactly.
+Two nodes with the identical error are outside the fault model, so only the worker flips now. It then passed 8 of 8 runs. The cause was inferred from the code and the logs.
+
+A model that did not write the change accepted it: the assertions, the workload and the garbage fault are the same. It named two things that remain:
+
+- No test has a store that misreads an object. Flipping another bit there would restore that.
+- `ObjectWriter.check_object` lets a store's read count without comparing its host with the uploader's. One host would have to damage an upload and then reverse exactly that damage in a read.
