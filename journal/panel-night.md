@@ -115,3 +115,26 @@ That was not enough. With 8 partitions, each had six samples of a batch, and the
 | **1** | 176.5 s | 124.0 s |
 
 An ordered job therefore has ten times larger partitions. Ranking demands by due time would remove the need, but a partition can use another's workers only by moving its files.
+
+## `nightly` afterwards, and a night in a bucket
+
+`run.py nightly --workers 600 --slots 1` on a dedicated 32-core machine, alternating, after the changes of order and placement. Every ledger was correct.
+
+| In the order of the runs | 2a12099 | aff20cdd |
+| --- | --- | --- |
+| Submission and makespan | 84.2, 84.4, 84.3 s | 85.4, 84.5, 85.7 s |
+| Submission | 3.5, 2.0, 2.2 s | 4.5, 2.2, 2.4 s |
+| Containment | 65, 67, 66 ms | 118, 43, 100 ms |
+| Scheduler memory per task | 348, 390, 365 B | 440, 422, 380 B |
+| Runs with a scheduler reported down for 4 s | The second | The first and second |
+| Seconds that the CPUs waited for the host | 215, 36, 121 | 167, 72, 223 |
+| The whole program, with the cluster's start and the ledger's export and check | 128, 118, 119 s | 159, 150, 146 s |
+
+The median is 1.3% longer, and all three runs are above the old range. Neither that, the scheduler's outage nor the 30 s outside the job was traced.
+
+The full `panel` with seed 5201 ran once from a bucket to a bucket at aff20cdd, on 6 workers of 16 slots: reads as `s3://` objects, `cluster up --bucket`, and SeaweedFS on loopback and tmpfs.
+Submission took 1.3 s and the makespan 201.8 s, against 164 to 170 s for both with local reads and three stores at an earlier commit. It made 21,792 attempts for 20,033 tasks, transferred 6.4 GB and recomputed nothing.
+The ledger had no violation. The export to `s3://` took 5.2 s, and `verify` 2.9 s.
+
+One store was reported down for 8 s and then for 29 s, with no fault injected, and the CPUs waited 325 s for the host. The logs were not kept. A stall of the disk that stores and workers
+share is a guess, and one run cannot say how much of the 34 s belongs to the bucket. `lab` and `nightly` with 16 KiB outputs were not timed again at this commit.
