@@ -7,6 +7,8 @@ import subprocess
 from collections import defaultdict
 from contextlib import contextmanager, nullcontext
 
+from forerun import blocking
+
 _CLONE_NEWNET = 0x40000000
 _THREAD_NAMESPACE = "/proc/thread-self/ns/net"
 _BRIDGE = "bridge"
@@ -78,6 +80,8 @@ class NamespaceNetwork:
     def close(self):
         for descriptor in self._descriptors.values():
             os.close(descriptor)
+        # A pool thread that started inside a host stays in its namespace, and would refuse later tests' connections.
+        blocking._THREAD_POOL = blocking.ThreadPool("executor", 64)
 
     def _create_namespace(self, name):
         with _switch_namespace(_LIBC.unshare):
