@@ -330,3 +330,12 @@ A model that did not write the change accepted it: the assertions, the workload 
 
 - No test has a store that misreads an object. Flipping another bit there would restore that.
 - `ObjectWriter.check_object` lets a store's read count without comparing its host with the uploader's. One host would have to damage an upload and then reverse exactly that damage in a read.
+
+## Two assertions that depended on timing
+
+A model that wrote neither change read both.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_host_that_differs_in_one_file_copies_only_its_part` | The only copied tool or library must be `tool`, but need not be written last, because parts are built concurrently. | As strict. |
+| `test_lost_output_is_recomputed_and_revoked_if_it_differs` | A first attempt that spans two stamps leaves more than two cached copies. All are corrupted. | `>= 2` for both cases was weaker, so the reproducible case keeps `== 2`. The dated case has no upper bound: counting only the verified digest would fail too, since the failed run had three copies of it. |

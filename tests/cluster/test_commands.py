@@ -177,7 +177,8 @@ def test_lost_output_is_recomputed_and_revoked_if_it_differs(start_cluster, job,
         job_id = client.submit(job)
         wait_until(lambda: client.get_report(job_id).verified_count)
         copies = find_paths(cluster.directory, f"data/*/executor/blobs/{'?' * 64}")
-        assert len([path.write_text("corrupt") for path in copies]) == 2
+        copy_count = len([path.write_text("corrupt") for path in copies])
+        assert copy_count == 2 or (copy_count > 2 and not reproducible)  # A first attempt can span two stamps.
         period = time.time() // 4
         wait_until(lambda: time.time() // 4 > period)
         flag.touch()

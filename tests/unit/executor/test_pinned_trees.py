@@ -223,7 +223,7 @@ def test_host_that_differs_in_one_file_copies_only_its_part(start_host, tree, sm
     written_paths.clear()
     (worker := start_host()).hold_trees(tree.trees, [donor])
     assert tree.read_stdout(worker) == expected
-    assert [path for path in written_paths if path.endswith((".so", "/tool"))] == [written_paths[-1]]
+    assert [os.path.basename(path) for path in written_paths if path.endswith((".so", "/tool"))] == ["tool"]
 
 
 def test_copy_of_another_version_writes_only_the_changed_file(start_host, tree, written_paths):
