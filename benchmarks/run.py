@@ -35,6 +35,7 @@ from typing import Any
 
 import msgspec
 import psutil
+from bucket_night import measure_export, upload_sources
 from byte_meter import ByteMeter
 from fleet import Turnover, WorkerSeries, add_turnover_arguments, run_fleet
 from platformdirs import user_cache_path
@@ -72,7 +73,7 @@ def parse_arguments() -> argparse.Namespace:
     location = parser.add_mutually_exclusive_group()
     location.add_argument("--cluster", type=Path, help="use this running cluster; CPU and memory are not measured")
     location.add_argument("--cluster-dir", type=Path, help="keep the local cluster's data and logs here")
-    parser.add_argument("--bucket", type=Path, metavar="DIR", help="use a bucket, whose server keeps its data in DIR")
+    parser.add_argument("--bucket", type=Path, metavar="DIR", help="read from and write to a server in DIR")
     parser.add_argument("--cache-dir", type=Path, default=user_cache_path("forerun") / "workloads")
     parser.add_argument("--generate-only", action="store_true", help="fill the cache and print the job file's path")
     parser.add_argument("--timeline", type=Path, help="write task counts and machine use, twice a second, as CSV")
@@ -289,6 +290,8 @@ def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tupl
         size = {role: len(getattr(status, role)) for role in ("stores", "schedulers", "workers")}
         metrics: Metrics = {"cluster": size | {"slots": sum(worker.slots for worker in status.workers)}}
         run_earlier_nights(arguments, client)
+        if bucket := arguments.bucket and load_cluster_config(cluster.directory).bucket:
+            job_file = upload_sources(job_file, f"{bucket}sources", ledger.parent)
         byte_meter = ByteMeter(cluster) if cluster else None
         meter = ResourceMeter(cluster) if cluster else None
         timeline = Timeline(cluster.directory if cluster else job_file)
@@ -319,6 +322,8 @@ def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tupl
         started_at = time.monotonic()
         client.export_results(job_id, ledger=ledger)
         metrics["ledger_export_s"] = round(time.monotonic() - started_at, 2)
+        if bucket and report.state == "succeeded":
+            metrics |= measure_export(client, job_id, f"{bucket}export")
     return report, metrics
 
 
