@@ -312,7 +312,7 @@ Two ranges of 1,500 new seeds, from 7310000 and from 7320000, had one failure ea
 | Seed | Verdict |
 | --- | --- |
 | 7311256, no progress | The simulator was wrong. Stores that should have "space for each output once" got 1 MiB per blob and a byte per task, but repeated edits had grown an output by 3 bytes. It lacked 2 bytes, and the job rightly waited for space. The capacity is now the exact sum of the sizes, without slack. Seeds 0 to 599 pass, and the second range ran with it. This change has had no second reader. |
-| 7321051, needless failure | The product is wrong: [an open bug](bugs/one-mismatch-fails-a-healthy-task.md). |
+| 7321051, needless failure | The product is wrong: [one mismatch failed a task](bugs/step-that-never-agrees-is-retried-for-every-sample.md#one-mismatch-failed-a-healthy-task). |
 
 A model that did not write the new capacity in `_draw_stores` read it, and found it as strict: the stores get exactly the bytes that the function's docstring states, and the
 former byte of slack per task is gone. No limit, timing or seed changed.

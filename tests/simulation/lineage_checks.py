@@ -483,7 +483,8 @@ class LineageChecker:
         )
         require(is_justified, "needless failure", "{} fails before its retries are exhausted", task)
         hosts = task.failing_hosts
-        require(len(hosts) > 1, "needless failure", "{} fails on the reports of {} alone", task, hosts)
+        has_evidence = len(hosts) > 1 or (self._has_step_never_agreed(task) and _has_two_correct_outputs(task))
+        require(has_evidence, "needless failure", "{} fails on the reports of {} alone", task, hosts)
         self._counts["failed tasks"] += 1
 
     def _has_run_on_released_inputs(self, task):
@@ -570,3 +571,9 @@ class LineageChecker:
                 if each.task.committed_attempt is each and self._find_current(each.task) is None:
                     expected.discard(each.id)
             require(tag == expected, "record", "the tag of {} is {}; expected {}", attempt, tag, expected)
+
+
+def _has_two_correct_outputs(task):
+    """Two hosts without a fault have reported different outputs for equal inputs, so the task is not reproducible."""
+    outputs = {(key[1], digest) for key, digest in task.first_digests.items() if key[0] not in task.failing_hosts}
+    return len(outputs) > len(dict(outputs))

@@ -3,8 +3,7 @@
 import pytest
 
 from tests.simulation.jobs import Behavior, Program, make_command
-from tests.simulation.scenarios import finish_job, start_cluster, wait_for_commit
-from tests.simulation.violations import ViolationError
+from tests.simulation.scenarios import finish_job, make_workers, start_cluster, wait_for_commit
 
 
 def test_failure_does_not_wait_for_many_other_undecided_steps():
@@ -27,9 +26,10 @@ def test_failure_does_not_wait_for_many_other_undecided_steps():
     finish_job(cluster, job, "failed")
 
 
-def test_step_that_never_agrees_is_established_by_two_tasks():
+@pytest.mark.parametrize(("worker_count", "execution_count"), [(2, 4), (3, 3), (4, 3)])
+def test_step_that_never_agrees_is_established_by_two_tasks(worker_count, execution_count):
     lines = [make_command(f"s{index}/qc", [], Program(Behavior.NEVER_AGREES), step="qc") for index in range(50)]
-    cluster = start_cluster(tick_interval_s=0.1)
+    cluster = start_cluster(make_workers(worker_count), tick_interval_s=0.1)
     job = cluster.submit_job(lines)
 
     finish_job(cluster, job, "failed")
@@ -38,6 +38,8 @@ def test_step_that_never_agrees_is_established_by_two_tasks():
     assert len(messages) == 50
     assert sum("never agreed with its audit in 12 attempts" in each for each in messages) == 2
     assert sum("Two other tasks of step 'qc' never agreed" in each for each in messages) == 48
+    counts = [sum(len(attempt.executions) for attempt in task.attempts) for task in job.tasks]
+    assert sorted(counts)[:48] == [execution_count] * 48
 
 
 def test_tasks_that_wait_for_a_disagreeing_step_run_again_once_one_agrees():
@@ -57,11 +59,11 @@ def test_tasks_that_wait_for_a_disagreeing_step_run_again_once_one_agrees():
     assert job.get_failures().keys() == {"bad0/qc", "bad1/qc"}
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="journal/bugs/one-mismatch-fails-a-healthy-task.md")
-def test_one_corrupt_execution_fails_no_task_of_a_disagreeing_step():
+@pytest.mark.parametrize("worker_count", [2, 3, 4])
+def test_one_corrupt_execution_fails_no_task_of_a_disagreeing_step(worker_count):
     lines = [make_command(f"bad{index}/qc", [], Program(Behavior.NEVER_AGREES), step="qc") for index in range(2)]
     lines.append(make_command("healthy/qc", [], Program(duration_s=1), step="qc", corrupt_attempts=1))
-    cluster = start_cluster(tick_interval_s=0.1)
+    cluster = start_cluster(make_workers(worker_count), tick_interval_s=0.1)
     job = cluster.submit_job(lines)
 
     finish_job(cluster, job, "failed")

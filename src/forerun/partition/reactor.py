@@ -184,6 +184,8 @@ class PartitionReactor:
             durations_s = [each.duration_s and min(each.duration_s, limit - each.launched_at) for each in produced]
             parts.costs.record_outputs(vertices, durations_s, outputs)
             self._announce_produced(produced, vertices)
+            if parts.attempts.histories:
+                parts.failures.decide_deferred_audits(produced)
         if site.kernel:
             compared = self._reboots.select_decidable(compared)
         if compared := parts.tools.select_decidable(compared):

@@ -88,6 +88,13 @@ class FailureAttribution:
         self._rollbacks.supersede_attempt(attempt)
         return domain_count < 2 or self._fail_disputed_task(vertex, failure, history)
 
+    def describe_disagreeing_step(self, vertex: int) -> str | None:
+        """Return None unless two tasks of the task's step have never agreed with their audits, and none has."""
+        step = self._steps.get_step(vertex)
+        if step.has_verified_task or len(task_ids := self._never_agreed_ids[step]) < 2:
+            return None
+        return f"Two other tasks of step {step.name!r} never agreed; see {task_ids[0]!r} for what differs."
+
     def list_disagreeing_steps(self) -> list[str]:
         return [step.name for step, vertices in self._disagreeing_vertices.items() if vertices]
 
@@ -170,12 +177,13 @@ class FailureAttribution:
         return is_step_exhausted and self._fail_task(vertex, _add_hint(failure, history, reason))
 
     def _decide_disagreement(self, vertex: int, failure: TaskFailure, step: Step) -> bool:
-        """One failed audit may be one machine's fault, so it fails a task only after two others have never agreed."""
+        """One failed audit may be one machine's fault. A third execution is the cheapest way to exclude that."""
         self._disagreeing_vertices[step].remove(vertex)
-        if step.has_verified_task or len(task_ids := self._never_agreed_ids[step]) < 2:
-            return True
-        hint = f"Two other tasks of step {step.name!r} never agreed; see {task_ids[0]!r} for what differs."
-        return self._fail_task(vertex, replace(failure, message=f"{failure.message}\n{hint}"))
+        history, hint = self._attempts.histories[vertex], self.describe_disagreeing_step(vertex)
+        if hint and not history.is_explained_by_one_domain():
+            return self._fail_task(vertex, replace(failure, message=f"{failure.message}\n{hint}"))
+        history.set_audit_deferral(bool(hint))
+        return True
 
     def _omit_task(self, vertex: int, failure: TaskFailure, history: TaskHistory) -> bool:
         """Like _decide_task. An omission enters a result, so it rests on the job's pinned tools as a result does."""

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from forerun.job.format.graph import COMMAND_FLAG
 from forerun.lineage.tags import TASK_BITS, TASK_MASK
 from forerun.lineage.tasks import TaskTable
-from forerun.messages.worker import COMPARE, HASH, PRIMARY, RECOMPUTE, ErrorKind, Failure
+from forerun.messages.worker import AUDIT, COMPARE, HASH, PRIMARY, RECOMPUTE, ErrorKind, Failure
 from forerun.outputs import FileSet, Output
 from forerun.partition.commit.pipeline import CommitPipeline
 from forerun.partition.commit.planner import CommitPlanner
@@ -29,7 +29,7 @@ from forerun.partition.failures.retries import (
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions
 from forerun.partition.launch.policy import ReadyQueue
-from forerun.partition.state.attempts import AWAITS_BOTH, CLOSED, Attempt, AttemptTable, EndedExecution
+from forerun.partition.state.attempts import AWAITS_AUDIT, AWAITS_BOTH, CLOSED, Attempt, AttemptTable, EndedExecution
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.specs import SpecTable
 from forerun.partition.state.steps import StepTable
@@ -41,6 +41,7 @@ _INPUT_DEPENDENT = (ErrorKind.TASK_FAILED, ErrorKind.OUT_OF_MEMORY, ErrorKind.OU
 MIN_SPACE_WAIT_S = 7.0  # Every scheduler hears of a worker's shortage within this time.
 MAX_SPACE_WAIT_S = 300.0
 SPACE_RETRY_DELAY_S = 2.0
+MISMATCH_MESSAGE = "The task did not agree with its audit."
 
 
 class _Comparison(NamedTuple):
@@ -111,10 +112,33 @@ class FailureHandler:
             history.record_stall(
                 f"{worker.worker} and {auditor.worker} keep disagreeing, and no third failure domain can decide"
             )
-        failure = _build_failure(attempt, worker.worker, "The task did not agree with its audit.", attempt.command)
+        failure = _build_failure(attempt, worker.worker, MISMATCH_MESSAGE, attempt.command)
         self._rollbacks.supersede_attempt(attempt)
         if self._tasks.flags[vertex] & COMMAND_FLAG and not self._tasks.unverified_counts[vertex]:
             self._attribution.add_mismatch(vertex, failure)
+
+    def decide_deferred_audits(self, produced: list[Attempt]) -> None:
+        """Fail each task whose unaudited output shows that no one domain explains its failed audit. Audit the rest."""
+        for attempt in produced:
+            if not attempt.requirements.defers_audit or attempt.phase != AWAITS_AUDIT:
+                continue
+            assert attempt.worker
+            vertex, output = attempt.vertex, self._outputs.get_output(attempt.vertex)
+            observation = _build_observation(
+                attempt.worker, attempt.input_digest, attempt.digest, output, attempt.source_digests
+            )
+            is_explained = self._attempts.histories[vertex].is_explained_by_one_domain(unaudited=observation)
+            hint = self._attribution.describe_disagreeing_step(vertex)
+            if is_explained or not hint or self._is_speculative(attempt):
+                self._request_deferred_audit(attempt)
+            else:
+                message = f"{MISMATCH_MESSAGE}\n{hint}"
+                self._fail_task(attempt, _build_failure(attempt, attempt.worker.worker, message, attempt.command))
+
+    def _request_deferred_audit(self, attempt: Attempt) -> None:
+        self._attempts.histories[attempt.vertex].set_audit_deferral(False)
+        self._attempts.update_requirements(attempt)
+        self._instructions.request_executions([attempt], AUDIT)
 
     def _diagnose_mismatches(self, attempt: Attempt, primary_output: Output | None) -> None:
         assert attempt.worker and attempt.auditor
@@ -202,6 +226,8 @@ class FailureHandler:
 
     def handle_error(self, attempt: Attempt, role: int, site: Site, failure: Failure) -> None:
         """Respond to the error of a current execution."""
+        if attempt.requirements.defers_audit and role == PRIMARY:
+            self._request_deferred_audit(attempt)
         error = HeldError(attempt, role, site, failure, self._is_speculative(attempt))
         if (failure.kind is ErrorKind.TASK_FAILED and attempt.role == PRIMARY) or self.held.follows_data_error(error):
             self.held.add_error(error)

@@ -113,6 +113,7 @@ class TaskHistory:
         self.has_data_error = False  # Some execution has declared its input bad.
         self.data_error_sites: dict[bytes, Site] = {}  # One for each tool set of a data error on verified inputs.
         self.mismatch_count = 0  # On verified inputs.
+        self.defers_audit = False  # The next primary's result may fail the task, so its audit waits for that result.
         self.stall_count = 0  # Failures that moving the task did not prevent, and that use no retry.
         self.stall_reason = ""
         self._first_space_error_at = inf
@@ -189,6 +190,9 @@ class TaskHistory:
         self.notes.append(format_note(attempt_id, sites, description))
         del self.notes[:-MAX_HISTORY_LENGTH]
         self._failed_sites = (self._failed_sites + sites)[-MAX_HISTORY_LENGTH:]
+
+    def set_audit_deferral(self, defers_audit: bool) -> None:
+        self.defers_audit = defers_audit
 
     def add_slow_attempt(self, attempt_id: int) -> None:
         self.slow_attempt_ids.add(attempt_id)
@@ -326,10 +330,11 @@ class TaskHistory:
             2 * max(each.values()) > each.total() for each in (primaries, audits)
         )
 
-    def is_explained_by_one_domain(self, *trusted: Observation) -> bool:
+    def is_explained_by_one_domain(self, *trusted: Observation, unaudited: Observation | None = None) -> bool:
         """Return whether the outputs for the latest inputs agree, with each other and trusted, without some domain."""
-        latest = (*self.observations, *trusted)[-1]
-        relevant = [each for each in self.observations if each.input_digest == latest.input_digest]
+        observations = [*self.observations, unaudited] if unaudited else self.observations
+        latest = (*observations, *trusted)[-1]
+        relevant = [each for each in observations if each.input_digest == latest.input_digest]
         expected = {each.signature for each in trusted}
         return not relevant or any(
             len(expected.union(each.signature for each in relevant if each.site.domain != domain)) <= 1

@@ -46,6 +46,7 @@ class Requirements(Struct, frozen=True, eq=False, gc=False):
     mounts: tuple[str, ...] = ()  # Besides the job's.
     is_wide: bool = False  # Its inline inputs alone can make a large frame.
     needs_untried_worker: bool = False  # It waits for a worker outside avoided, even in an avoided domain.
+    defers_audit: bool = False  # The partition requests the audit once the primary has ended.
 
 
 DEFAULT_REQUIREMENTS = Requirements()
@@ -191,6 +192,7 @@ class AttemptTable:
             mounts=self._mounts.get(vertex, ()),
             is_wide=len(self._tasks.get_inputs(vertex)) >= WIDE_INPUT_COUNT,
             needs_untried_worker=bool(history and history.needs_untried_worker),
+            defers_audit=bool(history and history.defers_audit),
         )
 
     def record_results(
