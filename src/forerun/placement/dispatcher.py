@@ -225,6 +225,7 @@ class Dispatcher:
                     inputs = subqueue.partition.reactor.parts.tasks.get_inputs(attempt.vertex)
                     self._wide_input_counts[load.worker.name] += len(inputs)
                 if key.role == PRIMARY:
+                    attempts = [each for each in attempts if not each.requirements.defers_audit]
                     audit_keys |= self._waiting.add_executions(attempts, AUDIT, load.worker.site.domain)
             for audits in self._find_subqueues(audit_keys):
                 self._serve_subqueue(audits, now)
