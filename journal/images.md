@@ -46,4 +46,24 @@ names the same directory, because Java reads it from there.
 Reuse compares the digest of the image's configuration, which names the layers. It is equal across tags and compressions. skopeo
 rewrites the configuration when it converts a Docker archive to OCI, so that conversion still reruns.
 
-No image from a real registry was tried, since none was reachable.
+## Names and SIF files
+
+WDL already pulled names with crane, into a cache by digest. That code moved to `images/registry.py`, and the compiler calls it, so every front end has it.
+Workers that pull for themselves were rejected: 600 pulls meet rate limits, every worker would need credentials, and a deleted tag would break `retry`.
+The summary's tag is replaced by `NAME@DIGEST`, because the cached archive has the name under which that digest was first pulled.
+
+| Option for SIF | Verdict |
+| --- | --- |
+| Run it with Apptainer | A second sandbox, without supervision, and 265 MB on every worker |
+| Mount it with squashfuse | A root over FUSE gives silent wrong results when its server dies. |
+| `unsquashfs` on every worker | A download on machines that may have no network, and a second kind of image in the worker |
+| Convert it to a Docker archive on the client (chosen) | Workers, reuse and the ledger are unchanged. |
+
+The converted layer has sorted entries and no owners, so equal files give equal image ids and reuse survives a deleted cache. For 444 MB in 20,586 entries, the SIF file
+has 147 MB and the archive 136 MB. `validate` took 15.3 s, and 1.1 s once it was cached, in one run each on a busy machine.
+
+A SIF file's environment is shell code, not a list. Evaluating it on the client would run the image's code outside a sandbox, and parsing it would miss `. activate`.
+So the command's shell sources it, through the wrapper that entry points use. The first plan let it run last, but a script from Docker always sets `PATH`, and
+often `OMP_NUM_THREADS`. The variables that a Docker image cannot set are therefore restored afterwards.
+
+The tests use crane's registry on loopback, and a file that Apptainer 1.4.5 builds from a definition. No public registry was reachable.

@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 from forerun.machine import get_core_count
+from tests.harness.registry import crane, image_cache, push_image  # noqa: F401
 from tests.harness.s3 import isolate_from_aws, s3_bucket, s3_proxy, s3_server  # noqa: F401
 
 MAX_TEST_PROCESSES = 12

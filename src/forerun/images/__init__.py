@@ -1,1 +1,1 @@
-"""Reads Docker and OCI archives, for the compiler and for workers. See journal/images.md. Everything blocks."""
+"""Pulls, converts and reads images, for the compiler and for workers. See journal/images.md. Everything blocks."""

@@ -22,14 +22,15 @@ from msgspec import DecodeError, Struct, json
 from forerun.machine import ARCHITECTURE
 
 if sys.version_info >= (3, 14):
-    from compression import zstd
+    from compression import zstd as zstd
 else:
-    from backports import zstd
+    from backports import zstd as zstd
 
 T = TypeVar("T")
 
 SHELL_PATHS = ("/bin/bash", "/usr/bin/bash", "/usr/local/bin/bash")
 MISSING_SHELL_MESSAGE = f"a command is a bash script, and the image has none of {', '.join(SHELL_PATHS)}"
+SIF_LABEL = "forerun.sif"  # Marks the conversion of a SIF file.
 
 _WHITEOUT_PREFIX = ".wh."
 _OPAQUE_WHITEOUT = ".wh..wh..opq"
@@ -75,6 +76,7 @@ class ProcessConfiguration(Struct, rename="pascal", frozen=True):
     entrypoint: list[str] | None = None
     user: str | None = None
     working_dir: str | None = None
+    labels: dict[str, Any] | None = None
 
     def list_entrypoint(self) -> list[str]:
         """`ENTRYPOINT [""]` removes the entry point of a base image."""

@@ -13,6 +13,7 @@ from msgspec import json
 from forerun.images.archive import (
     MISSING_SHELL_MESSAGE,
     SHELL_PATHS,
+    SIF_LABEL,
     LayerEntry,
     normalize_member_path,
     open_archive,
@@ -181,7 +182,9 @@ def _extract_image(archive_path: Path, directory: Path, configuration: dict[str,
     for name, text in configuration.items():  # Java takes user.home from passwd.
         root_directory.write_file(f"/etc/{name}", text.replace(f":{_DEFAULT_HOME}:", f":{home}:"))
     root_directory.set_directory_times()
-    return Image(root, shell, environment, image.process.list_entrypoint(), home)
+    return Image(
+        root, shell, environment, image.process.list_entrypoint(), home, SIF_LABEL in (image.process.labels or {})
+    )
 
 
 if __name__ == "__main__":

@@ -21,6 +21,7 @@ class Image(NamedTuple):
     environment: dict[str, str]
     entrypoint: list[str]
     home: str  # "/tmp" if the image has none.
+    is_sif: bool = False  # Scripts in /.singularity.d/env set its environment.
 
 
 def unpack_image(archive_path: Path, directory: Path, configuration: dict[str, str]) -> None:

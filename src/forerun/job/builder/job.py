@@ -14,7 +14,7 @@ from forerun.compression import has_gzip_name
 from forerun.errors import InvalidInputError
 from forerun.job.builder.script import RenderingState, Script, render_plain_command
 from forerun.job.builder.template import Template, parse_template
-from forerun.job.builder.values import File, Task, Value, create_source, list_items
+from forerun.job.builder.values import File, Task, Value, create_source, format_image, list_items
 from forerun.job.compile.compiler import CompiledJob, Listeners, compile_blocks
 from forerun.job.format.paths import normalize_output
 from forerun.job.format.reader import split_blocks
@@ -204,7 +204,7 @@ class Job(TaskGroup):
             mounts=_convert_mounts(mounts),
             environment=dict(environment or {}),
             confined=confined,
-            image=UNSET if image is None else create_source(image).path,
+            image=UNSET if image is None else format_image(image),
             entrypoint=entrypoint,
             order=UNSET if order is None else order,
         )
@@ -245,7 +245,7 @@ def _set_tools(
     entrypoint: bool | None = None,
 ) -> None:
     line.entrypoint = entrypoint
-    line.image = None if image is None else create_source(image).path
+    line.image = None if image is None else format_image(image)
     line.mounts = _convert_mounts(mounts) if mounts else None
     line.environment = dict(environment) if environment else None
 

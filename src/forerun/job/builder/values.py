@@ -8,6 +8,7 @@ from typing import TypeAlias, TypeVar
 from msgspec import Struct
 
 from forerun.errors import InvalidInputError
+from forerun.images.summary import REGISTRY_PREFIX
 from forerun.job.format.paths import INPUTS_DIRECTORY, find_path_violation
 from forerun.job.format.patterns import PathPattern
 from forerun.job.format.schema import FileSource
@@ -82,6 +83,10 @@ def describe_pattern_use(pattern: str) -> str:
         f"the matches of {pattern!r} are unknown until the task has run; "
         f"pass directory=task.directory and write {{directory}}/{pattern}, or select one file with task[name]"
     )
+
+
+def format_image(image: str | os.PathLike[str]) -> str:
+    return image if isinstance(image, str) and image.startswith(REGISTRY_PREFIX) else create_source(image).path
 
 
 def create_source(file: File | str | os.PathLike[str]) -> FileSource:

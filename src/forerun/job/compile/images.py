@@ -1,12 +1,13 @@
-"""Checks the image archives of a job, and hashes them."""
+"""Fetches and checks the images of a job, and hashes their archives."""
 
 from pathlib import Path
 
 import numpy as np
 from msgspec import UNSET
+from msgspec.structs import replace
 
-from forerun.errors import InvalidInputError
-from forerun.images.summary import ImageSummary
+from forerun.errors import ForerunError
+from forerun.images.summary import REGISTRY_PREFIX, ImageSummary
 from forerun.job.compile.sources import hash_file
 from forerun.job.compile.table import TaskTable
 from forerun.job.format.schema import LineError, ParsedHeader, quote_value
@@ -14,6 +15,9 @@ from forerun.job.format.spec import CommandSpec, ExternalFile, encode_command
 from forerun.paths import parse_local_path
 
 _IMAGE_NAME = "image"  # Not the path, so that a moved archive is the same image.
+_IMAGE_KINDS = (
+    "the path of a tar archive from `docker save`, `podman save` or `skopeo copy`, that of a SIF file, or docker://NAME"
+)
 
 
 class ImagePinner:
@@ -25,6 +29,7 @@ class ImagePinner:
         self._header = header
         self._base_directory = base_directory
         self._images: dict[str, ExternalFile] = {}
+        self._names_with_choice: dict[bytes, str] = {}  # Of the images for which `entrypoint` has no default.
 
     def resolve_images(self, table: TaskTable) -> ExternalFile | None:
         """Write the choices of single tasks into table.specs, and return the header's image."""
@@ -56,29 +61,46 @@ class ImagePinner:
 
     def _check_header_suffices(self, image: ExternalFile, table: TaskTable, row: int) -> None:
         """The task at row has no `entrypoint`. No default fits both an activation script and a tool."""
-        if self._header.entrypoint is None and (entrypoint := self.summaries[image.digest].entrypoint):
+        name = self._names_with_choice.get(image.digest)
+        if name and self._header.entrypoint is None and (entrypoint := self.summaries[image.digest].entrypoint):
             raise table.create_error(
                 row,
-                f"the image {str(self.paths[image.digest])!r} has the entry point {quote_value(entrypoint)}; "
+                f"the image {name!r} has the entry point {quote_value(entrypoint)}; "
                 'in the task or the header, set "entrypoint" to true to pass the script through it, as `docker run` '
                 "does, or to false to ignore it",
             )
 
-    def _resolve_image(self, declared_path: str) -> ExternalFile:
+    def _resolve_image(self, declared: str) -> ExternalFile:
         from forerun.images.inspection import inspect_archive  # Its imports would delay every first submission.
 
-        if declared_path not in self._images:
+        if declared not in self._images:
             try:
-                path = (self._base_directory / parse_local_path("path", declared_path)).resolve(strict=True)
-                if not path.is_file():
-                    raise ValueError("it is not a regular file")
+                path, tag, is_sif = _fetch_archive(declared, self._base_directory)
                 content = hash_file(str(path))
-                self.summaries[content.digest] = inspect_archive(path, content.digest)
-            except (InvalidInputError, OSError, RuntimeError, ValueError) as error:
-                raise ValueError(
-                    f"image: cannot read {quote_value(declared_path)}: {error}; "
-                    "expected the path of a tar archive from `docker save`, `podman save` or `skopeo copy`"
-                ) from error
-            self._images[declared_path] = ExternalFile(_IMAGE_NAME, content.digest, content.size)
+                summary = inspect_archive(path, content.digest)
+            except (ForerunError, OSError, RuntimeError, ValueError) as error:
+                expected = "" if declared.startswith(REGISTRY_PREFIX) else f"; expected {_IMAGE_KINDS}"
+                raise ValueError(f"image: cannot read {quote_value(declared)}: {error}{expected}") from error
+            self._images[declared] = ExternalFile(_IMAGE_NAME, content.digest, content.size)
             self.paths[content.digest] = path
-        return self._images[declared_path]
+            self.summaries[content.digest] = replace(summary, tag=tag or summary.tag)
+            if not is_sif:  # A SIF file runs as with `apptainer exec` by default.
+                self._names_with_choice[content.digest] = tag or str(path)
+        return self._images[declared]
+
+
+def _fetch_archive(declared: str, base_directory: Path) -> tuple[Path, str, bool]:
+    """Return the path of an image's archive, the tag that replaces the archive's, and whether it was a SIF file."""
+    from forerun.images.registry import pin_reference, pull_image
+    from forerun.images.sif import convert_sif_file, is_sif_file
+
+    if declared.startswith(REGISTRY_PREFIX):
+        reference = pin_reference(declared.removeprefix(REGISTRY_PREFIX))
+        return pull_image(reference), reference, False
+    path = (base_directory / parse_local_path("path", declared)).resolve(strict=True)
+    if not path.is_file():
+        raise ValueError("it is not a regular file")
+    if not is_sif_file(path):
+        return path, "", False
+    digest = hash_file(str(path)).digest
+    return convert_sif_file(path, digest), f"{path.name}@sha256:{digest.hex()}", True
