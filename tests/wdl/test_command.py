@@ -12,14 +12,9 @@ import pytest
 from WDL import Error
 
 from forerun import ForerunError
-from forerun.cluster.ports import is_port_free, reserve_ports
-from forerun.host_cache import get_cache_root
-from forerun.programs import find_program
 from forerun.wdl import run_wdl
 from forerun.wdl.document import Invocation
 from forerun.wdl.images import ImageTable
-from tests.harness.support import wait_until
-from tests.images import create_base_layer, create_image, create_tar
 from tests.wdl.test_workflows import read_ledger, write_wdl
 
 IMAGE_TASK = """
@@ -33,30 +28,6 @@ task show {
 
 def run_command(*arguments):
     return subprocess.run([sys.executable, "-m", "forerun", "wdl", *arguments], capture_output=True, text=True)
-
-
-@pytest.fixture
-def push_image(tmp_path, monkeypatch):
-    """A function that pushes an image with the given /release to a private registry, and returns its reference."""
-    crane = find_program("crane", "crane")
-    monkeypatch.setenv("PATH", str(crane.parent), prepend=":")
-    (host_cache := get_cache_root()).mkdir(parents=True, exist_ok=True)
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
-    get_cache_root().parent.mkdir(parents=True)
-    get_cache_root().symlink_to(host_cache)  # Only the images need an empty cache.
-    (port,) = reserve_ports(tmp_path, 1)
-
-    def push(release, has_bash=True, programs=()):
-        layers = [create_base_layer("mkdir", *programs)] * has_bash + [create_tar({"release": release})]
-        image = create_image(layers, Entrypoint=["/absent"])
-        (archive := tmp_path / "image.tar").write_bytes(image)
-        subprocess.check_call([crane, "push", archive, reference := f"127.0.0.1:{port}/lab/tool:1"])
-        return reference
-
-    with subprocess.Popen([crane, "registry", "serve", f"--address=127.0.0.1:{port}"]) as registry:
-        wait_until(lambda: not is_port_free(port))
-        yield push
-        registry.kill()
 
 
 def test_local_cluster_runs_a_lone_task_without_its_image(tmp_path):

@@ -10,15 +10,22 @@ _CPU_COUNT_VARIABLES = ("FORERUN_CPUS", "OMP_NUM_THREADS", "GOMAXPROCS", "RAYON_
 
 
 def build_environment(request: ExecutionRequest, image: Image | None, input_list: str) -> dict[str, str]:
-    job_environment = request.settings.environment
-    if any("\0" in name + value for name, value in job_environment.items()):
-        raise ExecutionError(ErrorKind.PERMANENT, "an environment variable contains a NUL character")
     return {
         "PATH": "/usr/local/bin:/usr/bin:/bin",
         "LANG": "C.UTF-8",
         "TZ": "UTC",
         "PYTHONHASHSEED": "0",
         **(image.environment if image else {}),
+        **build_fixed_variables(request, image, input_list),
+    }
+
+
+def build_fixed_variables(request: ExecutionRequest, image: Image | None, input_list: str) -> dict[str, str]:
+    """Return the variables that an image cannot set."""
+    job_environment = request.settings.environment
+    if any("\0" in name + value for name, value in job_environment.items()):
+        raise ExecutionError(ErrorKind.PERMANENT, "an environment variable contains a NUL character")
+    return {
         "HOME": image.home if image else "/tmp",
         "TMPDIR": "/tmp",
         "USER": SANDBOX_USER_NAME,

@@ -29,7 +29,7 @@ from forerun.worker.command.copy_policy import CopyPolicy
 from forerun.worker.command.corruption import corrupt_files
 from forerun.worker.command.disk_shares import DiskClaim, DiskShares
 from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_success, list_entrypoint_arguments
-from forerun.worker.command.environment import build_environment
+from forerun.worker.command.environment import build_environment, build_fixed_variables
 from forerun.worker.command.failure import classify_failure, format_failure
 from forerun.worker.command.images import hold_image, list_image_entries
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
@@ -254,8 +254,9 @@ class CommandRunner:
             if self._needs_overlay and method.has_overlay and not layers:
                 layers = [await self._hold_layer((), holds)]
         arguments = [image.shell if image else SHELL, "-euo", "pipefail", f"/{_SCRIPT_NAME}"]
-        if image and image.entrypoint and settings.entrypoint:
-            arguments[:0] = list_entrypoint_arguments(image)
+        if image and (image.is_sif or (image.entrypoint and settings.entrypoint)):
+            fixed_names = build_fixed_variables(request, image, "")
+            arguments[:0] = list_entrypoint_arguments(image, settings.entrypoint, fixed_names)
             entries.append(WRAPPER_ENTRY)
         return Launch(
             arguments=arguments,
