@@ -38,13 +38,13 @@ class WorkerSeries:
         self.start_process()
 
     def start_process(self) -> None:
-        self._data_directory = tempfile.mkdtemp(prefix="data-", dir=self._directory)
+        self.data_directory = tempfile.mkdtemp(prefix="data-", dir=self._directory)
         with open(self._directory / "worker.log", "ab") as log:
-            self.process = subprocess.Popen([*self._command, "--data-dir", self._data_directory], stderr=log)
+            self.process = subprocess.Popen([*self._command, "--data-dir", self.data_directory], stderr=log)
 
     def delete_data(self) -> None:
         self.process.wait()
-        shutil.rmtree(self._data_directory, ignore_errors=True)
+        shutil.rmtree(self.data_directory, ignore_errors=True)
 
 
 def destroy_workers(workers: Sequence[WorkerSeries], drain_timeout_s: float = 0) -> None:
@@ -90,9 +90,12 @@ class Turnover(threading.Thread):
 
 @contextmanager
 def run_fleet(
-    directory: Path | None, options: ClusterOptions, sizes: Sequence[tuple[int, int]]
+    directory: Path | None, options: ClusterOptions, sizes: Sequence[tuple[int, int]], domain_size: int = 1
 ) -> Iterator[tuple[LocalCluster, list[WorkerSeries]]]:
-    """Yield a ready local cluster whose own workers are replaced by one for each of sizes: (slots, memory_mb)."""
+    """Yield a ready local cluster whose own workers are replaced by one for each of sizes: (slots, memory_mb).
+
+    Each domain_size consecutive workers share a failure domain.
+    """
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with ExitStack() as stack:
         cluster = LocalCluster(directory or stack.enter_context(tempfile.TemporaryDirectory(prefix="forerun-")))
@@ -103,8 +106,8 @@ def run_fleet(
         workers: list[WorkerSeries] = []
         stack.callback(destroy_workers, workers)
         for index, (slots, memory_mb) in enumerate(sizes):
-            arguments = ["--slots", slots, "--memory-mb", memory_mb, "--failure-domain", f"host-{index}", "--port", 0]
-            arguments += ["--listen-host", LOOPBACK_HOST]
+            arguments = ["--slots", slots, "--memory-mb", memory_mb, "--port", 0, "--listen-host", LOOPBACK_HOST]
+            arguments += ["--failure-domain", f"host-{index // domain_size}"]
             workers.append(WorkerSeries(cluster.directory, cluster.directory / f"fleet/host-{index}", arguments))
         deadline = time.monotonic() + READY_TIMEOUT_S
 
