@@ -9,6 +9,8 @@ DIGEST_BYTES = 32
 MAX_INLINE_BYTES = 4096
 SYNTHETIC_FILE_NAME = "output"
 OMITTED_DIGEST = bytes(DIGEST_BYTES)  # Stands for an omitted input in the input digest of a commit record.
+SKIPPED_OUTPUT = b"skipped"  # The output of a skipped task. It is shorter than any other output, or any file listing.
+SKIPPED_DIGEST = sha256(SKIPPED_OUTPUT).digest()
 
 
 class OutputFile(Struct, array_like=True, frozen=True, gc=False):

@@ -70,7 +70,7 @@ def _check_job(operations, isolations):
     for read in reads:
         yield from _check_read(read, tasks, expected, submitted_at)
     yield from _check_read_order(reads)
-    yield from _check_files(operations, reads, lines, expected)
+    yield from _check_files(operations, reads, lines, tasks, expected)
     yield from _check_job_end(operations, reads, tasks)
     yield from _check_acknowledgement(operations)
     for isolation in isolations:
@@ -107,8 +107,9 @@ def _check_read_order(reads):
             yield from (("commit retracted", task_id) for task_id in released - _get_task_ids(read))
 
 
-def _check_files(operations, reads, lines, expected):
-    consumed = {input_id for line in lines for input_id in line.get("inputs", ())}
+def _check_files(operations, reads, lines, tasks, expected):
+    consumed = {input_id for task in tasks.values() for input_id in task.inputs}
+    lines = [line for line in lines if expected.digests[line["id"]] != check_ledger.SKIPPED_DIGEST]
     published = {
         f"{line['id']}/output": line["id"] for line in lines if line.get("publish", line["id"] not in consumed)
     }

@@ -48,7 +48,17 @@ def generate_tasks(job_id, sample_count=SAMPLE_COUNT, blob_bytes=BLOB_BYTES):
             )
             tasks.append(previous)
         ends.append(previous["id"])
-    return [*tasks, create_task("join", ends, output_bytes=blob_bytes)]
+    return [*tasks, *_generate_gated_tasks(ends[0], ends[-1]), create_task("join", ends, output_bytes=blob_bytes)]
+
+
+def _generate_gated_tasks(gate_id, other_id):
+    """The only file of a synthetic task is "output"."""
+    return [
+        create_task("gated/run", [other_id], run_if={"input": gate_id, "exists": "output"}),
+        create_task("gated/skip", [gate_id], run_if={"input": gate_id, "exists": "passed"}),
+        create_task("gated/descendant", after=["gated/skip"], publish=True),
+        create_task("gated/join", ["gated/descendant", "gated/run"], after=[gate_id], optional_inputs=True),
+    ]
 
 
 class Load:

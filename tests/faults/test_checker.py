@@ -112,6 +112,22 @@ def test_violation_is_detected(tmp_path, expected_kind, events):
     assert find_violation_kinds([SUBMIT, *events], tmp_path) == {expected_kind}
 
 
+@pytest.mark.parametrize(
+    ("exists", "digest", "files", "expected_kinds"),
+    [
+        ("passed", sha256(b"skipped").hexdigest(), {}, set()),
+        ("passed", RECORD_B.digest, FILES, {"wrong digest", "wrong file"}),
+        ("output", RECORD_B.digest, FILES, set()),
+        ("output", sha256(b"skipped").hexdigest(), {}, {"wrong digest", "file missing"}),
+    ],
+)
+def test_task_must_be_skipped_exactly_if_its_gate_lacks_the_file(tmp_path, exists, digest, files, expected_kinds):
+    submit = replace(SUBMIT, tasks=[TASKS[0], TASKS[1] | {"run_if": {"input": "a", "exists": exists}}])
+    export = create_read(40, RECORD_A, replace(RECORD_B, digest=digest), files=files)
+
+    assert find_violation_kinds([submit, SUCCESS, export], tmp_path) == expected_kinds
+
+
 def test_every_kind_of_violation_has_an_example():
     assert {kind for kind, _ in ILLEGAL_HISTORIES} == PROMISE_BY_KIND.keys()
 

@@ -1,6 +1,9 @@
 """Draws random jobs. A shape is a list with the input indices of each task, inputs before consumers."""
 
-from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command, make_synthetic
+from msgspec import json
+from msgspec.structs import replace
+
+from tests.simulation.jobs import BLOB_BYTES, GATE_FILE, Behavior, Job, Program, make_command, make_synthetic
 from tests.simulation.reuse import draw_features
 
 RECOVERABLE_BEHAVIORS = [
@@ -96,14 +99,32 @@ class TaskMix:
         return make_synthetic(task_id, inputs, duration_ms, cpu_ms, output_bytes, **fields)
 
 
-def draw_job(rng, feature_rng, max_cpus, is_slow):
+def draw_job(rng, feature_rng, max_cpus, is_slow, has_skips=False):
     """max_cpus is the most that two workers can each supply. A slow job outlasts the timeouts that detect failures."""
     shape = rng.choice(SHAPES)(rng, rng.randint(1, rng.choices([6, 12, 24, 48, 200], [40, 80, 50, 29, 1])[0]))
     mix = TaskMix(rng, max_cpus, is_slow)
     lines = [mix.draw_task(f"t{index}", [f"t{each}" for each in inputs]) for index, inputs in enumerate(shape)]
     draw_features(feature_rng, lines)
     _draw_groups(feature_rng, lines)
+    if has_skips:
+        _draw_skips(feature_rng, lines)
     return draw_layout(rng, lines)
+
+
+def _draw_skips(rng, lines):
+    """Make the commands gates, and give some tasks run_if, optional_inputs or after."""
+    gate_rate, optional_rate = rng.choice([0.15, 0.5]), rng.choice([0.2, 0.6, 1])
+    for index, line in enumerate(lines):
+        if "command" in line:
+            program = replace(json.decode(line["command"], type=Program), passes=rng.random() < 0.6)
+            line |= make_command(line["id"], line["inputs"], program)
+        if index and rng.random() < gate_rate:
+            gate = lines[int(rng.choice(line["inputs"])[1:])] if line["inputs"] else rng.choice(lines[:index])
+            path = GATE_FILE.path if "command" in gate or rng.random() < 0.3 else "output"
+            line["run_if"] = {"input": gate["id"], "exists": path}
+        if line["inputs"] and rng.random() < 0.2:
+            line["inputs"], line["after"] = line["inputs"][1:], line["inputs"][:1]
+        line["optional_inputs"] = rng.random() < optional_rate
 
 
 def _draw_groups(rng, lines):

@@ -5,18 +5,19 @@ from collections import defaultdict
 from enum import StrEnum, auto
 from hashlib import sha256
 
-from msgspec import Struct, json
+from msgspec import UNSET, Struct, UnsetType, json
 from msgspec.structs import replace
 
 from forerun.job.compile.compiler import compile_tasks
 from forerun.job.format.codec import decode_graph, decode_names
 from forerun.job.format.graph import HUB_FLAG
 from forerun.lineage.tags import TASK_BITS
-from forerun.outputs import MAX_INLINE_BYTES, SYNTHETIC_FILE_NAME, FileSet, OutputFile
+from forerun.outputs import MAX_INLINE_BYTES, SKIPPED_OUTPUT, SYNTHETIC_FILE_NAME, FileSet, OutputFile
 from forerun.worker.synthetic.outputs import compute_output, corrupt_output
 
 BLOB_BYTES = 1 << 20
 SHARED_FILE = OutputFile("shared", sha256(b"shared").digest(), BLOB_BYTES)
+GATE_FILE = OutputFile("passed", sha256().digest(), 0, data=b"")
 
 
 class Behavior(StrEnum):
@@ -47,6 +48,7 @@ class Program(Struct, frozen=True):
     stamp: str = ""  # Set for each execution.
     differing_attempt_count: int = 0  # Every execution of this many attempts has another output.
     exit_status: int = 1  # Of ALWAYS_FAILS and FAILS_UNTIL_RETRY.
+    passes: bool | UnsetType = UNSET  # Whether it outputs GATE_FILE. A corrupt execution does the opposite.
 
     def compute_output(self, task_id, inputs, corruption=None):
         """A blob has no content in the simulator: its digest stands for it."""
@@ -67,7 +69,9 @@ class Program(Struct, frozen=True):
         file = OutputFile(
             SYNTHETIC_FILE_NAME, sha256(data).digest(), self.output_bytes, data=data if is_inline else None
         )
-        return FileSet([file, SHARED_FILE] if self.has_shared_file else [file], task_id, not self.is_command)
+        has_gate_file = self.passes is not UNSET and self.passes != bool(corruption)
+        files = [file, *[GATE_FILE] * has_gate_file, *[SHARED_FILE] * self.has_shared_file]
+        return FileSet(files, task_id, not self.is_command)
 
 
 def make_stamp(job, attempt_id):
@@ -86,7 +90,13 @@ def make_synthetic(task_id, inputs=(), sleep_ms=1, cpu_ms=0, output_bytes=32, **
 
 def make_command(task_id, inputs, program, **fields):
     command = json.encode(program).decode()
-    return {"id": task_id, "inputs": list(inputs), "command": command, "outputs": [SYNTHETIC_FILE_NAME], **fields}
+    outputs = [SYNTHETIC_FILE_NAME, *[{"path": GATE_FILE.path, "optional": True}] * (program.passes is not UNSET)]
+    return {"id": task_id, "inputs": list(inputs), "command": command, "outputs": outputs, **fields}
+
+
+def list_edges(line):
+    gate_ids = [line["run_if"]["input"]] if "run_if" in line else []
+    return list(dict.fromkeys([*line["inputs"], *line.get("after", ()), *gate_ids]))
 
 
 class Task:
@@ -101,6 +111,9 @@ class Task:
         self.memory_mb = line.get("memory_mb", 0)
         self.has_network = line.get("network", False)
         self.max_failed_inputs = line.get("max_failed_inputs", 0)
+        self.read_ids = set(line["inputs"])
+        self.run_if = line.get("run_if")
+        self.has_optional_inputs = line.get("optional_inputs", False)
         if "command" in line:
             context = f"{context} {self.cpus} {self.memory_mb}"
             self.program = replace(json.decode(line["command"], type=Program), context=context, day=day)
@@ -120,6 +133,17 @@ class Task:
         self.committed_attempt = None
         self.committed_output = None  # As the log has it.
         self.recomputation_count = 0
+
+    def select_read_parents(self, parents):
+        """Return the attempts among parents whose outputs a correct execution reads, or None if it is skipped."""
+        present = [each for each in parents if each.expected_output != SKIPPED_OUTPUT]
+        if self.run_if:
+            outputs = [each.expected_output for each in present if each.task.id == self.run_if["input"]]
+            paths = [file.path for each in outputs if isinstance(each, FileSet) for file in each.files]
+            if self.run_if["exists"] not in paths + [SYNTHETIC_FILE_NAME] * bool(outputs):
+                return None
+        is_skipped = present != parents and not self.has_optional_inputs
+        return None if is_skipped else [each for each in present if each.task.id in self.read_ids]
 
     def has_row(self, attempt_id):
         return self.logged_attempt is not None and self.logged_attempt.id == attempt_id
@@ -161,7 +185,7 @@ class Job:
         ids = [each for digest in manifest.names_digests for each in decode_names(compiled.blobs[digest]).ids]
         indices = {task_id: index for index, task_id in enumerate(ids)}
         flags = b"".join(graph.flags.tobytes() for graph in self.graphs)
-        consumed_ids = {task_id for line in lines for task_id in line["inputs"]}
+        consumed_ids = {task_id for line in lines for task_id in list_edges(line)}
         self.tasks_by_id = {}
         for line in lines:
             index = indices[line["id"]]
@@ -169,7 +193,7 @@ class Job:
                 line,
                 index,
                 partition=bisect_right(manifest.partition_starts, index) - 1,
-                inputs=[self.tasks_by_id[task_id] for task_id in line["inputs"]],
+                inputs=[self.tasks_by_id[task_id] for task_id in list_edges(line)],
                 is_hub=bool(flags[index] & HUB_FLAG),
                 is_published=line.get("publish", line["id"] not in consumed_ids),
                 context=f"{environment} {tools}",

@@ -151,8 +151,13 @@ class SchedulerChecker:
             require(is_due, "dispatch", "role {} of {} is superseded or complete", dispatch.role, attempt)
             attempt.check_tag(message.hubs, lineage.job.hub_aliases)
             attempt.executions[dispatch.role] = execution
-            for parent, value in zip(attempt.parents, message.inputs, strict=True):
-                is_parent_output = isinstance(value, int) or compute_output_digest(value) in parent.primary_digests
+            for index, (parent, value) in enumerate(zip(attempt.parents, message.inputs, strict=True)):
+                is_unread = index in (message.unread_indices or ())
+                require(
+                    is_unread or parent.task.id in attempt.task.read_ids, "dispatch", "{} reads {}", attempt, parent
+                )
+                digest = value if is_unread or isinstance(value, int) else compute_output_digest(value)
+                is_parent_output = isinstance(value, int) or digest in parent.primary_digests
                 require(is_parent_output, "dispatch", "{} is not sent the output of {}", attempt, parent)
         return execution
 
@@ -240,7 +245,7 @@ def _record_result(lineage, execution, result):
 
 def _has_wrong_size(output):
     """A small synthetic output is an inline file if a command consumes it."""
-    return isinstance(output, FileSet) and output.files[0].size != len(output.files[0].data)
+    return isinstance(output, FileSet) and output.files[0].size != len(output.files[0].data or b"")
 
 
 def _record_failure(lineage, execution, failure):

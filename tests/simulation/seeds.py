@@ -46,6 +46,8 @@ def run_seed(seed, is_tracing=False):
             _run_to_completion(cluster, has_faults)
         if (night_rng := Random(f"long night {seed}")).random() < 0.08:
             _run_long_night(cluster, night_rng, has_faults)
+        elif (skip_rng := Random(f"skips {seed}")).random() < 0.25:
+            _run_nights_with_skips(cluster, skip_rng, has_faults)
     return cluster
 
 
@@ -61,6 +63,22 @@ def _draw_stores(rng, sink):
     sink.storage.bytes_per_s = rng.choice([inf, 50, 4]) * BLOB_BYTES
     if rng.random() < 0.3:
         sink.storage.capacity_bytes, sink.submit_job = 0, submit_job
+
+
+def _run_nights_with_skips(cluster, rng, has_faults):
+    jobs = []
+
+    def submit_first_night(cluster, rng, is_slow, _interval_s):
+        max_cpus = cluster.worker_options[find_largest_pair(cluster.worker_options)[0]].slots
+        jobs.append(draw_job(rng, rng, max_cpus, is_slow, has_skips=True))
+        cluster.sink.submit_job(jobs[0])
+
+    for submit_jobs in [submit_first_night, *[partial(_submit_next_night, jobs)] * rng.choice([0, 1])]:
+        for name in list(cluster.nodes):
+            cluster.start_node(name)
+        has_faults |= _run_with_faults(cluster, rng, rng, submit_jobs)
+        _run_to_completion(cluster, has_faults)
+    cluster.counts.update(skips=sum(each.counters.skipped_count for job in jobs for each in job.summaries))
 
 
 def _run_long_night(cluster, rng, had_faults):

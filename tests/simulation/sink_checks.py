@@ -2,7 +2,14 @@
 
 from forerun.lineage.tags import TASK_MASK, make_attempt_id
 from forerun.messages.worker import AUDIT, PRIMARY
-from forerun.outputs import DIGEST_BYTES, OMITTED_DIGEST, FileSet, combine_input_digests, compute_output_digest
+from forerun.outputs import (
+    DIGEST_BYTES,
+    OMITTED_DIGEST,
+    SKIPPED_OUTPUT,
+    FileSet,
+    combine_input_digests,
+    compute_output_digest,
+)
 from tests.simulation.jobs import list_blobs
 from tests.simulation.omission_checks import check_omissions, find_lost_tasks
 from tests.simulation.violations import require
@@ -92,6 +99,10 @@ def _check_summary(job, partition):
     failed_count = sum(len(each.failures) for each in job.logs[partition] if each.run == job.record.run)
     expected, actual = (committed_count, failed_count), (summary.committed_count, summary.failed_count)
     require(actual == expected, "summary", "the (committed, failed) counts are {}, not {}", actual, expected)
+    skipped_count = sum(
+        each.committed_attempt.expected_output == SKIPPED_OUTPUT for each in tasks if each.committed_attempt
+    )
+    require(summary.counters.skipped_count == skipped_count, "summary", "skipped_count is not {}", skipped_count)
     # A new owner counts a row once it has heard of the commits of the row's remote inputs.
     require(summary.verified_count <= verified_count, "summary", "verified_count exceeds {}", verified_count)
     require(not summary.counters.input_mismatch_count, "input mismatch", "partition {} raised the alarm", partition)

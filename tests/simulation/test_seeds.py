@@ -32,6 +32,7 @@ def test_random_runs_keep_every_promise(first_seed):
     assert counts.keys() >= {"commits", "rolled back descendants", "stale results", "takeovers", "recomputations"}
     assert counts.keys() >= {"omitted inputs", "reused results", "recomputations of reused results"}
     assert counts.keys() >= {"replaced workers", "checkpoints", "revoked attempts", "refused copies"}
+    assert counts["skips"]
 
 
 @pytest.mark.parametrize("seed", REGRESSION_SEEDS)

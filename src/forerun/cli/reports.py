@@ -38,6 +38,10 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
         yield f"  verified: {report.verified_count:,} more tasks, which are not committed"
     if report.group_count:
         yield f"  samples: {report.released_group_count:,} of {report.group_count:,} released"
+    if report.skipped_count:
+        names = report.skipped_groups
+        samples = f", in {format_quantity(len(names), 'sample')}: {join_names(names)}" if names else ""
+        yield f"  skipped: {format_quantity(report.skipped_count, 'task')}{samples}"
     if report.state == "running":
         end = "" if report.remaining_s is None else f", at about {format_time(time.time() + report.remaining_s)}"
         time_left = format_time_left(report.remaining_s, report.is_remaining_uncertain)

@@ -12,6 +12,7 @@ from forerun.cli.options import ClusterOption, GroupOption, JobIdArgument, Ledge
 from forerun.cli.output import print_lines
 from forerun.cli.reports import format_group_status, format_report
 from forerun.client.api import Client
+from forerun.client.reading.commits import SkippedGroup
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.s3.locations import parse_path_or_location
 
@@ -83,7 +84,8 @@ def _export_group(
 
 
 def _print_release(job_id: str, group: str) -> None:
-    print(json.dumps({"job_id": job_id, "group": group}), flush=True)
+    skip = {"skipped": True} if isinstance(group, SkippedGroup) else {}
+    print(json.dumps({"job_id": job_id, "group": group, **skip}), flush=True)
 
 
 def _print_counts(record_count: int, uncommitted_count: int) -> None:

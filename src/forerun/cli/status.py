@@ -153,7 +153,7 @@ def _format_search(search: SampleSearch) -> Iterator[str]:
     yield f"group {search.query} is in {format_quantity(search.job_count, 'job')}{cut}:"
     rows = [(each.job_id, each.job_name, _format_submission(each.submitted_at), each.state) for each in search.jobs]
     yield from format_table(("JOB", "NAME", "SUBMITTED", "SAMPLE"), rows, indent="  ")
-    if any(each.state != "released" for each in search.jobs):
+    if any(each.state not in ("released", "skipped") for each in search.jobs):
         yield "`forerun status JOB_ID --find NAME` says why a sample is not released."
 
 

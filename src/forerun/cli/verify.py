@@ -32,6 +32,8 @@ def print_verification(verification: Verification) -> None:
         print_lines([f"verified {scope}"])
         if count := verification.reused_count:
             print(f"{count:,} results were executed and audited in earlier jobs")
+        if count := verification.skipped_count:
+            print(f"{count:,} tasks were skipped")
         if count := verification.omitting_count:
             print(f"{count:,} tasks ran without failed inputs")
         if count := verification.unknown_domain_count:

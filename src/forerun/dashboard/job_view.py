@@ -54,6 +54,7 @@ async def read_details(
         if reach.invalidated_count
     ]
     report = await monitor.create_progress_report(job, summaries, nodes)
+    report.skipped_groups = await index.catalog.list_skipped_groups(summaries)
     return JobDetails(report, job.run, _merge_levels(live.values()), rollbacks)
 
 

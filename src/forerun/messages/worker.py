@@ -53,6 +53,8 @@ class DispatchEntry(Struct, array_like=True, gc=False):
     inline_bytes: int = MAX_INLINE_BYTES  # At most this much of the output travels in the Result.
     step: int = 0  # An index of JobManifest.step_names. Set only in a partition with commands.
     input_levels: list[int] | None = None  # For a command with inputs, whose files are dated by them.
+    unread_indices: list[int] | None = None  # Into inputs, which has only the output digest at each.
+    is_skipped: bool = False  # Its output is SKIPPED_OUTPUT, and it reads no input.
 
 
 class DefinePartition(Message):

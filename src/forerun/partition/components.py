@@ -75,7 +75,11 @@ class Components:
                 steps.record_failed_audits(step, are_explained=False)
         self.tasks = tasks = TaskTable(graph, log.committed, log.attempt_numbers)
         self.attempts = attempts = AttemptTable(claim.key, graph, tasks)
-        self.outputs = outputs = OutputTable(graph, tasks, log, replicas)
+        rules = {
+            vertex: each.translate_inputs(stored.graph.list_inputs(vertex))
+            for vertex, each in graph.input_rules.items()
+        }
+        self.outputs = outputs = OutputTable(graph, tasks, log, replicas, rules)
         self.redo_costs = redo_costs = RedoCosts(log, claim.job.submitted_at, tasks, attempts, outputs, costs)
         table = CheckpointTable(claim.job.key, log, tasks, outputs, statistics, instructions)
         self.exposures = exposures = ExposureEstimator(tasks)

@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from forerun.outputs import Output
+from forerun.outputs import DIGEST_BYTES, SKIPPED_DIGEST, Output
 from forerun.trees.versions import TreeDifference, TreeId
 
 MAX_PIN_SET_SIZE = 90_000  # These fit into the command that creates a job.
@@ -46,6 +46,7 @@ class Counters(Struct):
     departure_count: int = 0  # Workers that have left, and have not returned with their outputs.
     peak_worker_count: int = 0
     revoked_count: int = 0  # Verified attempts that were rolled back, because a lost output was not reproduced.
+    skipped_count: int = 0  # Of the committed tasks.
     cut_bytes: int = 0  # Of the unpublished outputs that were copied to a majority of stores.
 
     @property
@@ -171,6 +172,10 @@ class CommitBatch(Struct):
     verified: "CommitBatch | None" = None  # Revocable rows, with the fields that describe rows. See verified_rows.py.
     has_durable_cut: bool = False  # stored has each row whose blobs a later task may read. From version 8 on.
 
+    def list_skipped_tasks(self) -> list[int]:
+        tasks = enumerate(self.tasks if SKIPPED_DIGEST in self.digests else ())
+        return [task for row, task in tasks if self.digests.startswith(SKIPPED_DIGEST, row * DIGEST_BYTES)]
+
     def list_executed_attempts(self) -> list[int]:
         """Return the number of each task's attempt in the job that executed it."""
         if not self.original_attempts:
@@ -192,6 +197,7 @@ class PartitionSummary(Struct):
     shared_groups: bytes = b""  # See partition/commit/groups.py.
     committed_tasks: bytes = b""  # A zlib-compressed bitmap by vertex, if it is small and the partition has failed.
     verified_count: int = 0  # Tasks with a revocable row.
+    skipped_tasks: bytes = b""  # zlib-compressed <i4 task indices: one committed skip of each group that has any.
 
 
 class SubmittedObjects(Struct, frozen=True, array_like=True):

@@ -23,6 +23,7 @@ import msgspec
 LEDGER_CHUNK_BYTES = 1 << 16
 NOT_COMMITTED = "not committed"
 LAB_COMMAND = re.compile(r"sleep ([0-9.]+) .* head -qc ([0-9]+).* -xoflen ([0-9]+) ")
+SKIPPED_DIGEST = hashlib.sha256(b"skipped").digest()
 LAB_LISTING_PREFIX = b"output\0\0"  # The path and the executable bit of a lab command's only file.
 
 
@@ -33,6 +34,11 @@ class Work(msgspec.Struct, frozen=True, gc=False):
     read_bytes: int | None = None  # Of each input; None reads all.
 
 
+class Condition(msgspec.Struct, frozen=True, gc=False):
+    input: str
+    exists: str
+
+
 class Task(msgspec.Struct, gc=False):
     id: str
     synthetic: Work = Work()
@@ -40,8 +46,14 @@ class Task(msgspec.Struct, gc=False):
     inputs: tuple[str, ...] = ()
     audit_delay_ms: float = 0
     corrupt_attempts: int = 0
+    after: tuple[str, ...] = ()  # After decoding, those of inputs that it does not read.
+    run_if: Condition | None = None
+    optional_inputs: bool = False
 
     def __post_init__(self) -> None:
+        if self.after or self.run_if:
+            input_ids = dict.fromkeys([*self.inputs, *self.after, *([self.run_if.input] if self.run_if else [])])
+            self.inputs, self.after = tuple(input_ids), tuple(input_ids)[len(self.inputs) :]
         if self.command is not None:
             if not (match := LAB_COMMAND.match(self.command)):
                 raise ValueError(f"cannot evaluate task {self.id!r}: its command is not one of lab or panel")
@@ -100,16 +112,21 @@ def compute_digests(tasks: dict[str, Task]) -> dict[str, bytes]:
     digests = {}
     for task_id, task in tasks.items():
         state = hashlib.shake_256(task_id.encode() + b"\0")
+        is_skipped = bool(task.run_if and (task.run_if.exists != "output" or not outputs[task.run_if.input]))
         for input_id in task.inputs:
-            state.update(outputs[input_id][: task.synthetic.read_bytes])
+            is_skipped |= not (outputs[input_id] or task.optional_inputs)
+            if input_id not in task.after:
+                state.update(outputs[input_id][: task.synthetic.read_bytes])
             consumer_counts[input_id] -= 1
             if not consumer_counts[input_id]:
                 del outputs[input_id]
-        output = state.digest(task.synthetic.output_bytes)
+        output = b"" if is_skipped else state.digest(task.synthetic.output_bytes)
         if task_id in consumer_counts:
             outputs[task_id] = output[:max_read_bytes]
         digest = hashlib.sha256(output).digest()
         digests[task_id] = digest if task.command is None else hashlib.sha256(LAB_LISTING_PREFIX + digest).digest()
+        if is_skipped:
+            digests[task_id] = SKIPPED_DIGEST
     return digests
 
 
@@ -157,7 +174,7 @@ def find_record_violations(expected: Expectation, ledger: Iterable[dict[str, Any
                 yield "audited in the same failure domain", task_id
         elif record.get("format_version", 1) > 1:
             yield "missing failure domain", task_id
-        if record["attempt"] <= expected.corrupt_attempts.get(task_id, 0):
+        if record["attempt"] <= expected.corrupt_attempts.get(task_id, 0) and digest != SKIPPED_DIGEST:
             yield "corrupt attempt committed", task_id
     for task_id in uncommitted:
         yield NOT_COMMITTED, task_id

@@ -22,7 +22,7 @@ from forerun.job.format.graph import PartitionGraph
 from forerun.job.format.spec import CommandSpec
 from forerun.messages.stored_outputs import StoreOutputs
 from forerun.net.tls import Role
-from forerun.outputs import DIGEST_BYTES, FileSet, Output, compute_output_digest
+from forerun.outputs import DIGEST_BYTES, SKIPPED_DIGEST, FileSet, Output, compute_output_digest
 from forerun.sandbox.directory import remove_tree
 from forerun.sink.records import CommandRecord, join_tool_sets
 from forerun.text import escape_lines
@@ -123,7 +123,12 @@ class _Session:
             if not has_failed or len(omitted) > graph.max_failed_inputs.get(task - graph.first_task, 0):
                 task_id, input_id = [await self._catalog.get_task_id(each) for each in (task, min(omitted))]
                 raise InvalidInputError(f"task {task_id!r} has no verified inputs: {input_id!r} is not committed")
-        return [each for each in inputs if each not in omitted]
+        rules, rows = (await self._catalog.get_input_rules(task)).translate_inputs(inputs), self._rows
+        inputs = [each for each in inputs if each not in omitted]
+        skipped = {each for each in inputs if rows[each].digest == SKIPPED_DIGEST}
+        if (read_inputs := rules.select_read_inputs(inputs, skipped, lambda each: rows[each].output)) is None:
+            raise InvalidInputError(f"task {await self._catalog.get_task_id(task)!r} is skipped, so it has no sandbox")
+        return read_inputs
 
     async def _load_rows(self, tasks: set[int]) -> None:
         for read_batches in self._index.read_verified_rows, self._index.read_records:  # A row may commit meanwhile.

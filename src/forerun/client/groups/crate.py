@@ -29,7 +29,7 @@ _PROFILES = {
 _RUN_NAMESPACE = "https://w3id.org/ro/terms/workflow-run#"
 _RUN_TERMS = ("ContainerImage", "containerImage", "environment", "resourceUsage")
 _COMPLETED = "http://schema.org/CompletedActionStatus"
-_WORKFLOW_FIELDS = ("id", "group", "inputs", "command", "command_digest", "external_files", "redacted")
+_WORKFLOW_FIELDS = ("id", "group", "inputs", "command", "command_digest", "external_files", "skipped", "redacted")
 _README = f"""# Results of one group of a forerun job
 
 `{RESULTS_DIRECTORY}/` holds the published files, and `{LEDGER_NAME}` the commit records of their ancestry.
@@ -207,6 +207,8 @@ class _CrateGraph:
 
 
 def _describe_execution(entry: LedgerEntry) -> str:
+    if entry.skipped:
+        return f"Skipped in job {entry.reused_from or entry.job_id}, so it did not run."
     text = f"Executed on {entry.worker} and audited on {entry.auditor} in job {entry.reused_from or entry.job_id}."
     return f"{text} It ran without {len(entry.omitted_inputs):,} failed inputs." if entry.omitted_inputs else text
 

@@ -20,14 +20,14 @@ from forerun.sink.backup_archive import identify_job
 MAX_LISTED_TASKS = 50
 GROUP_POLL_INTERVAL_S = 0.25
 
-GroupState = Literal["waiting", "released", "failed", "cancelled"]
+GroupState = Literal["waiting", "released", "skipped", "failed", "cancelled"]
 
 
 class GroupStatus(Struct, kw_only=True):
     job_id: str
     group: str
     state: GroupState
-    released: bool  # Every task of the group is committed.
+    released: bool  # Every task of the group is committed. If one of them is a skip, state is "skipped".
     task_count: int
     committed_count: int
     # See ReleaseState.awaited.
@@ -52,6 +52,8 @@ async def get_group_status(monitor: ClusterMonitor, index: JobIndex, group: str)
         committed_count=len(members) - len(uncommitted),
     )
     if status.released:
+        if await index.find_skipped(members, summaries):
+            status.state = "skipped"
         return status
     listed, is_blocked = state.awaited[:MAX_LISTED_TASKS], state.is_blocked
     status.failures = list(state.failures.values())

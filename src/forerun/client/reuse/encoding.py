@@ -20,7 +20,7 @@ from forerun.job.format.codec import Column, pack_column
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.job.format.manifest import MANIFEST_FORMAT
 from forerun.job.format.reuse import REUSE_PLAN_FORMAT, SHORT_OUTPUT_TYPE, ReusePlan
-from forerun.outputs import FileSet, Output
+from forerun.outputs import SKIPPED_OUTPUT, FileSet, Output
 from forerun.sink.records import PinSet
 from forerun.tools.sets import pack_pins
 from forerun.worker.synthetic.outputs import wrap_as_file
@@ -108,7 +108,7 @@ def _build_plan(
     needs_file = (job.has_command_consumer & ~job.is_command)[start + vertices]
     other_outputs: dict[int, Output] = {}
     for row in np.flatnonzero(needs_file).tolist():
-        if type(output := sources[source_indices[row]].decode_output(rows[row])) is bytes:
+        if type(output := sources[source_indices[row]].decode_output(rows[row])) is bytes and output != SKIPPED_OUTPUT:
             other_outputs[row] = wrap_as_file(job.read_task_id(start + vertices[row]), output)
     details = RaggedArray.concatenate(
         [each.details.take_rows(rows[source_indices == index]) for index, each in enumerate(sources)]

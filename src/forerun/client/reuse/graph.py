@@ -35,6 +35,9 @@ class JobGraph:
         self.cpus = _join_columns((each.cpus for each in graphs), np.uint16)
         self.memory_mb = _join_columns((each.memory_mb for each in graphs), np.uint32)
         self.levels = _join_columns(each.levels for each in graphs)
+        self.input_rules = {
+            each.first_task + vertex: rules for each in graphs for vertex, rules in each.index_input_rules().items()
+        }
         self.is_command = self.flags & COMMAND_FLAG > 0
         self.has_network = self.flags & NETWORK_FLAG > 0
 

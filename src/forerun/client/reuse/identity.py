@@ -17,6 +17,7 @@ from forerun.client.reuse.trees import TreeComparison
 from forerun.job.arrays import Array, RaggedArray
 from forerun.job.compile.strings import StringColumn
 from forerun.job.format.spec import CommandSpec, JobSettings, TaskSpec, decode_spec, get_task_settings
+from forerun.outputs import SKIPPED_DIGEST
 
 # Any other field of a spec or of the settings, a future one too, counts as Reason.DEFINITION.
 FIELD_REASONS = {
@@ -76,6 +77,9 @@ def compare_jobs(job: JobGraph, source: SourceJob, trees: TreeComparison) -> Com
     # A command sees the ids of its inputs, which the input digest does not cover.
     inputs = RaggedArray(job.inputs.lengths, counterparts[job.inputs.values])
     add_reason(tasks[~inputs.compare_rows(tasks, earlier.inputs, counterparts[tasks])], Reason.INPUTS)
+    for task in {*job.input_rules, *np.flatnonzero(np.isin(counterparts, list(earlier.input_rules))).tolist()}:
+        if job.input_rules.get(task) != earlier.input_rules.get(counterparts.item(task)):
+            reasons[task] = min(reasons[task], Reason.INPUTS)
     may_differ = job.is_command & (job.settings != earlier.settings)
     earlier_keys: dict[int, list[bytes]] = {}
 
@@ -95,7 +99,8 @@ def compare_jobs(job: JobGraph, source: SourceJob, trees: TreeComparison) -> Com
     add_reason(_select_reordered_inputs(job, commands, earlier, counterparts), Reason.FILE_ORDER)
     tasks = np.flatnonzero(reasons == Reason.NONE)
     add_reason(tasks[~source.has_domains[rows[tasks]]], Reason.SANDBOX)
-    if len(commands := tasks[job.is_command[tasks]]):
+    commands = tasks[job.is_command[tasks]]
+    if len(commands := commands[source.digests[rows[commands]] != np.void(SKIPPED_DIGEST)]):  # A skip sees no tree.
         add_reason(commands, trees.compare_results(job, commands, source, rows[commands]))
     return Comparison(rows, reasons, earlier_keys)
 

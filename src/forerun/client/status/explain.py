@@ -13,11 +13,12 @@ from forerun.client.status.monitor import ClusterMonitor
 from forerun.client.status.release import read_release_state
 from forerun.job.format.graph import COMMAND_FLAG
 from forerun.messages.status import ExplainTasks, TaskExplanation, TaskState
+from forerun.outputs import SKIPPED_DIGEST
 from forerun.sink.records import CommitBatch, JobRecord, join_tool_sets
 
 MAX_TAG_LENGTH = 100_000
 
-STATE_REASONS: dict[TaskState, str] = {
+STATE_REASONS: dict[str, str] = {
     "waiting": "It waits for the outputs of its inputs.",
     "ready": "It waits for free slots in two failure domains.",
     "throttled": "The speculation policy defers it until more of its ancestry is verified.",
@@ -32,7 +33,8 @@ STATE_REASONS: dict[TaskState, str] = {
 
 class TaskStatus(Struct):
     id: str
-    state: TaskState | Literal["uncommitted"] = "uncommitted"  # The default applies if no scheduler has the task.
+    # The default applies if no scheduler has the task. "skipped" is a committed skip.
+    state: TaskState | Literal["uncommitted", "skipped"] = "uncommitted"
     attempt: int = 0
     worker: str | None = None
     auditor: str | None = None
@@ -120,11 +122,22 @@ async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -
         if lost_count > limit > 0:
             reasons.append(f"{lost_count:,} of its inputs are failed or blocked, and max_failed_inputs is {limit:,}.")
         reasons += report.wait_reasons if job.state == "running" else [f"The job has ended as {job.state}."]
+    for status_with_skip in (each for each in statuses.values() if each.digest == SKIPPED_DIGEST.hex()):
+        status_with_skip.state = "skipped"
     input_statuses = [statuses[each] for each in inputs]
+    if status.state == "skipped":
+        reasons.append(await _describe_skip(catalog, task, input_statuses))
     explanation = Explanation(status, input_statuses, history, tag, len(tag) >= MAX_TAG_LENGTH, reasons)
     explanation.failed_ancestors = failed_ancestors
     await _add_provenance(index, task, own_row or CommitBatch(job.run), explanation)
     return explanation
+
+
+async def _describe_skip(catalog: JobCatalog, task: int, inputs: list[TaskStatus]) -> str:
+    rules, skipped_ids = await catalog.get_input_rules(task), [each.id for each in inputs if each.state == "skipped"]
+    if rules.gate is None or (skipped_ids and not rules.has_optional_inputs):
+        return f"Its input {skipped_ids[0]!r} is skipped."
+    return f"The output of {inputs[rules.gate].id!r} has no file {rules.gate_file!r}."
 
 
 async def _add_provenance(index: JobIndex, task: int, verified: CommitBatch, explanation: Explanation) -> None:

@@ -56,14 +56,14 @@ class SampleSearch(Struct, frozen=True):
 async def search_samples(
     monitor: ClusterMonitor, open_index: Callable[[JobRecord], Awaitable[JobIndex]], query: str
 ) -> SampleSearch:
-    """Search every retained job. open_index is not called for one that has succeeded."""
+    """Search every retained job. open_index is not called for one that has succeeded without skips."""
     retained = await monitor.sink.list_jobs_by_submission()
     found = await search_groups(monitor.sink, reversed(retained), query, MAX_MATCHES)
     jobs, samples = [each.job for each in found if each.has_exact_match], []
     for job in jobs[:MAX_LISTED_JOBS]:
         with suppress(InvalidInputError):  # The job was deleted after it was listed.
             state: GroupState = "released"
-            if job.state != "succeeded":
+            if job.state != "succeeded" or any(each.skipped_tasks for each in (await monitor.sink.get_job(job.id))[1]):
                 state = (await get_group_status(monitor, await open_index(job), query)).state
             samples.append(SampleInJob(job.id, job.name, job.submitted_at, state))
     names = dict.fromkeys(name for each in found for name in each.groups)
@@ -89,7 +89,8 @@ async def _look_up_task(monitor: ClusterMonitor, index: JobIndex, task: int) -> 
     state = await read_release_state(monitor, index, job, summaries, [task])
     task_id, group = await catalog.get_task_id(task), await catalog.get_group(task)
     if not state.uncommitted:
-        return TaskLookup(TaskStatus(task_id, "committed"), group)
+        is_skipped = await index.find_skipped([task], summaries)
+        return TaskLookup(TaskStatus(task_id, "skipped" if is_skipped else "committed"), group)
     awaited = [each for each in state.awaited if each != task]
     live = await query_owners(monitor, job, [task, *awaited[:MAX_LISTED_TASKS]], include_tags=False)
     status = TaskStatus.create(task_id, live.get(task))
@@ -99,7 +100,7 @@ async def _look_up_task(monitor: ClusterMonitor, index: JobIndex, task: int) -> 
         status.state = "verified"
     elif job.state == "failed" or state.is_blocked:
         status.state = "blocked"
-    reasons = [] if status.state == "uncommitted" or status.state == "committed" else [STATE_REASONS[status.state]]
+    reasons = [STATE_REASONS[status.state]] if status.state in STATE_REASONS else []
     if job.state == "cancelled":
         reasons.append("The job was cancelled.")
     return TaskLookup(

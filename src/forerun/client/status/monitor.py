@@ -194,7 +194,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
     async def create_progress_report(
         self, job: JobRecord, summaries: Sequence[PartitionSummary], nodes: NodeStatuses | None = None
     ) -> Report:
-        """Return the report without failures, omitted_inputs and steps, which are read from the logs."""
+        """Return the report without failures, omitted_inputs, skipped_groups and steps, which need further reads."""
         if nodes is None:
             nodes = await self.query_nodes(GetStatus(job.key)) if job.state == "running" else NodeStatuses([], [])
         history = await self._read_history(job, summaries, nodes)
@@ -213,18 +213,19 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
         """Return the report. It has the steps of a large job only if steps is set."""
         reporting = asyncio.create_task(self.create_progress_report(job, summaries))
         try:
-            failures, omitted_inputs = [], {}
-            if any(summary.failed_count or summary.omitting_entries for summary in summaries):
+            failures, omitted_inputs, skipped_groups = [], {}, []
+            if any(summary.failed_count or summary.omitting_entries or summary.skipped_tasks for summary in summaries):
                 catalog = await JobCatalog.load(self.sink, job)
                 log = FailureLog(self.sink, catalog, job.run)
                 failures = list((await log.read_failures(summaries, max_failure_count)).values())
                 omitted_inputs = await self._read_omitted_inputs(catalog, summaries)
+                skipped_groups = await catalog.list_skipped_groups(summaries)
             step_summaries = await summarize_steps(self.sink, job, summaries, steps)
             report = await reporting
         finally:
             discard_tasks([reporting])
         report.failures, report.failure_causes = failures, summarize_causes(failures)
-        report.omitted_inputs, report.steps = omitted_inputs, step_summaries
+        report.omitted_inputs, report.skipped_groups, report.steps = omitted_inputs, skipped_groups, step_summaries
         return report
 
     async def _read_history(

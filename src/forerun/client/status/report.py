@@ -79,6 +79,7 @@ class Report(Struct, kw_only=True):
     verified_count: int  # Not committed yet, and therefore no results.
     failed_count: int
     blocked_count: int
+    skipped_count: int = 0  # Of the committed tasks.
     committed_percent: int  # Rounded down.
     remaining_s: float | None = None  # None if the job has ended, or if no estimate is possible.
     is_remaining_uncertain: bool = False  # remaining_s includes steps that have never run, or an overdue task.
@@ -117,6 +118,7 @@ class Report(Struct, kw_only=True):
     incidents: list[Notice] = []
     dropped_incident_count: int = 0
     timeline: list[Point] = []
+    skipped_groups: list[str] = []  # Sorted. Each has a committed task that is skipped.
     omitted_inputs: dict[str, list[str]] = {}  # Committed task -> the failed inputs that it ran without.
     steps: list[StepSummary] | None = None  # None if they were not read.
 
@@ -166,6 +168,7 @@ def build_report(
         departure_count=max((part.departure_count for part in counters), default=0),
         awaited_workers=awaited_workers,
         adopted_count=sum(part.adopted_count for part in counters),
+        skipped_count=sum(summary.counters.skipped_count for summary in summaries),
         reused_count=sum(summary.counters.reused_count for summary in summaries),
         transferred_bytes=sum(part.transferred_bytes for part in counters),
         input_mismatch_count=sum(part.input_mismatch_count for part in counters),

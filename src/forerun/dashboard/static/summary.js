@@ -32,8 +32,9 @@ export function renderSummary(report) {
 
 function listStatistics(report) {
   const { task_count, committed_count, group_count, released_group_count, failed_count } = report;
+  const skipped = report.skipped_groups.length ? ` · ${formatCount(report.skipped_groups.length)} skipped` : "";
   const samples = group_count
-    ? [formatCount(released_group_count), `of ${formatCount(group_count)}`]
+    ? [formatCount(released_group_count), `of ${formatCount(group_count)}${skipped}`]
     : ["–", group_count === 0 ? "no task has a group" : "not counted for this job"];
   const blocked = report.blocked_count ? `${formatCount(report.blocked_count)} more blocked by them` : "";
   const committed = `${formatCount(committed_count)} of ${formatQuantity(task_count, "task")}`;

@@ -31,9 +31,9 @@ def render_reference(placeholder: Placeholder) -> str:
     array, quote = get_array_name(placeholder.name), placeholder.quote
     if quote is None or placeholder.format == "raw":
         raise ValueError(
-            f"with max_failed_inputs, the list {placeholder.name!r} is known only at run time, so it cannot be raw, "
-            f"in a comment or expansion, or after a here-document or backquote; use {{{placeholder.name}:file}} or "
-            "$FORERUN_INPUT_LIST"
+            f"with max_failed_inputs or optional_inputs, the list {placeholder.name!r} is known only at run time, so "
+            "it cannot be raw, in a comment or expansion, or after a here-document or backquote; use "
+            f"{{{placeholder.name}:file}} or $FORERUN_INPUT_LIST"
         )
     if quote:
         return f'{shlex.quote(quote)}"$(printf %q "${{{array}[*]-}}")"{shlex.quote(quote)}'

@@ -34,9 +34,9 @@ def check_parallel_values(
                 is_parallel = item_count > 1 and len(words[other]) >= count_samples(ids, groups)
             if is_parallel or _names_most_samples(words[other], ids, groups):
                 raise ValueError(
-                    f"{other}: with max_failed_inputs, {name!r} loses an omitted task while {other!r} keeps its entry, "
-                    f"which would give one sample's data to another; pass one list of pairs, as in "
-                    f"[(name, task), ...], or {other}=[[{other}]] if the two are unrelated"
+                    f"{other}: with max_failed_inputs or optional_inputs, {name!r} loses an omitted task while "
+                    f"{other!r} keeps its entry, which would give one sample's data to another; pass one list of "
+                    f"pairs, as in [(name, task), ...], or {other}=[[{other}]] if the two are unrelated"
                 )
 
 

@@ -153,16 +153,17 @@ class Script(Struct, gc=False):
             return [task_ids.pop()] * len(conditions)
         if (len(task_ids) > 1 and is_nested and isinstance(value, tuple)) or is_table_of_tasks(rows):
             raise ValueError(
-                f"{name}: with max_failed_inputs, a row or a tuple of several tasks could lose only some of its words, "
-                "which would shift the rest; combine those tasks in one, or use a flat list if positions do not matter"
+                f"{name}: with max_failed_inputs or optional_inputs, a row or a tuple of several tasks could lose only "
+                "some of its words, which would shift the rest; combine those tasks in one, or use a flat list if "
+                "positions do not matter"
             )
         has_text = any(isinstance(item, (str, int, float)) for item in items)
         sample_count = count_samples(list(task_ids), self.state.groups)
         has_word_for_each_sample = conditions.count(None) >= sample_count > 1
         if has_word_for_each_sample or (has_text and any(isinstance(item, (Task, TaskPath)) for item in items)):
             raise ValueError(
-                f"{name}: with max_failed_inputs, it is unclear which text of this list belongs to which task; "
-                'pair them, as in [("-V", task) for task in tasks], or pass the other items as a separate value'
+                f"{name}: with max_failed_inputs or optional_inputs, it is unclear which text of this list belongs to "
+                'which task; pair them, as in [("-V", task) for task in tasks], or pass the other items separately'
             )
         return conditions
 

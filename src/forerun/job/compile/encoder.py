@@ -1,6 +1,7 @@
 """Encodes the blobs of each partition from a job's table and layout."""
 
 from concurrent.futures import Future
+from typing import TypeVar
 
 import numpy as np
 from msgspec import Struct
@@ -20,6 +21,8 @@ from forerun.job.format.codec import (
     pack_column,
 )
 
+T = TypeVar("T")
+
 
 class PartitionInputs(Struct, frozen=True):
     counts: Array
@@ -38,6 +41,15 @@ class JobAnalysis(Struct, frozen=True):
     positions: Array  # Empty unless the job's order is "groups".
 
 
+def _pack_vertices(tasks_by_value: dict[T, Array], start: int, end: int) -> list[tuple[T, Column]]:
+    """Return each value with its vertices in the partition of the task indices from start to end."""
+    return [
+        (value, pack_column(own_tasks - start))
+        for value, tasks in tasks_by_value.items()
+        if len(own_tasks := tasks[slice(*tasks.searchsorted([start, end]))])
+    ]
+
+
 class PartitionEncoder:
     """Its methods only read shared state, so threads may call them for different partitions at once."""
 
@@ -50,6 +62,7 @@ class PartitionEncoder:
             if mounts:
                 rows_by_mounts.setdefault(tuple(sorted(set(mounts))), []).extend(rows)
         self._tasks_by_mounts = {mounts: np.sort(self._task_indices[rows]) for mounts, rows in rows_by_mounts.items()}
+        self._tasks_by_rules = {rules: np.sort(self._task_indices[rows]) for rules, rows in table.input_rules.items()}
 
     def resolve_inputs(self, partition: int) -> PartitionInputs:
         """Translate the inputs of the partition's tasks from rows to vertices."""
@@ -97,7 +110,8 @@ class PartitionEncoder:
             max_failed_inputs=dict(
                 zip(tolerant.tolist(), table.max_failed_inputs[rows[tolerant]].tolist(), strict=True)
             ),
-            mount_sets=self._list_mount_sets(start, end),
+            mount_sets=[(list(mounts), each) for mounts, each in _pack_vertices(self._tasks_by_mounts, start, end)],
+            input_rules=_pack_vertices(self._tasks_by_rules, start, end),
             group_numbers=pack_column(groups.by_task[start:end]),
             group_partition_counts=pack_column(groups.partition_counts),
             step_indices=pack_column(table.steps.indices[rows]),
@@ -115,13 +129,6 @@ class PartitionEncoder:
         ids = self._table.ids.rows.take_rows(rows)
         stored = StoredNames(compress_rows(ids), compress_rows(group_names), pack_column(local_groups))
         return NAMES_FORMAT.encode(stored)
-
-    def _list_mount_sets(self, start: int, end: int) -> list[tuple[list[str], Column]]:
-        return [
-            (list(mounts), pack_column(own_tasks - start))
-            for mounts, tasks in self._tasks_by_mounts.items()
-            if len(own_tasks := tasks[slice(*tasks.searchsorted([start, end]))])
-        ]
 
     def _get_rows(self, partition: int) -> Array:
         start, end = self._layout.starts[partition : partition + 2]

@@ -15,6 +15,7 @@ from msgspec import Struct, json, msgpack
 
 from forerun.job.compile.step_names import Wildcards, derive_step_names
 from forerun.job.format import limits
+from forerun.job.format.input_rules import InputRules
 from forerun.job.format.paths import (
     INPUTS_DIRECTORY,
     STAGING_DIRECTORY_NAME,
@@ -113,6 +114,7 @@ class ParsedChunk(Struct):
     specs: bytes  # Concatenated MessagePack encodings of TaskSpec, without external files.
     file_declarations: list[tuple[FileDeclaration, list[int]]]  # Each with the indices of the tasks that have it.
     tool_declarations: list[tuple[ToolDeclaration, list[int]]]  # Likewise.
+    input_rules: list[tuple[InputRules, list[int]]]  # Likewise.
     variables: dict[str, str]  # Each distinct value in the tasks' `environment`, with one of its names.
 
 
@@ -151,11 +153,13 @@ class _Columns:
         self._specs: list[bytes] = []  # One item per batch.
         self._file_declarations: dict[bytes, tuple[FileDeclaration, list[int]]] = {}  # By their encoding.
         self._tool_declarations: dict[ToolDeclaration, list[int]] = {}
+        self._input_rules: dict[InputRules, list[int]] = {}
         self._variables: dict[str, str] = {}
 
     def add_tasks(self, tasks: list[TaskLine], line_numbers: list[int]) -> None:
         ids = [task.id for task in tasks]
         _validate_ids(ids, line_numbers)
+        self._add_input_rules(tasks, line_numbers)
         specs = _encode_specs(tasks, line_numbers)
         self._specs.append(b"".join(specs))
         self._spec_sizes.fromlist(list(map(len, specs)))
@@ -194,8 +198,27 @@ class _Columns:
             specs=b"".join(self._specs),
             file_declarations=list(self._file_declarations.values()),
             tool_declarations=list(self._tool_declarations.items()),
+            input_rules=list(self._input_rules.items()),
             variables=self._variables,
         )
+
+    def _add_input_rules(self, tasks: list[TaskLine], line_numbers: list[int]) -> None:
+        """Also append to each task's inputs those that it does not read, which are edges like the others."""
+        for index, task in enumerate(tasks):
+            if not (task.after or task.run_if or task.optional_inputs):
+                continue
+            gate_ids, path = ([task.run_if.input], task.run_if.exists) if task.run_if else ([], "")
+            read_count, read_ids = len(task.inputs), set(task.inputs)
+            task.inputs += tuple(each for each in dict.fromkeys([*task.after, *gate_ids]) if each not in read_ids)
+            prefix = f"task {quote_value(task.id)}:"
+            if gate_ids and (violation := find_path_violation(path)):
+                raise LineError(line_numbers[index], f"{prefix} run_if.exists: {quote_value(path)} {violation}")
+            if len(task.inputs) > limits.MAX_INPUT_COUNT:
+                reason = f"inputs and after have {len(task.inputs):,} items; the limit is {limits.MAX_INPUT_COUNT:,}"
+                raise LineError(line_numbers[index], f"{prefix} {reason}")
+            gate = task.inputs.index(gate_ids[0]) if gate_ids else None
+            rules = InputRules(tuple(range(read_count, len(task.inputs))), gate, path, task.optional_inputs)
+            self._input_rules.setdefault(rules, []).append(len(self._ids) + index)
 
     def _add_declarations(self, tasks: list[TaskLine], first_index: int) -> None:
         for index, task in enumerate(tasks, first_index):

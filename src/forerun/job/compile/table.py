@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Callable, Iterable
 from concurrent.futures import Executor
+from functools import lru_cache
 from typing import TypeVar
 
 import numpy as np
@@ -15,10 +16,11 @@ from forerun.job.compile.parser import FileDeclaration, PackedStrings, ParsedChu
 from forerun.job.compile.steps import JobSteps, assign_steps
 from forerun.job.compile.strings import StringColumn, count_strings, unpack_strings
 from forerun.job.format import limits
+from forerun.job.format.input_rules import InputRules
 from forerun.job.format.paths import iterate_ancestors
 from forerun.job.format.patterns import PathPattern
 from forerun.job.format.schema import LineError, quote_value
-from forerun.job.format.spec import CommandSpec, TaskSpec, decode_spec, list_output_rules
+from forerun.job.format.spec import CommandSpec, OutputRule, TaskSpec, decode_spec, list_output_rules
 from forerun.outputs import SYNTHETIC_FILE_NAME
 
 T = TypeVar("T")
@@ -42,6 +44,7 @@ class TaskTable(Struct):
     specs: RaggedArray
     file_declarations: dict[FileDeclaration, list[int]]  # The rows that have each declaration.
     tool_declarations: dict[ToolDeclaration, list[int]]
+    input_rules: dict[InputRules, list[int]]
     variables: dict[str, str]  # As in ParsedChunk.
 
     def __len__(self) -> int:
@@ -90,11 +93,13 @@ def build_table(parsed_chunks: Iterable[ParsedChunk], executor: Executor) -> Tas
         specs=RaggedArray(join_buffers([chunk.spec_sizes for chunk in chunks], np.int32), specs),
         file_declarations=_merge_declarations(chunks, lambda chunk: chunk.file_declarations),
         tool_declarations=_merge_declarations(chunks, lambda chunk: chunk.tool_declarations),
+        input_rules=_merge_declarations(chunks, lambda chunk: chunk.input_rules),
         variables={value: name for chunk in chunks for value, name in chunk.variables.items()},
         ids=strings.result(),
         inputs=_merge_inputs(chunks, first_indices := occurrences.result()),
     )
     _validate_references(table, first_indices)
+    _validate_gates(table)
     directory_indices = first_indices[sum(map(count_strings, ids + external_ids)) :]
     if parent_rows := sorted(set(directory_indices[directory_indices < len(table)].tolist())):
         _validate_nested_tasks(table, parent_rows, ids + directories)
@@ -181,6 +186,33 @@ def _validate_references(table: TaskTable, first_indices: Array) -> None:
         edge = is_unknown.argmax()
         reason = f"unknown input {table.quote_id(table.inputs.values[edge])}"
         raise table.create_error(table.inputs.row_indices[edge], reason)
+
+
+def _validate_gates(table: TaskTable) -> None:
+    """Refuse a `run_if` whose file the command cannot output, because a typo would skip every sample."""
+    for rules, rows in table.input_rules.items():
+        if rules.gate is None:
+            continue
+        gates = table.inputs.values[table.inputs.offsets[rows] + rules.gate]
+        for gate, row in dict(zip(gates.tolist(), rows, strict=True)).items():
+            spec = table.decode_spec(gate)
+            if isinstance(spec, CommandSpec) and not _can_output_path(tuple(spec.outputs), rules.gate_file):
+                path = quote_value(rules.gate_file)
+                raise table.create_error(
+                    row,
+                    f"run_if.exists: {path} is not among the outputs of task {table.quote_id(gate)}; "
+                    'declare it there as {"path": ..., "optional": true}',
+                )
+
+
+@lru_cache(maxsize=256)
+def _can_output_path(outputs: tuple[str | OutputRule, ...], path: str) -> bool:
+    return any(
+        PathPattern(rule.path).may_overlap(path)
+        if rule.is_pattern
+        else f"{path}/".startswith(f"{rule.path}/") or rule.path.startswith(f"{path}/")
+        for rule in list_output_rules(outputs)
+    )
 
 
 def _validate_nested_tasks(table: TaskTable, parent_rows: list[int], directories: list[PackedStrings]) -> None:

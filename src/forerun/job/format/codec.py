@@ -14,6 +14,7 @@ from forerun.formats import StoredFormat
 from forerun.job.arrays import Array, RaggedArray, compute_offsets
 from forerun.job.compile.strings import unpack_strings
 from forerun.job.format.graph import PartitionGraph, PartitionNames
+from forerun.job.format.input_rules import InputRules
 from forerun.job.format.manifest import MANIFEST_FORMAT, JobManifest
 
 
@@ -52,6 +53,10 @@ class StoredGraph(Struct):
     remote_levels: Column | None = None
     step_indices: Column = _EMPTY_COLUMN
     positions: Column = _EMPTY_COLUMN
+    input_rules: list[tuple[InputRules, Column]] = []  # Each with the vertices that have it.
+
+    def index_input_rules(self) -> dict[int, InputRules]:
+        return {vertex: rules for rules, vertices in self.input_rules for vertex in unpack_column(vertices).tolist()}
 
 
 class StoredNames(Struct):
@@ -64,7 +69,8 @@ class StoredNames(Struct):
 # Its specs have no OutputRule, no empty directory and no ExternalDirectory.
 # Version 3 has no remote_levels and no step_indices, and its commands have at most 14 fields.
 # Version 4 has no Source.
-GRAPH_FORMAT = StoredFormat("partition-graph", 5, StoredGraph, oldest_version=2)
+# Version 5 has no input_rules.
+GRAPH_FORMAT = StoredFormat("partition-graph", 6, StoredGraph, oldest_version=2)
 NAMES_FORMAT = StoredFormat("partition-names", 3, StoredNames, oldest_version=2)
 
 _COMPRESSION_SAMPLE_SIZE = 4096
@@ -134,6 +140,7 @@ def decode_graph(data: bytes) -> PartitionGraph:
         spec_offsets=spec_offsets,
         specs=zlib.decompress(stored.specs, bufsize=spec_offsets[-1]),
         max_failed_inputs=stored.max_failed_inputs,
+        input_rules=stored.index_input_rules(),
         mount_sets=[[], *(mounts for mounts, _ in stored.mount_sets)],
         mount_set_indices=mount_set_indices,
         group_numbers=unpack_column(stored.group_numbers),

@@ -10,6 +10,8 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from forerun.job.format.input_rules import InputRules
+
 PUBLISH_FLAG = 1
 HUB_FLAG = 2
 COMMAND_FLAG = 4
@@ -27,7 +29,7 @@ class PartitionGraph:
     task_count: int
     remote_tasks: NDArray[np.int32]  # Ascending task indices of vertices task_count and above.
     input_offsets: NDArray[np.int32]  # One row per own task.
-    inputs: NDArray[np.int32]  # Vertices, in the order of the task's "inputs" field.
+    inputs: NDArray[np.int32]  # Vertices, in the order of the task's "inputs" field and then of "after".
     consumer_offsets: NDArray[np.int32]  # One row per vertex, remote inputs included.
     consumers: NDArray[np.int32]  # Own tasks only, ascending.
     export_offsets: NDArray[np.int32]  # One row per own task.
@@ -41,6 +43,7 @@ class PartitionGraph:
     spec_offsets: NDArray[np.int64]
     specs: bytes  # Concatenated MessagePack encodings of TaskSpec.
     max_failed_inputs: dict[int, int]  # By vertex, for the tasks that have it above 0.
+    input_rules: dict[int, InputRules]  # By vertex, for the tasks that have other than DEFAULT_RULES.
     mount_sets: list[list[str]]  # The distinct values of the tasks' own mounts. The first is empty.
     mount_set_indices: NDArray[np.int32]  # Into mount_sets, by own task. Empty if no task has mounts of its own.
     group_numbers: NDArray[np.int32]  # This and the next field are described by GroupNumbers.
@@ -49,6 +52,10 @@ class PartitionGraph:
     step_indices: NDArray[np.uint16]
     # By own task: the share of the grouped tasks that precede the first group that needs it, up to LAST_POSITION.
     positions: NDArray[np.uint16]  # Empty unless the job's order is "groups".
+
+    def list_inputs(self, vertex: int) -> list[int]:
+        inputs: list[int] = self.inputs[self.input_offsets[vertex] : self.input_offsets[vertex + 1]].tolist()
+        return inputs
 
 
 class PartitionNames(Struct):

@@ -72,6 +72,13 @@ class OutputEntry(Struct, forbid_unknown_fields=True, omit_defaults=True, frozen
     optional: bool = False
 
 
+class Condition(Struct, forbid_unknown_fields=True, frozen=True):
+    """The value of "run_if"."""
+
+    input: str
+    exists: str
+
+
 class TaskLine(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
     id: str
     inputs: Annotated[tuple[str, ...], Meta(max_length=limits.MAX_INPUT_COUNT)] = ()
@@ -93,6 +100,9 @@ class TaskLine(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False)
     step: Annotated[str, Meta(min_length=1, max_length=limits.MAX_NAME_LENGTH)] | None = None
     entrypoint: bool | None = None
     network: bool = False
+    after: Annotated[tuple[str, ...], Meta(max_length=limits.MAX_INPUT_COUNT)] = ()
+    run_if: Condition | None = None
+    optional_inputs: bool = False
 
 
 class LineError(InvalidInputError):

@@ -17,14 +17,25 @@ class GroupCounter:
     has committed its part, and otherwise 0. It is empty while all are 0.
     """
 
-    def __init__(self, graph: PartitionGraph, committed: NDArray[np.bool_]) -> None:
+    def __init__(self, graph: PartitionGraph, committed: NDArray[np.bool_], skipped_tasks: Sequence[int] = ()) -> None:
         self.released_count = 0
+        self.skipped_tasks = b""  # As in PartitionSummary.
+        self._skipped_tasks: dict[int, int] = {}  # By group number.
+        self._first_task = graph.first_task
         self.shared_groups = b""
         self._numbers = graph.group_numbers.astype(np.min_scalar_type(graph.group_numbers.max(initial=0)))
         self._partition_counts = graph.group_partition_counts
         self._shared_states = np.zeros_like(self._partition_counts)
         self._uncommitted_counts = np.bincount(self._numbers).astype(np.int32)
         self.record_commits(np.flatnonzero(committed[: graph.task_count]))
+        self.record_skips(skipped_tasks)
+
+    def record_skips(self, tasks: Sequence[int]) -> None:
+        group_count = len(self._skipped_tasks)
+        for task in tasks if len(self._numbers) else ():
+            self._skipped_tasks.setdefault(self._numbers.item(task - self._first_task), task)
+        if len(self._skipped_tasks) > group_count:
+            self.skipped_tasks = zlib.compress(np.fromiter(self._skipped_tasks.values(), "<i4").data, zlib.Z_BEST_SPEED)
 
     def record_commits(self, vertices: NDArray[np.integer]) -> None:
         if not len(self._numbers):

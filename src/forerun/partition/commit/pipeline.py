@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from forerun.costs.estimates import CostEstimates
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.lineage.tasks import COMMITTED, TaskTable
-from forerun.outputs import Output
+from forerun.outputs import SKIPPED_OUTPUT, Output
 from forerun.partition.commit.cuts import CutTable
 from forerun.partition.commit.groups import GroupCounter, encode_task_bitmap
 from forerun.partition.commit.rows import (
@@ -79,7 +79,7 @@ class CommitPipeline:
         self._costs = costs
         self._steps = steps
         self._instructions = instructions
-        self._groups = GroupCounter(log.graph, log.committed)
+        self._groups = GroupCounter(log.graph, log.committed, log.skipped_tasks)
         self._log_length = log.length
         self._indexer = LogIndexer()
         self._omitting_entries = log.omitting_entries
@@ -221,7 +221,9 @@ class CommitPipeline:
             stored=list(map(self._tasks.get_task, stored)),
             freed=list(map(self._tasks.get_task, freed)),
         )
+        self._groups.record_skips(skipped_tasks := batch.list_skipped_tasks())
         self._statistics.add_counts(
+            skipped_count=len(skipped_tasks),
             command_count=len(batch.commands),
             reused_count=sum(map(len, batch.reused_from.values())),
             cut_bytes=sum(self._cuts.blobs[each].size for each in stored if each in self._cuts.blobs),
@@ -321,6 +323,7 @@ class CommitPipeline:
             omitting_entries=self._omitting_entries,
             released_group_count=self._groups.released_count,
             shared_groups=self._groups.shared_groups,
+            skipped_tasks=self._groups.skipped_tasks,
             verified_count=len(self._revocable) - len(self._unlogged),
         )
         if summary.settled and summary.committed_count < self._tasks.task_count:
@@ -336,7 +339,7 @@ class CommitPipeline:
         is_published = np.frombuffer(self._tasks.flags, np.uint8)[vertices] & PUBLISH_FLAG > 0
         values: list[Any] = list(map(outputs.values.__getitem__, vertices.tolist()))
         published = []
-        max_kept_bytes = MAX_REUSABLE_VALUE_BYTES // self._claim.job.task_count
+        max_kept_bytes = max(MAX_REUSABLE_VALUE_BYTES // self._claim.job.task_count, len(SKIPPED_OUTPUT))
         for row, is_needed in enumerate((is_published | (outputs.reference_counts[vertices] > 0)).tolist()):
             if type(values[row]) is not bytes:
                 values[row] = outputs.get_output(vertex := attempts[row].vertex)

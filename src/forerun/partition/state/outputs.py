@@ -10,10 +10,12 @@ from msgspec import Struct, msgpack
 from numpy.typing import NDArray
 
 from forerun.job.format.graph import PartitionGraph
+from forerun.job.format.input_rules import DEFAULT_RULES, InputRules
 from forerun.lineage.tasks import PRODUCED, RUNNING, TaskTable
 from forerun.outputs import (
     DIGEST_BYTES,
     MAX_INLINE_BYTES,
+    SKIPPED_OUTPUT,
     FileSet,
     Output,
     combine_input_digests,
@@ -78,7 +80,15 @@ class OutputTable:
     consumers are verified.
     """
 
-    def __init__(self, graph: PartitionGraph, tasks: TaskTable, log: ReplayedLog, replicas: Replicas) -> None:
+    def __init__(
+        self,
+        graph: PartitionGraph,
+        tasks: TaskTable,
+        log: ReplayedLog,
+        replicas: Replicas,
+        rules: dict[int, InputRules],
+    ) -> None:
+        self.input_rules = rules  # By vertex. They name vertices.
         self.values: list[Output | BlobOutput | None] = [None] * len(log.committed)
         self.digests = log.digests  # Of verified and committed vertices.
         self.has_blobs = False  # Whether any value has been a BlobOutput.
@@ -255,8 +265,18 @@ class OutputTable:
         return bool(self._replicas.list_sources(blob.task, blob.digest))
 
     def list_blob_inputs(self, vertex: int) -> list[BlobOutput]:
-        values = self.values
-        return [value for each in self._tasks.get_inputs(vertex) if type(value := values[each]) is BlobOutput]
+        """Return the blobs that an execution reads."""
+        values = list(map(self.values.__getitem__, self._tasks.get_inputs(vertex)))
+        if vertex in self.input_rules or SKIPPED_OUTPUT in values:
+            values = list(map(self.values.__getitem__, self.select_read_inputs(vertex) or ()))
+        return [value for value in values if type(value) is BlobOutput]
+
+    def select_read_inputs(self, vertex: int) -> list[int] | None:
+        """Return None if the present values of the task's inputs skip it."""
+        rules, values = self.input_rules.get(vertex, DEFAULT_RULES), self.values
+        inputs = self._tasks.get_inputs(vertex)
+        skipped = {each for each in inputs if values[each] == SKIPPED_OUTPUT}
+        return rules.select_read_inputs(inputs, skipped, self.get_output)
 
     def locate_blobs(self, vertex: int) -> PublishedBlobs:
         if (blob := self.find_blob(vertex)) is None:

@@ -8,6 +8,7 @@ import numpy as np
 from forerun.job.format.graph import PartitionGraph
 from forerun.job.format.manifest import JobManifest
 from forerun.lineage.tasks import narrow_integers
+from forerun.outputs import SKIPPED_DIGEST
 from forerun.partition.state.attempts import Attempt
 from forerun.sink.records import CommitBatch
 
@@ -91,15 +92,15 @@ class StepTable:
 
     def record_verified(self, attempts: list[Attempt]) -> None:
         if unverified := self._unverified_indices:
-            indices = self._indices
-            for index in unverified.intersection([indices[each.vertex] for each in attempts if not each.reused_from]):
+            executed = [each.vertex for each in attempts if not each.reused_from and each.digest != SKIPPED_DIGEST]
+            for index in unverified.intersection(map(self._indices.__getitem__, executed)):
                 self.by_index[index].has_verified_task = True
                 unverified.remove(index)
 
     def _record_commits(self, batch: CommitBatch) -> None:
         tasks = np.array(batch.tasks, np.int64)
-        for reused_tasks in batch.reused_from.values():
-            tasks = tasks[~np.isin(tasks, reused_tasks)]
+        for other_tasks in *batch.reused_from.values(), batch.list_skipped_tasks():
+            tasks = tasks[~np.isin(tasks, other_tasks)]
         for index in np.unique(self.indices[tasks - self._first_task]).tolist():
             self.by_index[index].has_verified_task = True
 
@@ -107,6 +108,8 @@ class StepTable:
         """Count the compared attempts, which include the failed ones."""
         steps, indices = self.by_index, self._indices
         for attempt in compared:
+            if attempt.digest == SKIPPED_DIGEST == attempt.audit_digest:
+                continue
             step = steps[indices[attempt.vertex]]
             counts = (step.retries if attempt.requirements.avoided else step.first_attempts).verdict_counts
             counts[attempt.worker.worker] += 1

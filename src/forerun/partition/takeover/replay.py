@@ -39,6 +39,7 @@ class ReplayedLog:
     latest_failures: dict[int, TaskFailure]  # By task index, of any run.
     stored_vertices: list[int]  # Unpublished results whose blobs the log has not freed.
     durable_vertices: list[int]  # Those of them that no earlier release can have evicted.
+    skipped_tasks: list[int]
     committed_at: float
 
 
@@ -102,6 +103,7 @@ def replay_log(claim: Claim, graph: PartitionGraph, batches: list[CommitBatch]) 
         verified_rows=verified_rows,
         has_file_sets=bool(verified_rows or layouts.any()),
         layouts=layouts,
+        skipped_tasks=[task for batch in batches for task in batch.list_skipped_tasks()],
         committed_at=max((batch.committed_at for batch in batches), default=0),
     )
 
