@@ -28,6 +28,7 @@ places where the manual promised less than the README.
 - [Quarantine and stragglers](quarantine.md)
 - [Telling a machine's fault from a task's](machine-faults.md)
 - [Omitting failed inputs](omissions.md)
+- [Skips](skips.md)
 - [Tools that write dates](unreproducible-steps.md)
 
 ## Schedulers and placement

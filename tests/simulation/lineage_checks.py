@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from forerun.lineage.tags import ATTEMPTS_PER_EPOCH, TASK_BITS, make_attempt_id, split_hubs
 from forerun.messages.status import ExplainTasks
 from forerun.messages.worker import AUDIT, PRIMARY
-from forerun.outputs import FileSet, compute_output_digest
+from forerun.outputs import SKIPPED_OUTPUT, FileSet, compute_output_digest
 from forerun.scheduler.introspection import explain_tasks
 from forerun.tools.names import VERSION_BYTES
 from forerun.tools.sets import decode_tool_set
@@ -93,7 +93,9 @@ class ObservedAttempt:
         self.origin = original and original.job
         executed_job, executed_id = (self.origin, original.id) if original else (job, attempt_id)
         program = replace(task.program, day=executed_job.day, stamp=make_stamp(executed_job, executed_id))
-        self.expected_output = program.compute_output(task.id, [parent.expected_output for parent in parents])
+        self.expected_output = SKIPPED_OUTPUT
+        if (read_parents := task.select_read_parents(parents)) is not None:
+            self.expected_output = program.compute_output(task.id, [parent.expected_output for parent in read_parents])
         self.expected_digest = compute_output_digest(self.expected_output)
         self.is_irrecoverable = False  # It is reused and committed, and the sink lacks its bytes.
         self.was_durable = False

@@ -1,6 +1,7 @@
 """Every event of one partition under one epoch. Events come in batches, and actions leave as Instructions."""
 
 from collections.abc import Callable, Container, Hashable, Sequence
+from itertools import compress
 from typing import Any
 
 from forerun.job.format.graph import COMMAND_FLAG
@@ -19,7 +20,7 @@ from forerun.messages.worker import (
     InventoryEntry,
     Result,
 )
-from forerun.outputs import FileSet, Output, compute_output_digest
+from forerun.outputs import SKIPPED_OUTPUT, FileSet, Output, compute_output_digest
 from forerun.partition.activity import ShortExecutionMeter
 from forerun.partition.components import Components, StoredPartition
 from forerun.partition.edges.handler import apply_envelope
@@ -182,7 +183,15 @@ class PartitionReactor:
             # A report may be damaged. No execution is older than its attempt, or an early one than its submission.
             limit = now + self.claim.job.submit_s
             durations_s = [each.duration_s and min(each.duration_s, limit - each.launched_at) for each in produced]
-            parts.costs.record_outputs(vertices, durations_s, outputs)
+            if SKIPPED_OUTPUT in outputs:  # A skip says nothing of its step's costs.
+                are_run = [output != SKIPPED_OUTPUT for output in outputs]
+                parts.costs.record_outputs(
+                    list(compress(vertices, are_run)),
+                    list(compress(durations_s, are_run)),
+                    list(compress(outputs, are_run)),
+                )
+            else:
+                parts.costs.record_outputs(vertices, durations_s, outputs)
             self._announce_produced(produced, vertices)
             if parts.attempts.histories:
                 parts.failures.decide_deferred_audits(produced)

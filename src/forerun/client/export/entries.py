@@ -18,7 +18,8 @@ def create_entries(
 ) -> tuple[list[LedgerEntry], dict[str, list[OutputFile]]]:
     """Return the entry of each row, and the published files by task id."""
     tasks = np.array(batch.tasks, np.int64)
-    flags = partition.flags[tasks - partition.first_task]
+    is_skipped = np.isin(tasks, batch.list_skipped_tasks())
+    flags = partition.flags[tasks - partition.first_task] * ~is_skipped  # A skip has no command and no files.
     inputs, input_ends = partition.gather_inputs(tasks)
     input_ids = tuple(names.ids[inputs].tolist())
     step_names, step_indices = catalog.stored_step_names, partition.step_indices
@@ -45,6 +46,8 @@ def create_entries(
             steps,
         )
     )
+    for row in np.flatnonzero(is_skipped).tolist():
+        entries[row].skipped = True
     command_rows = np.flatnonzero(flags & COMMAND_FLAG).tolist()
     for row in command_rows:
         entry, files = entries[row], _get_files(batch, row)

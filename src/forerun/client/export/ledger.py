@@ -76,6 +76,7 @@ class LedgerEntry(Struct, omit_defaults=True, forbid_unknown_fields=True, gc=Fal
     auditor_domain: str | None = None
     step: str | None = None  # None for a job that was stored without steps, whose lines must not change.
     published: bool = False
+    skipped: bool = False  # It did not run, and has no files.
     files: dict[str, str] | None = None  # Path -> digest, for a command task.
     executables: list[str] | None = None  # The paths in files that have the executable bit.
     directories: list[str] | None = None  # The empty directories of a command's output.
@@ -106,7 +107,7 @@ class LedgerEntry(Struct, omit_defaults=True, forbid_unknown_fields=True, gc=Fal
         )
 
     def get_file_digests(self) -> dict[str, str]:
-        return {SYNTHETIC_FILE_NAME: self.digest} if self.files is None else self.files
+        return {SYNTHETIC_FILE_NAME: self.digest} if self.files is None and not self.skipped else self.files or {}
 
     def list_files(self) -> list[ListedFile]:
         """Return the task's files and empty directories in order of path. Raises ValueError for a malformed digest."""

@@ -25,7 +25,7 @@ from forerun.client.export.locations import LedgerLocation, parse_ledger_locatio
 from forerun.client.loop_thread import call_outside_loop
 from forerun.compression import open_decompressed
 from forerun.errors import InvalidInputError
-from forerun.outputs import OMITTED_DIGEST, combine_input_digests, compute_listing_digest
+from forerun.outputs import OMITTED_DIGEST, SKIPPED_DIGEST, combine_input_digests, compute_listing_digest
 from forerun.s3.locations import parse_path_or_location
 
 MAX_EXAMPLES_PER_KIND = 20
@@ -42,6 +42,7 @@ class Verification:
     unknown_domain_count: int = 0  # Records of format_version 1, which name no failure domains.
     group: str | None = None  # Set for the ledger of one group.
     reused_count: int = 0
+    skipped_count: int = 0
     omitting_count: int = 0  # Records of tasks that ran without a failed input.
     difference_counts: Counter[str] = field(default_factory=Counter)  # By kind.
     differences: list[str] = field(default_factory=list)  # The first MAX_EXAMPLES_PER_KIND of each kind.
@@ -153,6 +154,9 @@ class _LedgerChecker:
         except KeyError:
             self._deferred.append(entry)
         digest = self._digests[entry.id] = bytes.fromhex(entry.digest)
+        self.verification.skipped_count += entry.skipped
+        if entry.skipped != (digest == SKIPPED_DIGEST) or (entry.skipped and entry.published):
+            add_difference("wrong skip", f"the field skipped of task {entry.id!r} contradicts its digest or published")
         if entry.files is None and not entry.published:
             return
         files = entry.list_files()

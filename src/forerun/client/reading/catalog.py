@@ -1,6 +1,7 @@
 """Translates the task indices of a submitted job back to ids, groups and inputs."""
 
 import asyncio
+import zlib
 from bisect import bisect_right
 from collections import Counter
 from collections.abc import Iterable
@@ -19,11 +20,12 @@ from forerun.job.arrays import Array, compute_offsets
 from forerun.job.compile.steps import derive_stored_steps
 from forerun.job.format.codec import GRAPH_FORMAT, decode_graph, decode_manifest, decode_names, unpack_column
 from forerun.job.format.graph import COMMAND_FLAG, PartitionGraph, PartitionNames
+from forerun.job.format.input_rules import DEFAULT_RULES, InputRules
 from forerun.job.format.manifest import JobManifest
 from forerun.job.format.spec import decode_settings
 from forerun.sink.client import SinkClient
 from forerun.sink.protocol import JobProgress
-from forerun.sink.records import JobRecord
+from forerun.sink.records import JobRecord, PartitionSummary
 
 
 class PartitionInputs:
@@ -35,6 +37,7 @@ class PartitionInputs:
         self.flags = unpack_column(stored.flags, np.uint8)
         self.step_indices = unpack_column(stored.step_indices, np.uint16)  # Empty before partition-graph 4.
         self.max_failed_inputs = stored.max_failed_inputs  # By vertex.
+        self.input_rules = stored.index_input_rules()  # Likewise.
         self.offsets = compute_offsets(unpack_column(stored.input_counts), np.int32)
         own_tasks = np.arange(self.first_task, self.first_task + len(self.flags), dtype=np.int32)
         self.inputs = np.concatenate([own_tasks, unpack_column(stored.remote_tasks)])[unpack_column(stored.inputs)]
@@ -172,6 +175,12 @@ class JobCatalog:
         names, vertex = await self._locate_name(task)
         return names.get_group(vertex)
 
+    async def list_skipped_groups(self, summaries: Iterable[PartitionSummary]) -> list[str]:
+        data = b"".join(zlib.decompress(each.skipped_tasks) for each in summaries if each.skipped_tasks)
+        return sorted(
+            {group for task in np.frombuffer(data, "<i4").tolist() if (group := await self.get_group(task)) is not None}
+        )
+
     async def get_task_inputs(self, task: int) -> list[int]:
         return (await self.list_inputs(np.array([task])))[task]
 
@@ -196,6 +205,10 @@ class JobCatalog:
     async def get_max_failed_inputs(self, task: int) -> int:
         inputs = await self.load_inputs(self.find_partition(task))
         return inputs.max_failed_inputs.get(task - inputs.first_task, 0)
+
+    async def get_input_rules(self, task: int) -> InputRules:
+        inputs = await self.load_inputs(self.find_partition(task))
+        return inputs.input_rules.get(task - inputs.first_task, DEFAULT_RULES)
 
     async def list_group_tasks(self, group: str) -> list[int]:
         parts = zip(self._manifest.partition_starts, await self._load_name_indexes(), strict=False)

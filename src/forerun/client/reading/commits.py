@@ -32,6 +32,10 @@ class ReplacedLogError(InvalidInputError):
     """The stores have continued from old disks, or from another branch of their history."""
 
 
+class SkippedGroup(str):
+    """The name of a released group that has a skipped task."""
+
+
 @dataclass(frozen=True)
 class Commits:
     """The records of one commit batch."""
@@ -125,6 +129,7 @@ class _LogMerger:
         self._names = names
         self._is_delivered = np.zeros(catalog.job.task_count, np.bool_)
         self._undelivered_counts = dict(names.group_sizes) if track_groups else {}  # By group.
+        self._skipped_groups: set[str] = set()
 
     async def merge_logs(self, logs: dict[int, list[bytes]], published_only: bool) -> AsyncIterator[Commits]:
         readers = [self._iterate_heads(partition, digests) for partition, digests in logs.items() if digests]
@@ -150,11 +155,13 @@ class _LogMerger:
     def _create_commits(self, head: _LogHead, published_only: bool, is_latest: bool) -> Commits:
         batch, graph = head.batch, head.graph
         if published_only:
-            batch = select_rows(
-                batch, np.flatnonzero(graph.flags[head.tasks - graph.first_task] & PUBLISH_FLAG).tolist()
-            )
+            is_published = graph.flags[head.tasks - graph.first_task] & PUBLISH_FLAG > 0
+            is_published &= ~np.isin(head.tasks, batch.list_skipped_tasks())
+            batch = select_rows(batch, np.flatnonzero(is_published).tolist())
         entries, published_files = create_entries(self._catalog, self._names, graph, batch)
-        return Commits(len(head.tasks), entries, published_files, is_latest, self._release_groups(head))
+        self._skipped_groups.update(self._names.groups[head.batch.list_skipped_tasks()].tolist())
+        groups = [SkippedGroup(each) if each in self._skipped_groups else each for each in self._release_groups(head)]
+        return Commits(len(head.tasks), entries, published_files, is_latest, groups)
 
     def _release_groups(self, head: _LogHead) -> list[str]:
         if not self._undelivered_counts:

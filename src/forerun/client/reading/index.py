@@ -16,7 +16,7 @@ from forerun.client.reading.verified import iterate_verified_rows, read_image_lo
 from forerun.client.status.failures import FailureLog
 from forerun.client.status.report import Failure
 from forerun.concurrency import run_until_all, split_batches
-from forerun.outputs import DIGEST_BYTES, OutputFile
+from forerun.outputs import DIGEST_BYTES, SKIPPED_DIGEST, OutputFile
 from forerun.sink.client import SinkClient
 from forerun.sink.formats import decode_batch_in_part
 from forerun.sink.log_index import INDEX_FORMAT
@@ -67,6 +67,11 @@ class JobIndex:
                 self._reset_tables()
                 await self._scan_logs(indices)
             return set(indices[self._positions[indices] > 0].tolist())
+
+    async def find_skipped(self, tasks: Collection[int], summaries: Sequence[PartitionSummary]) -> set[int]:
+        """Return those of tasks whose skips are committed. Reads no log of a job that has none."""
+        committed = await self.find_committed(tasks) if any(each.counters.skipped_count for each in summaries) else ()
+        return {task for task in committed if self.get_digest(task) == SKIPPED_DIGEST}
 
     def get_digest(self, task: int) -> bytes:
         """Return the output digest of a task that find_committed has returned."""

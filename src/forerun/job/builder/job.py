@@ -14,11 +14,12 @@ from forerun.compression import has_gzip_name
 from forerun.errors import InvalidInputError
 from forerun.job.builder.script import RenderingState, Script, render_plain_command
 from forerun.job.builder.template import Template, parse_template
-from forerun.job.builder.values import File, Task, Value, create_source, format_image, list_items
+from forerun.job.builder.values import File, Task, TaskPath, Value, create_source, format_image, list_items
 from forerun.job.compile.compiler import CompiledJob, Listeners, compile_blocks
-from forerun.job.format.paths import normalize_output
+from forerun.job.format.paths import INPUTS_DIRECTORY, normalize_output
 from forerun.job.format.reader import split_blocks
 from forerun.job.format.schema import (
+    Condition,
     Header,
     HeaderLine,
     Injection,
@@ -35,6 +36,7 @@ _encode_line = json.Encoder().encode
 
 
 OutputArgument: TypeAlias = str | Mapping[str, str | bool]
+ConditionArgument: TypeAlias = TaskPath | Mapping[str, Task | str]
 # The entries of a task's outputs, and the literal paths and the patterns among them.
 _Outputs: TypeAlias = tuple[tuple[str | OutputEntry, ...], tuple[str, ...], tuple[str, ...]]
 
@@ -78,6 +80,9 @@ class TaskGroup:
         step: str | None = None,
         entrypoint: bool | None = None,
         network: "bool | Value | UnsetType" = UNSET,
+        after: "Value | UnsetType" = UNSET,
+        run_if: ConditionArgument | None = None,
+        optional_inputs: bool = False,
         **values: Value,
     ) -> Task:
         """Add a task that runs a bash script.
@@ -87,7 +92,8 @@ class TaskGroup:
         the command does not name. {name:raw} inserts a value without quotes, and {name:file} inserts the path of a
         file that lists it, one item per line. An output is a name, {"pattern": "*.vcf"}, or
         {"path": "cnv.txt", "optional": True}. image, entrypoint, mounts and environment are like those of Job, for this
-        task, and step and network are the job file's fields, unless command has a placeholder of that name.
+        task, and step, network and after are the job file's fields, unless command has a placeholder of that name.
+        run_if is an output of another task, such as qc["passed"], without which this one is skipped.
         """
         task_id = self._prefix + id
         input_ids = dict.fromkeys(_list_ids(task_id, inputs)) if inputs else {}
@@ -103,15 +109,18 @@ class TaskGroup:
                 values["step"], step = step, None
             if network is not UNSET and "network" in template.names:
                 values["network"], network = network, UNSET
+            if after is not UNSET and "after" in template.names:
+                values["after"], after = after, UNSET
             if not isinstance(network, (bool, UnsetType)):
                 raise ValueError(f"network: expected True or False; found {quote_value(network)}")
             if "cpus" in template.names:
                 values["cpus"] = cpus
-            script = None if max_failed_inputs else render_plain_command(template, values, input_ids)
+            may_omit_inputs = bool(max_failed_inputs or optional_inputs)
+            script = None if may_omit_inputs else render_plain_command(template, values, input_ids)
             if script is None:
                 variables = (tools or {}).get("environment") or {}
                 renderer = Script(self._state.rendering, input_ids, sources)
-                script = renderer.render_command(template, values, bool(max_failed_inputs), variables)
+                script = renderer.render_command(template, values, may_omit_inputs, variables)
             output_entries, paths, patterns = _convert_outputs(outputs)
         except ValueError as error:
             raise InvalidInputError(f"task {task_id!r}: {error}") from None
@@ -132,6 +141,8 @@ class TaskGroup:
             max_failed_inputs,
         )
         line.step, line.network = step, network is True
+        if after or run_if is not None or optional_inputs:
+            _set_input_rules(line, after or (), run_if, optional_inputs)
         if tools:
             _set_tools(line, **tools)
         self._add_line(line)
@@ -153,6 +164,9 @@ class TaskGroup:
         corrupt_attempts: int = 0,
         max_failed_inputs: int = 0,
         step: str | None = None,
+        after: Iterable[Task | str] = (),
+        run_if: ConditionArgument | None = None,
+        optional_inputs: bool = False,
     ) -> Task:
         """Add a task whose output is a hash of its id and its inputs."""
         line = TaskLine(
@@ -168,6 +182,8 @@ class TaskGroup:
             max_failed_inputs=max_failed_inputs,
             step=step,
         )
+        if after or run_if is not None or optional_inputs:
+            _set_input_rules(line, after, run_if, optional_inputs)
         self._add_line(line)
         return Task(line.id, (SYNTHETIC_FILE_NAME,))
 
@@ -235,6 +251,18 @@ def _separate_tools(values: dict[str, Value], template: Template, **keywords: An
     """Move the keywords that name a placeholder to values, and return the others."""
     values |= {name: keywords.pop(name) for name in sorted(keywords.keys() & template.names)}
     return keywords
+
+
+def _set_input_rules(line: TaskLine, after: Any, run_if: ConditionArgument | None, optional_inputs: bool) -> None:
+    line.after, line.optional_inputs = _list_ids(line.id, after), optional_inputs
+    match run_if:
+        case TaskPath(task_id, path) if (name := path.removeprefix(f"{INPUTS_DIRECTORY}/{task_id}/")) != path:
+            line.run_if = Condition(task_id, name)
+        case {"input": Task() | str() as gate, "exists": str(name), **others} if not others:
+            line.run_if = Condition(gate.id if isinstance(gate, Task) else gate, name)
+        case _ if run_if is not None:
+            expected = 'an output such as task["passed"], or {"input": ID, "exists": FILE}'
+            raise InvalidInputError(f"task {line.id!r}: run_if: expected {expected}; found {quote_value(run_if)}")
 
 
 def _set_tools(

@@ -293,6 +293,8 @@ def _compute_content_digest(
         columns.append(table.max_failed_inputs)
     if table.steps.has_declared:
         columns += [table.steps.indices, np.frombuffer(msgpack.encode(table.steps.names), np.uint8)]
+    if table.input_rules:
+        columns.append(np.frombuffer(msgpack.encode(list(table.input_rules.items())), np.uint8))
     if header.order == "groups":
         columns.append(np.frombuffer(b"groups", np.uint8))
     digest = sha256(msgpack.encode((header.name, settings, [sum(map(len, iterate_specs())), *map(len, columns)])))

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG, PartitionGraph
 from forerun.lineage.tasks import TaskTable
 from forerun.messages.worker import AUDIT, COMPARE, HASH, PRIMARY, RECOMPUTE, DefinePartition, DispatchEntry
-from forerun.outputs import MAX_INLINE_BYTES, compute_output_digest
+from forerun.outputs import MAX_INLINE_BYTES, SKIPPED_OUTPUT, compute_output_digest
 from forerun.partition.failures.handler import FailureHandler
 from forerun.partition.failures.recovery import Recovery
 from forerun.partition.interfaces import Replicas
@@ -75,7 +75,7 @@ class DispatchBuilder:
         values: list[Any] = self._outputs.values
         shared, has_remote_inputs = self._outputs.shared, self._has_remote_inputs
         flags, inline_bytes = tasks.flags, self._inline_bytes_by_flags
-        audit_entries = self._audit_entries
+        audit_entries, input_rules = self._audit_entries, self._outputs.input_rules
         entries: list[DispatchEntry | None] = []
         for attempt in attempts:
             vertex = attempt.vertex
@@ -94,6 +94,10 @@ class DispatchBuilder:
                 if type(value) is not bytes:
                     is_inline = False
                 inputs.append(input_vertex if input_vertex in shared else value)
+            unread_indices, is_skipped = None, False
+            if (vertex in input_rules or SKIPPED_OUTPUT in inputs) and role != COMPARE and None not in inputs:
+                unread_indices, is_skipped = self._replace_unread_inputs(vertex, inputs)
+                is_inline = not flags[vertex] & COMMAND_FLAG and all(type(each) in (bytes, int) for each in inputs)
             remote_attempts = None
             if has_remote_inputs[vertex]:
                 remote_attempts = [numbers[each] for each in input_vertices if each >= task_count]
@@ -118,12 +122,32 @@ class DispatchBuilder:
             step = 0 if self._levels is None else self._step_indices.item(vertex)
             levels = None if is_inline or self._levels is None else list(map(self._levels.item, input_vertices))
             entry = DispatchEntry(
-                attempt.id, attempt.hubs, spec, inputs, remote_attempts, input_tasks, limit, step, levels
+                attempt.id,
+                attempt.hubs,
+                spec,
+                inputs,
+                remote_attempts,
+                input_tasks,
+                limit,
+                step,
+                levels,
+                unread_indices,
+                is_skipped,
             )
             entries.append(entry)
             if role == PRIMARY and is_inline:
                 audit_entries[vertex] = entry
         return entries
+
+    def _replace_unread_inputs(self, vertex: int, inputs: list[Any]) -> tuple[list[int], bool]:
+        """Put its digest in place of each input that is not read. Returns DispatchEntry.unread_indices, is_skipped."""
+        read_inputs, input_vertices = self._outputs.select_read_inputs(vertex), self._tasks.get_inputs(vertex)
+        read = set(read_inputs or ())
+        indices = [index for index, each in enumerate(input_vertices) if each not in read]
+        for index in indices:
+            value: Any = self._outputs.values[input_vertices[index]]
+            inputs[index] = value.digest if type(value) is BlobOutput else compute_output_digest(value)
+        return indices, read_inputs is None
 
     def _locate_inputs(self, inputs: list[Any], input_vertices: Sequence[int], worker: str) -> list[int]:
         """Return the unavailable vertices. If there is none, hold each BlobOutput and replace it with its FileSet."""

@@ -1,21 +1,23 @@
 """The executions that a worker has accepted."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from hashlib import sha256
 from math import inf
-from typing import Any
+from typing import Any, TypeVar
 
 from msgspec import Struct, structs
 
 from forerun.job.format.spec import SyntheticSpec, TaskSpec
 from forerun.lineage.tags import TASK_BITS, TASK_MASK
 from forerun.messages.worker import AUDIT, Dispatch, DispatchEntry, Failure, InventoryEntry, Result
-from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
+from forerun.outputs import SKIPPED_OUTPUT, FileSet, Output, combine_input_digests, compute_output_digest
 from forerun.sink.records import CommandRecord
 from forerun.worker.cache.packs import MAX_PACKED_BLOB_BYTES, WRITE_DELAY_S
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.slots.partitions import WorkerPartition
 from forerun.worker.synthetic.outputs import compute_output, corrupt_output, wrap_as_file
+
+T = TypeVar("T")
 
 # Selects executions by (partition, execution id, hubs).
 Selector = Callable[[WorkerPartition, int, bytes], bool]
@@ -31,14 +33,20 @@ def is_small_task(spec: SyntheticSpec, inputs: list[Output]) -> bool:
     return sum(sizes) <= MAX_SMALL_INPUT_BYTES
 
 
+def select_read_items(entry: DispatchEntry, items: Iterable[T] | None) -> list[T]:
+    """items is parallel to entry.inputs."""
+    unread = set(entry.unread_indices or ())
+    return [item for index, item in enumerate(items or ()) if index not in unread]
+
+
 class AcceptedExecution(Struct, gc=False, eq=False):
     partition: WorkerPartition
     dispatch: Dispatch
     id: int
     entry: DispatchEntry
     spec: TaskSpec
-    inputs: list[Output]
-    is_inline: bool  # Its output is a small hash, which the ResultTable computes. Otherwise the executor runs it.
+    inputs: list[Output]  # Those of entry that it reads.
+    is_inline: bool  # The ResultTable computes its output, a small hash or a skip. Otherwise the executor runs it.
     sleep_s: float
     cpu_s: float
     is_small: bool = False  # The SmallTaskRunner may run it.
@@ -83,11 +91,14 @@ class AcceptedExecution(Struct, gc=False, eq=False):
 
     def set_result(self, output: Output, input_digest: bytes, command: CommandRecord | None = None) -> None:
         if isinstance(self.spec, SyntheticSpec) and self.spec.as_file and isinstance(output, bytes):
-            output = wrap_as_file(self.spec.id, output)
+            output = output if self.entry.is_skipped else wrap_as_file(self.spec.id, output)
+        if self.entry.unread_indices:
+            input_digest = self._compute_input_digest()
         self.outcome = Result(self.id, self.entry.attempt_id, self.entry.hubs, input_digest, output, command)
 
     def set_failure(self, error: ExecutionError) -> None:
-        unavailable = ((index, self.inputs[index]) for index in error.input_indices)
+        entry_indices = select_read_items(self.entry, range(len(self.entry.inputs)))
+        unavailable = ((entry_indices[index], self.inputs[index]) for index in error.input_indices)
         sources = {index: value.sources for index, value in unavailable if isinstance(value, FileSet)}
         self.outcome = Failure(
             self.id,
@@ -101,6 +112,8 @@ class AcceptedExecution(Struct, gc=False, eq=False):
         )
 
     def compute_inline_result(self) -> None:
+        if self.entry.is_skipped:
+            return self.set_result(SKIPPED_OUTPUT, self._compute_input_digest())
         assert isinstance(self.spec, SyntheticSpec)
         inputs: list[Any] = self.inputs
         output = compute_output(self.spec.id, inputs, self.spec.output_bytes)
@@ -115,15 +128,15 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             spec=self.spec,
             settings=self.partition.injector.settings,
             inputs=self.inputs,
-            input_tasks=self.entry.input_tasks or [],
-            omits_all_inputs=self.entry.input_tasks == [],
+            input_tasks=select_read_items(self.entry, self.entry.input_tasks),
+            omits_all_inputs=self.entry.input_tasks is not None and not self.inputs,
             is_audit=self.dispatch.role == AUDIT,
             step=self.entry.step,
             cpus=self.dispatch.cpus,
             memory_mb=self.dispatch.memory_mb,
             corruption=self.draw_corruption(),
             inline_bytes=self.entry.inline_bytes,
-            input_levels=self.entry.input_levels or [],
+            input_levels=select_read_items(self.entry, self.entry.input_levels),
             submitted_at=self.partition.definition.submitted_at,
             trees={
                 name: pair[self.dispatch.role == AUDIT].id for name, pair in self.partition.definition.trees.items()
@@ -133,8 +146,15 @@ class AcceptedExecution(Struct, gc=False, eq=False):
 
     def list_input_replicas(self) -> list[tuple[int, bytes]]:
         """Return the (task index, output digest) that the execution holds when it is prepared."""
-        inputs = zip(self.entry.input_tasks or (), self.inputs, strict=False)
+        inputs = zip(self.entry.input_tasks or (), self.entry.inputs, strict=False)
         return [(task, compute_output_digest(value)) for task, value in inputs if isinstance(value, FileSet)]
+
+    def _compute_input_digest(self) -> bytes:
+        inputs: list[Any] = self.entry.inputs
+        unread = set(self.entry.unread_indices or ())
+        return combine_input_digests(
+            value if index in unread else compute_output_digest(value) for index, value in enumerate(inputs)
+        )
 
     def build_inventory_entry(self, now: float) -> InventoryEntry:
         return InventoryEntry(
@@ -143,7 +163,7 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             hubs=self.entry.hubs,
             role=self.dispatch.role,
             remote_attempts=self.entry.remote_attempts,
-            input_digest=combine_input_digests(map(compute_output_digest, self.inputs)),
+            input_digest=self._compute_input_digest(),
             age_s=now - self.started_at if self.started_at else 0,
             cpus=self.dispatch.cpus,
             memory_mb=self.dispatch.memory_mb,

@@ -48,7 +48,7 @@ from forerun.sink.records import CommandRecord
 from forerun.worker.request import ExecutionError
 from forerun.worker.slots.early_start import EarlyExecutions
 from forerun.worker.slots.effects import WorkerEffects
-from forerun.worker.slots.execution import AcceptedExecution, Selector, is_small_task
+from forerun.worker.slots.execution import AcceptedExecution, Selector, is_small_task, select_read_items
 from forerun.worker.slots.grants import GrantTable, Reservation, plan_reservation
 from forerun.worker.slots.partitions import PartitionTable, WorkerPartition
 from forerun.worker.slots.queue import ExecutionQueue, get_level
@@ -266,7 +266,11 @@ class WorkerSlots:
                     inputs[index] = shared_inputs[value]
             spec = _decode_spec(entry.spec)
             is_inline, is_small, sleep_s, cpu_s = False, False, 0.0, 0.0
-            if isinstance(spec, SyntheticSpec) and dispatch.role != COMPARE:
+            if entry.unread_indices:
+                inputs = select_read_items(entry, inputs)
+            if entry.is_skipped:
+                is_inline = is_small = True
+            elif isinstance(spec, SyntheticSpec) and dispatch.role != COMPARE:
                 has_small_inputs = entry.input_tasks is None and sum(map(len, inputs)) <= MAX_INLINE_INPUT_BYTES
                 is_inline = has_small_inputs and spec.output_bytes <= entry.inline_bytes
                 is_small = is_inline or is_small_task(spec, inputs)
