@@ -61,7 +61,7 @@ class ProcessMeter:
     """Adds up, by label, the CPU time of the processes that last for more than an interval."""
 
     def __init__(self):
-        self._processes = {}  # By pid: process, label and CPU milliseconds.
+        self._processes = {}  # By pid: process and CPU milliseconds.
         self._pids = set()
         self.cpu_ms = Counter()
 
@@ -70,11 +70,11 @@ class ProcessMeter:
         processes, self._processes = self._processes, {}
         for pid in previous_pids & self._pids:
             with suppress(psutil.Error):
-                process, label, previous_ms = processes.get(pid) or (psutil.Process(pid), None, None)
-                label, cpu_ms = label or get_process_label(process), 1000 * sum(process.cpu_times()[:2])
+                process, previous_ms = processes.get(pid) or (psutil.Process(pid), None)
+                cpu_ms = 1000 * sum(process.cpu_times()[:2])
                 if previous_ms is not None and cpu_ms > previous_ms:
-                    self.cpu_ms[f"cpu:{label}"] += cpu_ms - previous_ms
-                self._processes[pid] = process, label, cpu_ms
+                    self.cpu_ms[f"cpu:{get_process_label(process)}"] += cpu_ms - previous_ms
+                self._processes[pid] = process, cpu_ms
 
 
 def encode_differences(values):

@@ -6,7 +6,7 @@ mkdir -p "$output"
 trap 'python -m forerun cluster down "$cluster" >/dev/null; rm -rf "${cluster%/*}"' EXIT
 NIGHT_TRACE_DIR=${cluster%/*} PYTHONPATH=$PWD/benchmarks/night/hooks python -m forerun cluster up "$cluster" "${@:3}"
 python -m benchmarks.night.machine all "${cluster%/*}" "$output/all.machine" &
-python -m benchmarks.night.submit "$night" "$cluster" "$output" >&2 || status=$?
+python -m benchmarks.night.submit "$night" "$cluster" "$output" --warm-up 5 >&2 || status=$?
 kill $! && wait
 python -m benchmarks.night.table "$output"
 exit "${status:-0}"

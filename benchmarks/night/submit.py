@@ -22,6 +22,17 @@ class ReleaseFields(check_ledger.CheckedFields, total=False):
     committed_at: float
 
 
+def warm_hosts(client, duration_s):
+    """Keep every slot busy with a job of its own, in which each host hashes its system and copies what differs."""
+    task_count = round(sum(each.slots for each in client.get_status(ended_job_limit=0).workers) * duration_s / 10)
+    with tempfile.NamedTemporaryFile("w", suffix=".jsonl") as file:
+        for index in range(task_count):
+            print(json.dumps({"id": f"warm/up{index}", "command": "sleep 5 && true", "outputs": []}), file=file)
+        file.flush()
+        report = client.wait(client.submit(file.name))
+    print(f"{duration_s:g} s of commands {report.state} after {report.makespan_s:.1f} s", flush=True)
+
+
 def run_job(client, job_file):
     timeline, status = [], client.get_status(ended_job_limit=0)
 
@@ -67,9 +78,12 @@ def main():
     parser.add_argument("directory", type=Path, help="from prepare")
     parser.add_argument("cluster", type=Path)
     parser.add_argument("output", type=Path)
+    parser.add_argument("--warm-up", type=float, metavar="SECONDS", help="first run this much work on every slot")
     arguments = parser.parse_args()
     run = {"plan": json.loads((arguments.directory / "plan.json").read_text())}
     with Client(arguments.cluster) as client:
+        if arguments.warm_up:
+            warm_hosts(client, arguments.warm_up)
         run |= run_job(client, arguments.directory / "job.jsonl.gz")
         (arguments.output / "run.json").write_text(json.dumps(run))
         run |= check_job(client, run["report"]["job_id"], arguments.directory / "expected")

@@ -213,7 +213,7 @@ def print_machines(run, machines, end_s):
 
 def print_tail(run, rows, end_s):
     """Print the last attempts of the samples that were released last, and what the last workers executed."""
-    late = select_rows(rows, rows["finished"] > end_s)
+    late = select_rows(rows, rows["finished"] >= end_s)
     print(
         f"After {end_s:.1f} s, {len(late['task'])} executions ended, {np.mean(late['attempt'] > 1):.0%} of them "
         f"repeats, in {len(np.unique(np.char.partition(late['task'], b'/')[:, 0]))} samples or batches."
@@ -225,7 +225,7 @@ def print_tail(run, rows, end_s):
     )
     overruns_ms = np.bincount(kept["worker"], kept["overrun_ms"]) / np.bincount(kept["worker"])
     print("A worker's mean overrun, ms: least, median, most:", *format_quantiles(overruns_ms, [0, 0.5, 1]), end="; ")
-    is_last = get_last_ends(rows, rows["is_kept"]) > end_s
+    is_last = get_last_ends(rows, rows["is_kept"]) >= end_s
     print(f"median of the last tenth: {np.nanmedian(overruns_ms[is_last]):.1f}")
     released_at = run.get("released_at", {})
     for sample in sorted(released_at, key=released_at.get)[-3:]:
