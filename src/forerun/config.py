@@ -1,34 +1,24 @@
 """Cluster and node configuration. A cluster directory has one self-contained file for each role, ROLE.json."""
 
 import socket
+from hashlib import sha256
 from pathlib import Path
 from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
+from platformdirs import user_cache_path
 
 from forerun.errors import InvalidInputError
 from forerun.net.address import format_address, parse_address
+from forerun.net.membership import Member, Membership
 from forerun.net.tls import Credentials, Role
 
 T = TypeVar("T")
 
 FORMAT_VERSION = 1
 MAX_SCHEDULERS = 64
-
-
-class Member(Struct, frozen=True, omit_defaults=True):
-    """A store or a scheduler, as other nodes reach it."""
-
-    name: str
-    address: str
-    etcd_peer_port: int = 0  # Stores only: on the host of address.
-    etcd_client_port: int = 0  # Stores only: on loopback.
-
-    @property
-    def etcd_peer_address(self) -> str:
-        return format_address(parse_address(self.address)[0], self.etcd_peer_port)
 
 
 class EtcdCredentials(Struct, frozen=True):
@@ -43,18 +33,24 @@ class ClusterConfig(Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     cluster_id: str
     role: Role  # The role in the certificate of credentials.
+    # These two are as of the time of loading. get_membership() follows changes.
     stores: Annotated[list[Member], Meta(min_length=1)]
     schedulers: Annotated[list[Member], Meta(min_length=1)]
     credentials: Credentials
     etcd_credentials: EtcdCredentials | None = None  # Stores only. In the file, paths are relative to the file.
     bucket: str = ""  # s3://BUCKET/PREFIX/, which holds the large blobs. Only stores have its credentials.
+    signed_membership: bytes = b""  # Takes precedence over stores and schedulers. Empty until the first change.
     path: Path | None = None  # The file that this was loaded from. Commands must not see it.
 
+    def get_membership(self) -> Membership:
+        return self.credentials.tracker.membership or Membership(0, self.stores, self.schedulers)
+
     def get_member(self, name: str) -> Member:
-        members = {member.name: member for member in self.stores + self.schedulers}
-        if name not in members:
-            raise InvalidInputError(f"unknown node name {name!r}; the configuration lists {', '.join(members)}")
-        return members[name]
+        membership = self.get_membership()
+        if (member := membership.find_member(name)) is None:
+            names = ", ".join(each.name for each in membership.stores + membership.schedulers)
+            raise InvalidInputError(f"unknown node name {name!r}; the configuration lists {names}")
+        return member
 
 
 class NodeConfig(Struct, frozen=True, kw_only=True):
@@ -111,8 +107,11 @@ def get_config_path(directory: Path, role: Role) -> Path:
     return directory / f"{role}.json"
 
 
-def load_cluster_config(path: Path | str, role: Role = Role.CLIENT) -> ClusterConfig:
-    """Load the configuration file at path or, if path is a cluster directory, its file for role."""
+def load_cluster_config(path: Path | str, role: Role = Role.CLIENT, data_dir: Path | None = None) -> ClusterConfig:
+    """Load the configuration file at path or, if path is a cluster directory, its file for role.
+
+    A newer membership than the file's is kept in a node's data_dir, and otherwise in the user's cache.
+    """
     path = Path(path).absolute()
     if path.is_dir():
         path = get_config_path(path, role)
@@ -121,6 +120,13 @@ def load_cluster_config(path: Path | str, role: Role = Role.CLIENT) -> ClusterCo
         parse_address(member.address)
     store_list = ", ".join(sorted(f"{store.name} at {store.address}" for store in config.stores))
     config = replace(config, credentials=replace(config.credentials, store_list=store_list))
+    # A copy of a local cluster's directory has the same cluster_id.
+    cache_path = (
+        user_cache_path("forerun") / "membership" / sha256(config.cluster_id.encode() + bytes(path)).hexdigest()
+    )
+    saved_path = data_dir.absolute() / "membership" if data_dir else cache_path
+    config.credentials.tracker.restore_record(config.signed_membership, saved_path)
+    config = replace(config, stores=config.get_membership().stores, schedulers=config.get_membership().schedulers)
     if config.etcd_credentials is None:
         return config
     files = (path.parent / file for file in msgspec.structs.astuple(config.etcd_credentials))

@@ -6,20 +6,19 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from forerun.client.status.monitor import ClusterMonitor
-from forerun.config import Member
 from forerun.dashboard.server import run_dashboard
 from forerun.errors import InvalidInputError
 from forerun.job.compile.compiler import compile_tasks
 from forerun.messages.status import LevelCounts, PartitionStatus, SchedulerStatus, WorkerStatus
 from forerun.sink.client import SinkClient
 from forerun.sink.records import Counters, JobRecord, PartitionSummary, StoreStatus
+from tests.harness.config import create_config
 from tests.harness.support import TIMEOUT_S
 
 CHROMIUM_FLAGS = [
@@ -67,7 +66,7 @@ class StubMonitor(ClusterMonitor):
 
     def __init__(self):
         with patch("forerun.client.status.monitor.SinkClient", return_value=self):
-            super().__init__(SimpleNamespace(schedulers=[Member("scheduler-0", "unused:1")], credentials=None))
+            super().__init__(create_config({}, {"scheduler-0": "unused:1"}))
         self.status_count = 0
         self.history = b""
         self.lost_workers = {}

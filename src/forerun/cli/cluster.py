@@ -1,26 +1,39 @@
 """forerun cluster: local clusters, and the configuration of multi-machine ones."""
 
 import asyncio
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from forerun.cli.options import DiskOption, SchedulersOption, SlotsOption, StoresOption, WorkersOption, reject_nan
+from forerun.cluster import changes
 from forerun.cluster.certificates import DEFAULT_VALIDITY_DAYS
 from forerun.cluster.local import READY_TIMEOUT_S, LocalCluster
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.provision import add_bucket, create_cluster_files, issue_certificates
 from forerun.cluster.readiness import wait_for_rejoin
+from forerun.cluster.state import STATE_FILE_NAME
 from forerun.config import load_cluster_config
 from forerun.errors import InvalidInputError
+from forerun.net.membership import Membership
 from forerun.net.tls import Role
 
 _REJOIN_TIMEOUT_S = 20.0
 
-app = typer.Typer(help="Start and stop a local cluster, or configure a multi-machine one.", no_args_is_help=True)
+app = typer.Typer(help="Start, stop, configure and change a cluster.", no_args_is_help=True)
 
 Directory = Annotated[Path, typer.Argument(metavar="DIR", help="The cluster directory.")]
+AuthorityOption = Annotated[
+    Path,
+    typer.Option("--cluster", metavar="DIR", envvar="FORERUN_CLUSTER", help="The directory with authority.json."),
+]
+NameArgument = Annotated[str, typer.Argument(metavar="NAME")]
+AddressArgument = Annotated[
+    str | None, typer.Argument(metavar="[HOST[:PORT]]", help="Default in a local cluster: any free port.")
+]
+OfflineOption = Annotated[bool, typer.Option("--offline", help="Every store is stopped: only write the files.")]
 ValidDaysOption = Annotated[int, typer.Option(min=1, max=3650, help="Days until the certificates expire.")]
 BucketOption = Annotated[
     str | None, typer.Option(metavar="s3://BUCKET/PREFIX", help="Keep large files there, instead of on the stores.")
@@ -73,10 +86,7 @@ def start_node(directory: Directory, name: Annotated[str, typer.Argument(help="A
     was_stopped = cluster.start_node(name)
     cluster.wait_until_listening(name)
     print(f"started {name}" if was_stopped else f"{name} is already running")
-    if cluster.get_node(name).role == Role.STORE:
-        status = asyncio.run(wait_for_rejoin(load_cluster_config(directory), name, _REJOIN_TIMEOUT_S))
-        if status.state != "ready":
-            print(f"{name} is not ready yet ({status.state}): {status.detail}")
+    _wait_for_store(cluster, name)
 
 
 @app.command("down")
@@ -112,6 +122,69 @@ def add_cluster_bucket(
 def renew_certificates(directory: Directory, valid_days: ValidDaysOption = DEFAULT_VALIDITY_DAYS) -> None:
     """Issue new certificates, also after their expiry. Running nodes load them from their files."""
     issue_certificates(directory, valid_days)
+
+
+@app.command("add-scheduler")
+def add_scheduler(
+    name: NameArgument, directory: AuthorityOption, address: AddressArgument = None, offline: OfflineOption = False
+) -> None:
+    """Add a scheduler while jobs run. A local cluster starts it; otherwise start it with the new scheduler.json."""
+    address = _choose_address(directory, name, Role.SCHEDULER, address)
+    membership = _change_membership(directory, partial(changes.add_scheduler, name, address), offline)
+    _report_member(directory, membership, name, "scheduler.json")
+
+
+@app.command("remove-scheduler")
+def remove_scheduler(name: NameArgument, directory: AuthorityOption, offline: OfflineOption = False) -> None:
+    """Remove a scheduler while jobs run. It exits, and the others take over its partitions."""
+    _change_membership(directory, partial(changes.remove_scheduler, name), offline)
+    print(f"removed {name}")
+
+
+@app.command("move-store")
+def move_store(
+    name: NameArgument, directory: AuthorityOption, address: AddressArgument = None, offline: OfflineOption = False
+) -> None:
+    """Give a store a new address while jobs run. Its process exits, and a local cluster starts it there."""
+    address = _choose_address(directory, name, Role.STORE, address)
+    membership = _change_membership(directory, partial(changes.move_store, name, address), offline)
+    _report_member(directory, membership, name, "store.json and etcd/")
+
+
+def _find_local_cluster(directory: Path) -> LocalCluster | None:
+    return LocalCluster(directory) if (directory / STATE_FILE_NAME).exists() else None
+
+
+def _choose_address(directory: Path, name: str, role: Role, address: str | None) -> str:
+    if cluster := _find_local_cluster(directory):
+        return cluster.choose_address(name, role, address)
+    if address is None:
+        raise InvalidInputError(f"{name} needs HOST[:PORT], because {directory} is not a local cluster's directory")
+    return address
+
+
+def _change_membership(directory: Path, edit: changes.Edit, is_offline: bool) -> Membership:
+    if cluster := _find_local_cluster(directory):
+        return cluster.change_membership(edit)
+    return changes.change_membership(directory, edit, is_offline)
+
+
+def _report_member(directory: Path, membership: Membership, name: str, file_names: str) -> None:
+    member = membership.find_member(name)
+    assert member
+    print(name, member.address)
+    if (cluster := _find_local_cluster(directory)) is None:
+        print(f"copy the new {file_names} from {directory} to that machine, and start {name} there")
+    elif cluster.get_node(name).pid:
+        cluster.wait_until_listening(name)
+        _wait_for_store(cluster, name)
+
+
+def _wait_for_store(cluster: LocalCluster, name: str) -> None:
+    if cluster.get_node(name).role == Role.STORE:
+        status = asyncio.run(wait_for_rejoin(load_cluster_config(cluster.directory), name, _REJOIN_TIMEOUT_S))
+        if status.state != "ready":
+            print(f"{name} is not ready yet ({status.state}): {status.detail}")
 
 
 def _parse_worker_values(option: str, assignments: list[str] | None) -> dict[str, float] | None:

@@ -39,7 +39,7 @@ def run_store(
     log_file: LogFileOption = None,
 ) -> None:
     """Run a store and its etcd member in the foreground."""
-    config = load_cluster_config(config_path, Role.STORE)
+    config = load_cluster_config(config_path, Role.STORE, data_dir)
     node = _create_member_node(config, Role.STORE, name, data_dir, listen_host, metrics_address)
     run_node(config, replace(node, bootstrap=bootstrap), log_file)
 
@@ -53,7 +53,7 @@ def run_scheduler(
     log_file: LogFileOption = None,
 ) -> None:
     """Run a scheduler in the foreground."""
-    config = load_cluster_config(config_path, Role.SCHEDULER)
+    config = load_cluster_config(config_path, Role.SCHEDULER, data_dir)
     node = _create_member_node(config, Role.SCHEDULER, name, data_dir, listen_host, metrics_address)
     run_node(config, node, log_file)
 
@@ -81,7 +81,7 @@ def run_worker(
 ) -> None:
     """Run a worker in the foreground. SIGTERM drains it; SIGINT stops it at once."""
     check_stand_ins(corrupt_rate, slowdown)
-    config = load_cluster_config(config_path, Role.WORKER)
+    config = load_cluster_config(config_path, Role.WORKER, data_dir)
     data_dir = data_dir.absolute()
     address = format_address(advertise_host or _find_source_host(config), port)
     parse_address(address)
@@ -137,8 +137,8 @@ def _get_wildcard_host(address: str) -> str:
 
 def _find_source_host(config: ClusterConfig) -> str:
     """Return this machine's IP address on the route to a scheduler. Connecting a UDP socket sends nothing."""
-    for scheduler in config.schedulers:
-        host, port = parse_address(scheduler.address)
+    for member in config.schedulers + config.stores:  # Every listed scheduler may have been removed.
+        host, port = parse_address(member.address)
         with socket.socket(get_address_family(host), socket.SOCK_DGRAM) as sock, suppress(OSError):
             sock.connect((host, port))
             return str(sock.getsockname()[0])

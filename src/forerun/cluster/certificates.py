@@ -37,6 +37,10 @@ def extend_authority(authority: Authority, validity_days: float) -> Authority:
     return _sign_authority(certificate.subject, _load_key(authority))
 
 
+def sign_content(authority: Authority, content: bytes) -> bytes:
+    return _load_key(authority).sign(content, ec.ECDSA(hashes.SHA256()))
+
+
 def _load_key(authority: Authority) -> ec.EllipticCurvePrivateKey:
     key = serialization.load_pem_private_key(authority.private_key.encode(), None)
     assert isinstance(key, ec.EllipticCurvePrivateKey)

@@ -14,18 +14,29 @@ from pathlib import Path
 from msgspec import json
 from msgspec.structs import asdict, replace
 
+from forerun.cluster.changes import Edit, change_membership
 from forerun.cluster.node import LaunchRequest
 from forerun.cluster.options import ClusterOptions, ClusterSize, list_worker_names
 from forerun.cluster.ports import LOOPBACK_HOST, is_port_free, reserve_ports
 from forerun.cluster.processes import STOP_TIMEOUT_S, is_node_running, spawn_module, stop_nodes
-from forerun.cluster.provision import PORTS_PER_STORE, add_bucket, create_cluster_files, is_directory_unused
+from forerun.cluster.provision import (
+    AUTHORITY_FILE_NAME,
+    PORTS_PER_STORE,
+    ClusterDefinition,
+    add_bucket,
+    create_cluster_files,
+    is_directory_unused,
+    lock_definition,
+    write_membership_files,
+)
 from forerun.cluster.readiness import wait_for_schedulers, wait_for_stores
 from forerun.cluster.state import STATE_FILE_NAME, ClusterState, NodeEntry, get_node_paths, lock_directory, read_state
-from forerun.config import NodeConfig, encode_json, load_cluster_config
+from forerun.config import NodeConfig, encode_json, load_cluster_config, read_json_file
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.machine import raise_descriptor_limit
 from forerun.net.address import format_address, parse_address
 from forerun.net.expiry import describe_expiry, get_expiry_time
+from forerun.net.membership import Membership
 from forerun.net.tls import Role
 from forerun.spare_files import replace_file
 
@@ -66,6 +77,7 @@ class LocalCluster:
                 self._write_state(ClusterState(size=size, nodes=self._define_nodes(size, options.bucket)))
                 options = replace(options, bucket=None)
             (self.directory / _CREATION_MARKER_NAME).unlink(missing_ok=True)
+            self._complete_change()
             size = read_state(self.directory).size
             for name in ("data", "logs"):
                 (self.directory / name).mkdir(mode=0o700, exist_ok=True)
@@ -110,6 +122,32 @@ class LocalCluster:
             self._launch_nodes(state, [node])
         return True
 
+    def choose_address(self, name: str, role: Role, requested: str | None) -> str:
+        """Return the address for a store that moves or a scheduler that is added, by default with any free ports."""
+        port_count = PORTS_PER_STORE if role == Role.STORE else 1
+        membership = load_cluster_config(self.directory).get_membership()
+        if name in (node.name for node in self.list_nodes(Role.WORKER)):
+            raise InvalidInputError(f"the name {name!r} belongs to a worker")
+        member = membership.find_member(name)
+        if member and (requested == member.address or (requested is None and role == Role.SCHEDULER)):
+            return member.address
+        if requested is None:
+            return format_address(LOOPBACK_HOST, reserve_ports(self.directory, port_count)[0])
+        host, port = parse_address(requested)
+        if host != LOOPBACK_HOST or not all(map(is_port_free, range(port, 65536)[:port_count])):
+            raise InvalidInputError(f"{name} needs {port_count} free ports on {LOOPBACK_HOST}; {requested} has none")
+        return requested
+
+    def change_membership(self, edit: Edit) -> Membership:
+        """In a running cluster, this also stops the nodes that leave, and starts the new ones without waiting."""
+        with lock_directory(self.directory):
+            is_running = any(map(is_node_running, self.list_nodes(Role.STORE)))
+            membership = change_membership(self.directory, edit, is_offline=not is_running)
+            self._update_nodes(state := read_state(self.directory), membership)
+            if is_running:
+                self._launch_nodes(state, [node for node in state.nodes if not node.launch_id])
+        return membership
+
     def wait_until_listening(self, name: str) -> None:
         """Wait until a node has bound its port, which it does even without a majority of stores."""
         node = self.get_node(name)
@@ -152,6 +190,28 @@ class LocalCluster:
             self._reap_children()
             for node in state.nodes:
                 node.pid = None
+            self._write_state(state)
+
+    def _complete_change(self) -> None:
+        """Bring the other files up to date after an interrupted change_membership."""
+        if (path := self.directory / AUTHORITY_FILE_NAME).exists() and read_json_file(
+            path, ClusterDefinition
+        ).signed_membership:
+            with lock_definition(self.directory) as definition:
+                write_membership_files(self.directory, definition)
+            self._update_nodes(read_state(self.directory), load_cluster_config(self.directory).get_membership())
+
+    def _update_nodes(self, state: ClusterState, membership: Membership) -> None:
+        """Make state list the members, and stop the processes that run at other addresses. A store keeps its data."""
+        previous = {(node.name, node.address): node for node in state.nodes if node.role != Role.WORKER}
+        members = [
+            previous.get((member.name, member.address)) or self._define_node(role, member.name, member.address)
+            for role, role_members in ((Role.STORE, membership.stores), (Role.SCHEDULER, membership.schedulers))
+            for member in role_members
+        ]
+        if (nodes := members + [node for node in state.nodes if node.role == Role.WORKER]) != state.nodes:
+            stop_nodes([node for node in previous.values() if node not in members])
+            state.nodes, state.size = nodes, replace(state.size, schedulers=len(membership.schedulers))
             self._write_state(state)
 
     def _add_bucket(self, bucket: str) -> None:

@@ -18,6 +18,7 @@ from forerun.cluster.renewal import follow_renewals
 from forerun.config import ClusterConfig, NodeConfig, decode_json, load_cluster_config
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.machine import limit_malloc_arenas, raise_descriptor_limit
+from forerun.net.membership import Membership
 from forerun.net.tls import Role
 
 logger = logging.getLogger("forerun.cluster.node")
@@ -63,8 +64,26 @@ def run_node(config: ClusterConfig, node: NodeConfig, log_file: Path | None) -> 
         logger.info("stopped")
 
 
+class _RemovalListener:
+    """Stops a store or a scheduler once the membership no longer lists it as it did at its start."""
+
+    def __init__(self, config: ClusterConfig, name: str, task: asyncio.Task[None]) -> None:
+        self._member = config.get_member(name)
+        self._connections = config.credentials.tracker.connections
+        self._task = task
+
+    def apply_membership(self, membership: Membership) -> None:
+        if (member := membership.find_member(self._member.name)) != self._member and not self._task.cancelling():
+            logger.warning("%s has %s", self._member.name, f"moved to {member.address}" if member else "been removed")
+            self._task.cancel()
+            for connection in list(self._connections):  # No reply that is under way may complete a majority.
+                connection.close()
+
+
 async def _serve_until_signal(config: ClusterConfig, node: NodeConfig) -> None:
     task = asyncio.create_task(resolve_name(_SERVERS[node.role])(config, node))
+    if node.role != Role.WORKER:
+        config.credentials.tracker.listeners.add(_listener := _RemovalListener(config, node.name, task))
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
     renewals = asyncio.create_task(follow_renewals(config))
@@ -78,7 +97,8 @@ def main() -> None:
     if data := sys.stdin.buffer.read():
         request = decode_json(data, LaunchRequest)
         try:
-            run_node(load_cluster_config(request.cluster_directory, request.node.role), request.node, request.log_file)
+            config = load_cluster_config(request.cluster_directory, request.node.role, request.node.data_dir)
+            run_node(config, request.node, request.log_file)
         except ForerunError as error:
             sys.exit(f"error: {error}")
 

@@ -1,6 +1,9 @@
 """Writes a cluster's configuration files and certificates. docs/deployment.md describes the layout."""
 
 import os
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from msgspec import Struct, json
@@ -20,14 +23,15 @@ from forerun.config import (
     FORMAT_VERSION,
     ClusterConfig,
     EtcdCredentials,
-    Member,
     check_member_counts,
     encode_json,
     get_config_path,
     read_json_file,
 )
 from forerun.errors import InvalidInputError
+from forerun.locks import hold_lock_file
 from forerun.net.address import format_address, parse_address
+from forerun.net.membership import Member
 from forerun.net.tls import Credentials, Role
 
 FIRST_STORE_PORT = 7400
@@ -37,7 +41,7 @@ AUTHORITY_FILE_NAME = "authority.json"
 TLS_SERVER_NAME = "forerun"  # For HTTPS clients of the metrics endpoint, which insist on a name.
 
 
-class _ClusterDefinition(Struct, kw_only=True):
+class ClusterDefinition(Struct, kw_only=True):
     """Everything from which the other files are generated. No node reads it."""
 
     format_version: int = FORMAT_VERSION
@@ -47,6 +51,32 @@ class _ClusterDefinition(Struct, kw_only=True):
     authority: Authority
     etcd_authority: Authority
     bucket: str = ""
+    signed_membership: bytes = b""  # As in ClusterConfig.
+
+    def create_config(self, role: Role, validity_days: float = DEFAULT_VALIDITY_DAYS) -> ClusterConfig:
+        """Return a configuration with a new key."""
+        return ClusterConfig(
+            cluster_id=self.cluster_id,
+            role=role,
+            stores=self.stores,
+            schedulers=self.schedulers,
+            credentials=issue_credentials(self.authority, role, [TLS_SERVER_NAME], validity_days),
+            bucket=self.bucket,
+            signed_membership=self.signed_membership,
+        )
+
+
+@contextmanager
+def lock_definition(directory: Path) -> Iterator[ClusterDefinition]:
+    """Yield the content of authority.json, and exclude other processes that change it."""
+    if not (directory / AUTHORITY_FILE_NAME).is_file():
+        raise InvalidInputError(f"{directory} is not a cluster directory with the file {AUTHORITY_FILE_NAME}")
+    with hold_lock_file(directory / "authority.lock", None):
+        yield read_json_file(directory / AUTHORITY_FILE_NAME, ClusterDefinition)
+
+
+def write_definition(directory: Path, definition: ClusterDefinition) -> None:
+    write_json_file(directory / AUTHORITY_FILE_NAME, definition)
 
 
 def create_cluster_files(
@@ -63,9 +93,12 @@ def create_cluster_files(
     """
     check_member_counts(len(stores), len(schedulers))
     cluster_id = os.urandom(8).hex()
-    definition = _ClusterDefinition(
+    definition = ClusterDefinition(
         cluster_id=cluster_id,
-        stores=[_create_store_member(index, text) for index, text in enumerate(stores)],
+        stores=[
+            create_store_member(f"store-{index}", text, FIRST_STORE_PORT + index * PORTS_PER_STORE)
+            for index, text in enumerate(stores)
+        ],
         schedulers=[
             Member(f"scheduler-{index}", format_address(*parse_address(text, FIRST_SCHEDULER_PORT + index)))
             for index, text in enumerate(schedulers)
@@ -74,7 +107,7 @@ def create_cluster_files(
         etcd_authority=create_authority(f"forerun {cluster_id} etcd"),
         bucket="" if bucket is None else normalize_bucket_url(bucket),
     )
-    _check_ports(definition.stores + definition.schedulers)
+    check_ports(definition.stores + definition.schedulers)
     if definition.bucket:
         check_bucket(definition.bucket)
     try:
@@ -82,7 +115,7 @@ def create_cluster_files(
         if not (may_overwrite or is_directory_unused(directory)):
             raise InvalidInputError(f"cannot create a cluster in {directory}: the directory is not empty")
         directory.chmod(0o700)
-        write_json_file(directory / AUTHORITY_FILE_NAME, definition)
+        write_definition(directory, definition)
     except OSError as error:
         raise InvalidInputError(f"cannot create a cluster in {directory}: {error.strerror}") from error
     issue_certificates(directory, validity_days)
@@ -90,16 +123,26 @@ def create_cluster_files(
 
 def add_bucket(directory: Path, bucket: str) -> None:
     """Name bucket in the files of an existing cluster. A node uses it from its next start."""
-    definition, url = read_json_file(directory / AUTHORITY_FILE_NAME, _ClusterDefinition), normalize_bucket_url(bucket)
-    if definition.bucket not in ("", url):
-        raise InvalidInputError(f"the cluster in {directory} keeps its files in {definition.bucket}, not in {url}")
-    paths = [get_config_path(directory, role) for role in Role]
-    configs = {path: config for path in paths if (config := read_json_file(path, ClusterConfig)).bucket != url}
-    check_bucket(url)
-    if configs:
-        write_json_file(directory / AUTHORITY_FILE_NAME, replace(definition, bucket=url))
-    for path, config in configs.items():
-        write_json_file(path, replace(config, bucket=url))
+    url = normalize_bucket_url(bucket)
+    with lock_definition(directory) as definition:
+        if definition.bucket not in ("", url):
+            raise InvalidInputError(f"the cluster in {directory} keeps its files in {definition.bucket}, not in {url}")
+        configs = {path: config for path, config in _read_configs(directory).items() if config.bucket != url}
+        check_bucket(url)
+        if configs:
+            write_definition(directory, replace(definition, bucket=url))
+        for path, config in configs.items():
+            write_json_file(path, replace(config, bucket=url))
+
+
+def write_membership_files(directory: Path, definition: ClusterDefinition) -> None:
+    """Write the membership of definition to the files that lack it. They keep their keys, apart from etcd's."""
+    for path, config in _read_configs(directory).items():
+        if config.signed_membership != definition.signed_membership:
+            if config.role == Role.STORE and _list_hosts(config.stores) != _list_hosts(definition.stores):
+                _write_etcd_files(directory, definition, DEFAULT_VALIDITY_DAYS)
+            members = replace(config, stores=definition.stores, schedulers=definition.schedulers)
+            write_json_file(path, replace(members, signed_membership=definition.signed_membership))
 
 
 def is_directory_unused(directory: Path) -> bool:
@@ -108,29 +151,35 @@ def is_directory_unused(directory: Path) -> bool:
 
 def issue_certificates(directory: Path, validity_days: int = DEFAULT_VALIDITY_DAYS) -> None:
     """Write every role's file with a new key. The CAs stay, so nodes with old and new files accept each other."""
-    stored = read_json_file(directory / AUTHORITY_FILE_NAME, _ClusterDefinition)
-    definition = replace(
-        stored,
-        authority=extend_authority(stored.authority, validity_days),
-        etcd_authority=extend_authority(stored.etcd_authority, validity_days),
-    )
-    if definition != stored:
-        write_json_file(directory / AUTHORITY_FILE_NAME, definition)
-    hosts = dict.fromkeys([*(parse_address(store.address)[0] for store in definition.stores), "127.0.0.1", "localhost"])
-    etcd_credentials = issue_credentials(definition.etcd_authority, "etcd", hosts, validity_days)
-    etcd_files = EtcdCredentials(*_write_pem_files(directory, "etcd", etcd_credentials))
-    _write_pem_files(directory, "metrics", issue_credentials(definition.authority, "metrics", (), validity_days))
-    for role in Role:
-        config = ClusterConfig(
-            cluster_id=definition.cluster_id,
-            role=role,
-            stores=definition.stores,
-            schedulers=definition.schedulers,
-            credentials=issue_credentials(definition.authority, role, [TLS_SERVER_NAME], validity_days),
-            etcd_credentials=etcd_files if role == Role.STORE else None,
-            bucket=definition.bucket,
+    with lock_definition(directory) as stored:
+        definition = replace(
+            stored,
+            authority=extend_authority(stored.authority, validity_days),
+            etcd_authority=extend_authority(stored.etcd_authority, validity_days),
         )
-        write_json_file(get_config_path(directory, role), config)
+        if definition != stored:
+            write_definition(directory, definition)
+        etcd_files = _write_etcd_files(directory, definition, validity_days)
+        _write_pem_files(directory, "metrics", issue_credentials(definition.authority, "metrics", (), validity_days))
+        for role in Role:
+            config = definition.create_config(role, validity_days)
+            config = replace(config, etcd_credentials=etcd_files if role == Role.STORE else None)
+            write_json_file(get_config_path(directory, role), config)
+
+
+def _read_configs(directory: Path) -> dict[Path, ClusterConfig]:
+    paths = [get_config_path(directory, role) for role in Role]
+    return {path: read_json_file(path, ClusterConfig) for path in paths if path.exists()}
+
+
+def _list_hosts(members: list[Member]) -> list[str]:
+    return [parse_address(member.address)[0] for member in members]
+
+
+def _write_etcd_files(directory: Path, definition: ClusterDefinition, validity_days: int) -> EtcdCredentials:
+    hosts = dict.fromkeys([*_list_hosts(definition.stores), "127.0.0.1", "localhost"])
+    credentials = issue_credentials(definition.etcd_authority, "etcd", hosts, validity_days)
+    return EtcdCredentials(*_write_pem_files(directory, "etcd", credentials))
 
 
 def write_json_file(path: Path, value: object) -> None:
@@ -156,12 +205,21 @@ def _write_pem_files(directory: Path, subdirectory: str, credentials: Credential
     return list(contents)
 
 
-def _create_store_member(index: int, text: str) -> Member:
-    host, port = parse_address(text, FIRST_STORE_PORT + index * PORTS_PER_STORE)
-    return Member(f"store-{index}", format_address(host, port), etcd_peer_port=port + 1, etcd_client_port=port + 2)
+def check_name(kind: str, name: str) -> None:
+    """A name is also that of a file."""
+    if not re.fullmatch(r"\w[\w.@-]{0,63}", name, re.ASCII):
+        raise InvalidInputError(
+            f"invalid {kind} name {name!r}: expected 1 to 64 ASCII letters, digits and _ . @ -, "
+            "of which the first is none of the last three"
+        )
 
 
-def _check_ports(members: list[Member]) -> None:
+def create_store_member(name: str, address: str, default_port: int) -> Member:
+    host, port = parse_address(address, default_port)
+    return Member(name, format_address(host, port), etcd_peer_port=port + 1, etcd_client_port=port + 2)
+
+
+def check_ports(members: list[Member]) -> None:
     users: dict[tuple[str, int], str] = {}
     for member in members:
         host, first_port = parse_address(member.address)

@@ -44,7 +44,7 @@ async def wait_for_rejoin(config: ClusterConfig, name: str, timeout_s: float) ->
 
 async def wait_for_schedulers(config: ClusterConfig, worker_count: int, on_wait: WaitObserver) -> None:
     """Return once every scheduler has seen at least worker_count workers."""
-    for scheduler in config.schedulers:
+    for scheduler in config.get_membership().schedulers:
         with closing(RpcClient(scheduler.address, config.credentials, Role.SCHEDULER)) as client:
             while True:
                 try:

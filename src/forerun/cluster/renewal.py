@@ -1,4 +1,4 @@
-"""Lets a running node take over a renewed certificate from its configuration file."""
+"""Lets a running node take over a renewed certificate or a newer membership from its configuration file."""
 
 import asyncio
 import logging
@@ -21,6 +21,8 @@ async def follow_renewals(config: ClusterConfig) -> None:
             latest = await asyncio.to_thread(load_cluster_config, config.path, config.role)
             is_same_owner = (latest.cluster_id, latest.role) == (config.cluster_id, config.role)
             renewed = replace(latest.credentials, store_list=config.credentials.store_list)
+            if is_same_owner:
+                config.credentials.tracker.adopt_record(latest.signed_membership)
             if is_same_owner and renewed != get_current_credentials(config.credentials):
                 renew_credentials(config.credentials, renewed)
                 logger.info("loaded a new certificate from %s", config.path)

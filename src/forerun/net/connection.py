@@ -16,8 +16,17 @@ from typing import Any, TypeVar, cast
 
 from msgspec import DecodeError, msgpack
 
+from forerun.errors import InvalidInputError
 from forerun.net.counters import SendCounters, read_send_counters
-from forerun.net.framing import MAX_FRAME_BYTES, FrameParser, FrameTooLargeError, encode_frame
+from forerun.net.framing import (
+    MAX_FRAME_BYTES,
+    MEMBERSHIP_MARKER,
+    FrameParser,
+    FrameTooLargeError,
+    encode_frame,
+    encode_membership_frame,
+)
+from forerun.net.membership import Membership, MembershipTracker, compute_rank
 from forerun.net.reader_set import ReaderSet
 from forerun.net.tls import Role, get_peer_role
 
@@ -46,9 +55,10 @@ class TlsSession:
 class Connection:
     """Delivers messages in order until it closes. Nothing is received before start()."""
 
-    def __init__(self, sock: socket.socket, session: TlsSession, peer_address: str) -> None:
+    def __init__(self, sock: socket.socket, session: TlsSession, peer_address: str, tracker: MembershipTracker) -> None:
         self.peer_role: Role = get_peer_role(session.tls)
         self.peer_address = peer_address
+        self.tracker = tracker
         self.close_reason = ""
         self.is_closed = False
         self.on_partial_frame: Callable[[], object] | None = None  # Called when bytes arrive that complete no frame.
@@ -63,6 +73,18 @@ class Connection:
         self._closed_event = asyncio.Event()
         self._flushed_event = asyncio.Event()
         self._on_close: Callable[[], object] | None = None
+        self._peer_rank = b""  # Of the newest membership record that the peer has, or has been sent.
+
+    def share_membership(self, peer_rank: bytes) -> None:
+        """From now on, send the tracker's record whenever the peer lacks it."""
+        self._peer_rank = peer_rank
+        self.tracker.connections.add(self)
+        self.apply_membership(self.tracker.membership)
+
+    def apply_membership(self, membership: Membership | None) -> None:
+        if self._peer_rank < self.tracker.rank:
+            self._peer_rank = self.tracker.rank
+            self.send_frame(encode_membership_frame(self.tracker.signed))
 
     def start(
         self,
@@ -220,7 +242,10 @@ class Connection:
                 try:
                     message = self._decode(payload)
                 except (DecodeError, ValueError, TypeError, OverflowError, RecursionError, MemoryError) as error:
-                    return self._reject_frame(error)
+                    self._handle_undecodable_frame(payload, error)
+                    if self.is_closed:
+                        return
+                    continue
                 try:
                     self._on_message(message)
                 except Exception:
@@ -259,6 +284,16 @@ class Connection:
         except ssl.SSLWantReadError:
             pass  # The last record is incomplete.
         return b"".join(records)
+
+    def _handle_undecodable_frame(self, payload: memoryview, decode_error: Exception) -> None:
+        """Looking for a membership record only here keeps the check off the path of other frames."""
+        if payload[:1] != MEMBERSHIP_MARKER or len(payload) == 1:
+            return self._reject_frame(decode_error)
+        try:
+            self._peer_rank = max(self._peer_rank, compute_rank(signed := bytes(payload[1:])))
+            self.tracker.adopt_record(signed)
+        except InvalidInputError as error:
+            self._reject_frame(error)
 
     def _reject_frame(self, error: Exception) -> None:
         logger.warning("malformed frame from %s %s: %.200s", self.peer_role, self.peer_address, error)

@@ -8,12 +8,15 @@ import re
 import socket
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import NoReturn
 
+from forerun.concurrency import cancel_tasks
 from forerun.net.address import parse_address
 from forerun.net.connection import Connection
 from forerun.net.expiry import RENEWAL_ADVICE
 from forerun.net.handshake import perform_handshake
+from forerun.net.membership import Member
 from forerun.net.tls import RENEWAL_POLL_INTERVAL_S, Credentials, Role, get_current_credentials
 
 logger = logging.getLogger(__name__)
@@ -67,6 +70,27 @@ async def maintain_connection(
             logged_reason = reason
         await asyncio.sleep(backoff_s * random.uniform(0.5, 1.0))
         backoff_s = min(backoff_s * 1.5, _MAX_REDIAL_DELAY_S)
+
+
+async def maintain_scheduler_connections(
+    list_schedulers: Callable[[], list[Member]],
+    credentials: Credentials,
+    on_connect: Callable[[str, Connection], object],
+) -> NoReturn:
+    """Like maintain_connection, for each scheduler that is listed after the latest change of the membership."""
+    tasks: dict[Member, asyncio.Task[NoReturn]] = {}
+    async with asyncio.TaskGroup() as group:
+        while True:
+            schedulers = list_schedulers()
+            if removed := [tasks.pop(each) for each in tasks.keys() - set(schedulers)]:
+                await cancel_tasks(removed)
+                continue
+            for each in schedulers:
+                if each not in tasks:
+                    tasks[each] = group.create_task(
+                        maintain_connection(each.address, credentials, Role.SCHEDULER, partial(on_connect, each.name))
+                    )
+            await credentials.tracker.wait_for_change()
 
 
 def describe_error(error: Exception) -> str:

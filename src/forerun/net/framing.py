@@ -10,6 +10,7 @@ from msgspec import msgpack
 MAX_FRAME_BYTES = 64 << 20
 HEADER_BYTES = 4
 FRAGMENT_HEADER = 0xFFFFFFFF
+MEMBERSHIP_MARKER = b"\xc1"  # Begins a payload that is a signed membership record. MessagePack never uses this byte.
 _PREALLOCATED_SIZES = range(128 << 10, 4 << 20)  # Of payloads, such as the chunks of blobs.
 
 _pack_header = struct.Struct(">I").pack
@@ -29,6 +30,10 @@ def encode_frame(message: object) -> bytes:
     *fragments, last = (view[start : start + MAX_FRAME_BYTES] for start in range(0, len(view), MAX_FRAME_BYTES))
     parts = [part for fragment in fragments for part in (_pack_header(FRAGMENT_HEADER), fragment)]
     return b"".join([*parts, _pack_header(len(last)), last])
+
+
+def encode_membership_frame(signed: bytes) -> bytes:
+    return _pack_header(len(MEMBERSHIP_MARKER + signed)) + MEMBERSHIP_MARKER + signed
 
 
 class FrameParser:

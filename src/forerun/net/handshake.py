@@ -1,4 +1,4 @@
-"""Turns a TCP socket into a Connection: socket options, mutual TLS, then the protocol version and the stores."""
+"""Turns a TCP socket into a Connection: socket options, mutual TLS, then the protocol version and the membership."""
 
 import asyncio
 import socket
@@ -20,6 +20,7 @@ _GREETING_FORMAT = struct.Struct(">8sI")
 _MAX_GREETING_BYTES = 16 << 10
 _MAGIC = b"forerun\0"
 GREETING = _GREETING_FORMAT.pack(_MAGIC, PROTOCOL_VERSION)  # Begins the first TLS record in each direction.
+_RANK_MARKER = b"\0"  # Follows it with the rank of the membership record. Without a record, the list of stores does.
 
 
 class ProtocolVersionError(ConnectionError):
@@ -27,7 +28,7 @@ class ProtocolVersionError(ConnectionError):
 
 
 class StoreListError(ConnectionError):
-    """The peer's configuration lists other stores, so its majorities need not overlap with this node's."""
+    """Neither side has a signed record, and the peer's configuration lists other stores than this one."""
 
 
 async def perform_handshake(
@@ -42,12 +43,14 @@ async def perform_handshake(
         session = TlsSession(create_context(credentials, server_side), server_side)
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
             await _complete_operation(sock, session, session.tls.do_handshake, step_limit)
-            connection = Connection(sock, session, peer_address)  # Refuses a certificate without a role.
-            session.tls.write(GREETING + credentials.store_list.encode())
+            tracker = credentials.tracker
+            connection = Connection(sock, session, peer_address, tracker)  # Refuses a certificate without a role.
+            store_list = "" if tracker.rank else credentials.store_list
+            session.tls.write(GREETING + (_RANK_MARKER + tracker.rank if tracker.rank else store_list.encode()))
             greeting = await _complete_operation(
                 sock, session, lambda: session.tls.read(_MAX_GREETING_BYTES), step_limit
             )
-        _check_greeting(greeting, credentials.store_list)
+        connection.share_membership(_parse_greeting(greeting, store_list))
         return connection
     except BaseException:
         sock.close()
@@ -106,7 +109,8 @@ async def _wait_readable(sock: socket.socket) -> None:
         loop.remove_reader(sock.fileno())
 
 
-def _check_greeting(greeting: bytes, store_list: str) -> None:
+def _parse_greeting(greeting: bytes, store_list: str) -> bytes:
+    """Return the rank of the peer's membership record."""
     if len(greeting) < _GREETING_FORMAT.size or not greeting.startswith(_MAGIC):
         raise ConnectionError(f"invalid greeting {greeting[:32]!r}")
     _, version = _GREETING_FORMAT.unpack_from(greeting)
@@ -114,9 +118,12 @@ def _check_greeting(greeting: bytes, store_list: str) -> None:
         raise ProtocolVersionError(
             f"the peer uses wire protocol version {version}; this release uses version {PROTOCOL_VERSION}"
         )
+    if greeting.startswith(GREETING + _RANK_MARKER):
+        return greeting.removeprefix(GREETING + _RANK_MARKER)
     peer_list = greeting[_GREETING_FORMAT.size :].decode(errors="replace")
     if peer_list and store_list and peer_list != store_list:
         raise StoreListError(
             f"the peer's configuration lists other stores ({peer_list}) than this one ({store_list}); "
-            "give every node and client the same list, and restart the nodes whose list was wrong"
+            "restore the edited file, and change addresses only with `forerun cluster move-store`"
         )
+    return b""

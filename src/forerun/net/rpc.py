@@ -322,6 +322,11 @@ class RpcClient:
             self._task.cancel()
         self._reset_connection("closed locally")
 
+    def change_address(self, address: str) -> None:
+        """Fail the calls in flight, so that no later reply comes from the previous address."""
+        self.close()
+        self.address, self.transfer_clock = address, get_transfer_clock(address)
+
     def _send_requests(self, window: _Window) -> None:
         if self._connection is None:
             self._task = self._task or asyncio.create_task(self._run_connection())

@@ -5,11 +5,12 @@ import ssl
 from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import StrEnum
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 from msgspec import Struct
 
 from forerun.errors import InvalidInputError
+from forerun.net.membership import MembershipTracker
 
 RENEWAL_POLL_INTERVAL_S = 3.0
 
@@ -21,13 +22,18 @@ class Role(StrEnum):
     CLIENT = "client"
 
 
-class Credentials(Struct, frozen=True, omit_defaults=True):
+class Credentials(Struct, frozen=True, omit_defaults=True, dict=True):
     """The cluster's CA certificate, and one role's certificate and private key, all as PEM text."""
 
     ca_certificate: str
     certificate: str
     private_key: str
-    store_list: str = ""  # Of the configuration that they were loaded with. A peer with another one is refused.
+    store_list: str = ""  # Of the configuration. Until either side has a signed record, another one is refused.
+
+    @cached_property
+    def tracker(self) -> MembershipTracker:
+        """Shared by every connection that is made with this object."""
+        return MembershipTracker(self.ca_certificate)
 
     def __repr__(self) -> str:
         return "Credentials(...)"  # Keeps private_key out of logs and tracebacks.

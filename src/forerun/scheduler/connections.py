@@ -38,6 +38,12 @@ class NamedConnections(Generic[HelloT]):
         self._allowed_names = allowed_names
         self._readers = readers
 
+    def set_allowed_names(self, names: set[str]) -> None:
+        self._allowed_names = names
+        for name in self.by_name.keys() - names:
+            self.by_name[name].close(f"{name} is no longer a member")
+            self._remove_connection(name, self.by_name[name])
+
     def accept_connection(self, connection: Connection) -> None:
         name: str | None = None
 

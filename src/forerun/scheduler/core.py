@@ -233,6 +233,12 @@ class Scheduler:
 
     # Other schedulers
 
+    def set_schedulers(self, names: list[str]) -> None:
+        """names includes this scheduler and every connected peer."""
+        self._position = sorted(names).index(self.name) / len(names)
+        self._ownership.set_schedulers(names)
+        self._claim_partitions()
+
     def add_peer(self, scheduler: str) -> None:
         self._peers.add_peer(scheduler)
         self._costs.add_peer(scheduler)

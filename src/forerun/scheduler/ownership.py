@@ -58,6 +58,10 @@ class OwnershipTracker:
         self._peers = {peer: _PeerLiveness() for peer in scheduler_names if peer != name}
         self._epochs: dict[tuple[int, int], int] = {}  # By job key and partition.
 
+    def set_schedulers(self, names: list[str]) -> None:
+        """An added scheduler may not be running yet, so it is given no partition before its first heartbeat."""
+        self._peers = {name: self._peers.get(name, _PeerLiveness(expired=True)) for name in names if name != self._name}
+
     def is_own(self, ownership: Ownership) -> bool:
         return ownership.scheduler == self._name and ownership.incarnation == self._heartbeat.incarnation
 

@@ -26,9 +26,10 @@ from forerun.messages.trees import CompareTrees, GetDonors
 from forerun.messages.worker import FromWorker, Hello, PartitionKey, ToWorker
 from forerun.metrics import Sample, build_expiry_sample, serve_metrics
 from forerun.net.connection import Connection
-from forerun.net.dialer import maintain_connection
+from forerun.net.dialer import maintain_scheduler_connections
 from forerun.net.expiry import get_expiry_time
 from forerun.net.listener import Listener
+from forerun.net.membership import Member, Membership
 from forerun.net.reader_set import ReaderSet
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
@@ -77,7 +78,8 @@ class SchedulerServer:
         self._tasks = tasks
         self._loop = asyncio.get_running_loop()
         self._incarnation = secrets.randbits(62) + 1
-        self._core = core = Scheduler(node.name, self._incarnation, [each.name for each in config.schedulers], self)
+        names = [each.name for each in config.get_membership().schedulers]
+        self._core = core = Scheduler(node.name, self._incarnation, names, self)
         self._worker_readers = ReaderSet()
         self._workers = NamedConnections(
             msgpack.Decoder(list[FromWorker]),
@@ -93,7 +95,7 @@ class SchedulerServer:
             on_open=lambda hello: self._deliver_event(core.add_peer, hello.name),
             on_frame=lambda name, messages: self._deliver_event(core.receive_from_peer, name, messages),
             on_close=lambda name: self._deliver_event(core.remove_peer, name),
-            allowed_names={each.name for each in config.schedulers} - {node.name},
+            allowed_names=set(names) - {node.name},
         )
         self._tree_queries = TreeQueries(core.tables.registry, self.send_to_worker)
         store_names = [each.name for each in config.stores]
@@ -108,6 +110,13 @@ class SchedulerServer:
         self._has_claims = asyncio.Event()
         self._is_step_scheduled = False
         self._stopped: asyncio.Future[None] = self._loop.create_future()
+        config.credentials.tracker.listeners.add(self)
+
+    def apply_membership(self, membership: Membership) -> None:
+        names = [each.name for each in membership.schedulers]
+        if self._node.name in names:  # Otherwise the node is about to stop.
+            self._peers.set_allowed_names(set(names) - {self._node.name})
+            self._deliver_event(self._core.set_schedulers, names)
 
     async def serve_forever(self) -> None:
         """Raises the first exception of the state machine, whose state can then no longer be trusted."""
@@ -127,11 +136,11 @@ class SchedulerServer:
             Role.CLIENT: rpc.accept_connection,
         }
         with closing(self._worker_readers), closing(Listener(node.listen_address, config.credentials, acceptors)):
-            for peer in config.schedulers:
-                if peer.name < node.name:
-                    self._tasks.create_task(
-                        maintain_connection(peer.address, config.credentials, Role.SCHEDULER, self._greet_peer)
-                    )
+            self._tasks.create_task(
+                maintain_scheduler_connections(
+                    self._list_dialed_peers, config.credentials, lambda _, connection: self._greet_peer(connection)
+                )
+            )
             for routine in self._watch_assignments, self._exchange_heartbeats, self._report_status, self._run_ticks:
                 self._tasks.create_task(routine())
             self._tasks.create_task(self._generations.resolve_conflicts())
@@ -148,6 +157,9 @@ class SchedulerServer:
 
     def _collect_samples(self) -> list[Sample]:
         return [*collect_samples(self._core), build_expiry_sample(min(self._get_expiry_times().values()))]
+
+    def _list_dialed_peers(self) -> list[Member]:
+        return [each for each in self._config.get_membership().schedulers if each.name < self._node.name]
 
     def _greet_peer(self, connection: Connection) -> None:
         self._peers.accept_connection(connection)

@@ -220,7 +220,9 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             except ClusterUnavailableError as error:
                 return StoreStatus(link.name, link.address, "unreachable", str(error))
 
-        return await asyncio.gather(*map(get_status, self._pool.links.values()))
+        return await self.config.credentials.tracker.repeat_until_current(
+            lambda: asyncio.gather(*map(get_status, self._pool.links.values()))
+        )
 
     async def read_logs(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[bytes]]:
         """Return each partition's batch digests from its start index on, linearizably and at one revision."""

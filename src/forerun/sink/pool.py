@@ -12,8 +12,9 @@ from typing import Any, TypeVar, overload
 from msgspec import Struct
 
 from forerun.concurrency import BackgroundTasks, discard_tasks
-from forerun.config import ClusterConfig, Member
+from forerun.config import ClusterConfig
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError, InvalidInputError
+from forerun.net.membership import Member, Membership
 from forerun.net.rpc import InternalError, PeerUnreachableError, RpcClient
 from forerun.net.tls import Credentials, Role
 from forerun.sink.blob_protocol import MissingUploadError, StoreFullError
@@ -40,13 +41,17 @@ class StoreLink:
 
     def __init__(self, member: Member, credentials: Credentials) -> None:
         self.name = member.name
-        self.address = member.address
+        self.member = member
         self.is_suspected = False  # The store is silent, late or not ready.
         self.served_at = -math.inf  # The time.monotonic() at which it last reported that it serves requests.
         self.client = RpcClient(member.address, credentials, Role.STORE)
         self._operation_count = 0
         self._probe_delay_s = 0.0  # A decaying maximum.
         self._monitor: asyncio.Task[None] | None = None
+
+    @property
+    def address(self) -> str:
+        return self.member.address
 
     @property
     def is_transferring(self) -> bool:
@@ -110,11 +115,19 @@ class StoreLink:
 
 class StorePool:
     def __init__(self, config: ClusterConfig, outage_timeout_s: float = OUTAGE_TIMEOUT_S) -> None:
-        self.links = {member.name: StoreLink(member, config.credentials) for member in config.stores}
+        self.links = {member.name: StoreLink(member, config.credentials) for member in config.get_membership().stores}
         self.majority = compute_majority(len(self.links))
         self._outage_timeout_s = outage_timeout_s
         self._preference = random.sample(list(self.links.values()), len(self.links))  # Spreads callers over stores.
         self._lagging = {name: BackgroundTasks() for name in self.links}
+        config.credentials.tracker.listeners.add(self)
+
+    def apply_membership(self, membership: Membership) -> None:
+        """The process that a store had before it moved counts towards no later majority."""
+        for member in membership.stores:
+            if (link := self.links.get(member.name)) and link.member != member:
+                link.member = member
+                link.client.change_address(member.address)
 
     def close(self) -> None:
         for tasks in self._lagging.values():
@@ -122,9 +135,9 @@ class StorePool:
         for link in self.links.values():
             link.close()
 
-    async def open_connections(self) -> None:
+    async def open_connections(self, timeout_s: float = _MIN_SUSPICION_TIMEOUT_S) -> None:
         """Connect to every store that answers, so that the first real request need not."""
-        probes = (link.client.call(ProbeStore(), ProbeResult, _MIN_SUSPICION_TIMEOUT_S) for link in self.links.values())
+        probes = (link.client.call(ProbeStore(), ProbeResult, timeout_s) for link in self.links.values())
         await asyncio.gather(*probes, return_exceptions=True)
 
     def rank_links(self) -> list[StoreLink]:

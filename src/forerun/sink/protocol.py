@@ -45,6 +45,10 @@ class GetStoreTime(Struct, tag=True):
     """Answered by the store's Unix time."""
 
 
+class SaveMembership(Struct, tag=True):
+    """Answered by the rank of the store's membership record, once that is durable. The connection relays the record."""
+
+
 class ListJobs(Struct, tag=True):
     """Answered by a list of the next JobRecord in the order of their keys, and whether they are the last."""
 

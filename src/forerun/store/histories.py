@@ -20,6 +20,7 @@ from forerun.monitoring.history import encode_history, observe_job
 from forerun.monitoring.incidents import Incident
 from forerun.monitoring.observer import NodeObserver
 from forerun.monitoring.recorder import JobRecorder
+from forerun.net.membership import Membership
 from forerun.sink.client import SinkClient
 from forerun.sink.protocol import STATUS_INTERVAL_S, GetHistory, GetStoreTime, JobProgress, ReportStatus
 from forerun.sink.quorum import compute_majority
@@ -57,9 +58,13 @@ class HistoryService:
         self._config = config
         self._records = records
         self._store_index = store_index
-        self._observer = NodeObserver([member.name for member in config.schedulers])
+        self._observer = NodeObserver([member.name for member in config.get_membership().schedulers])
         self._recorders: dict[int, JobRecorder] = {}  # This and _progress are by job key.
         self._progress: dict[int, JobProgress] = {}  # Outlasts an outage, during which the records cannot be read.
+        config.credentials.tracker.listeners.add(self)
+
+    def apply_membership(self, membership: Membership) -> None:
+        self._observer.set_schedulers([member.name for member in membership.schedulers])
 
     def record_status(self, request: ReportStatus) -> None:
         self._observer.record_status(request.status, round(time.time(), 1))

@@ -155,6 +155,7 @@ class _Store:
         register(protocol.GetStoreStatus, lambda _: self._get_status(), {*_SINK_USERS, Role.STORE})
         register(protocol.GetStoreTime, lambda _: time.time(), {Role.STORE})
         register(GetCertificateExpiries, lambda _: {self._node.name: self._get_expiry_time()}, _CLIENTS)
+        register(protocol.SaveMembership, lambda _: self._save_membership(), _CLIENTS)
         register(protocol.ReportStatus, self.histories.record_status, _SCHEDULERS)
 
     def _register_client_handlers(self) -> None:
@@ -218,6 +219,12 @@ class _Store:
         if state == "ready" and not self._blobs.has_repaired_since(self._ordering.get_contact_start_time()):
             return "catching up", "copying the blobs that were committed without it"
         return state, detail
+
+    async def _save_membership(self) -> bytes:
+        try:
+            return await asyncio.to_thread(self._config.credentials.tracker.save_record)
+        except OSError as error:
+            raise ClusterUnavailableError(f"cannot save the membership: {error}") from error
 
     def _get_expiry_time(self) -> float:
         assert self._config.etcd_credentials

@@ -7,8 +7,8 @@ import logging
 import signal
 import time
 from collections import Counter
-from collections.abc import Callable, Coroutine, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Sequence
+from contextlib import closing, suppress
 from functools import partial
 from random import Random
 
@@ -36,9 +36,9 @@ from forerun.messages.worker import (
     TransferSpeeds,
 )
 from forerun.net.connection import Connection
-from forerun.net.dialer import maintain_connection
-from forerun.net.tls import Role
+from forerun.net.dialer import maintain_scheduler_connections
 from forerun.outputs import FileSet, compute_output_digest
+from forerun.sink.pool import StorePool
 from forerun.worker.cache.hold_log import HoldKey
 from forerun.worker.drain import Handover
 from forerun.worker.executor import Executor
@@ -52,6 +52,7 @@ from forerun.worker.timer import PreciseTimer
 logger = logging.getLogger(__name__)
 
 JOB_QUERY_INTERVAL_S = 5.0
+DISCOVERY_INTERVAL_S = 2.0
 TRIAL_TIMEOUT_S = 5.0  # After this long, a worker connects without knowing whether it can confine commands.
 TRIAL_RETRY_INTERVAL_S = 30.0
 DRAIN_POLL_INTERVAL_S = 0.05
@@ -247,6 +248,14 @@ class WorkerServer:
             if (job_keys := list({*job_keys, *self._executor.trees.list_job_keys()})) and self._connections:
                 list(self._connections.values())[index % len(self._connections)].send([RetainedJobs(job_keys)])
 
+    async def discover_schedulers(self, config: ClusterConfig) -> None:
+        """Every scheduler that this worker knows may have been removed. A connection to a store relays the others."""
+        while True:
+            await asyncio.sleep(DISCOVERY_INTERVAL_S)
+            if not self._connections:
+                with closing(StorePool(config)) as stores:
+                    await stores.open_connections(DISCOVERY_INTERVAL_S)
+
     async def report_confinement(self, is_known: asyncio.Event) -> None:
         """Tell the schedulers why this worker cannot confine commands, until it can."""
         reported_error = ""
@@ -308,16 +317,15 @@ async def run_worker(config: ClusterConfig, node: NodeConfig) -> None:
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminated.set)
     executor = Executor(config, node)
     server = WorkerServer(node, executor, await executor.start())
-    routines: list[Coroutine[None, None, None]] = [
-        maintain_connection(each.address, config.credentials, Role.SCHEDULER, partial(server.add_connection, each.name))
-        for each in config.schedulers
-    ]
     try:
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(server.report_confinement(is_known := asyncio.Event()))]
             with suppress(TimeoutError):
                 await asyncio.wait_for(is_known.wait(), TRIAL_TIMEOUT_S)
-            tasks += [group.create_task(routine) for routine in (*routines, server.query_jobs())]
+            dialing = maintain_scheduler_connections(
+                lambda: config.get_membership().schedulers, config.credentials, server.add_connection
+            )
+            tasks += map(group.create_task, (dialing, server.discover_schedulers(config), server.query_jobs()))
             await terminated.wait()
             await server.drain_executions()
             for task in tasks:

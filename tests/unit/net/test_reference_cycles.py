@@ -4,7 +4,6 @@ import asyncio
 import gc
 import tracemalloc
 from contextlib import closing, suppress
-from types import SimpleNamespace
 
 import pytest
 
@@ -12,11 +11,11 @@ from forerun.blobs.client import BlobClient
 from forerun.blobs.protocol import CHUNK_BYTES, WriteBlobs
 from forerun.blocking import run_blocking
 from forerun.concurrency import run_until_all, run_until_first
-from forerun.config import Member
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.sink.pool import StorePool
+from tests.harness.config import create_config
 
 
 def raise_error(data, error_type=ClusterUnavailableError):
@@ -32,7 +31,7 @@ async def fail_on_stores(data, names, error_type=ClusterUnavailableError, method
     async def write_data(link):
         await (fail_later(data, error_type) if link.name in names else asyncio.sleep(0.001))
 
-    config = SimpleNamespace(stores=[Member(name, "") for name in "abc"], credentials=None)
+    config = create_config(dict.fromkeys("abc", ""))
     with closing(StorePool(config)) as pool:
         await method(pool, write_data)
 

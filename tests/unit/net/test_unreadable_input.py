@@ -14,6 +14,7 @@ from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.request import ExecutionError
 from forerun.worker.transfer.inputs import InputFetcher, InputPlan
 from tests.harness.blob_files import make_reads_fail, write_blob
+from tests.harness.config import create_config
 from tests.unit.net.test_blobs import LARGE_BYTES, corrupt_blob, create_blob, start_server
 
 
@@ -33,7 +34,7 @@ async def test_unreadable_copy_on_a_full_disk_yields_only_to_an_intact_one(
     make_reads_fail(path := cache.directory.get_path(digest))
     usage, capacity_bytes = shutil.disk_usage(tmp_path), LARGE_BYTES * 3 // 2
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=capacity_bytes - cache.byte_count))
-    config = Mock(role=Role.CLIENT, credentials=network.credentials[Role.CLIENT], stores=[Mock(address=address)])
+    config = create_config({"store-0": address}, credentials=network.credentials[Role.CLIENT])
     fetcher = InputFetcher(config, cache, Mock(), "", [])
     network.add_resource(fetcher._store_client)
     plan = InputPlan(Mock(PartitionKey), [], [digest], {digest: OutputFile("out", digest, LARGE_BYTES)})
@@ -60,7 +61,7 @@ async def test_unreadable_copy_on_a_full_disk_yields_to_an_intact_in_place_file(
     make_reads_fail(path := cache.directory.get_path(digest))
     usage, capacity_bytes = shutil.disk_usage(tmp_path), LARGE_BYTES * 3 // 2
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=capacity_bytes - cache.byte_count))
-    config = Mock(role=Role.CLIENT, credentials=network.credentials[Role.CLIENT], stores=[])
+    config = create_config({}, credentials=network.credentials[Role.CLIENT])
     file = Mock(ExternalFile, digest=digest, size=LARGE_BYTES, shared_path=str(shared_path))
     plan = InputPlan(Mock(PartitionKey), [], [], {digest: file})
     plan.in_place_files = {digest: file}

@@ -8,17 +8,17 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from forerun.config import Member
 from forerun.errors import ClusterUnavailableError
 from forerun.sink.pool import StorePool
 from forerun.store.ordering import supervisor
+from tests.harness.config import create_config
 from tests.harness.coroutines import run_async
 
 
 @pytest.mark.parametrize("probe_result", ["late", "unavailable"])
 @run_async
 async def test_caller_outlasts_its_timeout_only_while_a_store_serves(probe_result):
-    config = SimpleNamespace(stores=[Member(name, "") for name in "abc"], credentials=None)
+    config = create_config(dict.fromkeys("abc", ""))
     with closing(StorePool(config, outage_timeout_s=1)) as pool:
         for link in pool.links.values():
             link.client.call = AsyncMock(return_value=probe_result)

@@ -1,14 +1,12 @@
 import asyncio
 from hashlib import sha256
 from itertools import count, repeat
-from types import SimpleNamespace
 
 import pytest
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.protocol import MAX_BATCH_BLOBS
 from forerun.concurrency import cancel_tasks
-from forerun.config import Member
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.sink.blob_protocol import (
     BlobSet,
@@ -23,6 +21,7 @@ from forerun.sink.records import JobRecord
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.maintenance.collection import Collector
 from forerun.store.replica import Replica
+from tests.harness.config import create_config
 from tests.harness.coroutines import run_async, wait_until
 
 SUBMISSION_BUCKET = get_submission_bucket("job", bytes(32))
@@ -31,7 +30,7 @@ MISSING = BlobUnavailableError("missing")
 
 
 def create_pool():
-    return StorePool(SimpleNamespace(stores=[Member(name, "") for name in "abc"], credentials=None))
+    return StorePool(create_config(dict.fromkeys("abc", "")))
 
 
 @pytest.mark.parametrize(

@@ -60,15 +60,16 @@ def build_cluster_status(
     """incidents are those that the stores know, also of faults that the schedulers have forgotten."""
     now, workers = time.time(), _merge_workers(schedulers)
     counts = {each.name: (each.worker_count, len(each.partitions), each.stale_result_count) for each in schedulers}
+    members = config.get_membership().schedulers
     summaries = [
         SchedulerSummary(each.name, each.address, "ready", *counts[each.name])
         if each.name in counts
         else SchedulerSummary(each.name, each.address, "unreachable")
-        for each in config.schedulers
+        for each in members
     ]
     latest_first = sorted(incidents, key=lambda incident: -incident.started_at)
     open_incidents = {(each.kind, each.node): each for each in latest_first if each.ended_at is None}
-    health = assess_health(stores, [each.name for each in config.schedulers], schedulers, now)
+    health = assess_health(stores, [each.name for each in members], schedulers, now)
     node_notices = describe_open_incidents(update_incidents(open_incidents.values(), health), now)
     problems = [*(describe_store_outage(stores) if jobs is None else ()), *_list_problems(schedulers, workers)]
     notices = sorted(

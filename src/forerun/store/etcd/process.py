@@ -12,9 +12,10 @@ from pathlib import Path
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from forerun.concurrency import run_until_first
-from forerun.config import EtcdCredentials, Member
+from forerun.config import EtcdCredentials
 from forerun.errors import InvalidInputError
 from forerun.net.address import format_address
+from forerun.net.membership import Member
 from forerun.programs import find_program
 from forerun.store.etcd.client import MAX_VALUE_BYTES, EtcdError
 from forerun.store.etcd.credentials import follow_files

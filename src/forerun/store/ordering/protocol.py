@@ -46,6 +46,11 @@ class AdmitMember(Struct, tag=True):
     """Replaces the etcd member of store name with a learner. Answered by the new list of EtcdMember."""
 
     name: str
+    process_id: bytes  # Of the caller, which must be the process that answers at the store's address.
+
+
+class GetProcessId(Struct, tag=True):
+    """Answered by random bytes that identify the store's process."""
 
 
 class PromoteMember(Struct, tag=True):

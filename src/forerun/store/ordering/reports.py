@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 from collections.abc import Collection
 from typing import Any
 
@@ -25,6 +26,7 @@ class ReportExchange:
         self, name: str, may_bootstrap: bool, etcd_version: int, pool: StorePool, watchdog: DiskWatchdog
     ) -> None:
         self.report = MemberReport("inspecting", may_bootstrap=may_bootstrap, etcd_version=etcd_version)
+        self.process_id = os.urandom(16)
         self.wait_reason = "starting"
         self.excluded_stores: set[str] = set()  # By the operator, for the present outage.
         self.chosen_head: Head | None = None  # Likewise.

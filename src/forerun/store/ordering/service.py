@@ -16,7 +16,7 @@ from forerun.store.etcd.process import EtcdLauncher, EtcdProgram
 from forerun.store.ordering import protocol
 from forerun.store.ordering.damage import RecordDamageLog
 from forerun.store.ordering.files import RecordFile, StoredCopy
-from forerun.store.ordering.membership import Membership
+from forerun.store.ordering.membership import EtcdMembership
 from forerun.store.ordering.planner import StartPlanner
 from forerun.store.ordering.replication import CommandExecutor, ReplicatedRecords
 from forerun.store.ordering.reports import ReportExchange
@@ -54,7 +54,7 @@ class OrderingService:
         self.damage_log = RecordDamageLog()
         self._writer = RecordWriter(file, self.damage_log, watchdog)
         self.records = ReplicatedRecords(node.name, self._command_etcd, pool, self._writer, self.damage_log, execute)
-        self._membership = Membership(config, node.name, etcd, exchange.collect_reports)
+        self._membership = EtcdMembership(config, node.name, etcd, pool, exchange.collect_reports)
         self._planner = StartPlanner(
             store, file, watchdog, pool, exchange, self.damage_log, lambda: load_legacy_copy(launcher, etcd, exchange)
         )
@@ -115,7 +115,8 @@ class OrderingService:
         register(protocol.GetLoadingRevision, lambda _: records.loading_revision, stores)
         register(protocol.ReadSnapshot, SnapshotServer(self._take_snapshot).read_chunk, stores)
         register(protocol.GetMemberReport, lambda _: self.exchange.publish_report(), stores)
-        register(protocol.AdmitMember, lambda request: membership.admit_member(request.name), stores)
+        register(protocol.GetProcessId, lambda _: self.exchange.process_id, stores)
+        register(protocol.AdmitMember, lambda each: membership.admit_member(each.name, each.process_id), stores)
         register(protocol.PromoteMember, lambda request: membership.promote_member(request.member_id), stores)
         register(protocol.YieldLeadership, lambda _: membership.yield_leadership(), stores)
 

@@ -15,7 +15,7 @@ from forerun.sink.pool import StoreLink, StorePool
 from forerun.store.etcd.client import REQUEST_TIMEOUT_S, EtcdClient, EtcdError
 from forerun.store.etcd.process import EtcdLauncher
 from forerun.store.ordering import startup
-from forerun.store.ordering.membership import Membership
+from forerun.store.ordering.membership import EtcdMembership
 from forerun.store.ordering.planner import StartPlan, StartPlanner
 from forerun.store.ordering.protocol import PromoteMember, YieldLeadership
 from forerun.store.ordering.replication import FLUSH_TIMEOUT_S, ReplicatedRecords
@@ -46,7 +46,7 @@ class Supervisor:
         pool: StorePool,
         exchange: ReportExchange,
         planner: StartPlanner,
-        membership: Membership,
+        membership: EtcdMembership,
         records: ReplicatedRecords,
         watchdog: DiskWatchdog,
     ) -> None:

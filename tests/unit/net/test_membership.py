@@ -1,0 +1,69 @@
+import pytest
+from msgspec import Struct
+from msgspec.structs import replace
+
+from forerun.cluster.certificates import create_authority, sign_content
+from forerun.net.membership import MEMBERSHIP_FORMAT, SIGNED_FORMAT, Member, Membership, MembershipTracker
+from forerun.net.rpc import PeerUnreachableError, RpcClient, RpcServer
+from forerun.net.tls import Role
+
+
+class GetVersion(Struct, tag=True):
+    pass
+
+
+def sign_record(authority, version, address="127.0.0.1:1"):
+    content = MEMBERSHIP_FORMAT.encode(Membership(version, [Member("store-0", address)], []))
+    return SIGNED_FORMAT.encode((content, sign_content(authority, content)))
+
+
+def start_service(network):
+    """Return the trackers of a server and of a client, and the client."""
+    store, client = network.credentials[Role.STORE], network.credentials[Role.CLIENT]
+    server = network.add_resource(RpcServer())
+    server.register(GetVersion, lambda _: store.tracker.membership.version, [Role.CLIENT])
+    _, address = network.start_listener(server.get_acceptors())
+    return store.tracker, client.tracker, network.add_resource(RpcClient(address, client, Role.STORE))
+
+
+async def test_newer_record_precedes_the_next_frame_in_either_direction(network):
+    network.credentials[Role.CLIENT] = replace(network.credentials[Role.CLIENT], store_list="outdated")
+    network.credentials[Role.STORE] = replace(network.credentials[Role.STORE], store_list="current")
+    *trackers, client = start_service(network)
+    for version in range(1, 6):
+        trackers[1 - version % 2].adopt_record(sign_record(network.authority, version))
+        assert await client.call(GetVersion(), int, None) == version
+        assert [tracker.membership.version for tracker in trackers] == [version, version]
+    trackers[0].adopt_record(sign_record(network.authority, 4))
+    assert await client.call(GetVersion(), int, None) == 5
+
+
+async def test_two_records_with_one_version_converge(network):
+    *trackers, client = start_service(network)
+    for index, tracker in enumerate(trackers):
+        tracker.adopt_record(sign_record(network.authority, 1, f"127.0.0.1:{index}"))
+    await client.call(GetVersion(), int, None)
+    assert trackers[0].membership == trackers[1].membership
+
+
+async def test_record_of_another_authority_closes_the_connection(network, tmp_path):
+    store_tracker, client_tracker, client = start_service(network)
+    store_tracker.adopt_record(sign_record(network.authority, 1))
+    client_tracker.restore_record(sign_record(create_authority("other"), 2), tmp_path / "membership")
+    with pytest.raises(PeerUnreachableError):
+        await client.call(GetVersion(), int, None)
+    assert store_tracker.membership.version == 1
+
+
+def test_saved_record_is_restored_unless_any_byte_is_damaged(network, tmp_path):
+    configured, path = sign_record(network.authority, 1), tmp_path / "membership"
+
+    def restore_tracker():
+        (tracker := MembershipTracker(network.authority.certificate)).restore_record(configured, path)
+        return tracker
+
+    (tracker := restore_tracker()).adopt_record(saved := sign_record(network.authority, 2))
+    assert tracker.save_record() == tracker.rank == restore_tracker().rank
+    for index in range(len(saved)):
+        path.write_bytes(saved[:index] + bytes([saved[index] ^ 0x10]) + saved[index + 1 :])
+        assert restore_tracker().signed == configured
