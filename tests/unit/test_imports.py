@@ -23,7 +23,7 @@ LAYERS = [
     ["store", "worker"],
     ["partition"],
     ["placement"],
-    ["scheduler", "cluster.readiness"],
+    ["scheduler", "cluster.changes", "cluster.readiness"],
     ["cluster.local"],
     ["client"],
     ["dashboard", "wdl"],

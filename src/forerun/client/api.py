@@ -130,13 +130,16 @@ class Client:
         async def create_monitor() -> ClusterMonitor:
             return ClusterMonitor(config)
 
-        self.scheduler_count = len(config.schedulers)
         self._local_size: ClusterSize | None = None  # Set by start_local_cluster.
         self._index: JobIndex | None = None  # Of the job whose tasks or groups were requested last.
         self._loop = LoopThread()
         self._monitor = self._loop.run(create_monitor())
         self._sink = self._monitor.sink
-        self._loop.start(self._sink.get_store_statuses())  # Connects while the caller builds its first job.
+        self._loop.start(self._monitor.open_connections())  # Connects while the caller builds its first job.
+
+    @property
+    def scheduler_count(self) -> int:
+        return len(self._config.get_membership().schedulers)
 
     def __enter__(self) -> Self:
         return self

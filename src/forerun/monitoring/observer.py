@@ -25,6 +25,10 @@ class NodeObserver:
         self._store_faults: set[str] = set()  # The nodes of the latest ones. A fault counts once it is seen twice.
         self._seen_times: dict[str, float] = {}  # When each worker last responded, unless it has left by a drain.
 
+    def set_schedulers(self, names: list[str]) -> None:
+        self._scheduler_names = names
+        self._statuses = {name: status for name, status in self._statuses.items() if name in names}
+
     def record_status(self, status: SchedulerStatus, now: float) -> None:
         if status.name not in self._scheduler_names:
             return

@@ -29,6 +29,7 @@ from forerun.monitoring.history import JobHistory, build_point, decode_history, 
 from forerun.monitoring.incidents import Incident, assess_health, has_majority
 from forerun.net.expiry import get_expiry_time
 from forerun.net.handshake import LINK_TIMEOUT_S
+from forerun.net.membership import Membership
 from forerun.net.rpc import RpcClient
 from forerun.net.tls import Role
 from forerun.sink.client import SinkClient
@@ -58,12 +59,22 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
 
     def __init__(self, config: ClusterConfig) -> None:
         self.sink = SinkClient(config)
-        self.schedulers = {
-            member.name: RpcClient(member.address, config.credentials, Role.SCHEDULER) for member in config.schedulers
-        }
+        self.schedulers: dict[str, RpcClient] = {}
         self._config = config
         self._timeout_times: dict[RpcClient, float] = {}
         self._ended_reports: dict[tuple[JobRecord, int], Report] = {}  # By job and the stores' generation.
+        self._repeat_until_current = config.credentials.tracker.repeat_until_current
+        self.apply_membership(config.get_membership())
+        config.credentials.tracker.listeners.add(self)
+
+    def apply_membership(self, membership: Membership) -> None:
+        previous = {client.address: client for client in self.schedulers.values()}
+        self.schedulers = {
+            each.name: previous.get(each.address) or RpcClient(each.address, self._config.credentials, Role.SCHEDULER)
+            for each in membership.schedulers
+        }
+        for client in set(previous.values()).difference(self.schedulers.values()):
+            client.close()
 
     async def __aexit__(self, *exception_info: object) -> None:
         await self.close()
@@ -74,6 +85,11 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
         await self.sink.close()
 
     # Nodes
+
+    async def open_connections(self) -> None:
+        """If every store has moved since the connection file was written, a scheduler relays their addresses."""
+        if all(store.state == "unreachable" for store in await self.sink.get_store_statuses()):
+            await self.call_schedulers(GetStatus(job_key=0), SchedulerStatus)
 
     async def call_schedulers(self, request: Struct, reply_type: type[T]) -> list[T]:
         """Return the replies of the schedulers that answer in time."""
@@ -89,13 +105,15 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
                 self._timeout_times[scheduler] = time.monotonic()
             return None
 
-        replies = await asyncio.gather(*map(call_scheduler, self.schedulers.values()))
+        replies = await self._repeat_until_current(
+            lambda: asyncio.gather(*map(call_scheduler, self.schedulers.values()))
+        )
         return [reply for reply in replies if reply is not None]
 
     async def select_scheduler(self) -> RpcClient | None:
         """Return the scheduler to which the most workers respond, or None if none answers."""
         statuses = await self.call_schedulers(GetStatus(job_key=0), SchedulerStatus)
-        return self.schedulers[max(statuses, key=lambda status: status.worker_count).name] if statuses else None
+        return self.schedulers.get(max(statuses, key=lambda status: status.worker_count).name) if statuses else None
 
     async def call_while_responsive(self, scheduler: RpcClient, request: Struct, reply_type: type[T]) -> T:
         """Await a reply that may take any time. Raises PeerUnreachableError if scheduler is paused meanwhile."""
@@ -109,8 +127,10 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
 
     async def query_nodes(self, request: GetStatus) -> NodeStatuses:
         request = replace(request, include_forecasts=True)
-        stores, schedulers = self.sink.get_store_statuses(), self.call_schedulers(request, SchedulerStatus)
-        return NodeStatuses(*await asyncio.gather(stores, schedulers))
+        replies = await self._repeat_until_current(
+            lambda: asyncio.gather(self.sink.get_store_statuses(), self.call_schedulers(request, SchedulerStatus))
+        )
+        return NodeStatuses(*replies)
 
     async def _query_expiry_times(self) -> dict[str, float]:
         request, reply_type = GetCertificateExpiries(), dict[str, float]

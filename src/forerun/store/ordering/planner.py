@@ -11,8 +11,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from forerun.blobs.files import DiskFullError
-from forerun.config import Member
 from forerun.errors import ClusterUnavailableError
+from forerun.net.membership import Member
 from forerun.sink.pool import StoreLink, StorePool
 from forerun.store.etcd.client import EtcdMember
 from forerun.store.etcd.directories import MemberDirectories
@@ -192,7 +192,8 @@ class StartPlanner:
 
     async def _plan_join(self, admitting_store: StoreLink) -> StartPlan:
         directory = await self._access_disk(self._directories.allocate_directory)
-        members: list[EtcdMember] = await admitting_store.call(AdmitMember(self._store.name), list[EtcdMember])
+        request = AdmitMember(self._store.name, self._exchange.process_id)
+        members: list[EtcdMember] = await admitting_store.call(request, list[EtcdMember])
         self._exchange.set_wait_reason(f"joining the cluster through {admitting_store.name}")
         (learner,) = (member for member in members if get_peer_url(self._store) in member.peer_urls)
         members.remove(learner)

@@ -100,11 +100,14 @@ class InputFetcher:
         self._store_client = BlobClient(config.credentials, Role.STORE)
         self._downloads = DownloadTable(cache, piece_server, own_address, self._worker_client)
         self.meter = self._downloads.meter
-        # Each worker has its own order, which spreads the load over the stores.
-        self._store_addresses = sorted(
-            (store.address for store in config.stores), key=lambda address: hash((own_address, address))
-        )
-        self._objects = ObjectFetcher(config, cache, self._store_client, self._store_addresses, own_address)
+        self._get_membership = config.get_membership
+        self._objects = ObjectFetcher(config, cache, self._store_client, lambda: self._store_addresses, own_address)
+
+    @property
+    def _store_addresses(self) -> list[str]:
+        """Each worker has its own order, which spreads the load over the stores."""
+        addresses = [store.address for store in self._get_membership().stores]
+        return sorted(addresses, key=lambda address: hash((self._own_address, address)))
 
     @asynccontextmanager
     async def hold_inputs(self, plan: InputPlan, slot: Slot | None = None) -> AsyncIterator[dict[bytes, BlobCopy]]:

@@ -38,13 +38,18 @@ class ObjectFetcher:
     """Reads inputs from the bucket and the stores."""
 
     def __init__(
-        self, config: ClusterConfig, cache: BlobCache, client: BlobClient, stores: list[str], own_address: str
+        self,
+        config: ClusterConfig,
+        cache: BlobCache,
+        client: BlobClient,
+        list_stores: Callable[[], list[str]],
+        own_address: str,
     ) -> None:
         self._cache = cache
         self._client = client
-        self._stores = sorted(stores) if config.role is Role.WORKER else []  # `forerun debug` has no peers.
+        self._list_trackers = list_stores if config.role is Role.WORKER else list  # `forerun debug` has no peers.
         self._own_address = own_address
-        self._reader = ObjectReader(client, lambda: stores, bool(config.bucket), _OUTAGE_TIMEOUT_S)
+        self._reader = ObjectReader(client, list_stores, bool(config.bucket), _OUTAGE_TIMEOUT_S)
 
     async def copy_blobs(
         self,
@@ -92,8 +97,9 @@ class ObjectFetcher:
 
     async def _call_tracker(self, size: int, request: RequestRead | ReportRead, reply_type: Any, default: Any) -> Any:
         """Ask the store that all workers choose for the digest. Returns default for a blob too small to share."""
-        first = request.digest[0] % (len(self._stores) or 1)
-        stores = self._stores[first:] + self._stores[:first] if size >= MIN_SHARED_PIECES * CHUNK_BYTES else []
+        stores = sorted(self._list_trackers())
+        first = request.digest[0] % (len(stores) or 1)
+        stores = stores[first:] + stores[:first] if size >= MIN_SHARED_PIECES * CHUNK_BYTES else []
         for address in self._client.rank_sources(stores):
             try:
                 return await self._client.call_server(address, request, reply_type)
