@@ -54,6 +54,25 @@ a majority must each derive the same verdict, and every name has a checksum. Gar
 The price of the third rule: a power cut leaves the uploads that were in flight. Those of a submission have no job whose deletion would take them, so they are only logged.
 A restored job's cuts are in its submission's list, and stay until it is deleted.
 
+## Abandoned submissions and lost histories
+
+The third rule leaked every upload of a submission that a power cut had interrupted: the stores could not tell it from the files of a job that only a lost history has.
+
+| Option | Leak | Loss |
+| --- | --- | --- |
+| Log the upload before signing it, and delete a logged one that has no job | None | Disks from between that record and the job's, which for a restore can be hours apart, delete the files of an acknowledged job. |
+| Mark the upload in the bucket before the job's record | A crash between the two | None |
+| **Mark it after the record, and before the acknowledgement** | None | None that was acknowledged |
+
+No record can say what another history did, but all histories share the bucket. An upload with a receipt has become a job somewhere, and one without has never been acknowledged. The sweeper adds the
+receipt of a client that died in between. It costs a submission with large files one empty PUT.
+
+## A store on the uploader's machine
+
+A store's read-back counted whatever its machine. With a fault that flips the same bit in both directions, a damaged result committed (`test_store_on_the_uploaders_machine_does_not_read_back`).
+Stores now answer the workers' request, with the same refusal, and the coordinator asks each in turn. If every store shares the uploader's domain, the copy counts as unavailable, and the task is recomputed.
+Waiting instead could have been endless: a store knows only the workers that it has already used.
+
 ## Mistakes
 
 | Mistake | Found by | Repair |
@@ -122,5 +141,6 @@ etcd's leader lists each owner, at growing intervals after its last change. It d
 | --- | --- |
 | Of a deleted or expired job, or of a closed upload | No job's `object-list` has them. A submission that shares one is refused if any job was deleted meanwhile. An upload is closed 10 s after its client has gone. |
 | A logged cut | Its partition has freed it, or the job has succeeded. Cuts are copied, never shared. |
+| Of a closed upload that no job or tombstone has | It has no receipt. |
 | An unlogged result or cut | Its epoch is fenced, in the present generation. |
 | A checkpoint | No store lists it. |

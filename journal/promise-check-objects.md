@@ -63,7 +63,7 @@ Shorter timeouts were rejected, because they would fail requests to a slow serve
 ## What remains
 
 - An abandoned submission's objects stay if a majority of stores restarts before the sweep, as the manual says. Another history might name them, and no record of this one can rule that out.
-  `test_abandoned_upload_is_deleted_after_a_restart_of_all_stores` is expected to fail.
+  A [receipt in the bucket](bucket.md#abandoned-submissions-and-lost-histories) has since closed that.
 - SeaweedFS stores `a\b` under the key `a/b`. The export succeeds, and `verify` reports a missing and an extra file.
 - Exporting another job to a used prefix has the ledger's window for every file. The manual asks for one directory per job.
 - Not run: another server than SeaweedFS, TLS to the bucket, temporary credentials, several machines, and faults aimed at segment streams beyond their own tests.

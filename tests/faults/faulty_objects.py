@@ -1,7 +1,7 @@
 """Runs a node with bad memory: python -m tests.faults.faulty_objects ROLE OPTION...
 
 While the file FLAG_NAME exists in its data directory, a worker damages what it sends to the bucket and reads from it,
-and a store takes every object for garbage.
+and a store damages what it reads and takes every object for garbage.
 """
 
 import sys
@@ -14,12 +14,12 @@ from forerun.store.objects.garbage import GarbageSelector
 FLAG_NAME = "bad-memory"
 
 
-def install_faults(role, flag_path):
+def install_faults(flag_path):
     upload_chunks, download_range = chunks.upload_chunks, chunks.download_range
     select_garbage = GarbageSelector.select_garbage
 
     def flip_bit(data):
-        return memoryview(bytes([data[0] ^ 1]) + data[1:]) if role == "worker" and flag_path.exists() else data
+        return memoryview(bytes([data[0] ^ 1]) + data[1:]) if flag_path.exists() else data
 
     async def select_everything(selector, owner, names):
         garbage, permanent_names = await select_garbage(selector, owner, names)
@@ -33,5 +33,5 @@ def install_faults(role, flag_path):
 
 
 if __name__ == "__main__":
-    install_faults(sys.argv[1], Path(sys.argv[sys.argv.index("--data-dir") + 1], FLAG_NAME))
+    install_faults(Path(sys.argv[sys.argv.index("--data-dir") + 1], FLAG_NAME))
     main()

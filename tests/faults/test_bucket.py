@@ -11,7 +11,7 @@ import pytest
 from forerun.blobs.pieces import MAX_DIRECT_DOWNLOADERS
 from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.errors import InvalidInputError
-from forerun.sink.objects.names import MIN_OBJECT_BYTES
+from forerun.sink.objects.names import MIN_OBJECT_BYTES, RECEIPT_NAME
 from forerun.sink.objects.submission import ObjectUpload
 from forerun.worker.transfer.swarm import MIN_SHARED_PIECES
 from tests.faults.cluster import SLOT_COUNT
@@ -39,7 +39,7 @@ def open_bucket_cluster(open_cluster, s3_proxy, view):
             s3_proxy.requests.clear()
             yield cluster
             assert not list_large_store_files(cluster.directory)
-            uploads = [each for each in s3_proxy.requests if each.method == "PUT"]
+            uploads = [each for each in s3_proxy.requests if each.method == "PUT" and each.body_bytes]  # No receipt.
             assert all(each.headers["If-None-Match"] == "*" for each in uploads)
             assert max(Counter(each.key for each in uploads).values(), default=1) == 1
             for path in cluster.directory.glob("*.log"):
@@ -261,6 +261,37 @@ def test_store_reads_an_object_back_if_no_other_domain_is_left(open_bucket_clust
         assert damage.hit_count == 1
 
 
+@pytest.mark.parametrize("bad_store_count", [2, 3])
+def test_store_on_the_uploaders_machine_does_not_read_back(open_bucket_cluster, s3_proxy, view, bad_store_count):
+    """That machine reverses in each read the damage that it has done to the upload."""
+    with open_bucket_cluster(worker_count=1) as cluster:
+        bad_nodes = [*cluster.stores[:bad_store_count], *cluster.add_workers(1, domain=None, module=FAULTY_MODULE)]
+        with cluster.keep_killed(*cluster.stores):
+            for name in cluster.stores:
+                cluster.launch_options[name].module = FAULTY_MODULE
+                cluster.launch_options[name].options = [] if name in bad_nodes else ["--failure-domain", "other"]
+        cluster.wait_until_ready()
+        flag_paths = [cluster.get_data_dir(name) / FLAG_NAME for name in bad_nodes]
+        for path in flag_paths:
+            path.touch()
+        outage = s3_proxy.add_fault("throttle", "PUT")
+        job = SubmittedJob(cluster, [create_producer("result")])
+        wait_until(lambda: outage.hit_count)
+        cluster.kill_nodes(cluster.workers[0])
+        outage.remove()
+
+        message = "can read back its upload" if bad_store_count == 3 else "was damaged on worker"
+        job.wait_while_running(lambda _: any(cluster.count_messages(name, message) for name in cluster.stores))
+        job.wait_while_running(lambda _: len(view.list_objects()) >= 2)
+        for path in flag_paths:
+            path.unlink()
+        if bad_store_count == 3:
+            cluster.add_workers(1)
+
+        job.run_to_end()
+        check_outputs(job, "result")
+
+
 def test_upload_is_deleted_only_once_its_client_is_gone(open_bucket_cluster, s3_proxy, view):
     with open_bucket_cluster() as cluster:
         view.server.write_object(view.name, foreign_key := f"{view.url.split('/', 3)[3]}/other-cluster/job-1/x.0", b"1")
@@ -443,13 +474,8 @@ def test_status_names_a_server_that_accepts_connections_and_never_answers(open_b
         wait_until(lambda: not any("The bucket fails" in each.text for each in cluster.get_status().notices), 60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another history might name the objects")
 def test_abandoned_upload_is_deleted_after_a_restart_of_all_stores(open_bucket_cluster, s3_proxy, view):
     with open_bucket_cluster() as cluster:
-
-        def is_prefix_logged():
-            return any("belongs to no job" in path.read_text() for path in cluster.directory.glob("*.log"))
-
         delay = s3_proxy.add_fault("delay", "GET", key="upload-")
         arguments = "submit", write_file_job(cluster.directory, "file"), "--cluster", cluster.config_directory
         with start_forerun(*arguments) as client:
@@ -458,5 +484,31 @@ def test_abandoned_upload_is_deleted_after_a_restart_of_all_stores(open_bucket_c
                 client.kill()
                 client.wait()
         cluster.wait_until_ready()
-        wait_until(lambda: not view.list_objects() or is_prefix_logged(), 120)
-        assert not view.list_objects()
+        wait_until(view.has_exactly, 120)
+
+
+@pytest.mark.parametrize("receipt_writer", ["submission", "sweeper"])
+def test_files_of_a_job_stay_while_every_store_has_a_disk_from_before_it(
+    open_bucket_cluster, s3_proxy, view, monkeypatch, receipt_writer
+):
+    with open_bucket_cluster() as cluster:
+        SubmittedJob(cluster, [create_command("first", "echo > output")]).run_to_end()
+        images = {name: cluster.copy_disk(name) for name in cluster.stores}
+        if receipt_writer == "sweeper":
+            monkeypatch.setattr(ObjectUpload, "confirm_job", lambda *_: asyncio.sleep(0))
+        else:
+            s3_proxy.add_fault("throttle", "HEAD", key=RECEIPT_NAME)
+        cluster.observer.submit(write_file_job(cluster.directory, "file"))
+        if receipt_writer == "sweeper":
+            wait_until(lambda: any(key.endswith(RECEIPT_NAME) for key in view.server.list_keys(view.name)))
+
+        with cluster.keep_killed(*cluster.stores):
+            s3_proxy.remove_faults()
+            for name, image in images.items():
+                cluster.replace_disk(name, image)
+
+        def has_decided():
+            return not view.list_objects() or any(cluster.count_messages(name, "belongs to no job") for name in images)
+
+        wait_until(has_decided, 120)
+        assert view.has_exactly(create_content("file"))

@@ -3,7 +3,7 @@
 from collections import Counter
 from hashlib import sha256
 
-from forerun.sink.objects.names import MIN_OBJECT_BYTES, try_parse_name
+from forerun.sink.objects.names import MIN_OBJECT_BYTES, RECEIPT_NAME, try_parse_name
 from tests.harness.support import find_paths
 
 PREFIX = "lab/forerun"
@@ -21,6 +21,10 @@ def create_producer(label, size=SIZE, **fields):
     return {"id": label, "command": command, "outputs": ["output"], **fields}
 
 
+def count_by_owner(keys):
+    return Counter(key.rpartition("/")[0] for key in keys)
+
+
 class BucketView:
     def __init__(self, server, bucket):
         self.url = f"s3://{bucket}/{PREFIX}"
@@ -29,14 +33,17 @@ class BucketView:
 
     def list_objects(self):
         """Return the ParsedName for each key."""
-        keys = self.server.list_keys(self.name)
+        keys = [key for key in self.server.list_keys(self.name) if not key.endswith(RECEIPT_NAME)]
         return {key: try_parse_name(key.split("/", 3)[3].rpartition(".")[0]) for key in keys}
 
     def count_kinds(self):
         return Counter(each.origin.kind for each in self.list_objects().values())
 
     def has_exactly(self, *contents):
-        """Return whether the bucket has one object for each of contents, and nothing else."""
+        """Return whether the bucket has one object for each of contents, and nothing else but their receipts."""
+        keys = self.server.list_keys(self.name)
+        if any(count == 1 and f"{prefix}/{RECEIPT_NAME}" in keys for prefix, count in count_by_owner(keys).items()):
+            return False
         digests = [each and each.digest for each in self.list_objects().values()]
         return Counter(digests) == Counter(sha256(content).digest() for content in contents)
 

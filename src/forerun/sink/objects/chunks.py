@@ -4,7 +4,6 @@ import asyncio
 import random
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from hashlib import sha256
 from http import HTTPStatus
 
 from forerun.concurrency import run_for_each
@@ -17,7 +16,6 @@ _CONCURRENT_CHUNKS = 4
 _MIN_RETRY_DELAY_S = 0.1
 _MAX_RETRY_DELAY_S = 5.0
 _THROTTLE_TIMEOUT_S = 30.0
-_READ_BACK_TIMEOUT_S = 2.0  # Without progress. A dropped connection should not cost the whole upload.
 
 
 async def wait_before_retry(outage_started_at: float) -> None:
@@ -78,9 +76,3 @@ async def read_chunks(
                 raise
             await wait_before_retry(outage[1])
             requests = await sign_again() if sign_again else requests
-
-
-async def hash_chunks(requests: Sequence[PresignedRequest], size: int) -> bytes:
-    hasher = sha256()
-    await read_chunks(requests, size, hasher.update, _READ_BACK_TIMEOUT_S)
-    return hasher.digest()

@@ -20,6 +20,7 @@ ObjectKind = Literal["result", "file", "cut", "checkpoint"]
 
 MIN_OBJECT_BYTES = CHUNK_BYTES + 1  # The stores pack smaller blobs.
 OBJECT_CHUNK_BYTES = 256 << 20  # Part of the stored format.
+RECEIPT_NAME = "receipt"  # An empty S3 object below the owner of an upload that has become a job.
 
 _NAME_PATTERN = re.compile(
     r"((job-[0-9]+|upload-[0-9a-f]{32})/(result|file|cut|checkpoint)-([0-9]+)-([0-9]+)-([0-9]+)"

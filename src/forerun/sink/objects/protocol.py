@@ -91,6 +91,12 @@ class HoldObjectUpload(Struct, tag=True):
     owner: UploadOwner
 
 
+class ConfirmUpload(Struct, tag=True):
+    """Answered once the bucket has the receipt of an upload that has become a job."""
+
+    owner: UploadOwner
+
+
 class IsUploadHeld(Struct, tag=True):
     owner: str
 
@@ -102,7 +108,7 @@ class SelectGarbage(Struct, tag=True):
     names: list[str]
 
 
-# Requests of a store to a worker. An S3Error is the bucket's fault.
+# Requests of a store to a worker; stores answer HashChunks too. An S3Error is the bucket's fault.
 
 
 class UploadChunks(Struct, tag=True):
@@ -114,7 +120,7 @@ class UploadChunks(Struct, tag=True):
 
 
 class HashChunks(Struct, tag=True):
-    """Answered by the SHA-256 of the chunks, or by None if the worker is in excluded_domain."""
+    """Answered by the SHA-256 of the chunks, or by None if the node is in excluded_domain."""
 
     size: int
     requests: list[PresignedRequest]

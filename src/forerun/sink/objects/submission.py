@@ -20,13 +20,14 @@ from forerun.sink.objects.names import MIN_OBJECT_BYTES, create_upload_owner, pa
 from forerun.sink.objects.protocol import (
     OBJECT_LIST_FORMAT,
     BucketUnavailableError,
+    ConfirmUpload,
     HoldObjectUpload,
     ShareObjects,
     SignUpload,
 )
 from forerun.sink.objects.reader import ObjectReader
 from forerun.sink.pool import StorePool
-from forerun.sink.records import SubmittedObjects
+from forerun.sink.records import JobRecord, SubmittedObjects
 from forerun.sink.uploads import hold_request
 
 _CONCURRENT_FILES = 16
@@ -52,6 +53,11 @@ class ObjectUpload:
             raise InvalidInputError("the name of an object was damaged in this process")
         digest = sha256(data := OBJECT_LIST_FORMAT.encode(sorted(names.values()))).digest()
         return SubmittedObjects(self.owner, digest), {digest: data}
+
+    async def confirm_job(self, job: JobRecord) -> None:
+        """Call this before job is acknowledged. Stores that have lost the job then keep its objects."""
+        if self.has_objects and job.objects and job.objects.owner == self.owner:
+            await self._pool.call_any(ConfirmUpload(self.owner), None)
 
     def close(self) -> None:
         if self._hold is not None:

@@ -12,7 +12,7 @@ from forerun.concurrency import run_for_each
 from forerun.config import ClusterConfig
 from forerun.s3.errors import ObjectNotFoundError, S3Error, TransientS3Error
 from forerun.s3.locations import ObjectPart, PresignedRequest, S3Location
-from forerun.sink.objects.names import get_root, list_chunks, parse_name, try_parse_name
+from forerun.sink.objects.names import RECEIPT_NAME, get_root, list_chunks, parse_name, try_parse_name
 from forerun.sink.objects.protocol import BucketUnavailableError
 
 if TYPE_CHECKING:
@@ -106,6 +106,20 @@ class Bucket:
     def get_prefix(self, owner: str) -> S3Location:
         return self._root.join(f"{owner}/")
 
+    async def write_receipt(self, owner: str) -> None:
+        """Tell every history, including one that lacks the job, that the upload has become a job."""
+        with _convert_errors():
+            await self._client.put_object(self._locate_receipt(owner), b"")
+
+    async def has_receipt(self, owner: str) -> bool:
+        with _convert_errors(), suppress(ObjectNotFoundError):
+            return bool(await self._client.head_object(self._locate_receipt(owner)))
+        return False
+
+    async def delete_receipt(self, owner: str) -> None:
+        with _convert_errors():
+            await self._client.delete_objects(self._root.bucket, [self._locate_receipt(owner).key])
+
     async def list_owners(self) -> list[str]:
         try:
             prefixes = await self._client.list_prefixes(self._root)
@@ -127,6 +141,9 @@ class Bucket:
         with _convert_errors():
             keys = [f"{self._root.key}{name}.{index}" for name, index in chunks]
             await self._client.delete_objects(self._root.bucket, keys)
+
+    def _locate_receipt(self, owner: str) -> S3Location:
+        return self.get_prefix(owner).join(RECEIPT_NAME)
 
     def _locate(self, name: str) -> list[ObjectPart]:
         return list_chunks(self._root, name)

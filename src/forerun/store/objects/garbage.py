@@ -1,7 +1,7 @@
 """Decides which objects no job can ever need. What is garbage stays garbage, so a deletion may arrive late."""
 
 import asyncio
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Set
 from pathlib import Path
 
 from forerun.sink.blob_protocol import get_result_bucket
@@ -10,6 +10,7 @@ from forerun.sink.records import Assignment, JobRecord
 from forerun.sink.retained import BlobLoader
 from forerun.store import tables
 from forerun.store.catalog import Catalog
+from forerun.store.objects.bucket import Bucket
 from forerun.store.objects.references import ObjectFollower, read_submitted_names
 from forerun.store.ordering.replication import ReplicatedRecords
 from forerun.store.set_aside import list_set_aside_copies
@@ -19,6 +20,7 @@ class GarbageSelector:
     def __init__(
         self,
         data_dir: Path,
+        bucket: Bucket,
         records: ReplicatedRecords,
         catalog: Catalog,
         read_blobs: BlobLoader,
@@ -27,6 +29,7 @@ class GarbageSelector:
     ) -> None:
         """is_checkpoint_needed takes an object's name. is_job_held takes a result bucket, as in HoldFreedBlobs."""
         self._data_dir = data_dir
+        self._bucket = bucket
         self._records = records
         self._catalog = catalog
         self._read_blobs = read_blobs
@@ -44,7 +47,7 @@ class GarbageSelector:
         permanent_names: set[str] = set()
         if job_key is None:
             is_closed = records.get_record(tables.CLOSED_UPLOADS, owner) is not None
-            garbage, permanent_names = await self._select_uploaded(owner, origins, generation, is_closed)
+            garbage, permanent_names = await self._select_uploaded(owner, origins.keys(), is_closed)
         elif (assignment := tables.get_assignment(records, job_key)) and not assignment.job.has_expired_files:
             garbage, permanent_names = await self._select_unlogged_or_freed(assignment, origins, generation)
         elif assignment or records.get_record(tables.TOMBSTONES, tables.format_job_key(job_key)):
@@ -78,16 +81,14 @@ class GarbageSelector:
         prefix = f"{get_job_owner(job.key)}/result-"
         return garbage, {name for name in follower.added_names if name.startswith(prefix)}
 
-    async def _select_uploaded(
-        self, owner: str, origins: dict[str, ObjectOrigin], generation: int, is_closed: bool
-    ) -> tuple[set[str], set[str]]:
+    async def _select_uploaded(self, owner: str, names: Set[str], is_closed: bool) -> tuple[set[str], set[str]]:
         """The jobs are read after is_closed, so no later submission can name the upload."""
         jobs = await self._catalog.list_jobs()
         own_jobs = [job for job in jobs if _has_upload(job, owner)]
         own_names = {name for job in own_jobs for name in await read_submitted_names(job, self._read_blobs)}
-        garbage = origins.keys() - own_names if is_closed else set()
+        garbage = set(names - own_names) if is_closed else set()
         if garbage and not (own_jobs or any(_has_upload(job, owner) for job in await self._catalog.list_tombstones())):
-            garbage = {name for name in garbage if origins[name].generation == generation}
+            garbage = set() if await self._bucket.has_receipt(owner) else garbage  # Another history has the job.
         has_own_list = any(not job.has_expired_files for job in own_jobs)  # Other jobs then share only what it names.
         needed_names = await self._list_submitted_names(owner, own_jobs if has_own_list and not garbage else jobs)
         return garbage - needed_names, needed_names

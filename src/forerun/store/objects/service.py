@@ -18,6 +18,7 @@ from forerun.net.tls import Role
 from forerun.s3.locations import PresignedRequest
 from forerun.sink.objects import protocol
 from forerun.sink.objects.names import ObjectOrigin, create_name, get_job_owner, get_owner_job_key, parse_name
+from forerun.sink.objects.read_back import ObjectHasher
 from forerun.sink.pool import StorePool
 from forerun.store import tables
 from forerun.store.catalog import Catalog
@@ -32,7 +33,7 @@ from forerun.store.ordering.replication import ReplicatedRecords
 
 _CONCURRENT_CHECKS = 16
 _MAX_RECENT_NAMES = 8192
-_WORKER_STALL_TIMEOUT_S = 5.0
+_STALL_TIMEOUT_S = 5.0
 _MAX_IDLE_WORKER_CONNECTIONS = 2048
 
 
@@ -63,13 +64,14 @@ class ObjectService:
         self._pool = pool
         self._records = records
         self._blobs = blobs
-        self._worker_client = BlobClient(
-            config.credentials, Role.WORKER, _WORKER_STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS
-        )
-        self._writer = ObjectWriter(bucket, self._worker_client)
+        credentials, stores = config.credentials, sorted(config.stores, key=lambda store: store.name != node.name)
+        self._worker_client = BlobClient(credentials, Role.WORKER, _STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS)
+        self._store_client = BlobClient(credentials, Role.STORE, _STALL_TIMEOUT_S)
+        self._writer = ObjectWriter(bucket, self._worker_client, self._store_client, [each.address for each in stores])
+        self._hasher = ObjectHasher(node)
         self._index = ObjectIndex(node.data_dir / "objects-1.sqlite", records, catalog, blobs.read_blobs)
         self._selector = GarbageSelector(
-            node.data_dir, records, catalog, blobs.read_blobs, blobs.is_checkpoint_needed, blobs.is_job_held
+            node.data_dir, bucket, records, catalog, blobs.read_blobs, blobs.is_checkpoint_needed, blobs.is_job_held
         )
         self._sweeper = Sweeper(bucket, records, pool, self._selector, self._index)
         self._readers = ReaderTable()
@@ -78,6 +80,7 @@ class ObjectService:
 
     def close(self) -> None:
         self._worker_client.close()
+        self._store_client.close()
 
     def register_handlers(self, server: RpcServer) -> None:
         register, clients, stores = server.register, {Role.CLIENT}, {Role.STORE}
@@ -90,6 +93,8 @@ class ObjectService:
         register(protocol.ShareObjects, self._share_objects, clients)
         register(protocol.SignUpload, self._sign_upload, clients)
         register(protocol.HoldObjectUpload, self._hold_upload, clients)
+        register(protocol.ConfirmUpload, lambda request: self._bucket.write_receipt(request.owner), clients)
+        register(protocol.HashChunks, self._hasher.hash_chunks, stores)
         register(protocol.IsUploadHeld, lambda request: request.owner in self._hold_counts, stores)
         register(protocol.SelectGarbage, self._select_garbage, stores)
 
@@ -102,11 +107,11 @@ class ObjectService:
         return self._bucket.describe_problem()
 
     def get_samples(self) -> list[Sample]:
-        writer, sweeper = self._writer, self._sweeper
+        writer, hasher, sweeper = self._writer, self._hasher, self._sweeper
         return [
             Sample("store_bucket_failing", "1 if the bucket has just failed.", bool(self._bucket.describe_problem())),
             Sample("store_object_bytes_total", "Bytes that this store had put into the bucket.", writer.written_bytes),
-            Sample("store_object_read_bytes_total", "Bytes that no worker could read back.", writer.own_read_bytes),
+            Sample("store_object_read_bytes_total", "Bytes that no worker could read back.", hasher.read_bytes),
             Sample("store_damaged_uploads_total", "Objects that were read back wrong.", writer.damaged_count),
             Sample("store_deleted_objects_total", "Objects that this store has deleted.", sweeper.deleted_count),
             Sample("store_lost_objects", "Referenced objects that the bucket lacks.", sweeper.count_lost_objects()),
@@ -242,6 +247,8 @@ def register_refusals(server: RpcServer, store_name: str) -> None:
         protocol.ShareObjects,
         protocol.SignUpload,
         protocol.HoldObjectUpload,
+        protocol.ConfirmUpload,
+        protocol.HashChunks,
         protocol.IsUploadHeld,
         protocol.SelectGarbage,
     ):

@@ -129,6 +129,10 @@ class Sweeper:
         if is_upload and chunks.keys() - permanent_names and not self._is_closed(owner):
             await self._records.run_command(commands.CloseUpload(owner))
             return True
+        if is_upload and job and permanent_names & chunks.keys() and not await self._bucket.has_receipt(owner):
+            await self._bucket.write_receipt(owner)  # The client has failed before its ConfirmUpload.
+        if is_upload and not chunks and self._is_closed(owner):
+            await self._bucket.delete_receipt(owner)
         if job is None and chunks.keys() - garbage and not schedule.is_reported:
             message = "%s belongs to no job of this history; delete it unless another history may be salvaged"
             logger.warning(message, self._bucket.get_prefix(owner))

@@ -1,17 +1,16 @@
-"""Directs the workers that upload an object and read it back. The store moves bytes only if no worker can."""
+"""Directs the workers that upload an object and read it back. Stores read only if no worker can."""
 
 import itertools
 import logging
 import random
-from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from contextlib import aclosing, suppress
 from typing import Any
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.protocol import VerifyBlob
 from forerun.errors import ForerunError
 from forerun.s3.errors import ObjectNotFoundError, S3Error
-from forerun.sink.objects.chunks import hash_chunks
 from forerun.sink.objects.names import ObjectOrigin, create_name, parse_name
 from forerun.sink.objects.protocol import BucketUnavailableError, Domain, HashChunks, UploadChunks
 from forerun.store.objects.bucket import Bucket, compute_lifetime_s
@@ -22,13 +21,19 @@ _MAX_SPARE_READERS = 16
 _MAX_READS = 2  # One mismatch may come from the reader or its connection.
 
 
+class _NoReaderError(Exception):
+    """Every store is in the uploader's failure domain, and no worker outside it has answered."""
+
+
 class ObjectWriter:
-    def __init__(self, bucket: Bucket, worker_client: BlobClient) -> None:
+    def __init__(self, bucket: Bucket, worker_client: BlobClient, store_client: BlobClient, stores: list[str]) -> None:
+        """stores has the addresses of all stores, in the order in which to ask them."""
         self.written_bytes = 0
         self.damaged_count = 0
-        self.own_read_bytes = 0
         self._bucket = bucket
         self._client = worker_client
+        self._store_client = store_client
+        self._stores = stores
         self._spare_readers: dict[str, None] = {}  # The addresses of the workers that answered last.
 
     async def write_object(
@@ -49,6 +54,8 @@ class ObjectWriter:
             try:
                 if name := await self._upload_object(create_name(origin, digest, size), address, addresses):
                     return self._record_success(name)
+            except _NoReaderError:  # A recomputation gives the blob holders in two domains.
+                logger.warning("no node outside the failure domain of worker %s can read back its upload", address)
             except BucketUnavailableError as error:
                 if problem:  # Two workers have failed.
                     break
@@ -74,36 +81,46 @@ class ObjectWriter:
 
         uploader is that worker's address and domain.
         """
-        (_, digest, size), requests = parse_name(name), await self._bucket.sign_reads(name)
-        uploader_address, domain = uploader or ("", None)
+        (_, digest, size), (uploader_address, domain) = parse_name(name), uploader or ("", None)
+        request = HashChunks(size, await self._bucket.sign_reads(name), domain)
         spare_readers = random.sample(list(self._spare_readers), len(self._spare_readers))
-        addresses = [each for each in dict.fromkeys([*readers, *spare_readers]) if each != uploader_address]
-        mismatch_count, errors = 0, list[S3Error]()
-        for address in self._client.rank_sources(addresses):
+        workers = [each for each in dict.fromkeys([*readers, *spare_readers]) if each != uploader_address]
+        mismatch_count = 0
+        async with aclosing(self._read_digests(request, workers)) as digests:
+            async for each in digests:
+                mismatch_count += each != digest
+                if each == digest or mismatch_count == _MAX_READS:
+                    return each == digest
+        if mismatch_count:
+            return False
+        raise _NoReaderError
+
+    async def _read_digests(self, request: HashChunks, workers: list[str]) -> AsyncGenerator[bytes, None]:
+        """Yield what workers and then stores read, which is b"" if the object is missing."""
+        error_count, problem = 0, ""
+        for address in self._client.rank_sources(workers):
             try:
-                reply = await self._call_worker(address, HashChunks(size, requests, domain), bytes | None)
-            except S3Error as error:
-                errors.append(error)
+                if digest := await self._call_worker(address, request, bytes | None):
+                    yield digest
+            except S3Error:
+                if (error_count := error_count + 1) == _MAX_READS:
+                    break
             except ForerunError:
                 continue
-            else:
-                if reply == digest:
-                    return True
-                mismatch_count += reply is not None
-            if mismatch_count == _MAX_READS:
-                return False
-            if len(errors) == _MAX_READS:
-                break
-        try:
-            for _ in range(_MAX_READS - mismatch_count):
-                self.own_read_bytes += size
-                if await hash_chunks(requests, size) == digest:
-                    return True
-            return False
-        except ObjectNotFoundError:
-            return False
-        except S3Error as error:
-            raise BucketUnavailableError(str(error)) from None
+        timeout_s = compute_lifetime_s(request.size)
+        for address in self._store_client.rank_sources(self._stores) * _MAX_READS:
+            try:
+                if digest := await self._store_client.call_server(address, request, bytes | None, timeout_s):
+                    yield digest
+            except ObjectNotFoundError:
+                yield b""
+            except S3Error as error:
+                raise BucketUnavailableError(str(error)) from None
+            except ForerunError as error:
+                self._store_client.demote_source(address)
+                problem = f"no node has read an object back: {error}"
+        if problem or error_count:
+            raise BucketUnavailableError(problem or "the workers cannot read an object back")
 
     async def _upload_object(self, name: str, address: str, holders: Sequence[str]) -> str | None:
         """Return None if the worker at address does not supply the blob."""

@@ -15,7 +15,7 @@ from forerun.errors import BlobUnavailableError, ForerunError
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.s3.transfer import read_file_range
-from forerun.sink.objects.chunks import hash_chunks, write_chunks
+from forerun.sink.objects.chunks import write_chunks
 from forerun.sink.objects.names import MIN_OBJECT_BYTES, parse_name
 from forerun.sink.objects.protocol import (
     READ_RENEWAL_INTERVAL_S,
@@ -26,11 +26,12 @@ from forerun.sink.objects.protocol import (
     RequestRead,
     UploadChunks,
 )
+from forerun.sink.objects.read_back import ObjectHasher
 from forerun.sink.objects.reader import ObjectReader, StoreFetcher
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.transfer.swarm import MIN_SHARED_PIECES
 
-_CONCURRENT_TRANSFERS = 8  # In each direction.
+_CONCURRENT_UPLOADS = 8
 _OUTAGE_TIMEOUT_S = 10.0  # The scheduler then repeats the execution later, or elsewhere.
 
 
@@ -112,14 +113,13 @@ class ObjectTransfers:
     """Uploads verified blobs, and reads back those of other workers, when a store asks for it."""
 
     def __init__(self, node: NodeConfig, cache: BlobCache) -> None:
-        self._domain = node.host, node.kernel_id
+        self._hasher = ObjectHasher(node)
         self._cache = cache
-        self._upload_limit = asyncio.Semaphore(_CONCURRENT_TRANSFERS)
-        self._read_limit = asyncio.Semaphore(_CONCURRENT_TRANSFERS)
+        self._upload_limit = asyncio.Semaphore(_CONCURRENT_UPLOADS)
 
     def register_handlers(self, server: RpcServer) -> None:
         server.register(UploadChunks, self._upload_chunks, {Role.STORE})
-        server.register(HashChunks, self._hash_chunks, {Role.STORE})
+        server.register(HashChunks, self._hasher.hash_chunks, {Role.STORE})
 
     async def _upload_chunks(self, request: UploadChunks) -> Domain | None:
         path, byte_count = self._cache.directory.get_path(request.digest), 0
@@ -137,7 +137,7 @@ class ObjectTransfers:
                 await write_chunks(request.requests, request.size, read_range)
             except OSError:
                 return None
-            return self._domain
+            return self._hasher.domain
 
         async with self._cache.hold_blobs([request.digest]), self._upload_limit:
             if self._cache.directory.select_missing([request.digest]):
@@ -151,9 +151,3 @@ class ObjectTransfers:
                 return None
             finally:
                 discard_tasks([upload])
-
-    async def _hash_chunks(self, request: HashChunks) -> bytes | None:
-        if any(own and own == other for own, other in zip(self._domain, request.excluded_domain or (), strict=False)):
-            return None
-        async with self._read_limit:
-            return await hash_chunks(request.requests, request.size)
