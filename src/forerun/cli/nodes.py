@@ -36,12 +36,14 @@ def run_store(
     bootstrap: Annotated[bool, typer.Option("--bootstrap", help="Only for the first start of a new cluster.")] = False,
     listen_host: ListenHostOption = None,
     metrics_address: MetricsOption = None,
+    failure_domain: Annotated[str | None, typer.Option(help="That of this machine's workers, if any.")] = None,
     log_file: LogFileOption = None,
 ) -> None:
     """Run a store and its etcd member in the foreground."""
     config = load_cluster_config(config_path, Role.STORE, data_dir)
     node = _create_member_node(config, Role.STORE, name, data_dir, listen_host, metrics_address)
-    run_node(config, replace(node, bootstrap=bootstrap), log_file)
+    host, kernel_id = _identify_domain(failure_domain)
+    run_node(config, replace(node, bootstrap=bootstrap, host=host, kernel_id=kernel_id), log_file)
 
 
 def run_scheduler(
@@ -85,6 +87,7 @@ def run_worker(
     data_dir = data_dir.absolute()
     address = format_address(advertise_host or _find_source_host(config), port)
     parse_address(address)
+    host, kernel_id = _identify_domain(failure_domain)
     node = NodeConfig(
         name=name or f"{socket.gethostname()}-{sha256(address.encode() + bytes(data_dir)).hexdigest()[:8]}",
         role=Role.WORKER,
@@ -94,8 +97,8 @@ def run_worker(
         slots=slots or get_core_count(),
         memory_mb=memory_mb or get_task_memory_mb(),
         disk_mb=disk_mb,
-        host=failure_domain or socket.gethostname(),
-        kernel_id="" if failure_domain else _read_kernel_id(),
+        host=host,
+        kernel_id=kernel_id,
         scans_host_at_start=True,
         corrupt_rate=corrupt_rate,
         slowdown=slowdown,
@@ -121,10 +124,10 @@ def _create_member_node(
     )
 
 
-def _read_kernel_id() -> str:
-    """Return the boot id, which containers on one kernel share although their hostnames differ."""
+def _identify_domain(failure_domain: str | None) -> tuple[str, str]:
+    """Return NodeConfig.host and kernel_id. Containers on one kernel share its boot id, but not their hostnames."""
     try:
-        return _BOOT_ID_PATH.read_text().strip()
+        return (failure_domain, "") if failure_domain else (socket.gethostname(), _BOOT_ID_PATH.read_text().strip())
     except OSError as error:
         raise InvalidInputError(
             f"cannot identify this machine: {error}; pass --failure-domain, with one name for each physical machine"

@@ -402,7 +402,8 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             while job is None:
                 reply: JobRecord | int = await self._pool.call_any(preparation, JobRecord | int)
                 if isinstance(reply, JobRecord):
-                    return reply
+                    job = reply
+                    break
                 if upload:
                     files = {
                         key: each for key, each in (*blobs.items(), *retained.items()) if key not in metadata_digests
@@ -426,6 +427,8 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
                         raise
                     upload.restart()
                     names, staged = {}, None
+            if upload:
+                await upload.confirm_job(job)
             return job
 
     async def _change_job(self, build_request: Callable[[JobRecord], Struct], job_id: str) -> JobRecord | None:
