@@ -14,12 +14,12 @@ from forerun.store.objects.garbage import GarbageSelector
 FLAG_NAME = "bad-memory"
 
 
-def install_faults(flag_path):
+def install_faults(flag_path, bit_mask):
     upload_chunks, download_range = chunks.upload_chunks, chunks.download_range
     select_garbage = GarbageSelector.select_garbage
 
     def flip_bit(data):
-        return memoryview(bytes([data[0] ^ 1]) + data[1:]) if flag_path.exists() else data
+        return memoryview(bytes([data[0] ^ bit_mask]) + data[1:]) if flag_path.exists() else data
 
     async def select_everything(selector, owner, names):
         garbage, permanent_names = await select_garbage(selector, owner, names)
@@ -33,5 +33,7 @@ def install_faults(flag_path):
 
 
 if __name__ == "__main__":
-    install_faults(Path(sys.argv[sys.argv.index("--data-dir") + 1], FLAG_NAME))
+    # Two failure domains with the same fault are outside the fault model.
+    bit_mask = 2 if "--failure-domain" in sys.argv else 1
+    install_faults(Path(sys.argv[sys.argv.index("--data-dir") + 1], FLAG_NAME), bit_mask)
     main()
