@@ -92,6 +92,8 @@ def _format_tools(tools: Tools) -> Iterator[str]:
     yield from (f"  large files of mount {path} {version}" for path, version in tools.large_files.items())
     if tools.environment:
         yield f"  environment variables {', '.join(tools.environment)}"
+    if tools.filters:
+        yield f"  filters {', '.join(f'{name} {version}' for name, version in tools.filters.items())}"
     if not tools.confined:
         yield "  not confined"
 

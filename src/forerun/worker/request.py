@@ -94,6 +94,7 @@ class ExecutionRequest(Struct):
     submitted_at: float = 0  # JobRecord.input_time; 0 for an early execution.
     trees: dict[str, TreeId] = {}  # By name. For one that is missing, a command sees this host's own.
     programs: Sequence[str] = ()  # As in ProcessResult, once the command has ended.
+    directory_order: int = 0  # As in Launch, unless the task has the filter of that name.
     root: Root = Root()  # What a command sees of the host, beside its image.
 
     @property

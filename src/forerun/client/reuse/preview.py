@@ -18,6 +18,7 @@ class Reason(IntEnum):
     RESOURCES = auto()
     ENVIRONMENT = auto()
     IMAGE = auto()
+    FILTERS = auto()
     DEFINITION = auto()
     NETWORK = auto()
     NO_RESULT = auto()
@@ -40,6 +41,7 @@ DESCRIPTIONS = {
     Reason.RESOURCES: "cpus or memory_mb has changed",
     Reason.ENVIRONMENT: "the environment has changed",
     Reason.IMAGE: "the image has changed",
+    Reason.FILTERS: "the filters of `normalize`, or their versions, have changed",
     Reason.DEFINITION: "the task's definition has changed",
     Reason.NETWORK: "the command has or had the network, whose content no job fixes",
     Reason.NO_RESULT: "the task has no verified result",

@@ -23,6 +23,7 @@ from forerun.job.format.schema import (
     decode_line,
     validate_mounts_and_environment,
 )
+from forerun.normalize.names import resolve_filters
 
 CHUNK_BYTES = 1 << 20
 
@@ -101,6 +102,7 @@ def _parse_header(line: bytes, line_number: int) -> ParsedHeader:
         raise LineError(line_number, UNCONFINED_REMEDY)
     try:
         validate_mounts_and_environment(header.mounts, header.environment)
+        resolve_filters(header.normalize or ())
     except ValueError as error:
         raise LineError(line_number, str(error)) from None
     return ParsedHeader(**structs.asdict(header), line_number=line_number)

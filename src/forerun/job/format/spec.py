@@ -129,6 +129,8 @@ class CommandSpec(Struct, array_like=True, tag=1):
     inverts_entrypoint: bool = False  # The task's `entrypoint` is the opposite of the job's.
     network: bool = False  # The command has the host's network. Its task has NETWORK_FLAG.
     sources: list[Source] = []  # Sorted by name. Up to partition-graph 4, the client hashed in-place files.
+    has_own_filters: bool = False  # The task has `normalize`, so own_filters replaces the job's filters.
+    own_filters: dict[str, int] = {}
     # Append new fields here, each with a default that is false.
 
     def get_declared_path(self, name: str) -> str:
@@ -186,6 +188,7 @@ class JobSettings(Struct, frozen=True):
     entrypoint: bool = False  # The script is passed through the image's entry point.
     image_summaries: dict[bytes, ImageSummary] = {}  # By the digest of each archive, the tasks' too.
     variables_file: ExternalFile | None = None  # The tasks' own `environment`, in VARIABLES_FORMAT, if any has one.
+    filters: dict[str, int] = {}  # The version of each filter that `normalize` selects.
 
     @property
     def image_summary(self) -> ImageSummary | None:
@@ -198,7 +201,7 @@ VARIABLES_FORMAT = StoredFormat("task-variables", 1, dict[str, str])  # A name b
 def encode_settings(settings: JobSettings) -> bytes:
     """Encode settings without its empty optional fields: a job's content digest covers these bytes."""
     fields = structs.asdict(settings) | {"environment": dict(sorted(settings.environment.items()))}
-    optional_names = ("task_mounts", "image", "entrypoint", "image_summaries", "variables_file")
+    optional_names = ("task_mounts", "image", "entrypoint", "image_summaries", "variables_file", "filters")
     used_fields = {name: value for name, value in fields.items() if value or name not in optional_names}
     return msgpack.encode(used_fields)
 
@@ -208,8 +211,8 @@ def decode_settings(data: bytes) -> JobSettings:
 
 
 def get_task_settings(settings: JobSettings, spec: CommandSpec) -> JobSettings:
-    """Return settings with the mounts, environment and image that apply to the task."""
-    if not (spec.mounts or spec.environment or spec.image or spec.inverts_entrypoint):
+    """Return settings with the mounts, environment, image and filters that apply to the task."""
+    if not (spec.mounts or spec.environment or spec.image or spec.inverts_entrypoint or spec.has_own_filters):
         return settings
     return structs.replace(
         settings,
@@ -217,4 +220,5 @@ def get_task_settings(settings: JobSettings, spec: CommandSpec) -> JobSettings:
         environment=settings.environment | spec.environment,
         image=spec.image or settings.image,
         entrypoint=settings.entrypoint != spec.inverts_entrypoint,
+        filters=spec.own_filters if spec.has_own_filters else settings.filters,
     )

@@ -1,0 +1,1 @@
+"""The filters of a task's `normalize`. See docs/reproducible-outputs.md and journal/normalize.md."""
