@@ -11,7 +11,7 @@ LAYERS = [
     ["atomic", "blocking", "compression", "concurrency", "errors", "json_keys", "lru", "machine", "outputs", "text"],
     ["trees.versions"],
     ["formats", "locks", "paths", "programs", "sink.records", "spare_files", "workloads"],
-    ["host_cache", "s3", "tools"],
+    ["host_cache", "normalize", "s3", "tools"],
     ["trees"],
     ["images"],
     ["job", "lineage.tags"],

@@ -254,6 +254,12 @@ def copy_descriptor(pid: int, fd: int) -> int:
         os.close(pid_fd)
 
 
+def read_directory(fd: int, call_number: int) -> bytes:
+    """Return the next entries, in the format of getdents or getdents64."""
+    buffer = array("B", bytes(1 << 15))
+    return buffer[: _call_libc("syscall", call_number, fd, get_address(buffer), len(buffer))].tobytes()
+
+
 def read_process_file(pid: int, name: str) -> str:
     with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
         return os.fsdecode(file.readall())

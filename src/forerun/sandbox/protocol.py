@@ -82,6 +82,7 @@ class Launch(NamedTuple):
     inodes: tuple[tuple[str, int], ...] = ()  # As in Root.
     system_mounts: tuple[Mount, ...] = ()  # The first Root.system_bind_count binds.
     system_key: tuple[int, ...] = ()  # As in Root.
+    directory_order: int = 0  # Listings are by name (1), the reverse (-1), or in the filesystem's order.
 
 
 class ProcessResult(NamedTuple):

@@ -16,6 +16,7 @@ TIMER_CREATE, TGKILL, ADD_KEY, REQUEST_KEY, KEYCTL, OPENAT, UNLINKAT = 222, 234,
 RENAMEAT, SIGNALFD, FALLOCATE, SIGNALFD4, DUP3, TGSIGQUEUEINFO, RENAMEAT2 = 264, 282, 285, 289, 292, 297, 316
 EXECVEAT, RSEQ, PIDFD_SEND_SIGNAL, IO_URING_SETUP, CLOSE_RANGE, OPENAT2 = 322, 334, 424, 425, 436, 437
 MEMFD_CREATE = 319
+GETDENTS, GETDENTS64 = LISTING_CALLS = 78, 217
 
 RENAMING_CALLS = (RENAME, RENAMEAT, RENAMEAT2)
 SIZE_CALLS = (SCHED_GETAFFINITY, SYSINFO)
@@ -69,6 +70,7 @@ _RULES = (
     _Rule(IO_URING_SETUP, (425,), _REFUSE),  # Its writes could outlast the command's last process.
 )
 _MEMORY_RULES = (_Rule(SYSINFO, (116,)),)
+_LISTING_RULES = tuple(_Rule(number, ()) for number in LISTING_CALLS)
 _CLOSING_RULES = tuple(_Rule(*each) for each in zip(CLOSING_CALLS, zip((6, 63, 330, 436, 11, 358)), strict=True))
 # By the number on i386, that on x86-64.
 NATIVE_NUMBERS = {
@@ -102,9 +104,12 @@ def build_shell_filter(has_memory_limit: bool) -> bytes:
     return _build_filter((*notifying_rules, *(rule for rule in rules if rule.action != _STOP)))
 
 
-# By whether the command has a memory limit, and whether CLOSING_CALLS stop.
+# By whether the command has a memory limit, and whether CLOSING_CALLS and LISTING_CALLS stop.
 FILTERS = {
-    (has_limit, stops_closing): _build_filter(_RULES + _MEMORY_RULES * has_limit + _CLOSING_RULES * stops_closing)
+    (has_limit, stops_closing, stops_listing): _build_filter(
+        _RULES + _MEMORY_RULES * has_limit + _CLOSING_RULES * stops_closing + _LISTING_RULES * stops_listing
+    )
+    for stops_listing in (False, True)
     for has_limit in (False, True)
     for stops_closing in (False, True)
 }

@@ -10,6 +10,7 @@ from contextlib import suppress
 
 from forerun.sandbox import linux, machine_size, seccomp
 from forerun.sandbox.call_conventions import get_argument_register, read_call
+from forerun.sandbox.directory_order import DirectoryLister
 from forerun.sandbox.disk_space import DiskMonitor
 from forerun.sandbox.external_signals import SIGINFO, ExternalSignals
 from forerun.sandbox.ignored_timers import IgnoredTimers
@@ -53,13 +54,14 @@ class Tracer:
         self._shared_writes = shared_writes
         self._interrupted_calls = InterruptedCalls()
         self._ignored_timers = IgnoredTimers()
+        self._lister = DirectoryLister(launch.directory_order < 0)
         self._result_handlers: dict[int, Callable[[int], None]] = {}  # By thread, for the exit of its present call.
         self._call_start_times: dict[int, float] = {}  # By thread.
         self._deferred_stops: dict[int, int] = {}  # By thread, the wait status of a stop while a signal is being sent.
 
     def load_program(self) -> int:
         """Return the id of a tracee with launch.arguments, which stays stopped until start_program. Raises OSError."""
-        program = seccomp.FILTERS[self._launch.memory_mb > 0, self._stops_closing]
+        program = seccomp.FILTERS[self._launch.memory_mb > 0, self._stops_closing, self._launch.directory_order != 0]
         options = _OPTIONS | _TRACE_EXIT * self._stops_closing
         self._tracees.add(pid := spawn_tracee(self._launch.arguments, self._launch.environment, program, options))
         with suppress(OSError):
@@ -160,6 +162,10 @@ class Tracer:
         elif call.number in seccomp.SIZE_CALLS:
             registers[ORIG_RAX], registers[RAX] = -1, machine_size.answer_call(pid, call, self._launch)
             linux.write_registers(pid, registers)
+        elif call.number in seccomp.LISTING_CALLS:
+            if (result := self._lister.answer_call(pid, call)) is not None:
+                registers[ORIG_RAX], registers[RAX] = -1, result
+                linux.write_registers(pid, registers)
         elif call.number in (seccomp.SIGACTION, *seccomp.TIMER_CALLS):
             if call.number == seccomp.TIMER_CREATE:
                 _trace_exit(pid)

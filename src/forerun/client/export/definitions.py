@@ -50,6 +50,7 @@ def describe_command(
         programs=tool_set.programs,
         entrypoint=settings.image_summary.entrypoint if settings.image_summary and settings.entrypoint else [],
         image_tag=settings.image_summary.tag or None if settings.image_summary else None,
+        filters=settings.filters,
         audit_trees={
             name: tree.version.hex()
             for name, tree in sorted(tool_set.audit_trees.items())

@@ -167,6 +167,7 @@ class _CrateGraph:
         kind = ["File", "SoftwareSourceCode"]
         platform = [f"{name}: fingerprint {value}" for name, value in fingerprints.items() if value]
         platform += [f"{name} in the audit: fingerprint {value}" for name, value in tools.audit_trees.items()]
+        platform += [f"filter {name} {version}" for name, version in tools.filters.items()]
         platform += [program.describe_version() for program in tools.programs.values()]
         properties = {"name": entry.id, "runtimePlatform": platform}
         if entry.command is None:  # Redacted, or a synthetic task.

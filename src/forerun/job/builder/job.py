@@ -83,6 +83,7 @@ class TaskGroup:
         after: "Value | UnsetType" = UNSET,
         run_if: ConditionArgument | None = None,
         optional_inputs: bool = False,
+        normalize: "Value | UnsetType" = UNSET,
         **values: Value,
     ) -> Task:
         """Add a task that runs a bash script.
@@ -93,6 +94,7 @@ class TaskGroup:
         file that lists it, one item per line. An output is a name, {"pattern": "*.vcf"}, or
         {"path": "cnv.txt", "optional": True}. image, entrypoint, mounts and environment are like those of Job, for this
         task, and step, network and after are the job file's fields, unless command has a placeholder of that name.
+        Likewise normalize, which is the name of a filter or a list of them.
         run_if is an output of another task, such as qc["passed"], without which this one is skipped.
         """
         task_id = self._prefix + id
@@ -111,6 +113,9 @@ class TaskGroup:
                 values["network"], network = network, UNSET
             if after is not UNSET and "after" in template.names:
                 values["after"], after = after, UNSET
+            if normalize is not UNSET and "normalize" in template.names:
+                values["normalize"], normalize = normalize, UNSET
+            filter_names = None if normalize is UNSET else _list_filter_names(normalize)
             if not isinstance(network, (bool, UnsetType)):
                 raise ValueError(f"network: expected True or False; found {quote_value(network)}")
             if "cpus" in template.names:
@@ -140,6 +145,7 @@ class TaskGroup:
             corrupt_attempts,
             max_failed_inputs,
         )
+        line.normalize = filter_names
         line.step, line.network = step, network is True
         if after or run_if is not None or optional_inputs:
             _set_input_rules(line, after or (), run_if, optional_inputs)
@@ -213,6 +219,7 @@ class Job(TaskGroup):
         image: str | os.PathLike[str] | None = None,
         entrypoint: bool | None = None,
         order: Order | None = None,
+        normalize: str | Sequence[str] | None = None,
     ) -> None:
         header = Header(
             name=name,
@@ -223,6 +230,7 @@ class Job(TaskGroup):
             image=UNSET if image is None else format_image(image),
             entrypoint=entrypoint,
             order=UNSET if order is None else order,
+            normalize=_list_filter_names(normalize) or UNSET,
         )
         super().__init__(_JobState(header), None)
 
@@ -276,6 +284,11 @@ def _set_tools(
     line.image = None if image is None else format_image(image)
     line.mounts = _convert_mounts(mounts) if mounts else None
     line.environment = dict(environment) if environment else None
+
+
+def _list_filter_names(names: Any) -> Any:
+    """The compiler checks the result."""
+    return [names] if isinstance(names, str) else names
 
 
 def _convert_mounts(mounts: Sequence[str | os.PathLike[str]]) -> list[str]:

@@ -36,6 +36,7 @@ from forerun.job.format.reader import read_blocks, read_job, split_blocks
 from forerun.job.format.schema import Order, ParsedHeader
 from forerun.job.format.spec import VARIABLES_FORMAT, ExternalFile, JobSettings, decode_settings, encode_settings
 from forerun.machine import get_core_count
+from forerun.normalize.names import resolve_filters
 from forerun.sink.records import PinSet
 
 P = ParamSpec("P")
@@ -254,6 +255,7 @@ def _encode_settings(header: ParsedHeader, tools: Iterable[ToolDeclaration], ima
         task_mounts=sorted(task_mounts.difference(header.mounts)),
         image=image,
         entrypoint=bool(header.entrypoint),
+        filters=resolve_filters(header.normalize or ()),
     )
     return encode_settings(settings)
 

@@ -35,6 +35,7 @@ from forerun.job.format.schema import (
 )
 from forerun.job.format.spec import CommandSpec, OutputRule, SyntheticSpec, encode_command, list_output_rules
 from forerun.json_keys import check_repeated_keys
+from forerun.normalize.names import resolve_filters
 from forerun.s3.locations import is_url
 
 PUBLISH_UNSET = 2
@@ -234,6 +235,7 @@ class _Columns:
                 later_fields = _encode_spec(
                     (task.timeout_s, task.image, task.mounts, task.environment, task.entrypoint, task.network)
                 )
+                later_fields += _encode_spec(task.normalize)
                 if (key := later_fields + _encode_spec(task.files)) not in self._file_declarations:
                     items = tuple((name, _normalize_source(source)) for name, source in task.files.items())
                     self._file_declarations[key] = (items, later_fields), []
@@ -326,6 +328,7 @@ def _encode_specs(tasks: list[TaskLine], line_numbers: Sequence[int]) -> list[by
                 and task.entrypoint is None
                 and task.mounts is None
                 and task.environment is None
+                and task.normalize is None
                 and not task.network
             ):
                 # "or 0" gives an explicit 0.0 the encoding of the default.
@@ -340,7 +343,7 @@ def _encode_specs(tasks: list[TaskLine], line_numbers: Sequence[int]) -> list[by
                 specs.append(_encode_spec(spec))
             else:
                 names = ("command", "outputs", "files", "timeout_s", "image", "entrypoint", "mounts", "environment")
-                name = next((name for name in names if getattr(task, name) is not None), "network")
+                name = next((name for name in (*names, "normalize") if getattr(task, name) is not None), "network")
                 raise ValueError(f"a synthetic task cannot have `{name}`; found {quote_value(getattr(task, name))}")
     except ValueError as error:
         raise LineError(line_numbers[len(specs)], f"task {quote_value(task.id)}: {error}") from None
@@ -360,6 +363,8 @@ def _create_command_spec(task: TaskLine) -> CommandSpec:
     audit_delay_ms = task.audit_delay_ms or (0.0 if task.files else 0)  # The content digest covers the zero's type.
     spec = CommandSpec(task.id, audit_delay_ms, task.corrupt_attempts, command, outputs, [], task.timeout_s)
     spec.network = task.network
+    if task.normalize is not None:
+        spec.has_own_filters, spec.own_filters = True, resolve_filters(task.normalize)
     if task.mounts or task.environment:
         spec.mounts, spec.environment = sorted(set(task.mounts or ())), dict(sorted((task.environment or {}).items()))
         validate_mounts_and_environment(spec.mounts, spec.environment)

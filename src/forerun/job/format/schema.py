@@ -41,6 +41,7 @@ class Header(Struct, forbid_unknown_fields=True):
     image: str | UnsetType = UNSET
     entrypoint: bool | None = None
     order: Order | UnsetType = UNSET  # The default is "makespan".
+    normalize: list[str] | UnsetType = UNSET
 
 
 class ParsedHeader(Header):
@@ -103,6 +104,7 @@ class TaskLine(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False)
     after: Annotated[tuple[str, ...], Meta(max_length=limits.MAX_INPUT_COUNT)] = ()
     run_if: Condition | None = None
     optional_inputs: bool = False
+    normalize: list[str] | None = None
 
 
 class LineError(InvalidInputError):

@@ -16,6 +16,7 @@ from forerun.job.format.paths import INPUTS_DIRECTORY
 from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec, ExternalFile, JobSettings, list_output_rules
 from forerun.lru import LruCache
 from forerun.messages.worker import ErrorKind
+from forerun.normalize.names import DIRECTORY_ORDER
 from forerun.outputs import FileSet, OutputFile
 from forerun.sandbox.directory import measure_tree, remove_tree
 from forerun.sandbox.launcher import Launcher, SupervisorConnection
@@ -31,6 +32,7 @@ from forerun.worker.command.disk_shares import DiskClaim, DiskShares
 from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_success, list_entrypoint_arguments
 from forerun.worker.command.environment import build_environment, build_fixed_variables
 from forerun.worker.command.failure import classify_failure, format_failure
+from forerun.worker.command.filters import filter_outputs
 from forerun.worker.command.images import hold_image, list_image_entries
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
 from forerun.worker.command.redirected_log import append_redirected_log
@@ -190,6 +192,8 @@ class CommandRunner:
                 result = await run_blocking(append_redirected_log, result, spec.command, launch)
                 raise classify_failure(result, launch)
             files = [OutputFile(*fields) for fields in result.files]
+            if request.settings.filters:
+                files = await run_blocking(filter_outputs, files, directory, request, layouts)
             if request.corruption:
                 files = await run_blocking(corrupt_files, files, directory, request.corruption)
         except ExecutionError as error:
@@ -276,6 +280,7 @@ class CommandRunner:
             outputs=list(map(astuple, list_output_rules(spec.outputs))),
             inline_bytes=request.inline_bytes,
             shared_paths=staging.shared_paths,
+            directory_order=1 if DIRECTORY_ORDER in settings.filters else request.directory_order,
             copied_root=image.root if image and not method.has_overlay else "",
         )
 
