@@ -85,9 +85,14 @@ Reusing 3,000 tasks with a source each took 5.3 s, against 51 s to run them.
 | WDL in place, with it paused for the expansion and the compilation | 27 s; 41 s at a load of 80 | 26 s |
 | WDL with objects, at a load of 80 | 68 s | |
 
-WDL with objects misses the target: it pays for the HEADs and then for the expansion, which could overlap.
+WDL with objects missed the target: it paid for the HEADs and then for the expansion, which could overlap.
 
 A listing costs 0.2 ms for each key against 0.5 ms for a HEAD, but has no version ids, needs another permission, and is unbounded if the named keys are sparse. It is used only for prefixes.
+
+So the HEAD requests stay, and run in up to 8 of the processes that already parse job files (`process_pool.py`), from 2,000 URLs on. One process spends 0.5 ms on a request, 40% in botocore's signer and
+45% in aiohttp, so neither a cheaper signer nor an overlap with the expansion, which needs the same GIL, could have gained half. With 20,000 objects at a load of 20 to 50, a URL took 0.11 to 0.14 ms
+instead of 0.54 to 0.60. The server then uses 0.5 ms of CPU time for each.
+
 WDL also hashed every input of up to 64 MiB to recognise a repeated run, and listed each URL for each job. Both are gone for sources.
 
 ## Reading

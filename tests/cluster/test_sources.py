@@ -393,9 +393,12 @@ def test_job_is_refused_if_only_the_client_reaches_the_bucket(client, bucket, pr
         client.submit(create_job({"t": bucket.write_file("reads", b"ACGT")}))
 
 
-def test_many_objects_are_found_like_one(client, bucket):
+@pytest.mark.parametrize("urls_per_batch", [1000, 15])
+def test_many_objects_are_found_like_one(client, bucket, monkeypatch, urls_per_batch):
+    monkeypatch.setattr("forerun.job.compile.objects._URLS_PER_BATCH", urls_per_batch)
     bucket.server.client.put_bucket_versioning(Bucket=bucket.name, VersioningConfiguration={"Status": "Enabled"})
     files = {f"t{index}": bucket.write_file(f"a b/+%2F?#~é{index}", b"A" * index) for index in range(40)}
+    bucket.proxy.requests.clear()
     bucket.proxy.add_fault("throttle", "HEAD", "7$", count=2)
     many, few = (create_job(each).compile(1) for each in (files, {"t7": files["t7"], "t8": files["t8"]}))
     assert sum(each.method == "HEAD" and each.key.endswith("é9") for each in bucket.proxy.requests) == 1

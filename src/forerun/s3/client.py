@@ -43,6 +43,7 @@ from forerun.s3.transfer import CONNECT_TIMEOUT_S, IDLE_TIMEOUT_S, upload_chunks
 
 T = TypeVar("T")
 _Fields = dict[str, str]
+Credentials = tuple[str, str, str | None]  # The access key, the secret key and the session token.
 
 # Limits of S3. Every part of an upload but the last has at least MIN_PART_BYTES.
 MIN_PART_BYTES = 5 << 20
@@ -86,12 +87,12 @@ class _Bucket(NamedTuple):
     region: str  # For signatures.
 
 
-async def open_client(endpoint_url: str | None = None) -> "S3Client":
-    """Resolve the endpoint, unless it is given, and the credentials from the usual AWS variables and files.
+async def open_client(endpoint_url: str | None = None, credentials: Credentials | None = None) -> "S3Client":
+    """Resolve the endpoint and the credentials, unless they are given, from the usual AWS variables and files.
 
     The instance metadata service is asked only if AWS_EC2_METADATA_DISABLED is "false".
     """
-    return await _THREAD_POOL.start_call(lambda: S3Client(endpoint_url))
+    return await _THREAD_POOL.start_call(lambda: S3Client(endpoint_url, credentials))
 
 
 def create_session(environment: Mapping[str, str]) -> Any:
@@ -105,12 +106,14 @@ def create_session(environment: Mapping[str, str]) -> Any:
 class S3Client:
     """Each request is tried three times. Cancelling a call does not stop a request that has started."""
 
-    def __init__(self, endpoint_url: str | None) -> None:
+    def __init__(self, endpoint_url: str | None, credentials: Credentials | None = None) -> None:
         self._lock = threading.Lock()  # A botocore session is not thread-safe.
         self._buckets: dict[str, _Bucket] = {}
         self._pending_requests: dict[object, tuple[float, str, S3Location]] = {}  # Oldest first.
         try:
             session = create_session(os.environ)
+            if credentials:
+                session.set_credentials(*credentials)
             self._create_client = partial(session.create_client, "s3", endpoint_url=endpoint_url, config=_CONFIG)
             self._default_client = self._create_client()
             self._credentials = session.get_credentials()
@@ -126,6 +129,11 @@ class S3Client:
     def close(self) -> None:
         for client in {self._default_client, *(bucket.client for bucket in self._buckets.values())}:
             client.close()
+
+    def freeze_credentials(self) -> Credentials:
+        """Blocks. For a child process, which could not prompt for a token."""
+        frozen = self._credentials.get_frozen_credentials()
+        return frozen.access_key, frozen.secret_key, frozen.token
 
     def describe_overdue_request(self, timeout_s: float) -> str:
         """Return a message if a listing, HEAD or deletion has had no response for timeout_s, or an empty string."""

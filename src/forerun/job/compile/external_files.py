@@ -154,7 +154,7 @@ class FileResolver:
                 rows[0] for items, rows in self._declarations if any(each.path == error.path for _, each in items)
             )
             line_error = self._table.create_error(row, f"files: {error}")
-            if isinstance(error.__cause__, ClusterUnavailableError):
+            if isinstance(error.cause, ClusterUnavailableError):
                 raise ClusterUnavailableError(str(line_error)) from error
             raise line_error from error
 

@@ -3,17 +3,20 @@
 from collections.abc import Coroutine, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
+from functools import cache, partial
 from typing import TypeVar
 
 import uvloop
 
-from forerun.concurrency import call_concurrently
+from forerun.concurrency import call_concurrently, split_batches
 from forerun.errors import ForerunError
 from forerun.job.compile.sources import ObjectListing, SourceEntry, UnreadableFileError
 from forerun.job.format import limits
 from forerun.job.format.paths import find_path_violation, iterate_ancestors
 from forerun.job.format.versions import format_object_version, parse_object_version
-from forerun.s3.client import S3Client, open_client, try_repeatedly
+from forerun.machine import get_core_count
+from forerun.process_pool import map_in_processes
+from forerun.s3.client import Credentials, S3Client, open_client, try_repeatedly
 from forerun.s3.errors import ObjectNotFoundError
 from forerun.s3.locations import ObjectInfo, S3Location, parse_location
 from forerun.s3.requests import close_session
@@ -23,6 +26,8 @@ T = TypeVar("T")
 
 _CONCURRENT_REQUEST_COUNT = 64
 _MAX_READ_COUNT = 4
+_URLS_PER_BATCH = 1000  # Their requests take about as much CPU time as the start of a process.
+_MAX_PROCESS_COUNT = 8
 
 
 class MissingObjectError(ValueError):
@@ -32,7 +37,8 @@ class MissingObjectError(ValueError):
 class ObjectLister:
     """Its methods block, and raise UnreadableFileError."""
 
-    def __init__(self) -> None:
+    def __init__(self, credentials: Credentials | None = None) -> None:
+        self._credentials = credentials
         self._client: S3Client | None = None
 
     def close(self) -> None:
@@ -41,7 +47,15 @@ class ObjectLister:
 
     def list_urls(self, urls: list[str], is_required: bool = True) -> dict[str, ObjectListing]:
         """Return the listing of each of urls. Unless is_required, one that does not exist is left out."""
-        return _run_coroutine(self._list_urls(urls, is_required))
+        listings = _run_coroutine(self._list_urls(urls[:1], is_required))  # A wrong endpoint gets one request.
+        process_count = min(len(urls) // _URLS_PER_BATCH, get_core_count(), _MAX_PROCESS_COUNT)
+        if process_count < 2:
+            return listings | _run_coroutine(self._list_urls(urls[1:], is_required)) if urls[1:] else listings
+        assert self._client
+        list_batch = partial(_list_batch, self._client.freeze_credentials(), is_required)
+        for each in map_in_processes(list_batch, split_batches(urls[1:], _URLS_PER_BATCH), process_count):
+            listings |= each
+        return listings
 
     def read_object(self, entry: SourceEntry) -> bytes:
         """Return what two reads agree on, because no audit covers a value that the client puts into a command."""
@@ -62,7 +76,7 @@ class ObjectLister:
         return content
 
     async def _open_client(self) -> S3Client:
-        self._client = self._client or await open_client()
+        self._client = self._client or await open_client(credentials=self._credentials)
         return self._client
 
     async def _list_urls(self, urls: list[str], is_required: bool) -> dict[str, ObjectListing]:
@@ -72,11 +86,20 @@ class ObjectLister:
             with _name_errors(url), suppress(*[] if is_required else [MissingObjectError]):
                 location = parse_location(url)
                 list_location = _list_prefix if location.is_prefix else _find_object
-                listings[url] = await list_location(await self._open_client(), location)
+                listings[url] = await list_location(client, location)
 
-        await list_url(urls[0])  # A wrong endpoint gets one request.
-        await call_concurrently(list_url, urls[1:], _CONCURRENT_REQUEST_COUNT)
+        with _name_errors(urls[0]):
+            client = await self._open_client()
+        await call_concurrently(list_url, urls, _CONCURRENT_REQUEST_COUNT)
         return listings
+
+
+def _list_batch(credentials: Credentials, is_required: bool, urls: list[str]) -> dict[str, ObjectListing]:
+    lister = _get_process_lister(credentials)
+    return _run_coroutine(lister._list_urls(urls, is_required))
+
+
+_get_process_lister = cache(ObjectLister)
 
 
 def _run_coroutine(coroutine: Coroutine[None, None, T]) -> T:

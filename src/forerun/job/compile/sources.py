@@ -47,8 +47,12 @@ class FileContent(NamedTuple):
 
 class UnreadableFileError(Exception):
     def __init__(self, path: str, cause: Exception) -> None:
-        super().__init__(cause)
+        super().__init__(path, cause)
         self.path = path
+        self.cause = cause
+
+    def __str__(self) -> str:
+        return str(self.cause)
 
 
 def list_source(

@@ -64,10 +64,14 @@ class ObjectService:
         self._pool = pool
         self._records = records
         self._blobs = blobs
-        credentials, stores = config.credentials, sorted(config.stores, key=lambda store: store.name != node.name)
+
+        def list_stores() -> list[str]:
+            return [each.address for each in sorted(config.get_membership().stores, key=lambda x: x.name != node.name)]
+
+        credentials = config.credentials
         self._worker_client = BlobClient(credentials, Role.WORKER, _STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS)
         self._store_client = BlobClient(credentials, Role.STORE, _STALL_TIMEOUT_S)
-        self._writer = ObjectWriter(bucket, self._worker_client, self._store_client, [each.address for each in stores])
+        self._writer = ObjectWriter(bucket, self._worker_client, self._store_client, list_stores)
         self._hasher = ObjectHasher(node)
         self._index = ObjectIndex(node.data_dir / "objects-1.sqlite", records, catalog, blobs.read_blobs)
         self._selector = GarbageSelector(

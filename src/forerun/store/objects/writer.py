@@ -26,14 +26,16 @@ class _NoReaderError(Exception):
 
 
 class ObjectWriter:
-    def __init__(self, bucket: Bucket, worker_client: BlobClient, store_client: BlobClient, stores: list[str]) -> None:
-        """stores has the addresses of all stores, in the order in which to ask them."""
+    def __init__(
+        self, bucket: Bucket, worker_client: BlobClient, store_client: BlobClient, list_stores: Callable[[], list[str]]
+    ) -> None:
+        """list_stores returns the addresses of all stores, in the order in which to ask them."""
         self.written_bytes = 0
         self.damaged_count = 0
         self._bucket = bucket
         self._client = worker_client
         self._store_client = store_client
-        self._stores = stores
+        self._list_stores = list_stores
         self._spare_readers: dict[str, None] = {}  # The addresses of the workers that answered last.
 
     async def write_object(
@@ -108,7 +110,7 @@ class ObjectWriter:
             except ForerunError:
                 continue
         timeout_s = compute_lifetime_s(request.size)
-        for address in self._store_client.rank_sources(self._stores) * _MAX_READS:
+        for address in self._store_client.rank_sources(self._list_stores()) * _MAX_READS:
             try:
                 if digest := await self._store_client.call_server(address, request, bytes | None, timeout_s):
                     yield digest
