@@ -10,7 +10,7 @@ import forerun
 LAYERS = [
     ["atomic", "blocking", "compression", "concurrency", "errors", "json_keys", "lru", "machine", "outputs", "text"],
     ["trees.versions"],
-    ["formats", "locks", "paths", "programs", "sink.records", "spare_files", "workloads"],
+    ["formats", "locks", "paths", "process_pool", "programs", "sink.records", "spare_files", "workloads"],
     ["host_cache", "normalize", "s3", "tools"],
     ["trees"],
     ["images"],
