@@ -8,4 +8,6 @@ With the indexes in another directory than their files, the script ran one `ln -
 keeps the producer's name in the path, and `tar` or an interpreter may be missing from an image. Links in the job format would remove the processes, and were left for its next extension. Since
 paths are no longer traced, such a gather of 150 samples takes 0.9 s of CPU on a busy machine, or 3 ms for each link.
 
-**Test.** `tests/wdl/test_companions.py` counts the processes.
+**Second fix.** The job file's `links` does that: the worker creates them with the inputs, and the script starts no process for them.
+
+**Test.** `tests/wdl/test_companions.py`, `tests/cluster/test_links.py`.

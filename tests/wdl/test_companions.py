@@ -1,22 +1,27 @@
-"""The lines that link indexes beside their files, run by bash."""
+"""The links that put each index beside its file."""
 
-import subprocess
+import json
 
-from forerun.wdl.companions import link_companions
+WORKFLOW = """
+task write { input { String name } command <<< echo ~{name} > '~{name}'; echo stale > '~{name}.tbi' >>>
+  output { File file = name File stale = name + ".tbi" } }
+task merge { input { Array[File] calls Array[File] indexes }
+  command <<< cat ~{sep(" ", squote(suffix(".tbi", calls)))} >>> output { Array[String] lines = read_lines(stdout()) } }
+workflow main {
+  scatter (index in range(12)) {
+    call write { input: name = "K ~{index}.vcf.gz" }
+    call write as tabix { input: name = "K ~{index}.vcf.gz.tbi" }
+  }
+  call merge { input: calls = write.file, indexes = tabix.file }
+  output { Array[String] lines = merge.lines Array[File] stale = write.stale }
+}"""
 
 
-def test_gather_starts_one_ln_for_hundreds_of_links(tmp_path):
-    names = [f"K {number}.vcf.gz" for number in range(1000)]
-    inputs = [(f"{tmp_path}/calls", name) for name in names] + [
-        (f"{tmp_path}/indexes", f"{name}.tbi") for name in names
-    ]
-    for directory, name in [*inputs, (f"{tmp_path}/calls", "K 0.vcf.gz.tbi")]:
-        (tmp_path / directory).mkdir(exist_ok=True)
-        (tmp_path / directory / name).write_text(directory)
-    script = "\n".join(['ln() { echo ln; command ln "$@"; }', *link_companions(inputs, set())])
+def test_gather_starts_no_process_for_an_index_from_another_call(run_source):
+    result = run_source(WORKFLOW)
 
-    process = subprocess.run(["bash", "-euo", "pipefail"], input=script, capture_output=True, text=True, check=True)
-
-    assert process.stdout.split() == ["ln"] * 4
-    contents = [(tmp_path / "calls" / f"{name}.tbi").read_text() for name in names]
-    assert contents == [f"{tmp_path}/calls"] + [f"{tmp_path}/indexes"] * 999
+    assert result.outputs["main.lines"] == [f"K {index}.vcf.gz.tbi" for index in range(12)]
+    entries = map(json.loads, (result.directory / "ledger.jsonl").read_text().splitlines())
+    merge = next(entry for entry in entries if entry["id"] == "merge")
+    assert "ln -s" not in merge["command"]
+    assert merge["links"]["inputs/index-3/write/_work/K 3.vcf.gz.tbi"].endswith("index-3/tabix/_work/K 3.vcf.gz.tbi")

@@ -13,10 +13,19 @@ from typing import Any
 from WDL import Error, Expr, Tree, Value
 
 from forerun.job.format.schema import validate_mounts_and_environment
+from forerun.wdl.companions import list_companion_links
 from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.kept_files import find_named_outputs, list_inspected_arguments, list_own_outputs
 from forerun.wdl.manifests import iterate_referenced_outputs
-from forerun.wdl.paths import STATUS_PATH, CallOutput, get_staged_path, is_object_url, list_ancestors, parse_output_path
+from forerun.wdl.paths import (
+    SANDBOX_DIRECTORY,
+    STATUS_PATH,
+    CallOutput,
+    get_staged_path,
+    is_object_url,
+    list_ancestors,
+    parse_output_path,
+)
 from forerun.wdl.preconditions import (
     Precondition,
     UncheckableError,
@@ -96,7 +105,9 @@ class TaskCall:
         for output in filter(None, map(parse_output_path, input_paths)):
             inputs_by_task.setdefault(output.task_id, []).append(output.format_path())
         partial_ids = [each for each in inputs_by_task if evaluator.files.has_other_outputs(each, input_paths)]
-        input_lines = iterate_input_lines(input_paths, [path for each in partial_ids for path in inputs_by_task[each]])
+        partial_paths = [path for each in partial_ids for path in inputs_by_task[each]]
+        links = list_companion_links(input_paths) if len(input_paths) > 1 else {}
+        input_lines = iterate_input_lines(input_paths, partial_paths, links)
         input_lines = chain(self._remove_empty_directories(external_files), input_lines)
         postprocess = options.postprocess.get(task.name)
         verified_paths = sorted(map(get_staged_path, verified))
@@ -111,6 +122,8 @@ class TaskCall:
             "environment": environment,
             "cpus": runtime.cpus,
         }
+        if links:
+            self.line["links"] = {path.removeprefix(f"{SANDBOX_DIRECTORY}/"): each for path, each in links.items()}
         if runtime.memory_bytes:
             self.line["memory_mb"] = max(math.ceil(runtime.memory_bytes / 2**20), MIN_MEMORY_MB)
         if runtime.image and options.fetch_image:

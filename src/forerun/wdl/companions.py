@@ -3,9 +3,10 @@
 import posixpath
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Set
+from collections.abc import Collection, Iterator, Set
 from itertools import product
-from shlex import join
+
+from forerun.wdl.paths import list_ancestors
 
 # More directories than this with one prefix are the shards of a scatter, not a file and its indexes.
 MAX_COMPANION_DIRECTORIES = 8
@@ -13,12 +14,6 @@ MAX_COMPANION_DIRECTORIES = 8
 _COMPRESSION_SUFFIX = re.compile(r"\.(b?gz|bz2|xz|zst)$")
 # Every tool names its indexes differently, so any other file may be one.
 _is_data_file = re.compile(rf"\.([vb]cf|[sb]am|cram|f(ast)?[aq]|bed|txt|[ct]sv)$|{_COMPRESSION_SUFFIX.pattern}").search
-# Links the other arguments into the directory $1, unless it has their names. A batch of 500 fits on a command line.
-_LINK_FUNCTION = (
-    '_link_into() { local _path _index _paths=(); for _path in "${@:2}"; do '
-    '[[ -e $1/${_path##*/} ]] || _paths+=("$_path"); done; '
-    'for ((_index = 0; _index < ${#_paths[@]}; _index += 500)); do ln -s "${_paths[@]:_index:500}" "$1/"; done; }'
-)
 
 
 class _DataFiles:
@@ -55,15 +50,19 @@ def _get_stem(name: str) -> str:
     return posixpath.splitext(name.removesuffix(".gz"))[0]
 
 
-def link_companions(inputs: list[tuple[str, str]], given_directories: Set[str]) -> Iterator[str]:
-    """Yield lines that link a.bam and an a.bam.bai from another directory beside each other, as miniwdl has them."""
-    targets: defaultdict[str, dict[str, str]] = defaultdict(dict)  # By the link's directory and name.
-    for directory, name, other in _iterate_links(inputs, given_directories):
-        targets[other].setdefault(name, f"{directory}/{name}")
-    if targets:
-        yield _LINK_FUNCTION
-    for directory, paths in targets.items():
-        yield f"_link_into {join([directory, *paths.values()])}"
+def list_companion_links(input_paths: Collection[str]) -> dict[str, str]:
+    """Return the targets of links that put a.bam and an a.bam.bai from another directory together, as in miniwdl."""
+    inputs, links = list(map(posixpath.split, input_paths)), dict[str, str]()
+    for directory, name, other in _iterate_links(inputs, list_given_directories(input_paths)):
+        links.setdefault(f"{other}/{name}", f"{directory}/{name}")
+    taken_paths = {each for path in input_paths for each in list_ancestors(path)} if links else set()
+    return {path: target for path, target in links.items() if path not in taken_paths}
+
+
+def list_given_directories(input_paths: Collection[str]) -> set[str]:
+    """Return the parents of input_paths that are inputs themselves, or lie below one."""
+    parents = {posixpath.dirname(path) for path in input_paths}
+    return {parent for parent in parents if any(each in input_paths for each in list_ancestors(parent))}
 
 
 def _iterate_links(

@@ -4,7 +4,7 @@ import posixpath
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from shlex import join, quote
 
-from forerun.wdl.companions import link_companions
+from forerun.wdl.companions import list_given_directories
 from forerun.wdl.paths import (
     SANDBOX_LINK,
     STATUS_PATH,
@@ -81,20 +81,19 @@ def render_script(
     return "\n".join(lines + final_lines)
 
 
-def iterate_input_lines(input_paths: Collection[str], partial_paths: Collection[str]) -> Iterator[str]:
-    """Yield lines after which only the call's own inputs lie beside each of input_paths.
+def iterate_input_lines(
+    input_paths: Collection[str], partial_paths: Collection[str], link_paths: Iterable[str]
+) -> Iterator[str]:
+    """Yield lines after which only the call's own inputs and link_paths lie beside each of input_paths.
 
     partial_paths are those whose producer has other outputs too, which the worker stages with them.
     """
-    if len(input_paths) < 2 and not partial_paths:
-        return
-    parents = {posixpath.dirname(path) for path in input_paths}
-    given_directories = {parent for parent in parents if any(each in input_paths for each in list_ancestors(parent))}
-    if directories := sorted({posixpath.dirname(path) for path in partial_paths} - given_directories):
+    if directories := partial_paths and set(map(posixpath.dirname, partial_paths)) - list_given_directories(
+        input_paths
+    ):
         ancestors = {each for path in partial_paths for each in list_ancestors(path)}
-        given = {each for each in ancestors if posixpath.dirname(each) in parents}
-        yield f"(directories=({join(directories)}); given=({join(sorted(given))}); {_REMOVE_OTHERS})"
-    yield from link_companions(list(map(posixpath.split, input_paths)), given_directories)
+        given = {each for each in (*ancestors, *link_paths) if posixpath.dirname(each) in directories}
+        yield f"(directories=({join(sorted(directories))}); given=({join(sorted(given))}); {_REMOVE_OTHERS})"
 
 
 def iterate_glob_filters(

@@ -109,8 +109,9 @@ def _redact_shared_task(entry: LedgerEntry, other_names: OtherNames, is_mixed: b
     if entry.command is None:
         return
     texts = [entry.command, *(f"{name} {file.path}" for name, file in (entry.external_files or {}).items())]
+    texts += map(" ".join, (entry.links or {}).items())
     if is_mixed or any(map(other_names.may_occur_in, texts)):
-        entry.command = entry.external_files = None
+        entry.command = entry.external_files = entry.links = None
 
 
 def _redact_own_task(entry: LedgerEntry, other_names: OtherNames) -> None:

@@ -29,7 +29,8 @@ _PROFILES = {
 _RUN_NAMESPACE = "https://w3id.org/ro/terms/workflow-run#"
 _RUN_TERMS = ("ContainerImage", "containerImage", "environment", "resourceUsage")
 _COMPLETED = "http://schema.org/CompletedActionStatus"
-_WORKFLOW_FIELDS = ("id", "group", "inputs", "command", "command_digest", "external_files", "skipped", "redacted")
+_DEFINITION_FIELDS = ("command", "command_digest", "external_files", "links")
+_WORKFLOW_FIELDS = ("id", "group", "inputs", *_DEFINITION_FIELDS, "skipped", "redacted")
 _README = f"""# Results of one group of a forerun job
 
 `{RESULTS_DIRECTORY}/` holds the published files, and `{LEDGER_NAME}` the commit records of their ancestry.

@@ -66,6 +66,7 @@ class Explanation(Struct):
     group: str | None = None
     command: str | None = None
     external_files: dict[str, ExternalSource] | None = None
+    links: dict[str, str] | None = None
     tools: Tools | None = None
     files: dict[str, str] | None = None
     duration_s: float | None = None

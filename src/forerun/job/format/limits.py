@@ -7,6 +7,7 @@ MAX_LINE_BYTES = 64 << 20
 MAX_COMMAND_BYTES = 16 << 20
 MAX_VARIABLE_BYTES = (128 << 10) - 1  # Of NAME=value. Linux starts no program with a longer one.
 MAX_PATH_BYTES = 1024
+MAX_LINK_TARGET_BYTES = 4095  # Linux creates no link with a longer one.
 MAX_SEGMENT_BYTES = 255
 MAX_NAME_LENGTH = 1024
 MAX_DECLARED_STEP_COUNT = 4096  # Distinct values of the `step` field.
