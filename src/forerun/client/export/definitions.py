@@ -20,6 +20,7 @@ class Definition(Struct, frozen=True, gc=False):
     command: str
     external_files: dict[str, ExternalSource]
     tools: Tools
+    links: dict[str, str] | None
 
 
 def read_spec(graph: PartitionGraph, task: int) -> TaskSpec:
@@ -58,7 +59,7 @@ def describe_command(
         },
     )
     files = {name: ExternalSource(path, digest.hex()) for name, path, digest in _list_sources(spec, record)}
-    return Definition(spec.command, files, tools)
+    return Definition(spec.command, files, tools, spec.links or None)
 
 
 def _hash_large_files(tool_set: ToolSet) -> dict[str, str]:

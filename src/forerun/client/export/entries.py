@@ -76,7 +76,7 @@ def _add_commands(
         assert partition.command_graph
         record = records.get(task)
         definition = describe_command(partition.command_graph, task, catalog.settings, batch, record)
-        entry.command, entry.external_files, entry.tools = astuple(definition)
+        entry.command, entry.external_files, entry.tools, entry.links = astuple(definition)
         if record:
             entry.duration_s, entry.cpu_s = round(record.duration_s, 3), round(record.cpu_s, 3)
             entry.peak_memory_mb = round(record.peak_memory_mb, 1)

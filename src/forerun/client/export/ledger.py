@@ -83,6 +83,7 @@ class LedgerEntry(Struct, omit_defaults=True, forbid_unknown_fields=True, gc=Fal
     directories: list[str] | None = None  # The empty directories of a command's output.
     command: str | None = None
     external_files: dict[str, ExternalSource] | None = None  # By name in the working directory.
+    links: dict[str, str] | None = None  # Likewise, the targets.
     tools: Tools | None = None
     duration_s: float | None = None
     cpu_s: float | None = None

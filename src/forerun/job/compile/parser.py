@@ -235,7 +235,7 @@ class _Columns:
                 later_fields = _encode_spec(
                     (task.timeout_s, task.image, task.mounts, task.environment, task.entrypoint, task.network)
                 )
-                later_fields += _encode_spec(task.normalize)
+                later_fields += _encode_spec((task.normalize, task.links))
                 if (key := later_fields + _encode_spec(task.files)) not in self._file_declarations:
                     items = tuple((name, _normalize_source(source)) for name, source in task.files.items())
                     self._file_declarations[key] = (items, later_fields), []
@@ -329,6 +329,7 @@ def _encode_specs(tasks: list[TaskLine], line_numbers: Sequence[int]) -> list[by
                 and task.mounts is None
                 and task.environment is None
                 and task.normalize is None
+                and task.links is None
                 and not task.network
             ):
                 # "or 0" gives an explicit 0.0 the encoding of the default.
@@ -343,7 +344,8 @@ def _encode_specs(tasks: list[TaskLine], line_numbers: Sequence[int]) -> list[by
                 specs.append(_encode_spec(spec))
             else:
                 names = ("command", "outputs", "files", "timeout_s", "image", "entrypoint", "mounts", "environment")
-                name = next((name for name in (*names, "normalize") if getattr(task, name) is not None), "network")
+                other_names = ("normalize", "links")
+                name = next((name for name in (*names, *other_names) if getattr(task, name) is not None), "network")
                 raise ValueError(f"a synthetic task cannot have `{name}`; found {quote_value(getattr(task, name))}")
     except ValueError as error:
         raise LineError(line_numbers[len(specs)], f"task {quote_value(task.id)}: {error}") from None
@@ -363,6 +365,9 @@ def _create_command_spec(task: TaskLine) -> CommandSpec:
     audit_delay_ms = task.audit_delay_ms or (0.0 if task.files else 0)  # The content digest covers the zero's type.
     spec = CommandSpec(task.id, audit_delay_ms, task.corrupt_attempts, command, outputs, [], task.timeout_s)
     spec.network = task.network
+    if task.links:
+        _validate_links(task.links, task.files or ())
+        spec.links = dict(sorted(task.links.items()))
     if task.normalize is not None:
         spec.has_own_filters, spec.own_filters = True, resolve_filters(task.normalize)
     if task.mounts or task.environment:
@@ -399,6 +404,19 @@ def _validate_working_directory(outputs: tuple[str | OutputRule, ...], file_name
                 raise ValueError(f"{field}: {quote_value(path)} uses the reserved directory {INPUTS_DIRECTORY!r}")
     if overlap := find_overlap([*(rule.path for rule in rules if not rule.is_pattern), *file_names]):
         raise ValueError(f"{quote_value(overlap[0])} and {quote_value(overlap[1])} overlap in `outputs` and `files`")
+
+
+def _validate_links(links: dict[str, str], file_names: Collection[str]) -> None:
+    for name, target in links.items():
+        if violation := find_path_violation(name):
+            raise ValueError(f"links: {quote_value(name)} {violation}")
+        if "\0" in target or not 0 < len(target.encode()) <= limits.MAX_LINK_TARGET_BYTES:
+            raise ValueError(
+                f"links: the target {quote_value(target)} must have 1 to {limits.MAX_LINK_TARGET_BYTES:,} bytes, "
+                "and no NUL character"
+            )
+    if overlap := find_overlap([*links, *file_names]):
+        raise ValueError(f"{quote_value(overlap[0])} and {quote_value(overlap[1])} overlap in `links` and `files`")
 
 
 def _normalize_source(source: str | FileSource) -> FileSource:

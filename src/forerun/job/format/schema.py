@@ -105,6 +105,7 @@ class TaskLine(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False)
     run_if: Condition | None = None
     optional_inputs: bool = False
     normalize: list[str] | None = None
+    links: Annotated[dict[str, str], Meta(max_length=limits.MAX_FILE_COUNT)] | None = None
 
 
 class LineError(InvalidInputError):

@@ -131,6 +131,7 @@ class CommandSpec(Struct, array_like=True, tag=1):
     sources: list[Source] = []  # Sorted by name. Up to partition-graph 4, the client hashed in-place files.
     has_own_filters: bool = False  # The task has `normalize`, so own_filters replaces the job's filters.
     own_filters: dict[str, int] = {}
+    links: dict[str, str] = {}  # The target of each symbolic link, by its name in the working directory.
     # Append new fields here, each with a default that is false.
 
     def get_declared_path(self, name: str) -> str:

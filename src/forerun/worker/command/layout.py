@@ -106,6 +106,14 @@ def add_input_files(
     return WorkingFiles(_move_back(files + input_files, earliest_ns, offset_ns), layouts, latest_input_ns - offset_ns)
 
 
+def add_links(files: list[StagedFile], links: Mapping[str, str], mtime_ns: int) -> list[StagedFile]:
+    """Each of links replaces the file or the directory that has its name."""
+    kept_files = [each for each in files if links.keys().isdisjoint((each.name, *iterate_ancestors(each.name)))]
+    return kept_files + [
+        StagedFile(_check_path(name), stat.S_IFLNK, mtime_ns, target.encode()) for name, target in links.items()
+    ]
+
+
 def _move_back(files: list[StagedFile], earliest_ns: int, offset_ns: int) -> list[StagedFile]:
     return [each._replace(mtime_ns=each.mtime_ns - offset_ns * (each.mtime_ns >= earliest_ns)) for each in files]
 

@@ -37,6 +37,7 @@ from forerun.worker.command.layout import (
     DirectoryLayout,
     StagedFile,
     add_input_files,
+    add_links,
     add_parents,
     list_external_files,
     wait_until_past,
@@ -119,10 +120,12 @@ class Stager:
             )
             if request.omits_all_inputs:
                 files.append(StagedFile(INPUTS_DIRECTORY, DIRECTORY_MODE, round(request.submitted_at * 1e9)))
+            if spec.links:
+                files = add_links(files, spec.links, latest_input_ns or round(request.submitted_at * 1e9))
             layers = _list_layers(files, dated_layouts) if method.has_overlay else []
             return add_parents(chain(files, *(each.files for each in dated_layouts))), layers, latest_input_ns
 
-        file_count = len(spec.files) + sum(len(each.files) + 1 for each in inputs)
+        file_count = len(spec.files) + len(spec.links) + sum(len(each.files) + 1 for each in inputs)
         is_small = file_count + sum(len(each.files) for each in layouts) <= MAX_FILES_ON_LOOP
         files, layers, latest_input_ns = list_files() if is_small else await run_blocking(list_files)
         await wait_until_past(latest_input_ns)
