@@ -77,6 +77,7 @@ places where the manual promised less than the README.
 - [Programs in an unmounted directory of PATH](search-path-stubs.md)
 - [Short values of `environment` in diagnoses](short-secrets.md)
 - [Unpacking images](images.md)
+- [GPUs, counted resources and limits](resources.md)
 - [A fingerprint of the host's programs](host-programs.md)
 - [Mount fingerprints](mount-fingerprints.md)
 - [Confining and killing commands](command-confinement.md)

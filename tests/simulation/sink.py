@@ -85,6 +85,7 @@ class Sink:
             submit_s=0,
             submitted_at=self._loop.now,
             priority=job.priority,
+            limits=job.limits,
         )
         self._loop.trace_event(
             "job", key, "is submitted:", [(task, [each.id for each in task.inputs]) for task in job.tasks]

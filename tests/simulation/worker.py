@@ -52,6 +52,7 @@ class WorkerOptions:
     max_blob_count: float = inf  # The disk budget.
     disk_blob_count: float = inf  # Writes beyond this fail.
     address_host: str = ""  # In its blob address. By default its name.
+    resources: tuple[tuple[str, int], ...] = ()
 
 
 class WorkerProcess(Process):
@@ -60,10 +61,14 @@ class WorkerProcess(Process):
     def __init__(self, cluster, name, options, blob_address):
         super().__init__(cluster.loop, name)
         self.options = options
-        self.hello = Hello(name, options.host, options.slots, options.memory_mb, blob_address)
+        self.hello = Hello(
+            name, options.host, options.slots, options.memory_mb, blob_address, "", dict(options.resources)
+        )
         self.executor = Executor(cluster, name, blob_address)
         rng = Random(self.loop.rng.getrandbits(64))
-        self.slots = WorkerSlots(self, rng, options.slots, options.memory_mb, options.corrupt_rate, options.slowdown)
+        self.slots = WorkerSlots(
+            self, rng, options.slots, options.memory_mb, options.corrupt_rate, options.slowdown, self.hello.resources
+        )
         self.is_draining = False
         self.transfer_speeds = None
         self._cluster = cluster

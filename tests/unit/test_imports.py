@@ -9,8 +9,8 @@ import forerun
 # Lowest first. A module imports only from its own entry and from lower layers. The longest matching name applies.
 LAYERS = [
     ["atomic", "blocking", "compression", "concurrency", "errors", "json_keys", "lru", "machine", "outputs", "text"],
-    ["trees.versions"],
-    ["formats", "locks", "paths", "process_pool", "programs", "sink.records", "spare_files", "workloads"],
+    ["resources", "trees.versions"],
+    ["formats", "gpus", "locks", "paths", "process_pool", "programs", "sink.records", "spare_files", "workloads"],
     ["host_cache", "normalize", "s3", "tools"],
     ["trees"],
     ["images"],

@@ -7,6 +7,8 @@ from typing import Annotated, Literal
 
 import typer
 
+from forerun.errors import InvalidInputError
+
 
 class Switch(StrEnum):
     ON = "on"
@@ -52,4 +54,18 @@ DiskOption = Annotated[
     int | None,
     typer.Option(min=1, max=1 << 40, help="Budget of a worker's cache in MiB. Default: follows the free space."),
 ]
+ResourceOption = Annotated[
+    list[str] | None,
+    typer.Option("--resource", metavar="NAME=COUNT", help="Units of a counted resource per worker. GPUs are detected."),
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object.")]
+
+
+def parse_resource_options(assignments: list[str] | None) -> dict[str, int] | None:
+    counts = {}
+    for assignment in assignments or ():
+        name, _, number = assignment.partition("=")
+        if not (number.isascii() and number.isdigit() and len(number) < 10) or name in counts:
+            raise InvalidInputError(f"--resource expects NAME=COUNT, once for each name; found {assignment!r}")
+        counts[name] = int(number)
+    return counts or None

@@ -38,6 +38,11 @@ class Subqueue:
     duration_s: float  # This and the next are the latest estimates, which stand in for those of the ready tasks.
     max_duration_s: float = inf
 
+    @property
+    def has_resources(self) -> bool:
+        """Its executions are then assigned one at a time."""
+        return bool(self.key.size.resources or self.key.size.limited)
+
 
 class Batcher:
     def __init__(self, tables: PlacementTables) -> None:
@@ -47,7 +52,9 @@ class Batcher:
 
     def get_batch_size(self, subqueue: Subqueue, load: WorkerLoad) -> int:
         """Idle slots are filled before any queue, unless there is enough work for all of both."""
-        grant, count, (*_, cpus, memory_mb) = load.grant, self._loads.even_batch_size, subqueue.demand
+        grant, count, (*_, cpus, memory_mb, _) = load.grant, self._loads.even_batch_size, subqueue.demand
+        if subqueue.has_resources:
+            return 1
         weight = self._get_weight(subqueue, load, subqueue.duration_s)
         capacity = ceil(grant.compute_credit(cpus, memory_mb) / weight)
         if weight == 1:
@@ -68,7 +75,7 @@ class Batcher:
         requirements = next(iter(attempts)).requirements
         for attempt in takewhile(lambda each: each.requirements is requirements, attempts):
             request = self._build_request(subqueue, attempt, now)
-            is_local = request.inputs and request.is_short
+            is_local = request.inputs and request.is_short and not subqueue.has_resources
             load = self._tables.selector.choose_worker(subqueue.demand, candidates, request)
             if load is None or (batches and not is_local):
                 break
@@ -109,6 +116,7 @@ class Batcher:
                 priority=reactor.claim.job.priority,
                 duration_s=max(duration_s, self._loads.get_min_duration_s(load, horizon_s)),
                 horizon_s=horizon_s,
+                resources=key.size.resources,
             )
             tables.send_dispatch(reactor, load, attempts, dispatch, now)
             tables.demands.record_service(subqueue.demand, load)

@@ -101,7 +101,9 @@ class Preemptor:
         )
         loads = candidates.list_loads() if candidates else []
         reserving = tables.demands.list_reserving(key.partition_key, *tables.executions.waiting.get_largest(key))
-        return [load.worker.name for load in [each for each in loads if each in reserving] or loads]
+        holders = tables.limits.list_holding_workers(key.partition_key.job_key) if key.size.limited and loads else ()
+        names = [load.worker.name for load in [each for each in loads if each in reserving] or loads]
+        return names + sorted(name for name in holders if name in tables.registry.workers)
 
     def preempt_execution(self, request: Preempt) -> bool:
         """Roll back the own attempt that has run the shortest of those that request justifies, if there is one."""

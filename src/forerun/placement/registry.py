@@ -19,6 +19,7 @@ from forerun.placement.health import WorkerHealth
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.tools import ToolRegistry
 from forerun.placement.tree_holders import Peer
+from forerun.resources import Resources, list_lacking
 from forerun.sink.protocol import PinTools
 
 logger = logging.getLogger(__name__)
@@ -44,9 +45,16 @@ class Size(NamedTuple):
     slots: int
     memory_mb: int
     mounts: tuple[str, ...] = ()  # Those that the tasks need beyond their job's.
+    resources: Resources = ()
+    limited: Resources = ()  # What the tasks take of their job's limits.
 
-    def can_fit(self, slots: int, memory_mb: int) -> bool:
-        return self.slots >= slots and self.memory_mb >= memory_mb
+    @classmethod
+    def from_hello(cls, hello: Hello) -> "Size":
+        return cls(hello.slots, hello.memory_mb, (), tuple(sorted(hello.resources.items())))
+
+    def can_fit(self, size: "Size") -> bool:
+        has_units = not (size.resources and list_lacking(size.resources, dict(self.resources)))
+        return self.slots >= size.slots and self.memory_mb >= size.memory_mb and has_units
 
 
 class Worker:
@@ -56,7 +64,7 @@ class Worker:
         self.name = hello.name
         self.hello = hello
         self.site = site
-        self.size = Size(hello.slots, hello.memory_mb)
+        self.size = Size.from_hello(hello)
         self.is_connected = False
         self.is_responsive = False  # Implies is_connected.
         self.is_draining = False
@@ -71,6 +79,7 @@ class Worker:
         self.backoff_s = 0.0
         self.backoff_until = -inf
         self.awaits_disk_share = False  # As in Pong.
+        self.answered_at = -inf  # When the latest answered Ping was sent.
         self.clock = RemoteClock()
 
 
@@ -108,7 +117,7 @@ class WorkerRegistry:
         return (
             worker.is_responsive
             and not (worker.is_draining or worker.fault)
-            and (size is None or worker.size.can_fit(size.slots, size.memory_mb))
+            and (size is None or worker.size.can_fit(size))
             and self._has_tools(worker, job_key, size.mounts if size else ())
         )
 
@@ -142,9 +151,12 @@ class WorkerRegistry:
                 inf if worker.is_responsive else now - worker.absent_since,
             )
             for worker in self.workers.values()
-            if worker.size.can_fit(size.slots, size.memory_mb)
+            if worker.size.can_fit(size)
             if not (tools and (worker.confinement_error or tools.is_unable(worker.name, size.mounts)))
         ]
+
+    def list_resource_names(self) -> frozenset[str]:
+        return frozenset(name for worker in self.workers.values() for name in worker.hello.resources)
 
     def list_connected(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if worker.is_connected]
@@ -185,7 +197,7 @@ class WorkerRegistry:
         site = Site(hello.name, hello.host, hello.host, kernel)
         worker = self.workers.setdefault(hello.name, Worker(hello, site))
         self._forget_address(worker)
-        worker.hello, worker.site, worker.size = hello, site, Size(hello.slots, hello.memory_mb)
+        worker.hello, worker.site, worker.size = hello, site, Size.from_hello(hello)
         worker.is_connected, worker.is_draining, worker.clock = True, False, RemoteClock()
         worker.confinement_error = ""
         self.by_blob_address[hello.blob_address] = worker
@@ -278,7 +290,7 @@ class WorkerRegistry:
         return True
 
     def record_pong(self, worker: Worker, pong: Pong) -> None:
-        worker.awaits_disk_share = pong.awaits_disk_share
+        worker.awaits_disk_share, worker.answered_at = pong.awaits_disk_share, pong.sent_at
         worker.clock.record_round_trip(pong.sent_at, pong.worker_time, self._get_time())
         worker.timeout_checks = max(worker.timeout_checks - 1, TIMEOUT_CHECKS)
         if worker.site.kernel:

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from forerun.partition.state.attempts import Requirements
 from forerun.placement.registry import Size, Worker
+from forerun.resources import GPU, Resources
 
 _LARGER_THAN_ANY_WORKER = 1 << 62
 
@@ -14,15 +15,28 @@ class SizeClasses(NamedTuple):
 
     slot_counts: list[int]
     memory_sizes_mb: list[int]
+    resource_names: frozenset[str]  # Those that some known worker has.
 
     @classmethod
-    def from_workers(cls, workers: list[Worker]) -> "SizeClasses":
+    def from_workers(cls, workers: list[Worker], resource_names: frozenset[str] = frozenset()) -> "SizeClasses":
         sizes = {worker.size for worker in workers}
-        return cls(sorted({size.slots for size in sizes}), sorted({size.memory_mb for size in sizes}))
+        return cls(
+            sorted({size.slots for size in sizes}), sorted({size.memory_mb for size in sizes}), resource_names | {GPU}
+        )
 
     def find_class(self, requirements: Requirements, memory_mb: int) -> Size:
         slots = _round_to_class(requirements.cpus, self.slot_counts)
-        return Size(slots, _round_to_class(memory_mb, self.memory_sizes_mb), requirements.mounts)
+        memory_mb, resources = _round_to_class(memory_mb, self.memory_sizes_mb), self.select_resources(requirements)
+        return Size(slots, memory_mb, requirements.mounts, resources, requirements.limited)
+
+    def select_resources(self, requirements: Requirements) -> Resources:
+        """Return those that a worker must have. A limited one that no worker has, like a licence, is the job's own."""
+        resources, limited = requirements.resources, requirements.limited
+        return (
+            tuple(each for each in resources if each[0] in self.resource_names or each not in limited)
+            if limited
+            else resources
+        )
 
 
 def find_pair_memory_mb(workers: list[Worker]) -> int:

@@ -16,6 +16,7 @@ from forerun.partition.state.attempts import Attempt
 from forerun.partition.state.outputs import BlobOutput
 from forerun.placement.demands import DemandTable
 from forerun.placement.executions import ExecutionTable
+from forerun.placement.limits import LimitTable
 from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.progress import JobProgress
@@ -42,6 +43,7 @@ class PlacementTables:
         self.registry = WorkerRegistry(self.outbox, get_time, get_wall_time)
         self.loads = LoadTable()
         self.executions = ExecutionTable(incarnation, self.outbox)
+        self.limits = LimitTable(self.registry, self.executions, self.outbox)
         self.speeds = WorkerSpeeds()
         self.selector = WorkerSelector(self.registry, self.loads, self.speeds, self.executions.waiting)
         self.progress = JobProgress()
@@ -53,9 +55,18 @@ class PlacementTables:
         """Assign the executions of attempts to load's worker, and queue dispatch for it."""
         self.executions.assign_executions(load, attempts, dispatch, now)
         count = len(dispatch.entries)
-        self.loads.record_dispatch(load, count * dispatch.cpus, count * dispatch.memory_mb, dispatch.weight)
+        self.loads.record_dispatch(
+            load, count * dispatch.cpus, count * dispatch.memory_mb, dispatch.weight, dispatch.resources
+        )
+        if attempts[0].requirements.limited:
+            self.hold_limits(attempts[0], dispatch.role)
         self.outbox.define_partition(load.worker.name, reactor.get_definition())
         self.outbox.queue_message(load.worker.name, dispatch)
+
+    def hold_limits(self, attempt: Attempt, role: int) -> None:
+        """Count the execution that has just been assigned or attached."""
+        if execution := self.executions.find_latest(attempt, role):
+            self.limits.add_holder(execution, attempt.requirements.limited)
 
     def revise_sources(self, reactor: PartitionReactor, entry: DispatchEntry) -> DispatchEntry:
         """A large input arrives in pieces from all of its sources, so it needs a second one, and no slow one."""

@@ -66,7 +66,8 @@ class WaitingQueue:
         """A retry gets its preferred memory as far as two domains have it on workers that can or will run it."""
         if requirements.preferred_memory_mb <= requirements.memory_mb:
             return requirements.memory_mb
-        if (key := (job_key, Size(requirements.cpus, 0, requirements.mounts))) not in self._memory_limits_mb:
+        size = Size(requirements.cpus, 0, requirements.mounts, self._size_classes.select_resources(requirements))
+        if (key := (job_key, size)) not in self._memory_limits_mb:
             self._memory_limits_mb[key] = find_pair_memory_mb(self._list_prospective(*key))
         return max(requirements.memory_mb, min(requirements.preferred_memory_mb, self._memory_limits_mb[key]))
 
@@ -131,9 +132,14 @@ class WaitingQueue:
         job_keys = {key.job_key for key in self._largest} if self._memory_limits_mb else ()
         self._memory_limits_mb = {key: limit for key, limit in self._memory_limits_mb.items() if key[0] in job_keys}
 
-    def set_workers(self, eligible: list[Worker], list_prospective: Callable[[int, Size], list[Worker]]) -> None:
+    def set_workers(
+        self,
+        eligible: list[Worker],
+        resource_names: frozenset[str],
+        list_prospective: Callable[[int, Size], list[Worker]],
+    ) -> None:
         """Call whenever eligibility has changed. list_prospective takes a job key and a size."""
-        size_classes, self._list_prospective = SizeClasses.from_workers(eligible), list_prospective
+        size_classes, self._list_prospective = SizeClasses.from_workers(eligible, resource_names), list_prospective
         limits_mb = {key: find_pair_memory_mb(list_prospective(*key)) for key in self._memory_limits_mb}
         if (size_classes, limits_mb) != (self._size_classes, self._memory_limits_mb):
             self._size_classes, self._memory_limits_mb = size_classes, limits_mb

@@ -23,6 +23,7 @@ from forerun.partition.introspection import build_partition_status, explain_task
 from forerun.partition.state.attempts import Attempt
 from forerun.placement.registry import Worker
 from forerun.placement.tables import Partition, PlacementTables
+from forerun.resources import format_resources
 from forerun.scheduler.core import Scheduler
 from forerun.scheduler.forecasts import iterate_long_running
 from forerun.text import MAX_NAME_COUNT, join_names
@@ -117,6 +118,7 @@ def _list_wait_reasons(tables: PlacementTables, partition: Partition) -> Iterato
             if domain_count < (2 if subqueue_key.role <= AUDIT else 1):
                 requirements = attempt.requirements
                 mounted = "".join(f" and the mount {path}" for path in requirements.mounts)
+                mounted += f" and {format_resources(units)}" if (units := subqueue_key.size.resources) else ""
                 task_id = partition.reactor.parts.specs.read_task_id(attempt.vertex)
                 yield (
                     f"Task {task_id!r} with cpus={requirements.cpus} and memory_mb={requirements.memory_mb}{mounted} "

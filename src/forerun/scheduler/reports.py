@@ -113,6 +113,8 @@ def apply_inventory(
         if attempt := reactor.find_awaiting_attempt(entry):
             if entry.execution not in executions.by_worker.get(name, ()):
                 executions.attach_execution(tables.loads.by_name[name], attempt, entry, now)
+                if attempt.requirements.limited:
+                    tables.hold_limits(attempt, entry.role)
             if entry.output is not None:
                 outcome = entry.input_digest, entry.output, entry.command, entry.duration_s
                 results.append(Result(entry.execution, entry.attempt_id, entry.hubs, *outcome))

@@ -69,9 +69,7 @@ class ToolShortages:
         if len(self._tables.selector.get_pools(key, size)[-1].domain_slots) > 1:
             return 2
         workers = self._tables.registry.workers
-        fitting = [
-            each for each, peer in peers.items() if not peer.is_draining and workers[each].size.can_fit(*size[:2])
-        ]
+        fitting = [each for each, peer in peers.items() if not peer.is_draining and workers[each].size.can_fit(size)]
         if len({peers[each].domain for each in fitting}) < 2:
             return 2
         able = {each for each in peers if not tools.is_unable(each, size.mounts)}

@@ -55,7 +55,7 @@ class SchedulerHarness:
     def send_message(self, worker_name, message):
         """The worker is idle afterwards."""
         dispatch_count = sum(isinstance(each, Dispatch) for each in self.sent[worker_name])
-        grant = replace(Grant.from_capacity(1, 1000), dispatch_count=dispatch_count)
+        grant = replace(Grant.from_capacity(1, 1000, {}), dispatch_count=dispatch_count)
         self.core.receive_from_worker(worker_name, [message, grant])
         self.core.run_step()
 

@@ -27,7 +27,7 @@ def count_beats_until_lost(tracker, heartbeats):
 
 
 def list_claimable(tracker, owners):
-    assignments = Assignments(1, [Assignment(SimpleNamespace(key=0), owners)])
+    assignments = Assignments(1, [Assignment(SimpleNamespace(limits=(), key=0), owners)])
     return [claim.partition for claim in tracker.find_claimable(assignments)]
 
 
@@ -83,7 +83,7 @@ def test_lower_name_takes_the_partitions_of_an_unreachable_owner_of_its_job(name
 
 
 def test_claim_is_predicted_before_the_timeout_and_until_the_owner_is_heard(tracker):
-    assignments = Assignments(1, [Assignment(SimpleNamespace(key=0), [Ownership("b", 2, 4), Ownership()])])
+    assignments = Assignments(1, [Assignment(SimpleNamespace(limits=(), key=0), [Ownership("b", 2, 4), Ownership()])])
     tracker.record_contact("b", connected=True)
     for _ in range(DISCONNECTED_TIMEOUT_BEATS):
         assert not tracker.predict_claims(assignments)
@@ -105,7 +105,7 @@ def test_claim_is_predicted_before_the_timeout_and_until_the_owner_is_heard(trac
 def test_timeout_is_longer_only_for_a_connected_peer_that_may_be_adopting(
     tracker, previous_owner, elapsed_beats, is_connected, expected_beats
 ):
-    job = SimpleNamespace(key=0, task_count=18 * ADOPTED_TASKS_PER_BEAT, partition_count=1)
+    job = SimpleNamespace(limits=(), key=0, task_count=18 * ADOPTED_TASKS_PER_BEAT, partition_count=1)
     new_owner = Ownership("b", 2, previous_owner.epoch + 1)
     for revision, owner in enumerate([previous_owner, new_owner, new_owner]):
         tracker.record_assignments(Assignments(revision, [Assignment(job, [owner])]))

@@ -5,6 +5,7 @@ from math import inf
 from forerun.messages.worker import Demand, DemandKey, PartitionKey, Rank
 from forerun.worker.slots.grants import GRANT_TIMEOUT_S, GrantTable
 from forerun.worker.slots.queue import ExecutionQueue
+from forerun.worker.slots.units import UnitTable
 
 FIRST, SECOND = (
     Demand(DemandKey(Rank(0, stage, 0), PartitionKey(1, stage), False, 1, 0), 0, inf, False) for stage in (1, 2)
@@ -13,7 +14,7 @@ FIRST, SECOND = (
 
 def test_grant_times_out_although_a_message_has_crossed_it():
     now = 0
-    table = GrantTable(1, 1000, [], ExecutionQueue(1), lambda: now)
+    table = GrantTable(1, 1000, UnitTable({}), [], ExecutionQueue(1), lambda: now)
 
     def collect_granted_demands():
         frames = {}

@@ -80,6 +80,7 @@ class TaskGroup:
         step: str | None = None,
         entrypoint: bool | None = None,
         network: "bool | Value | UnsetType" = UNSET,
+        resources: "Mapping[str, int] | Value | UnsetType" = UNSET,
         after: "Value | UnsetType" = UNSET,
         run_if: ConditionArgument | None = None,
         optional_inputs: bool = False,
@@ -94,7 +95,7 @@ class TaskGroup:
         file that lists it, one item per line. An output is a name, {"pattern": "*.vcf"}, or
         {"path": "cnv.txt", "optional": True}. image, entrypoint, mounts and environment are like those of Job, for this
         task, and step, network and after are the job file's fields, unless command has a placeholder of that name.
-        Likewise normalize, which is the name of a filter or a list of them.
+        Likewise resources, and normalize, which is the name of a filter or a list of them.
         run_if is an output of another task, such as qc["passed"], without which this one is skipped.
         """
         task_id = self._prefix + id
@@ -118,6 +119,10 @@ class TaskGroup:
             filter_names = None if normalize is UNSET else _list_filter_names(normalize)
             if not isinstance(network, (bool, UnsetType)):
                 raise ValueError(f"network: expected True or False; found {quote_value(network)}")
+            if resources is not UNSET and "resources" in template.names:
+                values["resources"], resources = resources, UNSET
+            if not (resources is UNSET or resources is None or isinstance(resources, Mapping)):
+                raise ValueError(f"resources: expected a mapping of names to counts; found {quote_value(resources)}")
             if "cpus" in template.names:
                 values["cpus"] = cpus
             may_omit_inputs = bool(max_failed_inputs or optional_inputs)
@@ -149,6 +154,8 @@ class TaskGroup:
         line.step, line.network = step, network is True
         if after or run_if is not None or optional_inputs:
             _set_input_rules(line, after or (), run_if, optional_inputs)
+        if isinstance(resources, Mapping):
+            line.resources = dict(resources)
         if tools:
             _set_tools(line, **tools)
         self._add_line(line)
@@ -173,6 +180,7 @@ class TaskGroup:
         after: Iterable[Task | str] = (),
         run_if: ConditionArgument | None = None,
         optional_inputs: bool = False,
+        resources: Mapping[str, int] | None = None,
     ) -> Task:
         """Add a task whose output is a hash of its id and its inputs."""
         line = TaskLine(
@@ -187,6 +195,7 @@ class TaskGroup:
             corrupt_attempts=corrupt_attempts,
             max_failed_inputs=max_failed_inputs,
             step=step,
+            resources=dict(resources) if resources else None,
         )
         if after or run_if is not None or optional_inputs:
             _set_input_rules(line, after, run_if, optional_inputs)
@@ -220,6 +229,7 @@ class Job(TaskGroup):
         entrypoint: bool | None = None,
         order: Order | None = None,
         normalize: str | Sequence[str] | None = None,
+        limits: Mapping[str, int] | None = None,
     ) -> None:
         header = Header(
             name=name,
@@ -231,6 +241,7 @@ class Job(TaskGroup):
             entrypoint=entrypoint,
             order=UNSET if order is None else order,
             normalize=_list_filter_names(normalize) or UNSET,
+            limits=dict(limits) if limits else UNSET,
         )
         super().__init__(_JobState(header), None)
 

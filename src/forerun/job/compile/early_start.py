@@ -22,8 +22,9 @@ def list_sources(chunk: ParsedChunk) -> list[SourceTask]:
     is_command = np.frombuffer(chunk.is_command, np.bool_)
     specs = RaggedArray(np.frombuffer(chunk.spec_sizes, np.int32), np.frombuffer(chunk.specs, np.uint8))
     cpus, memory_mb = np.frombuffer(chunk.cpus, np.uint16), np.frombuffer(chunk.memory_mb, np.uint32)
+    rows_with_resources = {row for _, rows in chunk.resource_declarations for row in rows}
     return [
         SourceTask(specs.get_row(row).tobytes(), cpus.item(row), memory_mb.item(row))
         for row in find_first_sources(np.frombuffer(chunk.input_counts, np.int32)).tolist()
-        if not is_command[row]
+        if not (is_command[row] or row in rows_with_resources)
     ]

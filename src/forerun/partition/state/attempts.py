@@ -11,7 +11,7 @@
 | CLOSED, if revocable | REPORTED       | add_reported                 |
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -24,6 +24,7 @@ from forerun.lineage.tasks import TaskTable, copy_to_narrow_array
 from forerun.messages.worker import AUDIT, PRIMARY, WIDE_INPUT_COUNT, PartitionKey, Result
 from forerun.outputs import FileSet, Output, compute_output_digest
 from forerun.partition.failures.retries import Site, TaskHistory
+from forerun.resources import Resources
 from forerun.sink.records import CommandRecord
 
 # Phases. The low bits say which results are outstanding.
@@ -46,6 +47,8 @@ class Requirements(Struct, frozen=True, eq=False, gc=False):
     mounts: tuple[str, ...] = ()  # Besides the job's.
     is_wide: bool = False  # Its inline inputs alone can make a large frame.
     needs_untried_worker: bool = False  # It waits for a worker outside avoided, even in an avoided domain.
+    resources: Resources = ()
+    limited: Resources = ()  # Those of resources that the job limits.
     defers_audit: bool = False  # The partition requests the audit once the primary has ended.
 
 
@@ -121,7 +124,7 @@ class RecordedResults(NamedTuple):
 class AttemptTable:
     """Holds the live and the revocable attempts by vertex, and the history of each task that has had a failure."""
 
-    def __init__(self, key: PartitionKey, graph: PartitionGraph, tasks: TaskTable) -> None:
+    def __init__(self, key: PartitionKey, graph: PartitionGraph, tasks: TaskTable, limits: Container[str] = ()) -> None:
         self.live: dict[int, Attempt] = {}
         self.verified: dict[int, Attempt] = {}  # The revocable ones.
         self.auxiliary: dict[int, Attempt] = {}
@@ -138,6 +141,11 @@ class AttemptTable:
         has_requirements = (graph.flags & HUB_FLAG > 0) | (graph.cpus > 1) | (graph.memory_mb > 0)
         has_requirements[vertices] = True
         has_requirements |= np.diff(graph.input_offsets) >= WIDE_INPUT_COUNT
+        self._resource_sets = [
+            (resources, tuple(each for each in resources if each[0] in limits)) for resources in graph.resource_sets
+        ]
+        self._resource_set_indices = copy_to_narrow_array(graph.resource_set_indices)
+        has_requirements[graph.resource_set_indices.nonzero()[0]] = True
         self._has_requirements = has_requirements.tobytes()
 
     def open_attempts(self, vertices: Iterable[int], now: float) -> list[Attempt]:
@@ -182,7 +190,8 @@ class AttemptTable:
         return np.asarray(self._memory_mb)
 
     def build_requirements(self, vertex: int, history: TaskHistory | None = None) -> Requirements:
-        memory_mb = self._memory_mb[vertex]
+        memory_mb, indices = self._memory_mb[vertex], self._resource_set_indices
+        resources, limited = self._resource_sets[indices[vertex] if indices else 0]
         return Requirements(
             cpus=self._cpus[vertex],
             memory_mb=memory_mb,
@@ -192,6 +201,8 @@ class AttemptTable:
             mounts=self._mounts.get(vertex, ()),
             is_wide=len(self._tasks.get_inputs(vertex)) >= WIDE_INPUT_COUNT,
             needs_untried_worker=bool(history and history.needs_untried_worker),
+            resources=resources,
+            limited=limited,
             defers_audit=bool(history and history.defers_audit),
         )
 
