@@ -69,6 +69,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     # Workers only.
     slots: int = 1
     memory_mb: int = 1024
+    resources: dict[str, int] = {}  # Counted ones, with the GPUs.
     disk_mb: int | None = None  # The budget of the cache, in MiB. None follows the free space.
     host: str = field(default_factory=socket.gethostname)  # The failure domain.
     kernel_id: str = ""  # Workers with an equal, non-empty kernel_id are one failure domain, whatever their host.

@@ -169,9 +169,12 @@ class Job:
         tools=b"v1",
         day=0,
         priority=0,
+        limits=None,
         **options,
     ):
         header = {"inject": {"audit_failure_rate": audit_failure_rate, "seed": injection_seed}, "mounts": list(mounts)}
+        self.limits = tuple((limits or {}).items())
+        header |= {"limits": limits} if limits else {}
         self.compiled = compiled = compile_tasks(lines, header=header | {"environment": environment or {}}, **options)
         self.lines = lines
         self.tools = tools  # The reuse_digest of the workers' systems.

@@ -221,7 +221,7 @@ def test_text_of_a_command_cannot_name_a_file_of_the_client(client, tmp_path):
 @pytest.mark.parametrize(
     ("text", "arguments", "message"),
     [
-        ("task a { command {} runtime { gpu: true } } workflow w { call a as train }", {}, "train: .*'gpu'"),
+        ("task a { command {} runtime { fpga: true } } workflow w { call a as train }", {}, "train: .*'fpga'"),
         ('task a { command {} runtime { cpu: "many" } }', {}, "a: .*'cpu' must be a number; found 'many'"),
         ('task a { command {} runtime { memory: "1 GX" } }', {}, "a: .*'memory' must be a size"),
         ("task a { input { File f } command {} }", {"inputs": {"f": "gs://b/k"}}, "is a URI"),

@@ -7,7 +7,16 @@ from typing import Annotated
 
 import typer
 
-from forerun.cli.options import DiskOption, SchedulersOption, SlotsOption, StoresOption, WorkersOption, reject_nan
+from forerun.cli.options import (
+    DiskOption,
+    ResourceOption,
+    SchedulersOption,
+    SlotsOption,
+    StoresOption,
+    WorkersOption,
+    parse_resource_options,
+    reject_nan,
+)
 from forerun.cluster import changes
 from forerun.cluster.certificates import DEFAULT_VALIDITY_DAYS
 from forerun.cluster.local import READY_TIMEOUT_S, LocalCluster
@@ -49,6 +58,7 @@ def start_cluster(
     stores: StoresOption = None,
     memory_mb: Annotated[int | None, typer.Option(help="Memory for tasks, per worker.")] = None,
     disk_mb: DiskOption = None,
+    resources: ResourceOption = None,
     bucket: BucketOption = None,
     corrupt_rate: Annotated[
         list[str] | None, typer.Option(metavar="WORKER=RATE", help="Stand-in: corrupt this share of its executions.")
@@ -68,6 +78,7 @@ def start_cluster(
         stores=stores,
         memory_mb=memory_mb,
         disk_mb=disk_mb,
+        resources=parse_resource_options(resources),
         corrupt_rates=_parse_worker_values("--corrupt-rate", corrupt_rate),
         slowdowns=_parse_worker_values("--slowdown", slowdown),
         bucket=bucket,

@@ -9,11 +9,12 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
-from forerun.cli.options import DiskOption
+from forerun.cli.options import DiskOption, ResourceOption, parse_resource_options
 from forerun.cluster.node import run_node
 from forerun.cluster.options import MAX_SLOTS
 from forerun.config import ClusterConfig, NodeConfig, check_stand_ins, load_cluster_config
 from forerun.errors import ClusterUnavailableError, InvalidInputError
+from forerun.gpus import resolve_worker_resources
 from forerun.machine import get_core_count, get_task_memory_mb
 from forerun.net.address import format_address, get_address_family, parse_address
 from forerun.net.tls import Role
@@ -67,6 +68,7 @@ def run_worker(
     slots: Annotated[int | None, typer.Option(min=1, max=MAX_SLOTS, help="Default: the usable cores.")] = None,
     memory_mb: Annotated[int | None, typer.Option(min=1, help="Default: 80% of the usable memory.")] = None,
     disk_mb: DiskOption = None,
+    resources: ResourceOption = None,
     port: Annotated[
         int, typer.Option(min=0, max=65535, help="Port that serves outputs; 0 selects a free one.")
     ] = DEFAULT_WORKER_PORT,
@@ -99,6 +101,7 @@ def run_worker(
         disk_mb=disk_mb,
         host=host,
         kernel_id=kernel_id,
+        resources=resolve_worker_resources(parse_resource_options(resources) or {}),
         scans_host_at_start=True,
         corrupt_rate=corrupt_rate,
         slowdown=slowdown,

@@ -33,6 +33,7 @@ from forerun.cluster.readiness import wait_for_schedulers, wait_for_stores
 from forerun.cluster.state import STATE_FILE_NAME, ClusterState, NodeEntry, get_node_paths, lock_directory, read_state
 from forerun.config import NodeConfig, encode_json, load_cluster_config, read_json_file
 from forerun.errors import ClusterUnavailableError, InvalidInputError
+from forerun.gpus import resolve_worker_resources
 from forerun.machine import raise_descriptor_limit
 from forerun.net.address import format_address, parse_address
 from forerun.net.expiry import describe_expiry, get_expiry_time
@@ -328,6 +329,7 @@ def _create_node_config(state: ClusterState, node: NodeEntry) -> NodeConfig:
         slots=state.size.slots,
         memory_mb=state.size.memory_mb,
         disk_mb=state.size.disk_mb,
+        resources=resolve_worker_resources(state.size.resources or {}),
         host=node.name,  # With one failure domain for the machine, no task could be audited.
         scans_host_at_start=node.name == list_worker_names(1)[0],  # The other workers share its scan.
         corrupt_rate=state.size.corrupt_rates.get(node.name, 0.0),

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from forerun.config import check_member_counts, check_stand_ins
 from forerun.errors import InvalidInputError
+from forerun.gpus import resolve_worker_resources
 from forerun.machine import get_core_count, get_task_memory_mb
 
 MAX_LOCAL_WORKERS = 2000
@@ -31,6 +32,7 @@ class ClusterSize(Struct, frozen=True, kw_only=True):
     disk_mb: int | None = None  # None follows the free space.
     corrupt_rates: dict[str, float]
     slowdowns: dict[str, float]
+    resources: dict[str, int] | None = None  # As declared, without the detected GPUs.
 
 
 class ClusterOptions(Struct, frozen=True, kw_only=True):
@@ -42,6 +44,7 @@ class ClusterOptions(Struct, frozen=True, kw_only=True):
     stores: int | None = None
     memory_mb: int | None = None  # Per worker.
     disk_mb: int | None = None  # Per worker.
+    resources: Mapping[str, int] | None = None  # Per worker.
     corrupt_rates: Mapping[str, float] | None = None  # Worker name -> NodeConfig.corrupt_rate.
     slowdowns: Mapping[str, float] | None = None  # Worker name -> NodeConfig.slowdown.
     bucket: str | None = None  # s3://BUCKET/PREFIX. An existing cluster without one gains it.
@@ -66,7 +69,9 @@ class ClusterOptions(Struct, frozen=True, kw_only=True):
             disk_mb=None if self.disk_mb is None else _resolve_count("disk_mb", self.disk_mb, 1, 1, 1 << 40),
             corrupt_rates=dict(self.corrupt_rates or {}),
             slowdowns=dict(self.slowdowns or {}),
+            resources=dict(self.resources) if self.resources else None,
         )
+        resolve_worker_resources(size.resources or {})
         check_member_counts(size.stores, size.schedulers)
         for name in size.corrupt_rates | size.slowdowns:
             if name not in list_worker_names(workers):

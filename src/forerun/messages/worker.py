@@ -16,6 +16,7 @@ from forerun.lineage.tags import TASK_MASK
 from forerun.messages.sources import FindSource, SourceAdvice, SourceReport
 from forerun.messages.trees import FromWorkerTrees, ToWorkerTrees
 from forerun.outputs import MAX_INLINE_BYTES, FileSet, Output, compute_output_digest
+from forerun.resources import Resources, list_lacking
 from forerun.sink.records import CommandRecord
 from forerun.trees.versions import PinnedTree
 
@@ -95,6 +96,7 @@ class Dispatch(Message):
     priority: int = 0  # The job's.
     duration_s: float = inf  # The mean estimate for an entry. Infinite if it is unknown.
     horizon_s: float = MIN_HORIZON_S
+    resources: Resources = ()  # Of the worker. A Dispatch with any has one entry.
 
     @property
     def weight(self) -> float:
@@ -118,6 +120,7 @@ class DemandKey(NamedTuple):
     urgent: bool  # As in Dispatch.
     cpus: int
     memory_mb: int
+    resources: Resources = ()
 
 
 class Demand(NamedTuple):
@@ -151,10 +154,17 @@ class Grant(Message):
     demand: DemandKey | None = None  # Whom it serves. None if no demand fits: every scheduler then gets it.
     is_exclusive: bool = False  # No narrower execution may fill it, unless it is urgent or has a higher priority.
     dispatch_count: int = 0  # The connection's Dispatch and StartEarly messages that are already deducted.
+    units: dict[str, int] = {}  # The free ones of each counted resource. Nothing is queued behind those.
 
     @classmethod
-    def from_capacity(cls, slots: int, memory_mb: int) -> "Grant":
-        return cls(slots, slots, memory_mb, slots, memory_mb, memory_mb / slots)
+    def from_capacity(cls, slots: int, memory_mb: int, units: dict[str, int]) -> "Grant":
+        return cls(slots, slots, memory_mb, slots, memory_mb, memory_mb / slots, units=units)
+
+    def has_units(self, resources: Resources) -> bool:
+        return not (resources and list_lacking(resources, self.units))
+
+    def can_admit_demand(self, key: DemandKey) -> bool:
+        return self.can_admit(key.cpus, key.memory_mb) and self.has_units(key.resources)
 
     def has_space(self, cpus: int, memory_mb: int) -> bool:
         return cpus <= self.slots and (memory_mb <= self.memory_mb or not memory_mb)
@@ -175,8 +185,10 @@ class Grant(Message):
     def mark_lapsed(self) -> None:
         self.is_fillable, self.demand = False, None
 
-    def deduct_executions(self, cpus: int, memory_mb: int, weight: float) -> None:
-        """cpus and memory_mb are the executions' totals."""
+    def deduct_executions(self, cpus: int, memory_mb: int, weight: float, resources: Resources = ()) -> None:
+        """cpus, memory_mb and resources are the executions' totals."""
+        if resources:  # Copies of this grant share the dictionary.
+            self.units = self.units | {name: self.units.get(name, 0) - count for name, count in resources}
         self.idle_slots -= cpus
         self.slot_credit -= cpus * weight
         self.memory_credit -= memory_mb * weight
@@ -302,6 +314,7 @@ class Hello(Message):
     memory_mb: int
     blob_address: str
     kernel_id: str = ""
+    resources: dict[str, int] = {}
 
 
 class Result(Struct, array_like=True, gc=False):

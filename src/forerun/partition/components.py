@@ -74,7 +74,7 @@ class Components:
             if step.name in counters.unreproducible_steps and not step.unexplained_count:  # An older log has no counts.
                 steps.record_failed_audits(step, are_explained=False)
         self.tasks = tasks = TaskTable(graph, log.committed, log.attempt_numbers)
-        self.attempts = attempts = AttemptTable(claim.key, graph, tasks)
+        self.attempts = attempts = AttemptTable(claim.key, graph, tasks, dict(claim.job.limits))
         rules = {
             vertex: each.translate_inputs(stored.graph.list_inputs(vertex))
             for vertex, each in graph.input_rules.items()

@@ -144,10 +144,10 @@ class DemandTable:
         loads, asked_loads = list(islice(allowed, backlog.asked_count)), self._asked_loads.setdefault(key, set())
         for load in filterfalse(asked_loads.__contains__, loads):
             # A grant that admits the demand has just been declined.
-            if not (load.grant.can_admit(key.cpus, key.memory_mb) and self._selector.can_fill(load, key)):
+            if not (load.grant.can_admit_demand(key) and self._selector.can_fill(load, key)):
                 asked_loads.add(load)
                 self._asked.setdefault(load, {})[key], self._outdated[load] = pool.loads[load], None
-        if (key.cpus > 1 or key.memory_mb) and pool.slot_count > len(pool.loads):
+        if (key.cpus > 1 or key.memory_mb or key.resources) and pool.slot_count > len(pool.loads):
             if key.cpus > 1:
                 is_new = key.rank.stage != CONTINUING and now < backlog.since + MIN_HORIZON_S
                 margins = dict.fromkeys(() if is_new else preferred, MOVE_MARGIN_DOUBLINGS)
@@ -159,7 +159,7 @@ class DemandTable:
     def _answer_grant(self, load: WorkerLoad, indices: dict[DemandKey, int]) -> None:
         """A grant lapses if it still admits its demand."""
         asked, granted = self._asked.get(load, {}), load.grant.demand
-        if granted and load.grant.can_admit(granted.cpus, granted.memory_mb):
+        if granted and load.grant.can_admit_demand(granted):
             self._withdraw_demands(load, [key for key in asked if key == granted or key not in indices])
         if granted and granted not in asked:
             self._loads.drop_grant(load)

@@ -49,6 +49,7 @@ class Dispatcher:
         """
         loads, waiting, progress = self._loads, self._waiting, self._tables.progress
         self._refresh_state(is_sending)
+        self._tables.limits.begin_step(self._partitions, now)
         ready: dict[SubqueueKey, int] = {}
         for reactor, _ in filter(None, map(self._partitions.get, dict.fromkeys(changed) | self._shortlist.listed)):
             ready |= waiting.count_ready(reactor)
@@ -120,10 +121,12 @@ class Dispatcher:
         if candidates is None or (is_pair_needed and selector.count_domains(partition_key, key.size) < 2):
             return None
         partition = self._partitions[partition_key]
-        abundance = ceil(log2(max(candidates.pool.count_usable_slots(*size), 1) / selector.slot_count))
+        abundance = ceil(
+            log2(max(candidates.pool.count_usable_slots(*size, key.size.resources), 1) / selector.slot_count)
+        )
         rank = Rank(-partition.reactor.claim.job.priority, key.stage, abundance)
         is_urgent = key.stage == URGENT or partition_key.job_key in self._tables.progress.urgent_jobs
-        demand = DemandKey(rank, partition_key, is_urgent, *size)
+        demand = DemandKey(rank, partition_key, is_urgent, *size, key.size.resources)
         if outdated := self._outdated_subqueues.get(key):
             return Subqueue(key, partition, demand, candidates, outdated.duration_s, outdated.max_duration_s)
         return Subqueue(key, partition, demand, candidates, self._loads.mean_duration_s or inf)
@@ -147,7 +150,7 @@ class Dispatcher:
             is_recent = first and now - first.launched_at < self._loads.horizon_s
             if is_recent and key.stage != NEW and key not in ready and (key.partition_key, key.size) in launching:
                 continue
-            if count := len(waiting.get_subqueue(key)) + ready.get(key, 0):
+            if (count := len(waiting.get_subqueue(key)) + ready.get(key, 0)) and self._is_within_limits(subqueue):
                 backlog = backlogs.setdefault((subqueue.demand, pool), Backlog(0, blocked, subqueue.max_duration_s))
                 backlog.add_executions(2 * count if key.role == PRIMARY and not key.excluded_domain else count, blocked)
         return dict(sorted(backlogs.items(), key=lambda item: item[0][0].rank))
@@ -157,7 +160,7 @@ class Dispatcher:
     def _launch_subqueue(self, subqueue: Subqueue, ready_count: int, now: float) -> int:
         """Launch ready tasks while a grant admits them. Returns how many remain."""
         cpus, memory_mb = subqueue.demand.cpus, subqueue.demand.memory_mb
-        while ready_count and not self._waiting.get_subqueue(subqueue.key):
+        while ready_count and not self._waiting.get_subqueue(subqueue.key) and self._is_within_limits(subqueue):
             request = Request(cpus, memory_mb, 0.0, max_delay_s=inf, needs_grant=self._batcher.needs_grant(subqueue))
             load = self._selector.choose_worker(subqueue.demand, self._exclude_congested(subqueue), request)
             if not load:
@@ -167,6 +170,10 @@ class Dispatcher:
                 self._serve_subqueue(launched, now)
             ready_count = self._waiting.count_ready(subqueue.partition.reactor).get(subqueue.key, 0)
         return ready_count
+
+    def _is_within_limits(self, subqueue: Subqueue) -> bool:
+        units = subqueue.key.size.limited
+        return not units or self._tables.limits.admit_execution(subqueue.partition.reactor.claim.job, units)
 
     def _get_unfit_limit(self, key: SubqueueKey) -> int:
         """A backoff and a wait for trees end by themselves, and the tasks must then launch in their order.
@@ -206,7 +213,7 @@ class Dispatcher:
     def _serve_subqueue(self, subqueue: Subqueue, now: float) -> None:
         """Assign the subqueue's waiting executions until no grant admits the first, and the audits of its primaries."""
         key = subqueue.key
-        while self._waiting.find_first(key):
+        while self._waiting.find_first(key) and self._is_within_limits(subqueue):
             if key.is_wide and self._wide_input_counts.total() >= MAX_UNSENT_WIDE_INPUTS:
                 return
             batches = (

@@ -5,6 +5,7 @@ from itertools import count
 
 from forerun.messages.worker import MIN_HORIZON_S, Grant, Occupancy
 from forerun.placement.registry import Worker
+from forerun.resources import Resources
 
 MAX_HORIZON_S = 0.4  # The horizon grows to this while at least as much work remains to be launched.
 # While inputs are transferred, it spans the executions that a worker runs or prepares instead: two for each slot, and
@@ -24,8 +25,10 @@ FULL_DISK_USAGE = 0.8  # Above this share of its disk budget, a worker takes no 
 class WorkerLoad:
     def __init__(self, worker: Worker) -> None:
         self.worker = worker
-        self.grant = Grant.from_capacity(worker.size.slots, worker.size.memory_mb)  # Less what was sent since.
-        self.deductions: deque[tuple[int, int, float]] = deque()  # Those that grant.dispatch_count does not cover.
+        self.grant = Grant.from_capacity(
+            worker.size.slots, worker.size.memory_mb, worker.hello.resources
+        )  # Less what was sent since.
+        self.deductions: deque[tuple[int, int, float, Resources]] = deque()  # Those beyond grant.dispatch_count.
         self.takes_instant = False  # It counts as spare even if its grant is not fillable.
         self.long_running: dict[int, float] = {}  # The latest Occupancy.elapsed_s.
         self.blocked: list[int] = []  # The latest Occupancy.blocked.
@@ -62,7 +65,10 @@ class LoadTable:
     def add_worker(self, worker: Worker) -> None:
         """Also call this when a known worker reconnects."""
         load = self.by_name.setdefault(worker.name, WorkerLoad(worker))
-        load.grant, load.long_running = Grant.from_capacity(worker.size.slots, worker.size.memory_mb), {}
+        load.grant, load.long_running = (
+            Grant.from_capacity(worker.size.slots, worker.size.memory_mb, worker.hello.resources),
+            {},
+        )
         load.blocked = []
         load.deductions.clear()
         self._update_availability(load)
@@ -90,9 +96,11 @@ class LoadTable:
         load.takes_instant = False
         self._update_availability(load)
 
-    def deduct_executions(self, load: WorkerLoad, cpus: int, memory_mb: int, weight: float) -> None:
+    def deduct_executions(
+        self, load: WorkerLoad, cpus: int, memory_mb: int, weight: float, resources: Resources = ()
+    ) -> None:
         """The worker goes last in `spare` and `idle`, so that pairs keep changing."""
-        load.grant.deduct_executions(cpus, memory_mb, weight)
+        load.grant.deduct_executions(cpus, memory_mb, weight, resources)
         self.spare.pop(load, None)
         self.idle.pop(load, None)
         load.use_number = next(self._use_numbers)
@@ -103,10 +111,12 @@ class LoadTable:
         load.grant = grant
         self._update_availability(load)
 
-    def record_dispatch(self, load: WorkerLoad, cpus: int, memory_mb: int, weight: float) -> None:
+    def record_dispatch(
+        self, load: WorkerLoad, cpus: int, memory_mb: int, weight: float, resources: Resources = ()
+    ) -> None:
         """Deduct a message's executions, also from the grants that the worker sends before it has received them."""
-        self.deduct_executions(load, cpus, memory_mb, weight)
-        load.deductions.append((cpus, memory_mb, weight))
+        self.deduct_executions(load, cpus, memory_mb, weight, resources)
+        load.deductions.append((cpus, memory_mb, weight, resources))
 
     def _update_availability(self, load: WorkerLoad) -> None:
         grant = load.grant

@@ -14,6 +14,7 @@ from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.registry import Size, WorkerRegistry
 from forerun.placement.speeds import WorkerSpeeds
 from forerun.placement.waiting import URGENT, WaitingQueue
+from forerun.resources import Resources
 
 SAMPLE_SIZE = 8
 TRANSFER_BYTES_PER_S = 50e6
@@ -38,10 +39,15 @@ class Pool:
     slot_count: int
     size_counts: Counter[Size]
 
-    def count_usable_slots(self, cpus: int, memory_mb: int) -> int:
+    def count_usable_slots(self, cpus: int, memory_mb: int, resources: Resources = ()) -> int:
         """Return the slots that executions of that size can occupy at once."""
         return cpus * sum(
-            min(size.slots // cpus, size.memory_mb // memory_mb if memory_mb else size.slots) * count
+            min(
+                size.slots // cpus,
+                size.memory_mb // memory_mb if memory_mb else size.slots,
+                *(dict(size.resources)[name] // units for name, units in resources),
+            )
+            * count
             for size, count in self.size_counts.items()
         )
 
@@ -151,7 +157,7 @@ class WorkerSelector:
         if self._version != self._registry.version:
             self._version, eligible = self._registry.version, self._registry.list_eligible()
             self.slot_count = sum([worker.size.slots for worker in eligible])
-            self._waiting.set_workers(eligible, self._registry.list_prospective)
+            self._waiting.set_workers(eligible, self._registry.list_resource_names(), self._registry.list_prospective)
             self._pools, self._orders = {}, {}
 
     def get_pools(self, key: PartitionKey, size: Size | None) -> list[Pool]:
@@ -242,7 +248,9 @@ class WorkerSelector:
             grant = load.grant
             if load not in members or not grant.has_space(cpus, memory_mb) or load.worker.site.domain in blocked:
                 return False
-            if blocked_sites and load.worker.site in blocked_sites:
+            if (blocked_sites and load.worker.site in blocked_sites) or (
+                demand.resources and not grant.has_units(demand.resources)
+            ):
                 return False
             if max_duration_s > grant.max_duration_s or (limit and not limit.admits_worker(load, pool)):
                 return False

@@ -134,7 +134,12 @@ class Confinement:
                 linux.bind_tree(root, _ROOT)
             add_mounts(root := _ROOT, templates + mounts, launch.directory, dict(launch.inodes))
             templates = []
-        device_fd = linux.clone_tree(f"{_BASE}/dev")
+        device_directory = f"{_BASE}/dev"
+        if launch.devices:
+            device_directory = self._templates.get_path(
+                launch.devices, partial(_create_device_directory, added_paths=launch.devices)
+            )
+        device_fd = linux.clone_tree(device_directory)
         self._enter_root(root, templates)
         # This covers /proc, where the root user needs no capability to change the kernel's settings.
         linux.restrict_tree("/", linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV)
@@ -189,11 +194,11 @@ def _create_empty_namespace() -> int:
     return namespace_fd
 
 
-def _create_device_directory(path: str) -> None:
+def _create_device_directory(path: str, added_paths: tuple[str, ...] = ()) -> None:
     linux.mount_filesystem("tmpfs", path, "mode=755")
-    for name in _DEVICES:
-        os.mknod(f"{path}/{name}")
-        linux.bind_tree(f"/dev/{name}", f"{path}/{name}")
+    for source in (*(f"/dev/{name}" for name in _DEVICES), *added_paths):
+        os.mknod(destination := f"{path}/{os.path.basename(source)}")
+        linux.bind_tree(source, destination)
     for name, target in _DEVICE_LINKS.items():
         os.symlink(target, f"{path}/{name}")
     for name in ("pts", "shm"):

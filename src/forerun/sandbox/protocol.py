@@ -83,6 +83,7 @@ class Launch(NamedTuple):
     system_mounts: tuple[Mount, ...] = ()  # The first Root.system_bind_count binds.
     system_key: tuple[int, ...] = ()  # As in Root.
     directory_order: int = 0  # Listings are by name (1), the reverse (-1), or in the filesystem's order.
+    devices: tuple[str, ...] = ()  # Of the host. They are added to /dev under their base names.
 
 
 class ProcessResult(NamedTuple):

@@ -152,9 +152,10 @@ class OwnershipTracker:
         }
         for assignment in assignments.jobs:
             for index, ownership in enumerate(assignment.owners):
-                claimant = ownership.scheduler
+                leading_index = 0 if assignment.job.limits else index  # One scheduler counts a job's units.
+                claimant = assignment.owners[leading_index].scheduler
                 if claimant not in live:
-                    claimant = live[(assignment.job.key + index) % len(live)]
+                    claimant = live[(assignment.job.key + leading_index) % len(live)]
                 elif claimant in unreachable and any(map(self.is_own, assignment.owners)):
                     claimant = self._name
                 if claimant == self._name and not self.is_own(ownership):

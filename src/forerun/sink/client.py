@@ -16,6 +16,7 @@ from msgspec.structs import astuple, replace
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, FencedError, InvalidInputError
 from forerun.job.format.manifest import MANIFEST_FORMAT
+from forerun.job.format.spec import decode_settings
 from forerun.messages.status import SchedulerStatus
 from forerun.sink import protocol
 from forerun.sink.blob_protocol import BlobSet, MissingUploadError
@@ -455,6 +456,7 @@ def _build_job_record(job_id: str, compiled: "CompiledJob", speculation: bool, s
         submitted_at=0.0,
         client_time=time.time(),
         group_count=manifest.group_count,
+        limits=decode_settings(manifest.settings).limits,
         group_names_digest=manifest.group_names_digest,
     )
 

@@ -6,6 +6,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from forerun.outputs import DIGEST_BYTES, SKIPPED_DIGEST, Output
+from forerun.resources import Resources
 from forerun.trees.versions import TreeDifference, TreeId
 
 MAX_PIN_SET_SIZE = 90_000  # These fit into the command that creates a job.
@@ -73,6 +74,7 @@ class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
     started_at: float = 0  # Only release 2a12099 used this and the next.
     is_unreplayable: bool = False
     source_digests: tuple[bytes, ...] = ()  # For each of CommandSpec.sources. Since commit-batch 8.
+    gpu_driver: str = ""  # The version of the host's, for a command with a GPU.
 
 
 Commands = dict[int, CommandRecord]
@@ -229,6 +231,7 @@ class JobRecord(Struct, frozen=True):
     client_time: float | None = None  # The submitting client's clock, shortly before submitted_at.
     objects: SubmittedObjects | None = None
     has_expired_files: bool = False  # The job keeps only its logs.
+    limits: Resources = ()  # The header's. One scheduler owns all partitions of a job that has any.
 
     @property
     def is_final(self) -> bool:

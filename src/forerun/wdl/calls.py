@@ -13,6 +13,7 @@ from typing import Any
 from WDL import Error, Expr, Tree, Value
 
 from forerun.job.format.schema import validate_mounts_and_environment
+from forerun.resources import GPU
 from forerun.wdl.companions import list_companion_links
 from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.kept_files import find_named_outputs, list_inspected_arguments, list_own_outputs
@@ -126,6 +127,8 @@ class TaskCall:
             self.line["links"] = {path.removeprefix(f"{SANDBOX_DIRECTORY}/"): each for path, each in links.items()}
         if runtime.memory_bytes:
             self.line["memory_mb"] = max(math.ceil(runtime.memory_bytes / 2**20), MIN_MEMORY_MB)
+        if runtime.gpu_count:
+            self.line["resources"] = {GPU: runtime.gpu_count}
         if runtime.image and options.fetch_image:
             self.line["image"] = str(options.fetch_image(runtime.image))
 

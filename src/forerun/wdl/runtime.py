@@ -12,9 +12,9 @@ T = TypeVar("T")
 
 ANY_VALUE = "*"
 IMAGE_KEYS = {"docker", "container"}
-UNSUPPORTED_KEYS = ("gpu", "gpuCount", "fpga", "inlineDockerfile")
+UNSUPPORTED_KEYS = ("fpga", "inlineDockerfile")
 # Other keys are never evaluated, so a `disks` that depends on the size of an input costs no further job.
-USED_KEYS = {"cpu", "memory", "returnCodes", "return_codes", *IMAGE_KEYS, *UNSUPPORTED_KEYS}
+USED_KEYS = {"cpu", "memory", "gpu", "gpuCount", "returnCodes", "return_codes", *IMAGE_KEYS, *UNSUPPORTED_KEYS}
 
 _parse_size = lru_cache(parse_byte_size)
 
@@ -24,6 +24,7 @@ class Runtime(NamedTuple):
     memory_bytes: int | None
     image: str | None
     return_codes: list[int] | None  # None accepts all.
+    gpu_count: int
 
 
 def parse_runtime(all_values: Mapping[str, Any]) -> Runtime:
@@ -46,6 +47,7 @@ def parse_runtime(all_values: Mapping[str, Any]) -> Runtime:
         convert_value("memory", lambda value: _parse_size(str(value)), "a size", None),
         None if image == ANY_VALUE else str(image),
         convert_value(codes_key, _parse_return_codes, 'integers or "*"', _parse_return_codes(0)),
+        convert_value("gpuCount", int, "an integer", 0) or convert_value("gpu", [False, True].index, "a Boolean", 0),
     )
 
 

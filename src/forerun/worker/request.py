@@ -85,6 +85,7 @@ class ExecutionRequest(Struct):
     memory_mb: int  # 0 means no limit.
     corruption: bytes | None  # If set, an injected fault alters the output with these unique bytes.
     slot: Slot = Slot()
+    units: dict[str, list[int]] = {}  # The indices of its units of each counted resource.
     inline_bytes: int = MAX_INLINE_BYTES  # As in DispatchEntry.
     omits_all_inputs: bool = False
     is_audit: bool = False

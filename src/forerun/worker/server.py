@@ -99,12 +99,14 @@ class WorkerServer:
     def __init__(self, node: NodeConfig, executor: Executor, blob_address: str) -> None:
         self._executor = executor
         self._greeting: list[FromWorker] = [
-            Hello(node.name, node.host, node.slots, node.memory_mb, blob_address, node.kernel_id)
+            Hello(node.name, node.host, node.slots, node.memory_mb, blob_address, node.kernel_id, node.resources)
         ]
         self._file_requests = FileRequests(executor, self._send_reply)
         executor.trees.set_listener(self._send_to_all)
         self._handover = Handover()
-        self._slots = WorkerSlots(self, Random(), node.slots, node.memory_mb, node.corrupt_rate, node.slowdown)
+        self._slots = WorkerSlots(
+            self, Random(), node.slots, node.memory_mb, node.corrupt_rate, node.slowdown, node.resources
+        )
         self._loop = asyncio.get_running_loop()
         self._timer = PreciseTimer(self._run_step)
         self._connections: dict[str, Connection] = {}

@@ -236,6 +236,7 @@ class _Session:
             input_tasks=inputs,
             cpus=int(graph.cpus[vertex]),
             memory_mb=int(graph.memory_mb[vertex]),
+            units={name: list(range(count)) for name, count in spec.resources} if isinstance(spec, CommandSpec) else {},
             corruption=None,
             omits_all_inputs=not inputs and bool(graph.levels[vertex]),
             input_levels=[await self._read_level(each) for each in inputs],

@@ -47,6 +47,7 @@ def describe_command(
         environment=sorted(settings.environment),
         sandbox_version=record.sandbox_version if record else None,
         confined=settings.confined,
+        gpu_driver=(record and record.gpu_driver) or None,
         large_files={path: pin_set.hex() for path, pin_set in pin_sets if pin_set} | _hash_large_files(tool_set),
         programs=tool_set.programs,
         entrypoint=settings.image_summary.entrypoint if settings.image_summary and settings.entrypoint else [],

@@ -41,6 +41,7 @@ class Tools(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True,
     entrypoint: list[str] = []  # The image's, if the script was passed through it.
     audit_trees: dict[str, str] = {}  # SYSTEM or a mount path -> the tree of the audit, where that was another one.
     filters: dict[str, int] = {}  # The version of each filter that `normalize` selects.
+    gpu_driver: str | None = None  # The version on the primary's host, for a command with a GPU.
 
 
 class ExternalSource(Struct, frozen=True, forbid_unknown_fields=True, gc=False):

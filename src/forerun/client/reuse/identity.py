@@ -45,6 +45,8 @@ FIELD_REASONS = {
     "filters": Reason.FILTERS,
     "has_own_filters": Reason.NONE,
     "own_filters": Reason.NONE,
+    "resources": Reason.RESOURCES,
+    "limits": Reason.NONE,
     "confined": Reason.SANDBOX,
     "audit_failure_rate": Reason.NONE,
     "seed": Reason.NONE,

@@ -7,11 +7,13 @@ from contextlib import closing
 from forerun.cluster.options import ClusterSize
 from forerun.config import ClusterConfig
 from forerun.errors import ForerunError, InvalidInputError
+from forerun.gpus import resolve_worker_resources
 from forerun.job.compile.compiler import CompiledJob
 from forerun.job.format.spec import decode_settings
 from forerun.machine import ARCHITECTURE
 from forerun.messages.sources import CheckSources
 from forerun.messages.status import WorkerStatus
+from forerun.resources import GPU
 from forerun.s3.locations import parse_location
 from forerun.sink.pool import StorePool
 
@@ -27,6 +29,14 @@ def check_local_requirements(job: CompiledJob, size: ClusterSize) -> None:
         )
     check_image_architectures(job)
     settings = decode_settings(job.manifest.settings)
+    counts = resolve_worker_resources(size.resources or {})
+    own_names = dict(settings.limits).keys() - counts.keys() - {GPU}  # As in SizeClasses.select_resources.
+    for name, count in (each for resources in job.resource_sets for each in resources):
+        if count > counts.get(name, 0) and name not in own_names:
+            raise InvalidInputError(
+                f"a task needs {name}={count}, but each local worker has {counts.get(name, 0)}; "
+                f"start a cluster with `forerun cluster up --resource {name}={count}`"
+            )
     for mount in settings.mounts + settings.task_mounts if job.has_commands else ():
         if not os.path.exists(mount):
             raise InvalidInputError(f"mounts: {mount!r} does not exist on this machine")

@@ -37,6 +37,7 @@ from forerun.job.format.schema import Order, ParsedHeader
 from forerun.job.format.spec import VARIABLES_FORMAT, ExternalFile, JobSettings, decode_settings, encode_settings
 from forerun.machine import get_core_count
 from forerun.normalize.names import resolve_filters
+from forerun.resources import Resources, format_resources, parse_resources
 from forerun.sink.records import PinSet
 
 P = ParamSpec("P")
@@ -72,6 +73,7 @@ class CompiledJob:
     pin_sets: dict[str, PinSet] = field(default_factory=dict)  # Of the results that it reuses.
     get_source_digests: DigestLookup | None = field(default=None, compare=False)
     source_urls: list[str] = field(default_factory=list)  # Its objects and prefixes.
+    resource_sets: list[Resources] = field(default_factory=list)  # The distinct ones of its tasks.
 
     def has_content(self, content_digest: bytes) -> bool:
         """Return whether a stored job with content_digest, of any release, is this job."""
@@ -159,6 +161,7 @@ def _compile_table(
     listeners: Listeners,
 ) -> CompiledJob:
     """partitions is either a partition count or the partition of each row."""
+    _check_limits(header, table)
     images = ImagePinner(header, base_directory)
     settings = _encode_settings(header, table.tool_declarations, images.resolve_images(table))
     is_threaded = len(table) >= MIN_THREADED_TASK_COUNT or table.file_declarations
@@ -237,6 +240,7 @@ def _compile_table(
         compute_expanded_digest,
         get_source_digests=resolver.create_digest_lookup(),
         source_urls=resolver.urls,
+        resource_sets=list(table.resource_declarations),
     )
 
 
@@ -256,8 +260,17 @@ def _encode_settings(header: ParsedHeader, tools: Iterable[ToolDeclaration], ima
         image=image,
         entrypoint=bool(header.entrypoint),
         filters=resolve_filters(header.normalize or ()),
+        limits=parse_resources("limits", header.limits or {}),
     )
     return encode_settings(settings)
+
+
+def _check_limits(header: ParsedHeader, table: TaskTable) -> None:
+    limits = header.limits or {}
+    for resources, rows in table.resource_declarations.items():
+        if excess := tuple((name, limits[name]) for name, count in resources if count > limits.get(name, count)):
+            reason = f"it needs {format_resources(resources)}, but the job's limits have {format_resources(excess)}"
+            raise table.create_error(rows[0], reason)
 
 
 def _pair_with_digest(blob: bytes) -> tuple[bytes, bytes]:
@@ -297,6 +310,8 @@ def _compute_content_digest(
         columns += [table.steps.indices, np.frombuffer(msgpack.encode(table.steps.names), np.uint8)]
     if table.input_rules:
         columns.append(np.frombuffer(msgpack.encode(list(table.input_rules.items())), np.uint8))
+    if table.resource_declarations:
+        columns.append(np.frombuffer(msgpack.encode(list(table.resource_declarations.items())), np.uint8))
     if header.order == "groups":
         columns.append(np.frombuffer(b"groups", np.uint8))
     digest = sha256(msgpack.encode((header.name, settings, [sum(map(len, iterate_specs())), *map(len, columns)])))

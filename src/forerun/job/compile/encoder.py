@@ -62,6 +62,9 @@ class PartitionEncoder:
             if mounts:
                 rows_by_mounts.setdefault(tuple(sorted(set(mounts))), []).extend(rows)
         self._tasks_by_mounts = {mounts: np.sort(self._task_indices[rows]) for mounts, rows in rows_by_mounts.items()}
+        self._tasks_by_resources = {
+            resources: np.sort(self._task_indices[rows]) for resources, rows in table.resource_declarations.items()
+        }
         self._tasks_by_rules = {rules: np.sort(self._task_indices[rows]) for rules, rows in table.input_rules.items()}
 
     def resolve_inputs(self, partition: int) -> PartitionInputs:
@@ -111,6 +114,7 @@ class PartitionEncoder:
                 zip(tolerant.tolist(), table.max_failed_inputs[rows[tolerant]].tolist(), strict=True)
             ),
             mount_sets=[(list(mounts), each) for mounts, each in _pack_vertices(self._tasks_by_mounts, start, end)],
+            resource_sets=_pack_vertices(self._tasks_by_resources, start, end),
             input_rules=_pack_vertices(self._tasks_by_rules, start, end),
             group_numbers=pack_column(groups.by_task[start:end]),
             group_partition_counts=pack_column(groups.partition_counts),

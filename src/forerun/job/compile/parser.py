@@ -36,6 +36,7 @@ from forerun.job.format.schema import (
 from forerun.job.format.spec import CommandSpec, OutputRule, SyntheticSpec, encode_command, list_output_rules
 from forerun.json_keys import check_repeated_keys
 from forerun.normalize.names import resolve_filters
+from forerun.resources import Resources, parse_resources
 from forerun.s3.locations import is_url
 
 PUBLISH_UNSET = 2
@@ -116,6 +117,7 @@ class ParsedChunk(Struct):
     file_declarations: list[tuple[FileDeclaration, list[int]]]  # Each with the indices of the tasks that have it.
     tool_declarations: list[tuple[ToolDeclaration, list[int]]]  # Likewise.
     input_rules: list[tuple[InputRules, list[int]]]  # Likewise.
+    resource_declarations: list[tuple[Resources, list[int]]]  # Likewise.
     variables: dict[str, str]  # Each distinct value in the tasks' `environment`, with one of its names.
 
 
@@ -155,6 +157,7 @@ class _Columns:
         self._file_declarations: dict[bytes, tuple[FileDeclaration, list[int]]] = {}  # By their encoding.
         self._tool_declarations: dict[ToolDeclaration, list[int]] = {}
         self._input_rules: dict[InputRules, list[int]] = {}
+        self._resource_declarations: dict[Resources, list[int]] = {}
         self._variables: dict[str, str] = {}
 
     def add_tasks(self, tasks: list[TaskLine], line_numbers: list[int]) -> None:
@@ -200,6 +203,7 @@ class _Columns:
             file_declarations=list(self._file_declarations.values()),
             tool_declarations=list(self._tool_declarations.items()),
             input_rules=list(self._input_rules.items()),
+            resource_declarations=list(self._resource_declarations.items()),
             variables=self._variables,
         )
 
@@ -223,6 +227,8 @@ class _Columns:
 
     def _add_declarations(self, tasks: list[TaskLine], first_index: int) -> None:
         for index, task in enumerate(tasks, first_index):
+            if task.resources and (resources := parse_resources("resources", task.resources)):
+                self._resource_declarations.setdefault(resources, []).append(index)
             if task.command is None:
                 continue
             if task.image is not None or task.entrypoint is not None or task.mounts:
@@ -233,7 +239,15 @@ class _Columns:
                 self._variables.update(zip(task.environment.values(), task.environment, strict=True))
             if task.files:
                 later_fields = _encode_spec(
-                    (task.timeout_s, task.image, task.mounts, task.environment, task.entrypoint, task.network)
+                    (
+                        task.timeout_s,
+                        task.image,
+                        task.mounts,
+                        task.environment,
+                        task.entrypoint,
+                        task.resources,
+                        task.network,
+                    )
                 )
                 later_fields += _encode_spec((task.normalize, task.links))
                 if (key := later_fields + _encode_spec(task.files)) not in self._file_declarations:
@@ -317,6 +331,8 @@ def _encode_specs(tasks: list[TaskLine], line_numbers: Sequence[int]) -> list[by
             inputs, work = task.inputs, task.synthetic
             if len(inputs) > 1 and len(set(inputs)) < len(inputs):
                 raise ValueError(f"input {quote_value(Counter(inputs).most_common(1)[0][0])} is repeated")
+            if task.resources:
+                parse_resources("resources", task.resources)
             if work is None:
                 specs.append(encode_command(_create_command_spec(task)))
             elif (
@@ -370,6 +386,8 @@ def _create_command_spec(task: TaskLine) -> CommandSpec:
         spec.links = dict(sorted(task.links.items()))
     if task.normalize is not None:
         spec.has_own_filters, spec.own_filters = True, resolve_filters(task.normalize)
+    if task.resources:
+        spec.resources = parse_resources("resources", task.resources)
     if task.mounts or task.environment:
         spec.mounts, spec.environment = sorted(set(task.mounts or ())), dict(sorted((task.environment or {}).items()))
         validate_mounts_and_environment(spec.mounts, spec.environment)

@@ -22,6 +22,7 @@ from forerun.job.format.patterns import PathPattern
 from forerun.job.format.schema import LineError, quote_value
 from forerun.job.format.spec import CommandSpec, OutputRule, TaskSpec, decode_spec, list_output_rules
 from forerun.outputs import SYNTHETIC_FILE_NAME
+from forerun.resources import Resources
 
 T = TypeVar("T")
 
@@ -45,6 +46,7 @@ class TaskTable(Struct):
     file_declarations: dict[FileDeclaration, list[int]]  # The rows that have each declaration.
     tool_declarations: dict[ToolDeclaration, list[int]]
     input_rules: dict[InputRules, list[int]]
+    resource_declarations: dict[Resources, list[int]]
     variables: dict[str, str]  # As in ParsedChunk.
 
     def __len__(self) -> int:
@@ -94,6 +96,7 @@ def build_table(parsed_chunks: Iterable[ParsedChunk], executor: Executor) -> Tas
         file_declarations=_merge_declarations(chunks, lambda chunk: chunk.file_declarations),
         tool_declarations=_merge_declarations(chunks, lambda chunk: chunk.tool_declarations),
         input_rules=_merge_declarations(chunks, lambda chunk: chunk.input_rules),
+        resource_declarations=_merge_declarations(chunks, lambda chunk: chunk.resource_declarations),
         variables={value: name for chunk in chunks for value, name in chunk.variables.items()},
         ids=strings.result(),
         inputs=_merge_inputs(chunks, first_indices := occurrences.result()),

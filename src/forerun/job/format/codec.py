@@ -16,6 +16,7 @@ from forerun.job.compile.strings import unpack_strings
 from forerun.job.format.graph import PartitionGraph, PartitionNames
 from forerun.job.format.input_rules import InputRules
 from forerun.job.format.manifest import MANIFEST_FORMAT, JobManifest
+from forerun.resources import Resources
 
 
 class Column(Struct, array_like=True, frozen=True):
@@ -53,6 +54,7 @@ class StoredGraph(Struct):
     remote_levels: Column | None = None
     step_indices: Column = _EMPTY_COLUMN
     positions: Column = _EMPTY_COLUMN
+    resource_sets: list[tuple[Resources, Column]] = []  # Like mount_sets.
     input_rules: list[tuple[InputRules, Column]] = []  # Each with the vertices that have it.
 
     def index_input_rules(self) -> dict[int, InputRules]:
@@ -69,7 +71,7 @@ class StoredNames(Struct):
 # Its specs have no OutputRule, no empty directory and no ExternalDirectory.
 # Version 3 has no remote_levels and no step_indices, and its commands have at most 14 fields.
 # Version 4 has no Source.
-# Version 5 has no input_rules.
+# Version 5 has no input_rules and no resource_sets.
 GRAPH_FORMAT = StoredFormat("partition-graph", 6, StoredGraph, oldest_version=2)
 NAMES_FORMAT = StoredFormat("partition-names", 3, StoredNames, oldest_version=2)
 
@@ -117,9 +119,6 @@ def decode_graph(data: bytes) -> PartitionGraph:
     inputs = RaggedArray(unpack_column(stored.input_counts), unpack_column(stored.inputs))
     consumers = inputs.transpose(len(inputs) + len(remote_tasks))
     spec_offsets = compute_offsets(unpack_column(stored.spec_sizes))
-    mount_set_indices = np.zeros(len(inputs) if stored.mount_sets else 0, np.int32)
-    for index, (_, vertices) in enumerate(stored.mount_sets, 1):
-        mount_set_indices[unpack_column(vertices)] = index
     return PartitionGraph(
         index=stored.index,
         first_task=stored.first_task,
@@ -142,12 +141,21 @@ def decode_graph(data: bytes) -> PartitionGraph:
         max_failed_inputs=stored.max_failed_inputs,
         input_rules=stored.index_input_rules(),
         mount_sets=[[], *(mounts for mounts, _ in stored.mount_sets)],
-        mount_set_indices=mount_set_indices,
+        mount_set_indices=_index_sets(stored.mount_sets, len(inputs)),
+        resource_sets=[(), *(resources for resources, _ in stored.resource_sets)],
+        resource_set_indices=_index_sets(stored.resource_sets, len(inputs)),
         group_numbers=unpack_column(stored.group_numbers),
         group_partition_counts=unpack_column(stored.group_partition_counts, np.uint16),
         step_indices=unpack_column(stored.step_indices, np.uint16),
         positions=unpack_column(stored.positions, np.uint16),
     )
+
+
+def _index_sets(sets: list[tuple[Any, Column]], task_count: int) -> Array:
+    indices = np.zeros(task_count if sets else 0, np.int32)
+    for index, (_, vertices) in enumerate(sets, 1):
+        indices[unpack_column(vertices)] = index
+    return indices
 
 
 def decode_job_levels(graph_blobs: list[bytes]) -> Array:

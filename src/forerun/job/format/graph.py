@@ -11,6 +11,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from forerun.job.format.input_rules import InputRules
+from forerun.resources import Resources
 
 PUBLISH_FLAG = 1
 HUB_FLAG = 2
@@ -46,6 +47,8 @@ class PartitionGraph:
     input_rules: dict[int, InputRules]  # By vertex, for the tasks that have other than DEFAULT_RULES.
     mount_sets: list[list[str]]  # The distinct values of the tasks' own mounts. The first is empty.
     mount_set_indices: NDArray[np.int32]  # Into mount_sets, by own task. Empty if no task has mounts of its own.
+    resource_sets: list[Resources]  # This and the next field are like those for mounts.
+    resource_set_indices: NDArray[np.int32]
     group_numbers: NDArray[np.int32]  # This and the next field are described by GroupNumbers.
     group_partition_counts: NDArray[np.uint16]
     # Into JobManifest.step_names, by own task. Readers of an older format fill both from derive_stored_steps.

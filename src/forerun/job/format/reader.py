@@ -24,6 +24,7 @@ from forerun.job.format.schema import (
     validate_mounts_and_environment,
 )
 from forerun.normalize.names import resolve_filters
+from forerun.resources import parse_resources
 
 CHUNK_BYTES = 1 << 20
 
@@ -103,6 +104,7 @@ def _parse_header(line: bytes, line_number: int) -> ParsedHeader:
     try:
         validate_mounts_and_environment(header.mounts, header.environment)
         resolve_filters(header.normalize or ())
+        parse_resources("limits", header.limits or {}, minimum=1)
     except ValueError as error:
         raise LineError(line_number, str(error)) from None
     return ParsedHeader(**structs.asdict(header), line_number=line_number)

@@ -42,6 +42,7 @@ class Header(Struct, forbid_unknown_fields=True):
     entrypoint: bool | None = None
     order: Order | UnsetType = UNSET  # The default is "makespan".
     normalize: list[str] | UnsetType = UNSET
+    limits: dict[str, int] | UnsetType = UNSET
 
 
 class ParsedHeader(Header):
@@ -101,6 +102,7 @@ class TaskLine(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False)
     step: Annotated[str, Meta(min_length=1, max_length=limits.MAX_NAME_LENGTH)] | None = None
     entrypoint: bool | None = None
     network: bool = False
+    resources: dict[str, int] | None = None
     after: Annotated[tuple[str, ...], Meta(max_length=limits.MAX_INPUT_COUNT)] = ()
     run_if: Condition | None = None
     optional_inputs: bool = False

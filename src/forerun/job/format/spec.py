@@ -6,6 +6,7 @@ from msgspec import Struct, msgpack, structs
 
 from forerun.formats import StoredFormat
 from forerun.images.summary import ImageSummary
+from forerun.resources import Resources
 
 # Raise this with any change to what a command can observe in its sandbox. Results of another version are not reused.
 SANDBOX_VERSION = 4
@@ -132,6 +133,7 @@ class CommandSpec(Struct, array_like=True, tag=1):
     has_own_filters: bool = False  # The task has `normalize`, so own_filters replaces the job's filters.
     own_filters: dict[str, int] = {}
     links: dict[str, str] = {}  # The target of each symbolic link, by its name in the working directory.
+    resources: Resources = ()  # For reuse and `debug`. Schedulers read them from the graph.
     # Append new fields here, each with a default that is false.
 
     def get_declared_path(self, name: str) -> str:
@@ -190,6 +192,7 @@ class JobSettings(Struct, frozen=True):
     image_summaries: dict[bytes, ImageSummary] = {}  # By the digest of each archive, the tasks' too.
     variables_file: ExternalFile | None = None  # The tasks' own `environment`, in VARIABLES_FORMAT, if any has one.
     filters: dict[str, int] = {}  # The version of each filter that `normalize` selects.
+    limits: Resources = ()
 
     @property
     def image_summary(self) -> ImageSummary | None:
@@ -202,7 +205,7 @@ VARIABLES_FORMAT = StoredFormat("task-variables", 1, dict[str, str])  # A name b
 def encode_settings(settings: JobSettings) -> bytes:
     """Encode settings without its empty optional fields: a job's content digest covers these bytes."""
     fields = structs.asdict(settings) | {"environment": dict(sorted(settings.environment.items()))}
-    optional_names = ("task_mounts", "image", "entrypoint", "image_summaries", "variables_file", "filters")
+    optional_names = ("task_mounts", "image", "entrypoint", "image_summaries", "variables_file", "filters", "limits")
     used_fields = {name: value for name, value in fields.items() if value or name not in optional_names}
     return msgpack.encode(used_fields)
 

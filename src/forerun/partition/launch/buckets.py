@@ -27,8 +27,8 @@ class RankedBuckets:
     def __init__(self, graph: PartitionGraph, task_ranks: "array[int]") -> None:
         keys = graph.memory_mb.astype(np.int64) << 18 | graph.cpus.astype(np.int64) << 2 | graph.flags & HUB_FLAG
         keys |= np.diff(graph.input_offsets) >= WIDE_INPUT_COUNT
-        if len(graph.mount_set_indices):
-            keys = np.unique(keys, return_inverse=True)[1] * len(graph.mount_sets) + graph.mount_set_indices
+        for indices in filter(len, (graph.mount_set_indices, graph.resource_set_indices)):
+            keys = np.unique(keys, return_inverse=True)[1] * (int(indices.max()) + 1) + indices
         starts = np.flatnonzero(np.diff(keys, prepend=-1))  # Sorting only the runs is quick if most tasks are alike.
         _, examples, kinds = np.unique(keys[starts], return_index=True, return_inverse=True)
         self.example_vertices: list[int] = starts[examples].tolist()  # By kind.

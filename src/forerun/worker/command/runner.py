@@ -11,6 +11,7 @@ from msgspec.structs import astuple
 
 from forerun.blocking import raise_if_cancelled, run_blocking
 from forerun.errors import ForerunError
+from forerun.gpus import GpuDriver
 from forerun.images.unpack import Image
 from forerun.job.format.paths import INPUTS_DIRECTORY
 from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec, ExternalFile, JobSettings, list_output_rules
@@ -28,6 +29,7 @@ from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.command.copy_policy import CopyPolicy
 from forerun.worker.command.corruption import corrupt_files
+from forerun.worker.command.devices import add_units, lock_gpus
 from forerun.worker.command.disk_shares import DiskClaim, DiskShares
 from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_success, list_entrypoint_arguments
 from forerun.worker.command.environment import build_environment, build_fixed_variables
@@ -150,12 +152,14 @@ class CommandRunner:
         spec = request.spec
         assert isinstance(spec, CommandSpec)
         shell_fds = request.shell_fds
-        result = None
+        result = driver = None
         try:
+            driver = await lock_gpus(request, holds) if request.units else None
             preparation = holds.enter_context(ExitStack())
             staging = await self._stager.stage_files(request, layouts, method, policy, holds, preparation)
             supervisor = await self._take_supervisor(spec.network, shell_fds, holds)
             launch = await self._build_launch(request, method, directory := supervisor.directory, staging, holds)
+            launch = add_units(launch, request, driver) if request.units else launch
             result = await supervisor.prepare_command(replace_script(launch, shell_fds[0]) if shell_fds else launch)
             preparation.close()
             if (
@@ -199,11 +203,11 @@ class CommandRunner:
         except ExecutionError as error:
             if result and _has_succeeded(result):
                 result = await run_blocking(append_redirected_log, result, spec.command, launch)
-            record = _create_record(request, result) if result else None
+            record = _create_record(request, result, driver) if result else None
             error.set_report(format_failure(str(error), spec.command, result), record)
             raise
         blob_paths = {file.digest: directory / file.digest.hex() for file in files if file.data is None}
-        return ProducedOutput(FileSet(files, spec.id), blob_paths, _create_record(request, result))
+        return ProducedOutput(FileSet(files, spec.id), blob_paths, _create_record(request, result, driver))
 
     async def _run_script(self, supervisor: SupervisorConnection, slot: Slot, claim: DiskClaim) -> ProcessResult:
         """Releases slot if the result _is_final. The slot passes to the next script within one callback of the loop."""
@@ -319,7 +323,7 @@ class CommandRunner:
             return await supervisor.wait_for_result()
 
 
-def _create_record(request: ExecutionRequest, result: ProcessResult) -> CommandRecord:
+def _create_record(request: ExecutionRequest, result: ProcessResult, driver: GpuDriver | None) -> CommandRecord:
     return CommandRecord(
         result.duration_s,
         result.cpu_s,
@@ -328,6 +332,7 @@ def _create_record(request: ExecutionRequest, result: ProcessResult) -> CommandR
         result.stderr_tail,
         image.digest if (image := request.settings.image) else b"",
         SANDBOX_VERSION,
+        gpu_driver=driver.version if driver else "",
     )
 
 

@@ -15,6 +15,7 @@ from forerun.sink.records import CommandRecord
 from forerun.worker.cache.packs import MAX_PACKED_BLOB_BYTES, WRITE_DELAY_S
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.slots.partitions import WorkerPartition
+from forerun.worker.slots.units import Units
 from forerun.worker.synthetic.outputs import compute_output, corrupt_output, wrap_as_file
 
 T = TypeVar("T")
@@ -121,7 +122,7 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             output = corrupt_output(output, corruption)
         self.set_result(output, combine_input_digests([sha256(value).digest() for value in inputs]))
 
-    def create_request(self) -> ExecutionRequest:
+    def create_request(self, units: Units) -> ExecutionRequest:
         self.request = ExecutionRequest(
             *self.dispatch.partition_key,
             task=self.entry.attempt_id & TASK_MASK,
@@ -132,6 +133,7 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             omits_all_inputs=self.entry.input_tasks is not None and not self.inputs,
             is_audit=self.dispatch.role == AUDIT,
             step=self.entry.step,
+            units=units,
             cpus=self.dispatch.cpus,
             memory_mb=self.dispatch.memory_mb,
             corruption=self.draw_corruption(),

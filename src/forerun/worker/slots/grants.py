@@ -14,8 +14,10 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from forerun.messages.worker import MIN_HORIZON_S, URGENT_HORIZON_S, Demand, DemandKey, Dispatch, FromWorker, Grant
+from forerun.resources import list_lacking
 from forerun.worker.slots.execution import AcceptedExecution
 from forerun.worker.slots.queue import ExecutionQueue
+from forerun.worker.slots.units import UnitTable
 
 GRANT_TIMEOUT_S = 0.5  # The demands of a scheduler that leaves a grant unanswered for this long are skipped.
 CHECK_INTERVAL_S = MIN_HORIZON_S  # The schedulers without a demand learn of a change within this time.
@@ -76,6 +78,7 @@ class GrantTable:
         self,
         slots: int,
         memory_mb: int,
+        units: UnitTable,
         running: Collection[AcceptedExecution],
         queue: ExecutionQueue,
         get_time: Callable[[], float],
@@ -85,6 +88,8 @@ class GrantTable:
         self.has_urgent_claims = False  # Otherwise withhold_capacity returns False.
         self._slots = slots
         self._memory_mb = memory_mb
+        self._units = units
+        self._capacity = Grant.from_capacity(slots, memory_mb, units.free_counts)
         self._running = running
         self._queue = queue
         self._get_time = get_time
@@ -100,7 +105,7 @@ class GrantTable:
 
     def add_scheduler(self, scheduler: str) -> None:
         """A Hello counts as a Grant of the whole worker."""
-        self.accounts[scheduler] = _Account(Grant.from_capacity(self._slots, self._memory_mb))
+        self.accounts[scheduler] = _Account(replace(self._capacity))
         self.check_at = -inf
 
     def remove_scheduler(self, scheduler: str) -> None:
@@ -122,7 +127,9 @@ class GrantTable:
 
     def record_dispatch(self, scheduler: str, dispatch: Dispatch) -> None:
         account, count, job_key = self.accounts[scheduler], len(dispatch.entries), dispatch.partition_key.job_key
-        account.grant.deduct_executions(count * dispatch.cpus, count * dispatch.memory_mb, dispatch.weight)
+        account.grant.deduct_executions(
+            count * dispatch.cpus, count * dispatch.memory_mb, dispatch.weight, dispatch.resources
+        )
         account.grant.dispatch_count += 1
         account.served_at = self._get_time()
         self._lapse_counts.clear()
@@ -164,6 +171,10 @@ class GrantTable:
     def _update_urgent_claims(self) -> None:
         self.has_urgent_claims = bool(self._holds) or any(each.key.urgent for each in self._iterate_demands())
 
+    def release_units(self, execution: AcceptedExecution) -> None:
+        self._units.release_units(execution)
+        self._has_changed = True
+
     def release_hold(self, job_key: int) -> None:
         self._has_changed |= bool(self._holds.pop(job_key, None))
 
@@ -178,7 +189,7 @@ class GrantTable:
 
     def measure_space(self, now: float, max_horizon_s: float = inf) -> Grant:
         """Return what the running executions leave. A transfer that has idled a slot for a horizon counts as long."""
-        grant = Grant.from_capacity(self._slots, self._memory_mb)
+        grant = Grant.from_capacity(self._slots, self._memory_mb, self._units.free_counts)
         idle_slots, slot_credit, memory_credit = grant.idle_slots, grant.slot_credit, grant.memory_credit
         for execution in self._running:  # Inlined: with calls, this took a fifth of the time at 128 slots.
             dispatch = execution.dispatch
@@ -247,7 +258,8 @@ class GrantTable:
         """Return how many of the entries no long execution would block."""
         grant = self._deduct_queued(self.measure_space(self._get_time()), level)
         count = grant.count_space(dispatch.cpus, dispatch.memory_mb)
-        return len(dispatch.entries) if count and dispatch.weight < 1 else count
+        count = len(dispatch.entries) if count and dispatch.weight < 1 else count
+        return min(count, self._units.count_admissible(dispatch.resources)) if dispatch.resources else count
 
     # Decisions
 
@@ -309,7 +321,7 @@ class GrantTable:
             known = account.grant
             if scheduler == grantee:
                 assert grant.demand
-                is_known = known.demand == grant.demand and known.can_admit(grant.demand.cpus, grant.demand.memory_mb)
+                is_known = known.demand == grant.demand and known.can_admit_demand(grant.demand)
                 if scheduler in receivers or not is_known:
                     updates.append((scheduler, grant))
                 else:  # A message that crossed the grant has stopped the timer without answering it.
@@ -342,8 +354,12 @@ class GrantTable:
         by_level: dict[tuple[int, bool], Grant] = {}
         grantee, chosen, reservation = None, space, None
         waiting_priority = -inf  # The highest of an urgent or reserving demand that does not fit.
+        units = space.units  # Less those that an earlier demand is gathering.
         for *_, name, index in ranked:
             key, _, max_duration_s, reserves = self.accounts[name].demands[index]
+            if key.resources and (lacking := list_lacking(key.resources, units)):
+                units = units | dict.fromkeys(lacking if reserves and grantee is None else (), 0)
+                continue
             if chosen.demand and not self._may_bypass(key, chosen.demand, space):
                 continue
             priority, level = -key.rank.negated_priority, (key.rank.negated_priority, not key.urgent)
@@ -355,7 +371,7 @@ class GrantTable:
             # A lower priority may neither queue, nor backfill on an estimate.
             is_barred = priority < waiting_priority and (grant.idle_slots < key.cpus or grant.max_duration_s < inf)
             if grant.can_admit(key.cpus, key.memory_mb) and max_duration_s <= grant.max_duration_s and not is_barred:
-                grantee, chosen = name, replace(grant, demand=key, is_exclusive=grantee is not None)
+                grantee, chosen = name, replace(grant, demand=key, is_exclusive=grantee is not None, units=units)
             if grantee is not None:
                 continue
             is_reserving = reserves and not (reservation or grant.has_space(key.cpus, key.memory_mb))
@@ -368,6 +384,7 @@ class GrantTable:
         if ranked:
             self._deduct_holds(common, -max([rank for _, rank, *_ in ranked]).negated_priority)
         common = _restrict_grant(common, reservation, 1, 0)
+        common.units = units
         is_barred = common.max_duration_s < inf or (waiting_priority > -inf and common.idle_slots < 1)
         common.is_fillable = grantee is None and common.can_admit(1, 0) and not is_barred
         return grantee, chosen, common
@@ -408,6 +425,7 @@ def _is_outdated(known: Grant, current: Grant) -> bool:
     return (
         known.demand is not None
         or (known.slots, known.memory_mb) != (current.slots, current.memory_mb)
+        or known.units != current.units
         or known.slot_credit <= 0
         or known.idle_slots < current.idle_slots == current.slots
         or known.memory_credit <= 0 < current.memory_credit

@@ -3,7 +3,7 @@
 The caller delivers any number of events, then calls run_step, and calls it again at the time that it returns.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from heapq import heappop, heappush
 from itertools import chain, count
 from math import inf
@@ -53,6 +53,7 @@ from forerun.worker.slots.grants import GrantTable, Reservation, plan_reservatio
 from forerun.worker.slots.partitions import PartitionTable, WorkerPartition
 from forerun.worker.slots.queue import ExecutionQueue, get_level
 from forerun.worker.slots.results import ResultTable
+from forerun.worker.slots.units import UnitTable
 
 LONG_TRANSFER_S = 5.0  # An execution that prepares or finishes this long counts as running, so it can be duplicated.
 MAX_QUEUED_HORIZONS = 5  # An execution that is overtaken for this long is returned.
@@ -83,6 +84,7 @@ class WorkerSlots:
         memory_mb: int,
         corrupt_rate: float = 0,
         slowdown: float = 1,
+        resources: Mapping[str, int] | None = None,
     ) -> None:
         self._effects = effects
         self._partitions = PartitionTable(corrupt_rate, rng)
@@ -96,7 +98,8 @@ class WorkerSlots:
         self._aborting: set[AcceptedExecution] = set()  # Dropped after their start, and perhaps not yet dead.
         self._unconfirmed: list[tuple[str, Revoke | Cancel, Selector]] = []  # Each waits for one of those.
         self._sleeping: list[tuple[float, int, AcceptedExecution]] = []  # Heap by wake-up time.
-        self._grants = GrantTable(slots, memory_mb, self._running, self._queue, effects.get_time)
+        self._units = UnitTable(resources or {})
+        self._grants = GrantTable(slots, memory_mb, self._units, self._running, self._queue, effects.get_time)
         self._results = ResultTable(effects, self._grants.add_grants)
         self._early = EarlyExecutions(effects, self._results)
         self._sequence = count()
@@ -248,6 +251,8 @@ class WorkerSlots:
         for execution in accepted[admitted_count:]:
             self._results.add_returned(partition, execution.id)
         if admitted_count:
+            if dispatch.resources:
+                self._units.take_units(accepted[0], dispatch.resources)
             self._queue.add_executions(accepted[:admitted_count])
             self._occupancy_at = min(self._occupancy_at, accepted[0].queued_at + LONG_RUNNING_S)
 
@@ -343,6 +348,8 @@ class WorkerSlots:
             self._end_execution(execution, self._effects.get_time())
             if not self._effects.abort_execution(execution):
                 self._aborting.add(execution)
+            elif execution.dispatch.resources:
+                self._grants.release_units(execution)
         return started + self._dequeue_executions(is_selected)
 
     def _dequeue_executions(self, is_selected: Selector) -> list[AcceptedExecution]:
@@ -350,6 +357,8 @@ class WorkerSlots:
         for execution in selected:
             execution.mark_dropped()
             self._effects.abort_execution(execution)
+            if execution.dispatch.resources:
+                self._grants.release_units(execution)
             if execution.dispatch.early_key:
                 self._early.remove_execution(execution)
         return selected
@@ -412,7 +421,7 @@ class WorkerSlots:
         """Returns whether an execution has begun its preparation."""
         executions = self._queue.begin_preparations(now)
         for execution in executions:
-            if self._effects.prepare_request(execution, execution.create_request()):
+            if self._effects.prepare_request(execution, execution.create_request(self._units.get_units(execution))):
                 self._queue.mark_prepared(execution)
             else:
                 self._occupancy_at = min(self._occupancy_at, now + LONG_RUNNING_S)
@@ -497,6 +506,8 @@ class WorkerSlots:
 
     def end_abort(self, execution: AcceptedExecution) -> None:
         self._aborting.discard(execution)
+        if execution.dispatch.resources:
+            self._grants.release_units(execution)
         unconfirmed, self._unconfirmed = self._unconfirmed, []
         for arguments in unconfirmed:
             self._confirm_containment(*arguments)
@@ -530,6 +541,8 @@ class WorkerSlots:
         else:  # Its preparation failed.
             self._queue.remove_execution(execution)
             execution.mark_started(now)
+        if execution.dispatch.resources and not execution.is_dropped:
+            self._grants.release_units(execution)
         if execution.dispatch.early_key:
             self._early.end_execution(execution)
         else:
