@@ -1,5 +1,6 @@
 """Signs the workers' requests for the objects that a job names. Only stores hold credentials."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING
 
@@ -37,6 +38,8 @@ class SourceSigner:
         self._read_blobs = read_blobs
         self._client: S3Client | None = None
         self._urls = LruCache[bytes, frozenset[str]](MAX_CACHED_URL_COUNT, len)  # By the digest of a job's manifest.
+        # Every slot's first request arrives at once, and each would otherwise repeat 100 ms of work.
+        self._client_lock, self._urls_lock = asyncio.Lock(), asyncio.Lock()
 
     def register_handlers(self, server: RpcServer) -> None:
         server.register(SignSources, self._sign_sources, {Role.WORKER, Role.CLIENT})
@@ -72,17 +75,20 @@ class SourceSigner:
     async def _load_urls(self, job_key: int) -> frozenset[str]:
         if (assignment := tables.get_assignment(self._get_records(), job_key)) is None:
             raise ClusterUnavailableError("the store does not know the job")
-        if (urls := self._urls.get(digest := assignment.job.manifest_digest)) is None:
-            urls_digest = MANIFEST_FORMAT.decode((await self._read_blobs([digest]))[0]).source_urls_digest
-            blobs = await self._read_blobs([urls_digest]) if urls_digest else []
-            urls = self._urls[digest] = frozenset(url for blob in blobs for url in SOURCE_URLS_FORMAT.decode(blob))
+        if (urls := self._urls.get(digest := assignment.job.manifest_digest)) is not None:
+            return urls
+        async with self._urls_lock:
+            if (urls := self._urls.get(digest)) is None:
+                urls_digest = MANIFEST_FORMAT.decode((await self._read_blobs([digest]))[0]).source_urls_digest
+                blobs = await self._read_blobs([urls_digest]) if urls_digest else []
+                urls = self._urls[digest] = frozenset(url for blob in blobs for url in SOURCE_URLS_FORMAT.decode(blob))
         return urls
 
     async def _open_client(self) -> "S3Client":
-        if self._client is None:
-            from forerun.s3.client import open_client  # A store that never signs does not import botocore.
+        from forerun.s3.client import open_client  # A store that never signs does not import botocore.
 
-            self._client = await open_client()
+        async with self._client_lock:
+            self._client = self._client or await open_client()
         return self._client
 
 
