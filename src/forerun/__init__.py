@@ -4,6 +4,8 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from forerun.check.report import CheckReport
+    from forerun.check.session import check_job
     from forerun.client.api import Client, Result, start_local_cluster
     from forerun.client.export.ledger import LedgerEntry
     from forerun.client.export.verify import Verification, verify_ledger
@@ -21,6 +23,7 @@ if TYPE_CHECKING:
     from forerun.job.samples.sheet import Lane, Sample, read_sample_sheet
 
 __all__ = [
+    "CheckReport",
     "Client",
     "ClusterStatus",
     "ClusterUnavailableError",
@@ -44,6 +47,7 @@ __all__ = [
     "TaskPath",
     "Verification",
     "WaitTimeoutError",
+    "check_job",
     "read_sample_sheet",
     "start_local_cluster",
     "verify_ledger",
@@ -51,6 +55,8 @@ __all__ = [
 
 # Imported on first use, because every worker process imports this package and none may load numpy.
 _NAMES_BY_MODULE = {
+    "forerun.check.report": ["CheckReport"],
+    "forerun.check.session": ["check_job"],
     "forerun.client.api": ["Client", "Result", "start_local_cluster"],
     "forerun.client.status.explain": ["Explanation"],
     "forerun.client.groups.ancestry": ["GroupLedger"],

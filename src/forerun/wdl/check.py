@@ -1,0 +1,130 @@
+"""`forerun check` for a workflow: expands it with the outputs of the first executions, until no call is left."""
+
+import os
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from msgspec import json
+
+from forerun.check.report import CheckReport, StepCheck
+from forerun.check.selection import JobSamples
+from forerun.check.session import OnVerdict, Session, list_names, open_session
+from forerun.errors import InvalidInputError
+from forerun.job.format.reader import split_blocks
+from forerun.machine import get_core_count, get_task_memory_mb
+from forerun.paths import parse_local_path
+from forerun.wdl.calls import CallOptions, TaskLine
+from forerun.wdl.document import Invocation
+from forerun.wdl.expansion import Expansion
+from forerun.wdl.files import JobResults, RunFiles
+from forerun.wdl.images import ImageTable
+from forerun.wdl.labels import LabelTable
+from forerun.wdl.paths import CallOutput, is_object_url
+from forerun.wdl.runtime import parse_filter_option
+
+_WORKFLOW_STEP = "(workflow)"
+
+
+def check_wdl(
+    path: str | os.PathLike[str],
+    inputs: Mapping[str, Any] | None = None,
+    groups: str | Sequence[str] = (),
+    *,
+    task: str | None = None,
+    images: bool = True,
+    allowed_paths: Sequence[str | os.PathLike[str]] = (),
+    postprocess: Mapping[str, str] | None = None,
+    normalize: str | Sequence[str] = (),
+    on_verdict: OnVerdict | None = None,
+) -> CheckReport:
+    """Like forerun.check_job. The other arguments are those of run_wdl."""
+    inputs, groups = inputs or {}, list_names(groups)
+    with open_session(on_verdict) as session:
+        fetch_image = ImageTable(session.directory / "images.json", keeps_pins=False).fetch_image
+        options = CallOptions(
+            fetch_image=fetch_image if images else None,
+            postprocess=postprocess or {},
+            normalize=parse_filter_option(normalize),
+            max_size=(get_core_count(), get_task_memory_mb()),
+        )
+
+        def create_expander(values: Mapping[str, Any]) -> _Expander:
+            invocation = Invocation(parse_local_path("path", path), values, task)
+            for each in (os.fspath(item) for item in allowed_paths):
+                invocation.host_paths.allow_path(each if is_object_url(each) else os.path.abspath(each))
+            return _Expander(session, invocation, options)
+
+        expander = create_expander(inputs)
+        if expander.expansion.errors:
+            raise InvalidInputError("\n".join(expander.expansion.errors[:10]))
+        if (samples := expander.read_samples()) and samples.groups:
+            groups = groups or samples.rank_groups()[:1]
+            peers = samples.list_peer_groups(groups[0])
+            if set(groups) <= set(peers) and (reduced := _reduce_arrays(inputs, peers, groups)) != inputs:
+                expander = create_expander(reduced)
+                expander.run_calls(None)
+                if len(groups) == 1 and expander.has_failure():  # A join may need two samples.
+                    groups = [*groups, next(each for each in peers if each not in groups)]
+                    (expander := create_expander(_reduce_arrays(inputs, peers, groups))).run_calls(None)
+                return expander.create_report(groups)
+        return expander.create_report(expander.run_calls(groups))
+
+
+def _reduce_arrays(inputs: Mapping[str, Any], peers: list[str], groups: list[str]) -> dict[str, Any]:
+    """Keep only the items of groups in each array that has one for each of peers, so that the joins get only those."""
+    indices = list(map(peers.index, groups))
+    return {
+        name: [value[index] for index in indices] if isinstance(value, list) and len(value) == len(peers) else value
+        for name, value in inputs.items()
+    }
+
+
+class _Expander:
+    def __init__(self, session: Session, invocation: Invocation, options: CallOptions) -> None:
+        self._session, self._invocation, self._options = session, invocation, options
+        self._labels, self._added_outputs = LabelTable(), defaultdict[str, set[CallOutput]](set)
+        self._expand_workflow(JobResults())
+
+    def read_samples(self) -> JobSamples | None:
+        text = json.Encoder().encode_lines([{"job": {"entrypoint": False}}, *self.expansion.lines])
+        return JobSamples(lambda: split_blocks(text)) if self.expansion.lines else None
+
+    def run_calls(self, groups: list[str] | None) -> list[str]:
+        """None selects all samples, and no groups select one. Returns those that were selected."""
+        lines = list[TaskLine]()
+        while lines != self.expansion.lines and (samples := self.read_samples()):
+            lines, selected = self.expansion.lines, []
+            if groups is not None and samples.groups:
+                selected = groups or samples.rank_groups()[:1]
+            selected = self._session.run_samples(samples, selected, self._session.directory)
+            groups = selected or groups
+            outputs = self._session.list_outputs()
+            file_sets = {task_id: output for task_id, output in outputs.items() if output}
+            publisher_ids, failed_ids = {each: [each] for each in file_sets}, outputs.keys() - file_sets.keys()
+            self._expand_workflow(JobResults(file_sets, publisher_ids, self._session.read_file, failed_ids))
+        return groups or []
+
+    def has_failure(self) -> bool:
+        return None in self._session.list_outputs().values()
+
+    def create_report(self, groups: list[str]) -> CheckReport:
+        checks = [StepCheck(_WORKFLOW_STEP, "failed", message=error) for error in self.expansion.errors]
+        if not self.expansion.is_complete:
+            message = "some calls need values that failed or that other samples have; give inputs with one sample"
+            checks.append(StepCheck(_WORKFLOW_STEP, "not checked", message=message))
+        samples = self.read_samples()
+        return self._session.create_report(groups, samples.list_steps() if samples else [], checks)
+
+    def _expand_workflow(self, results: JobResults) -> None:
+        """A task that did not keep a file which its outputs name gets another line, and so runs again."""
+        invocation = self._invocation
+        files = RunFiles(self._session.directory / "files", invocation.host_paths, results)
+        self.expansion = Expansion(
+            invocation.target, invocation.inputs, files, self._options, self._labels, self._added_outputs
+        )
+        for output in files.uncollected_outputs:
+            self._added_outputs[output.task_id].add(output)
+        if task_ids := {each.task_id for each in files.uncollected_outputs}:
+            file_sets = {task_id: each for task_id, each in results.file_sets.items() if task_id not in task_ids}
+            self._expand_workflow(JobResults(file_sets, results.publisher_ids, results.read_file, results.failed_ids))

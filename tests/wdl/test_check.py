@@ -1,0 +1,89 @@
+"""`forerun check` and `normalize` for workflows."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from forerun import InvalidInputError
+from forerun.wdl import run_wdl
+from forerun.wdl.check import check_wdl
+
+WORKFLOW = r"""
+version 1.1
+task count {
+  input { String name  Int size }
+  command <<< test ~{name} != broken; seq ~{size} >>>
+  output { Array[String] parts = read_lines(stdout()) }
+}
+task call_part {
+  input { String name  String part }
+  command <<< printf '##fileformat=VCFv4.2\n##fileDate=%s\n#CHROM\n~{name}\n' $(date +%N) > x.vcf; md5sum x.vcf >>>
+  output { File vcf = "x.vcf"  String checksum = read_string(stdout()) }
+}
+task merge {
+  input { Array[File] vcfs  Array[String] checksums }
+  command <<<
+    test $(xargs tail -qn 1 < ~{write_lines(vcfs)} | sort -u | wc -l) -ge 2 || exit 1
+    echo ~{sep(" ", checksums)} > all; gzip all
+  >>>
+  runtime { normalize: ["gzip"] }
+  output { File all = "all.gz" }
+}
+workflow cohort {
+  input { Array[String] names  Array[Int] sizes }
+  scatter (sample in zip(names, sizes)) {
+    call count { input: name = sample.left, size = sample.right }
+    scatter (part in count.parts) { call call_part { input: name = sample.left, part } }
+  }
+  call merge { input: vcfs = flatten(call_part.vcf), checksums = flatten(call_part.checksum) }
+  output { File all = merge.all  Array[File] vcfs = flatten(call_part.vcf) }
+}
+"""
+INPUTS = {"cohort.names": ["a", "b", "broken"], "cohort.sizes": [1, 2, 1]}
+
+
+@pytest.fixture
+def workflow(tmp_path):
+    (path := tmp_path / "cohort.wdl").write_text(WORKFLOW)
+    return path
+
+
+def test_check_continues_through_values_of_steps_that_differ(workflow):
+    command = [sys.executable, "-m", "forerun", "check", workflow, "-i", json.dumps(INPUTS)]
+
+    result = subprocess.run(command, capture_output=True, text=True, timeout=300)
+
+    states = [line.partition(" (")[0] for line in result.stdout.splitlines() if not line.startswith(" ")]
+    assert states[:3] == ["count: reproducible", "call_part: not reproducible", "merge: reproducible"], result.stderr
+    assert result.returncode == 1 and "fixed by: vcf\n" in result.stdout
+    assert states[-1] == '"normalize": ["auto"] fixes 1 of them'
+    assert check_wdl(workflow, INPUTS, normalize="auto").passed
+
+
+def test_check_selects_a_sample_that_is_no_item_of_an_input(workflow):
+    workflow.write_text(
+        WORKFLOW.replace("names  Array[Int] sizes", 'names = ["broken", "b"]  Array[Int] sizes = [1, 1]')
+    )
+
+    report = check_wdl(workflow, groups="b", normalize="auto")
+
+    states = {each.step: each.state for each in report.steps}
+    assert states == {"count": "reproducible", "call_part": "reproducible", "(workflow)": "not checked"}
+    with pytest.raises(InvalidInputError, match="no group 'c'"):
+        check_wdl(workflow, groups="c")
+
+
+def test_option_and_runtime_key_select_the_filters(workflow, client, tmp_path):
+    inputs = {"cohort.names": ["a", "b"], "cohort.sizes": [1, 1]}
+
+    result = run_wdl(workflow, inputs, tmp_path, client=client, normalize="vcf")
+
+    assert Path(result.outputs["cohort.vcfs"][1]).read_text() == "##fileformat=VCFv4.2\n#CHROM\nb\n"
+    entries = map(json.loads, (result.directory / "ledger.jsonl").read_text().splitlines())
+    filters = {each["step"]: each["tools"].get("filters") for each in entries}
+    assert (filters["call_part"], filters["merge"]) == ({"vcf": 1}, {"gzip": 1})
+    with pytest.raises(InvalidInputError, match="unknown filter 'bam'"):
+        run_wdl(workflow, inputs, tmp_path, client=client, normalize="bam")
