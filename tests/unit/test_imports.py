@@ -26,6 +26,7 @@ LAYERS = [
     ["scheduler", "cluster.changes", "cluster.readiness"],
     ["cluster.local"],
     ["client"],
+    ["check"],
     ["dashboard", "wdl"],
     ["cli"],
     ["__init__", "__main__"],

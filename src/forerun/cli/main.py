@@ -22,6 +22,7 @@ COMMANDS = {
     "demo": ("forerun.cli.demo:run_demo", "Run a sample job on a local cluster."),
     "run": ("forerun.cli.run:run_job", "Run a job on a temporary local cluster."),
     "validate": ("forerun.cli.validate:validate_job", "Check a job file and print its shape."),
+    "check": ("forerun.cli.check:check_reproducibility", "Find the steps that are not reproducible."),
     "submit": ("forerun.cli.jobs:submit_job", "Submit a job and print its id."),
     "wait": ("forerun.cli.jobs:wait_for_job", "Show progress until a job ends."),
     "status": ("forerun.cli.status:show_status", "Show the cluster, a job or a sample."),

@@ -22,6 +22,10 @@ from forerun.paths import parse_local_path
 
 T = TypeVar("T")
 
+NormalizeOption = Annotated[
+    list[str] | None, typer.Option(metavar="FILTER", help="Like the header's `normalize`, such as auto. Repeatable.")
+]
+
 
 def run_workflow(
     path: Annotated[Path, typer.Argument(metavar="WORKFLOW.wdl", help="A workflow or a lone task.")],
@@ -47,19 +51,14 @@ def run_workflow(
     reuse: ReuseOption = None,
     priority: PriorityOption = 0,
     order: OrderOption = None,
+    normalize: NormalizeOption = None,
 ) -> None:
     """Run a WDL workflow. Repeating a failed or interrupted command continues its run."""
-    if not find_spec("WDL"):
-        raise InvalidInputError("`forerun wdl` needs the extra `wdl`: run pip install '.[wdl]' in forerun's directory")
+    input_values, scripts = read_workflow_options(inputs, postprocess)
     from forerun.wdl.run import run_wdl
 
     if output_file:
         check_output_file(output_file)
-    input_text = (
-        inputs.encode() if inputs.lstrip().startswith("{") else parse_local_path("--input", inputs).read_bytes()
-    )
-    input_values = _parse_json("--input", input_text, dict[str, Any])
-    scripts = _parse_json("--postprocess", postprocess.read_bytes(), dict[str, str]) if postprocess else None
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with Client(cluster) if cluster else nullcontext() as client, show_progress() as handle_report:
         result = run_wdl(
@@ -75,6 +74,7 @@ def run_workflow(
             reuse=reuse or (),
             priority=priority,
             order=order,
+            normalize=normalize or (),
             on_progress=handle_report,
         )
     text = json.dumps({"outputs": result.outputs, "dir": str(result.directory)}, indent=2)
@@ -83,6 +83,17 @@ def run_workflow(
             file.write(f"{text}\n".encode())
     else:
         print(text)
+
+
+def read_workflow_options(inputs: str, postprocess: Path | None) -> tuple[dict[str, Any], dict[str, str] | None]:
+    if not find_spec("WDL"):
+        raise InvalidInputError("`forerun wdl` needs the extra `wdl`: run pip install '.[wdl]' in forerun's directory")
+    input_text = (
+        inputs.encode() if inputs.lstrip().startswith("{") else parse_local_path("--input", inputs).read_bytes()
+    )
+    input_values = _parse_json("--input", input_text, dict[str, Any])
+    scripts = _parse_json("--postprocess", postprocess.read_bytes(), dict[str, str]) if postprocess else None
+    return input_values, scripts
 
 
 def _parse_json(option: str, text: bytes, expected_type: type[T]) -> T:

@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Set
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain
@@ -62,6 +62,7 @@ class CallOptions:
     postprocess: Mapping[str, str] = field(default_factory=dict)  # Scripts by the name of a WDL task.
     max_size: tuple[int, int] | None = None  # The cpus and memory_mb to which larger requests are reduced.
     in_place_paths: Callable[[str], bool] = lambda path: False
+    normalize: Sequence[str] = ()  # For each task without that runtime key.
 
 
 class TaskCall:
@@ -129,6 +130,8 @@ class TaskCall:
             self.line["memory_mb"] = max(math.ceil(runtime.memory_bytes / 2**20), MIN_MEMORY_MB)
         if runtime.gpu_count:
             self.line["resources"] = {GPU: runtime.gpu_count}
+        if filter_names := options.normalize if runtime.normalize is None else runtime.normalize:
+            self.line["normalize"] = list(filter_names)
         if runtime.image and options.fetch_image:
             self.line["image"] = str(options.fetch_image(runtime.image))
 

@@ -28,6 +28,7 @@ from forerun.wdl.jobs import FailedCall, JobSeries
 from forerun.wdl.manifests import rewrite_references
 from forerun.wdl.paths import CallOutput, is_object_url, parse_output_path
 from forerun.wdl.run_directory import open_run_directory
+from forerun.wdl.runtime import parse_filter_option
 from forerun.wdl.values import PathValue, iterate_paths, require_value
 
 LOCAL_WORKER_COUNT = 2  # The fewest that can audit, so that each is as large as possible.
@@ -62,6 +63,7 @@ def run_wdl(
     priority: int = 0,
     order: Order | None = None,
     on_progress: Callable[[Report], object] | None = None,
+    normalize: str | Sequence[str] = (),
 ) -> WdlResult:
     """Run the workflow or the lone task in the WDL file at path, in a new directory under directory.
 
@@ -91,6 +93,7 @@ def run_wdl(
         options = CallOptions(
             fetch_image=image_table.fetch_image if images else None,
             postprocess=postprocess or {},
+            normalize=parse_filter_option(normalize),
             max_size=None if client else (local_size.slots, local_size.memory_mb),
             in_place_paths=lambda file: in_place and not file.startswith(f"{run.path}/"),
         )

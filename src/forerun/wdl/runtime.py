@@ -1,12 +1,15 @@
 """What a task's runtime section asks for."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import lru_cache
 from typing import Any, NamedTuple, TypeVar
 
 from WDL import Error
 from WDL._util import parse_byte_size
+
+from forerun.errors import InvalidInputError
+from forerun.normalize.names import AUTO, FILTER_VERSIONS, resolve_filters
 
 T = TypeVar("T")
 
@@ -14,7 +17,17 @@ ANY_VALUE = "*"
 IMAGE_KEYS = {"docker", "container"}
 UNSUPPORTED_KEYS = ("fpga", "inlineDockerfile")
 # Other keys are never evaluated, so a `disks` that depends on the size of an input costs no further job.
-USED_KEYS = {"cpu", "memory", "gpu", "gpuCount", "returnCodes", "return_codes", *IMAGE_KEYS, *UNSUPPORTED_KEYS}
+USED_KEYS = {
+    "cpu",
+    "memory",
+    "gpu",
+    "gpuCount",
+    "returnCodes",
+    "return_codes",
+    "normalize",
+    *IMAGE_KEYS,
+    *UNSUPPORTED_KEYS,
+}
 
 _parse_size = lru_cache(parse_byte_size)
 
@@ -25,6 +38,7 @@ class Runtime(NamedTuple):
     image: str | None
     return_codes: list[int] | None  # None accepts all.
     gpu_count: int
+    normalize: list[str] | None
 
 
 def parse_runtime(all_values: Mapping[str, Any]) -> Runtime:
@@ -48,7 +62,20 @@ def parse_runtime(all_values: Mapping[str, Any]) -> Runtime:
         None if image == ANY_VALUE else str(image),
         convert_value(codes_key, _parse_return_codes, 'integers or "*"', _parse_return_codes(0)),
         convert_value("gpuCount", int, "an integer", 0) or convert_value("gpu", [False, True].index, "a Boolean", 0),
+        convert_value("normalize", _parse_filter_names, f"names among {[AUTO, *FILTER_VERSIONS]}", None),
     )
+
+
+def parse_filter_option(names: str | Sequence[str]) -> list[str]:
+    try:
+        return _parse_filter_names(names if isinstance(names, str) else list(names))
+    except ValueError as error:
+        raise InvalidInputError(str(error)) from None
+
+
+def _parse_filter_names(value: Any) -> list[str]:
+    resolve_filters(names := list(map(str, _list_items(value))))
+    return names
 
 
 def _parse_return_codes(value: Any) -> list[int] | None:

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Container, Sequence
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, suppress
 from itertools import chain
 from pathlib import Path
+from typing import IO
 
 from msgspec.structs import replace
 
@@ -23,7 +24,7 @@ from forerun.messages.worker import ErrorKind, PartitionKey, TransferSpeeds
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
-from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
+from forerun.outputs import FileSet, Output, OutputFile, combine_input_digests, compute_output_digest
 from forerun.sandbox.directory import create_scratch_root
 from forerun.sink.records import CommandRecord
 from forerun.worker.cache.blobs import BlobCache
@@ -193,6 +194,15 @@ class Executor:
         plan = await self._hold_inputs(key, tasks, outputs, [])
         async with self._convert_errors(), self._fetcher.hold_inputs(plan):
             await self.holds.save_replicas(plan.files)
+
+    async def fetch_files(self, key: PartitionKey, files: list[ExternalFile]) -> None:
+        """Fetch files and hold them for the job, or raise ExecutionError."""
+        async with self._convert_errors(), self._fetcher.hold_inputs(await self._hold_inputs(key, [], [], files)):
+            pass
+
+    def open_file(self, file: OutputFile) -> IO[bytes]:
+        """Open a file of a held output. Blocks."""
+        return self._cache.blobs.open_file(file)
 
     async def describe_difference(self, request: ExecutionRequest) -> str:
         """Say where the two outputs in request.inputs differ. If one is unavailable, only the file is named."""

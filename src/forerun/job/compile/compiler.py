@@ -115,7 +115,7 @@ def compile_blocks(
     if scheduler_count < 1:
         raise InvalidInputError(f"scheduler_count must be at least 1; found {scheduler_count}")
     listeners = listeners or Listeners()
-    header, table = _load_table(blocks, listeners.on_sources)
+    header, table = load_table(blocks, listeners.on_sources)
     header.order = order or header.order
     partition_count = choose_partition_count(len(table), scheduler_count, header.order == "groups")
     return _compile_table(header, table, base_directory, partition_count, DEFAULT_HUB_REACH, listeners)
@@ -136,11 +136,11 @@ def compile_tasks(
     replaces the partitioner; each partition then keeps the order of tasks.
     """
     lines = [*([] if header is None else [{"job": header}]), *tasks]
-    parsed_header, table = _load_table(split_blocks(json.Encoder().encode_lines(lines)))
+    parsed_header, table = load_table(split_blocks(json.Encoder().encode_lines(lines)))
     return _compile_table(parsed_header, table, base_directory, partitions or partition_count, hub_reach, Listeners())
 
 
-def _load_table(blocks: Iterable[bytes], on_sources: SourceListener | None = None) -> tuple[ParsedHeader, TaskTable]:
+def load_table(blocks: Iterable[bytes], on_sources: SourceListener | None = None) -> tuple[ParsedHeader, TaskTable]:
     header, chunks = read_job(blocks)
     first_chunks = list(islice(chunks, MIN_EARLY_START_CHUNK_COUNT))
     is_large = len(first_chunks) == MIN_EARLY_START_CHUNK_COUNT
@@ -168,7 +168,7 @@ def _compile_table(
     executor = ThreadPoolExecutor(min(get_core_count(), MAX_THREAD_COUNT)) if is_threaded else _InlineExecutor()
     try:
         # A call waits only for calls that were submitted before it, so one thread is enough.
-        forward = executor.submit(_traverse_forward, table)
+        forward = executor.submit(traverse_forward, table)
         backward = executor.submit(traverse_graph, table.inputs)
         flags = executor.submit(lambda: _compute_flags(table, backward.result(), hub_reach))
         if table.file_declarations:
@@ -277,7 +277,7 @@ def _pair_with_digest(blob: bytes) -> tuple[bytes, bytes]:
     return sha256(blob).digest(), blob
 
 
-def _traverse_forward(table: TaskTable) -> Traversal:
+def traverse_forward(table: TaskTable) -> Traversal:
     """Traverse from the sources to the sinks, and refuse a cycle."""
     forward = traverse_graph(table.inputs.transpose(len(table)), needs_shares=False)
     if len(forward.order) < len(table):

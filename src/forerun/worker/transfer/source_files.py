@@ -33,6 +33,7 @@ _CONCURRENT_FILE_BATCH_COUNT = 4  # With small files, more threads only contend 
 
 # Takes over the temporary file of each digest.
 InstallFiles = Callable[[dict[bytes, Path]], Awaitable[None]]
+SignObjects = Callable[[SignSources], Awaitable[list[PresignedRequest]]]
 
 
 class SourceFile(NamedTuple):
@@ -56,6 +57,7 @@ class SourceFileReader:
         """No in-place file may lie in private_paths."""
         self._private_paths = [path.resolve() for path in private_paths]
         self._stores = StorePool(config)
+        self.sign_objects: SignObjects = lambda request: self._stores.call_any(request, list[PresignedRequest])
 
     async def hash_files(self, job_key: int, files: Sequence[SourceFile]) -> list[bytes]:
         """Return the digest of each of files, or raise ExecutionError."""
@@ -107,7 +109,7 @@ class SourceFileReader:
         while objects:
             try:
                 names = [(str(file.shared_path), *parse_object_version(version)) for (file, version), _ in objects]
-                for request in await self._stores.call_any(SignSources(job_key, names), list[PresignedRequest]):
+                for request in await self.sign_objects(SignSources(job_key, names)):
                     (file, _), copy = objects[0]
                     await download_range(request, copy.size, file.size - copy.size, copy.append_chunk)
                     del objects[0]
