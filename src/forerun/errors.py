@@ -15,6 +15,10 @@ class InvalidInputError(ForerunError):
     exit_status = 2
 
 
+class AccessDeniedError(InvalidInputError):
+    """The caller's certificate is revoked, or its role does not allow the request."""
+
+
 class ClusterUnavailableError(ForerunError):
     """The cluster did not answer within the timeout."""
 

@@ -10,9 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from forerun.blobs.protocol import ReadBlobs, WriteBlobs
-from forerun.errors import BlobUnavailableError, FencedError, InvalidInputError
+from forerun.errors import AccessDeniedError, BlobUnavailableError, FencedError, InvalidInputError
 from forerun.job.compile.compiler import compile_tasks
-from forerun.net.rpc import AccessDeniedError
 from forerun.net.tls import Role, create_context
 from forerun.sink import blob_protocol, protocol
 from forerun.sink.blobs import MAX_INLINE_BLOB_BYTES
@@ -88,7 +87,8 @@ async def test_fences(tmp_path):
         await append_batch(writer.ownership, 1, writer.batches[1])  # A repetition learns that it had committed.
 
         retried = await cluster.client.retry_job("job")
-        assert retried == replace(job, run=2) == await cluster.client.retry_job("job")
+        assert [action.kind for action in retried.actions] == ["submit", "cancel", "retry"]
+        assert retried == replace(job, run=2, actions=retried.actions) == await cluster.client.retry_job("job")
         assert (await scheduler.watch_assignments(0)).jobs[0].owners == [Ownership(epoch=2)]
         with pytest.raises(FencedError, match="run 1 has ended"):
             await writer.append_batch()
@@ -173,7 +173,7 @@ async def test_roles_heartbeats_and_metrics(tmp_path):
             (protocol.DeleteJob(job), {Role.CLIENT}),
             (OverrideStart(["store-1"]), {Role.CLIENT}),
             (DescribeCopy(), {Role.CLIENT}),
-            (AdmitMember("store-1"), {Role.STORE}),
+            (AdmitMember("store-1", b""), {Role.STORE}),
             (ReadSnapshot("store-1", 1, 0), {Role.STORE}),
             (protocol.PinTools(job, {}, []), {Role.SCHEDULER}),
             (protocol.PutWorkerRecord("a", None, 0), {Role.SCHEDULER}),

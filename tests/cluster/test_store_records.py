@@ -68,7 +68,9 @@ async def test_pinned_mounts_and_worker_records(tmp_path):
         writer = await cluster.claim_partition(await client.retry_job("job"))
         assert await get_fingerprints() == {"/tools": b"first"}
 
-        assert await client.retry_job("job", accept_changed_mounts=True) == replace(job, run=3)
+        retried = await client.retry_job("job", accept_changed_mounts=True)
+        assert [action.kind for action in retried.actions] == ["submit", "cancel", "retry", "retry"]
+        assert retried == replace(job, run=3, actions=retried.actions)
         await pin_mount(writer.job, b"from an earlier run")
         assert await get_fingerprints() == {}
         with pytest.raises(FencedError, match="run 2 has ended"):

@@ -17,7 +17,7 @@ from forerun.cli.options import (
     parse_resource_options,
     reject_nan,
 )
-from forerun.cluster import changes
+from forerun.cluster import changes, users
 from forerun.cluster.certificates import DEFAULT_VALIDITY_DAYS
 from forerun.cluster.local import READY_TIMEOUT_S, LocalCluster
 from forerun.cluster.options import ClusterOptions
@@ -26,6 +26,7 @@ from forerun.cluster.readiness import wait_for_rejoin
 from forerun.cluster.state import STATE_FILE_NAME
 from forerun.config import load_cluster_config
 from forerun.errors import InvalidInputError
+from forerun.net.access import User, UserRole
 from forerun.net.membership import Membership
 from forerun.net.tls import Role
 
@@ -160,6 +161,28 @@ def move_store(
     address = _choose_address(directory, name, Role.STORE, address)
     membership = _change_membership(directory, partial(changes.move_store, name, address), offline)
     _report_member(directory, membership, name, "store.json and etcd/")
+
+
+@app.command("add-user")
+def add_user(
+    name: NameArgument,
+    directory: AuthorityOption,
+    role: Annotated[UserRole, typer.Option(help="A reader changes nothing, and a submitter only their own jobs.")],
+    valid_days: ValidDaysOption = DEFAULT_VALIDITY_DAYS,
+) -> None:
+    """Write a connection file for a named user, and print its path."""
+    print(users.add_user(directory, name, role, valid_days))
+
+
+@app.command("revoke")
+def revoke_user(name: NameArgument, directory: AuthorityOption, offline: OfflineOption = False) -> None:
+    """Make every node refuse a user's certificates. The name `client` revokes every copy of client.json."""
+    users.check_user_exists(directory, name)
+    try:
+        _change_membership(directory, partial(changes.revoke_user, name), offline)
+    finally:  # Without a majority of stores it takes effect too, and `recover` then needs the new client.json.
+        users.discard_revoked_file(directory, name)
+    print(f"revoked {name}" + f"; {directory / 'client.json'} has a new key" * (name == User().name))
 
 
 def _find_local_cluster(directory: Path) -> LocalCluster | None:

@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from msgspec import Struct
 
+from forerun.net.access import User
 from forerun.net.tls import Credentials
 
 AUTHORITY_VALIDITY_DAYS = 20 * 365
@@ -69,12 +70,19 @@ def _sign_authority(subject: x509.Name, key: ec.EllipticCurvePrivateKey) -> Auth
 
 
 def issue_credentials(
-    authority: Authority, role: str, hosts: Iterable[str] = (), validity_days: float = DEFAULT_VALIDITY_DAYS
+    authority: Authority,
+    role: str,
+    hosts: Iterable[str] = (),
+    validity_days: float = DEFAULT_VALIDITY_DAYS,
+    user: User | None = None,
 ) -> Credentials:
     """Issue a certificate for both client and server use. hosts become its subject alternative names."""
     authority_key = _load_key(authority)
     key = ec.generate_private_key(ec.SECP256R1())
-    subject = x509.Name([x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, str(role))])
+    names: dict[x509.ObjectIdentifier, object] = {NameOID.ORGANIZATIONAL_UNIT_NAME: role}
+    if user:
+        names |= {NameOID.COMMON_NAME: user.name, NameOID.TITLE: user.role, NameOID.SERIAL_NUMBER: user.version}
+    subject = x509.Name([x509.NameAttribute(oid, str(value)) for oid, value in names.items()])
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     builder = (
         _create_builder(subject, key, validity_days)
@@ -83,8 +91,8 @@ def issue_credentials(
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
         .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key()), critical=False)
     )
-    if names := [_create_alternative_name(host) for host in hosts]:
-        builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
+    if alternative_names := [_create_alternative_name(host) for host in hosts]:
+        builder = builder.add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
     return Credentials(authority.certificate, _sign_certificate(builder, authority_key), _encode_key(key))
 
 

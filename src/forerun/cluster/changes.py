@@ -1,6 +1,7 @@
 """Changes a cluster's membership: signs the next version, hands it to the stores, and writes it to the files."""
 
 import asyncio
+import sys
 import time
 from collections.abc import Callable
 from contextlib import closing
@@ -23,6 +24,7 @@ from forerun.cluster.provision import (
 )
 from forerun.config import ClusterConfig, check_member_counts
 from forerun.errors import ClusterUnavailableError, InvalidInputError
+from forerun.net.access import User
 from forerun.net.address import format_address, parse_address
 from forerun.net.membership import MEMBERSHIP_FORMAT, SIGNED_FORMAT, Member, Membership
 from forerun.net.tls import Role
@@ -70,6 +72,10 @@ def move_store(name: str, address: str, membership: Membership) -> Membership:
     return replace(membership, stores=[moved if each == store else each for each in membership.stores])
 
 
+def revoke_user(name: str, membership: Membership) -> Membership:
+    return replace(membership, revoked_users=membership.revoked_users | {name: membership.version})
+
+
 def change_membership(directory: Path, edit: Edit, is_offline: bool = False) -> Membership:
     """Return the new membership once a majority of stores has saved it. With is_offline, only write the files.
 
@@ -77,7 +83,7 @@ def change_membership(directory: Path, edit: Edit, is_offline: bool = False) -> 
     The nodes' files are written last, so no store starts at a new address before a majority refuses the old one.
     """
     with lock_definition(directory) as definition:
-        config = definition.create_config(Role.CLIENT)
+        config = definition.create_config(Role.CLIENT, user=User(version=sys.maxsize))  # No change revokes this key.
         config.credentials.tracker.adopt_record(definition.signed_membership)
         signed = asyncio.run(_sign_change(definition, config, edit, is_offline))
         config.credentials.tracker.adopt_record(signed)

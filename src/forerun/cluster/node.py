@@ -83,7 +83,7 @@ class _RemovalListener:
 async def _serve_until_signal(config: ClusterConfig, node: NodeConfig) -> None:
     task = asyncio.create_task(resolve_name(_SERVERS[node.role])(config, node))
     if node.role != Role.WORKER:
-        config.credentials.tracker.listeners.add(_listener := _RemovalListener(config, node.name, task))
+        config.credentials.tracker.add_listener(_listener := _RemovalListener(config, node.name, task))
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
     renewals = asyncio.create_task(follow_renewals(config))

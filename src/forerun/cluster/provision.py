@@ -30,8 +30,9 @@ from forerun.config import (
 )
 from forerun.errors import InvalidInputError
 from forerun.locks import hold_lock_file
+from forerun.net.access import User
 from forerun.net.address import format_address, parse_address
-from forerun.net.membership import Member
+from forerun.net.membership import Member, Membership, decode_membership
 from forerun.net.tls import Credentials, Role
 
 FIRST_STORE_PORT = 7400
@@ -52,15 +53,24 @@ class ClusterDefinition(Struct, kw_only=True):
     etcd_authority: Authority
     bucket: str = ""
     signed_membership: bytes = b""  # As in ClusterConfig.
+    users: dict[str, User] = {}  # By name, apart from that of client.json. Revoked ones stay.
 
-    def create_config(self, role: Role, validity_days: float = DEFAULT_VALIDITY_DAYS) -> ClusterConfig:
-        """Return a configuration with a new key."""
+    def get_membership(self) -> Membership:
+        signed = self.signed_membership
+        return decode_membership(signed) if signed else Membership(0, self.stores, self.schedulers)
+
+    def create_config(
+        self, role: Role, validity_days: float = DEFAULT_VALIDITY_DAYS, user: User | None = None
+    ) -> ClusterConfig:
+        """Return a configuration with a new key. The user of a client defaults to that of client.json."""
+        if role == Role.CLIENT:
+            user = user or User(version=self.get_membership().version)
         return ClusterConfig(
             cluster_id=self.cluster_id,
             role=role,
             stores=self.stores,
             schedulers=self.schedulers,
-            credentials=issue_credentials(self.authority, role, [TLS_SERVER_NAME], validity_days),
+            credentials=issue_credentials(self.authority, role, [TLS_SERVER_NAME], validity_days, user),
             bucket=self.bucket,
             signed_membership=self.signed_membership,
         )
@@ -150,7 +160,7 @@ def is_directory_unused(directory: Path) -> bool:
 
 
 def issue_certificates(directory: Path, validity_days: int = DEFAULT_VALIDITY_DAYS) -> None:
-    """Write every role's file with a new key. The CAs stay, so nodes with old and new files accept each other."""
+    """Write every file with a new key. The CAs stay, so nodes with old and new files accept each other."""
     with lock_definition(directory) as stored:
         definition = replace(
             stored,
@@ -165,10 +175,23 @@ def issue_certificates(directory: Path, validity_days: int = DEFAULT_VALIDITY_DA
             config = definition.create_config(role, validity_days)
             config = replace(config, etcd_credentials=etcd_files if role == Role.STORE else None)
             write_json_file(get_config_path(directory, role), config)
+        for user in definition.users.values():
+            if not user.is_revoked(definition.get_membership()):
+                write_user_file(directory, definition, user, validity_days)
+
+
+def get_user_path(directory: Path, name: str) -> Path:
+    return get_config_path(directory, Role.CLIENT) if name == User().name else directory / "users" / f"{name}.json"
+
+
+def write_user_file(directory: Path, definition: ClusterDefinition, user: User, validity_days: int) -> Path:
+    (path := get_user_path(directory, user.name)).parent.mkdir(mode=0o700, exist_ok=True)
+    write_json_file(path, definition.create_config(Role.CLIENT, validity_days, user))
+    return path
 
 
 def _read_configs(directory: Path) -> dict[Path, ClusterConfig]:
-    paths = [get_config_path(directory, role) for role in Role]
+    paths = [*(get_config_path(directory, role) for role in Role), *directory.glob("users/*.json")]
     return {path: read_json_file(path, ClusterConfig) for path in paths if path.exists()}
 
 

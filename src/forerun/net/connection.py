@@ -17,6 +17,7 @@ from typing import Any, TypeVar, cast
 from msgspec import DecodeError, msgpack
 
 from forerun.errors import InvalidInputError
+from forerun.net.access import identify_peer
 from forerun.net.counters import SendCounters, read_send_counters
 from forerun.net.framing import (
     MAX_FRAME_BYTES,
@@ -28,7 +29,6 @@ from forerun.net.framing import (
 )
 from forerun.net.membership import Membership, MembershipTracker, compute_rank
 from forerun.net.reader_set import ReaderSet
-from forerun.net.tls import Role, get_peer_role
 
 T = TypeVar("T")
 
@@ -56,7 +56,8 @@ class Connection:
     """Delivers messages in order until it closes. Nothing is received before start()."""
 
     def __init__(self, sock: socket.socket, session: TlsSession, peer_address: str, tracker: MembershipTracker) -> None:
-        self.peer_role: Role = get_peer_role(session.tls)
+        self.peer = identify_peer(session.tls)
+        self.peer_role = self.peer.role
         self.peer_address = peer_address
         self.tracker = tracker
         self.close_reason = ""

@@ -1,7 +1,7 @@
-"""The membership record: who the stores and schedulers are. journal/membership.md has the design.
+"""The membership record: who the stores and schedulers are, and which users are revoked.
 
 The cluster's CA signs each version, so any process may relay it, and the greatest version wins. On every connection,
-a process sends a record that its peer lacks before any further frame.
+a process sends a record that its peer lacks before any further frame. journal/membership.md has the design.
 """
 
 import asyncio
@@ -45,6 +45,7 @@ class Membership(Struct, frozen=True):
     stores: list[Member]  # Their names and their order never change.
     schedulers: list[Member]
     removed_schedulers: list[str] = []  # Tells a repeated removal from a misspelled name.
+    revoked_users: dict[str, int] = {}  # By name: the certificates from before this version are revoked.
 
     def find_member(self, name: str) -> Member | None:
         return next((member for member in self.stores + self.schedulers if member.name == name), None)
@@ -95,14 +96,17 @@ class MembershipTracker:
         self.membership: Membership | None = None  # None until a record is known.
         self.signed = b""
         self.rank = b""
-        # These are called before the next frame is handled, the connections first.
         self.connections = WeakSet[MembershipRelay]()
-        self.listeners = WeakSet[MembershipListener]()
+        self._listeners = WeakSet[MembershipListener]()
         self._ca_certificate = ca_certificate
         self._path: Path | None = None
         self._saved = b""
         self._save_lock = threading.Lock()
         self._waiters: set[asyncio.Future[None]] = set()
+
+    def add_listener(self, listener: MembershipListener) -> None:
+        """As long as listener exists, call it with each newer record, before the next frame is handled."""
+        self._listeners.add(listener)
 
     def restore_record(self, configured: bytes, path: Path) -> None:
         """Start with the newer of configured and the record at path, and save every later one there."""
@@ -124,7 +128,7 @@ class MembershipTracker:
         assert self.membership
         logger.info("adopted version %d of the membership", self.membership.version)
         threading.Thread(target=self._save_or_log).start()
-        for listener in [*self.connections, *self.listeners]:
+        for listener in [*self.connections, *self._listeners]:
             listener.apply_membership(self.membership)
         for waiter in self._waiters:
             if not waiter.done():

@@ -17,7 +17,7 @@ import math
 import operator
 import time
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, ExitStack, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import cache, partial, reduce
@@ -27,9 +27,11 @@ from weakref import WeakSet, WeakValueDictionary
 from msgspec import DecodeError, Raw, Struct, msgpack
 
 from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
+from forerun.net.access import Permission, User
 from forerun.net.connection import Connection
 from forerun.net.dialer import connect, describe_error
 from forerun.net.framing import HEADER_BYTES, MAX_FRAME_BYTES, encode_frame
+from forerun.net.membership import Membership
 from forerun.net.tls import Credentials, Role
 
 T = TypeVar("T")
@@ -52,10 +54,6 @@ class PeerUnreachableError(ClusterUnavailableError):
     """No reply arrived: the connection failed or the timeout expired. The request may have been executed."""
 
 
-class AccessDeniedError(InvalidInputError):
-    """The role in the caller's certificate may not send this request type."""
-
-
 class InternalError(ForerunError):
     """The handler raised an exception that is not a ForerunError. The server's log has the traceback."""
 
@@ -68,7 +66,7 @@ class _RemoteError(Struct, array_like=True):
 _REPLY_DECODER = msgpack.Decoder(tuple[int, _RemoteError | None, Raw])
 
 
-@dataclass
+@dataclass(eq=False)
 class _Session:
     """The server's state of one connection."""
 
@@ -86,6 +84,10 @@ class _Session:
     def cancel_handlers(self) -> None:
         for handler in self.handlers.values():
             handler.cancel()
+
+    def apply_membership(self, membership: Membership) -> None:
+        if (user := self.connection.peer.user) and user.is_revoked(membership):
+            self.cancel_handlers()
 
 
 @dataclass
@@ -136,25 +138,31 @@ class RpcServer:
     def __init__(self, max_frame_bytes: int = MAX_FRAME_BYTES) -> None:
         self.connections = WeakSet[Connection]()
         self._max_frame_bytes = max_frame_bytes
-        self._handlers: dict[type[Struct], tuple[Callable[[Any], object], Collection[Role]]] = {}
+        self._handlers: dict[
+            type[Struct], tuple[Callable[..., object], Permission, bool]
+        ] = {}  # With whether it takes the user.
         self._tasks: set[asyncio.Future[Any]] = set()
         self._bulk_types: dict[type[Struct], tuple[Callable[[Any], object], QueueLimiter[Any]]] = {}
         self._bulk_limit = asyncio.Semaphore(MAX_BULK_REPLIES)
 
-    def register(
-        self, request_type: type[RequestT], handler: Callable[[RequestT], object], roles: Collection[Role]
-    ) -> None:
+    def register(self, request_type: type[RequestT], handler: Callable[[RequestT], object], roles: Permission) -> None:
         """Serve request_type, a Struct with tag=True, to roles. handler is a function or a coroutine function.
 
         A coroutine is cancelled when its caller stops waiting. A ForerunError is raised again in the caller.
         """
-        self._handlers[request_type] = (handler, roles)
+        self._handlers[request_type] = (handler, roles, False)
+
+    def register_with_user(
+        self, request_type: type[RequestT], handler: Callable[[RequestT, User], object], roles: Permission
+    ) -> None:
+        """Like register(), for a handler that also takes the caller. roles must admit only users."""
+        self._handlers[request_type] = (handler, roles, True)
 
     def register_bulk(
         self,
         request_type: type[RequestT],
         handler: Callable[[RequestT], Awaitable[object]],
-        roles: Collection[Role],
+        roles: Permission,
         find_reply: Callable[[RequestT], object] = lambda request: None,
         limit_queue_time: QueueLimiter[RequestT] = nullcontext,
     ) -> None:
@@ -175,6 +183,8 @@ class RpcServer:
         decoder = _get_decoder(tuple[int, request_union | None])  # type: ignore[valid-type]
         session = _Session(connection)
         self.connections.add(connection)
+        if connection.peer.user:
+            connection.tracker.add_listener(session)
         connection.on_partial_frame = session.report_progress
         connection.start(
             decoder, partial(self._handle_message, session), session.cancel_handlers, self._max_frame_bytes
@@ -203,10 +213,9 @@ class RpcServer:
         handler.add_done_callback(partial(self._finish_handler, session, request_id, type(request)))
 
     def _call_handler(self, session: _Session, request: Struct) -> object:
-        request_type, role = type(request), session.connection.peer_role
-        handler, roles = self._handlers[request_type]
-        if role not in roles:
-            raise AccessDeniedError(f"role {role} may not send {request_type.__name__}")
+        request_type, peer = type(request), session.connection.peer
+        handler, roles, takes_user = self._handlers[request_type]
+        peer.check_access(roles, session.connection.tracker.membership, request_type.__name__)
         if session.handler_counts[request_type] >= MAX_WINDOW_REQUESTS:
             raise ClusterUnavailableError(f"{MAX_WINDOW_REQUESTS} {request_type.__name__} requests are in progress")
         if request_type in self._bulk_types:
@@ -215,7 +224,7 @@ class RpcServer:
             if is_idle and (reply := find_reply(request)) is not None:
                 return reply
             return self._build_bulk_reply(session, partial(handler, request), limit_queue_time(request))
-        return handler(request)
+        return handler(request, peer.user) if takes_user else handler(request)
 
     def _start_task(self, awaitable: Awaitable[T]) -> asyncio.Future[T]:
         task = asyncio.ensure_future(awaitable)

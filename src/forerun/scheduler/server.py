@@ -25,6 +25,7 @@ from forerun.messages.stored_outputs import StoreOutputs
 from forerun.messages.trees import CompareTrees, GetDonors
 from forerun.messages.worker import FromWorker, Hello, PartitionKey, ToWorker
 from forerun.metrics import Sample, build_expiry_sample, serve_metrics
+from forerun.net.access import READERS, SUBMITTERS
 from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_scheduler_connections
 from forerun.net.expiry import get_expiry_time
@@ -110,7 +111,7 @@ class SchedulerServer:
         self._has_claims = asyncio.Event()
         self._is_step_scheduled = False
         self._stopped: asyncio.Future[None] = self._loop.create_future()
-        config.credentials.tracker.listeners.add(self)
+        config.credentials.tracker.add_listener(self)
 
     def apply_membership(self, membership: Membership) -> None:
         names = [each.name for each in membership.schedulers]
@@ -122,14 +123,14 @@ class SchedulerServer:
         """Raises the first exception of the state machine, whose state can then no longer be trusted."""
         config, node, core = self._config, self._node, self._core
         rpc = RpcServer()
-        rpc.register(GetStatus, lambda request: build_status(core, request), [Role.CLIENT])
-        rpc.register(GetCertificateExpiries, lambda _: self._get_expiry_times(), [Role.CLIENT])
-        rpc.register(ExplainTasks, lambda request: explain_tasks(core, request), [Role.CLIENT])
-        rpc.register(GetCommittedTasks, partial(encode_committed_tasks, core), [Role.CLIENT])
-        rpc.register(GetDonors, self._tree_queries.choose_donors, [Role.CLIENT])
-        rpc.register(CompareTrees, self._tree_queries.compare_trees, [Role.CLIENT])
-        rpc.register(StoreOutputs, partial(store_outputs, self._sink, core.tables.registry), [Role.CLIENT])
-        rpc.register(StartSources, lambda request: self._deliver_event(core.start_sources, request), [Role.CLIENT])
+        rpc.register(GetStatus, lambda request: build_status(core, request), READERS)
+        rpc.register(GetCertificateExpiries, lambda _: self._get_expiry_times(), READERS)
+        rpc.register(ExplainTasks, lambda request: explain_tasks(core, request), READERS)
+        rpc.register(GetCommittedTasks, partial(encode_committed_tasks, core), READERS)
+        rpc.register(GetDonors, self._tree_queries.choose_donors, SUBMITTERS)
+        rpc.register(CompareTrees, self._tree_queries.compare_trees, SUBMITTERS)
+        rpc.register(StoreOutputs, partial(store_outputs, self._sink, core.tables.registry), SUBMITTERS)
+        rpc.register(StartSources, lambda request: self._deliver_event(core.start_sources, request), SUBMITTERS)
         acceptors = {
             Role.WORKER: self._workers.accept_connection,
             Role.SCHEDULER: self._greet_peer,

@@ -18,6 +18,7 @@ from forerun.errors import ClusterUnavailableError, FencedError, InvalidInputErr
 from forerun.job.format.manifest import MANIFEST_FORMAT
 from forerun.job.format.spec import decode_settings
 from forerun.messages.status import SchedulerStatus
+from forerun.net.access import User
 from forerun.sink import protocol
 from forerun.sink.blob_protocol import BlobSet, MissingUploadError
 from forerun.sink.blobs import SinkBlobs, can_send_inline
@@ -29,6 +30,7 @@ from forerun.sink.objects.submission import ObjectUpload
 from forerun.sink.pool import OUTAGE_TIMEOUT_S, StoreLink, StorePool, retry_write
 from forerun.sink.protocol import JobImage, JobProgress, LogEntry, Segment
 from forerun.sink.records import (
+    Action,
     Assignments,
     CommitBatch,
     Heartbeat,
@@ -164,6 +166,19 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             page, is_last = await self._pool.call_any(request, tuple[list[JobRecord], bool])
             jobs += page
         return jobs
+
+    async def list_actions(self, limit: int | None) -> list[Action]:
+        """Return the last limit actions of users, or all of them, oldest first."""
+        actions: dict[str, Action] = {}
+        while count := min(protocol.MAX_ACTION_PAGE_LENGTH, math.inf if limit is None else limit - len(actions)):
+            request = protocol.ListActions(int(count), next(iter(actions), ""))
+            actions = (page := await self._pool.call_any(request, dict[str, Action])) | actions
+            if len(page) < count:
+                break
+        return list(actions.values())
+
+    async def get_user(self) -> User:
+        return await self._pool.call_any(protocol.GetUser(), User)
 
     async def get_job_image(self, job_id: str) -> JobImage:
         return await self._pool.call_any(protocol.GetJobImage(job_id), JobImage)

@@ -120,7 +120,7 @@ class StorePool:
         self._outage_timeout_s = outage_timeout_s
         self._preference = random.sample(list(self.links.values()), len(self.links))  # Spreads callers over stores.
         self._lagging = {name: BackgroundTasks() for name in self.links}
-        config.credentials.tracker.listeners.add(self)
+        config.credentials.tracker.add_listener(self)
 
     def apply_membership(self, membership: Membership) -> None:
         """The process that a store had before it moved counts towards no later majority."""

@@ -24,6 +24,7 @@ JobVersion = tuple[JobRecord, list[int]]  # With the lengths of its logs.
 AssignmentPage = tuple[Assignments, bool]  # With some of the jobs, and whether they are the last.
 ProbeResult = Literal["serving", "late", "unavailable"]  # A late store serves, but another may be faster.
 
+MAX_ACTION_PAGE_LENGTH = 4096
 MAX_POLL_S = 5.0
 STATUS_INTERVAL_S = 1.0
 SEGMENT_LENGTH = 1024
@@ -54,6 +55,17 @@ class ListJobs(Struct, tag=True):
 
     after_key: int = 0
     deleted: bool = False  # Selects the tombstones instead.
+
+
+class GetUser(Struct, tag=True):
+    """Answered by the caller's User."""
+
+
+class ListActions(Struct, tag=True):
+    """Answered by the last count Actions, before before_key if that is set, by key and oldest first."""
+
+    count: Annotated[int, Meta(ge=1, le=MAX_ACTION_PAGE_LENGTH)]
+    before_key: str = ""
 
 
 class GetGeneration(Struct, tag=True):

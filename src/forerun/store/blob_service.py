@@ -19,6 +19,7 @@ from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.metrics import Sample
+from forerun.net.access import ADMINS, EVERYONE, READERS, SUBMITTERS
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.sink.blob_protocol import (
@@ -92,7 +93,7 @@ class BlobService:
         )
         self.raw_acceptors = {
             STREAM_MARKER: self.receivers.accept_stream,
-            SEGMENT_MARKER: SegmentServer(self._find_path, config.credentials, set(Role)).accept_stream,
+            SEGMENT_MARKER: SegmentServer(self._find_path, config.credentials, EVERYONE).accept_stream,
         }
         self.space.set_cache(self._checkpoints.cache)
         self.space.has_reclaimable_files = self._has_reclaimable_files
@@ -168,19 +169,19 @@ class BlobService:
         return await self._replicate_blobs(get_result_bucket(job), blobs)
 
     def register_handlers(self, server: RpcServer) -> None:
-        storage, replica, writers = self._storage, self._replica, {Role.CLIENT, Role.SCHEDULER}
+        storage, replica, writers = self._storage, self._replica, {*SUBMITTERS, Role.SCHEDULER}
         register, run = server.register, self._run_while_disk_works
-        register_blob_handlers(server, self._checkpoints, set(Role))
+        register_blob_handlers(server, self._checkpoints, EVERYONE)
         PieceServer(self._checkpoints).register_handlers(server)
         register_upload_handlers(
             server, storage.temporary_directory, replica.open_bucket, writers, run, storage.window.admit_write
         )
         self.receivers.register_handlers(server, run)
         register(PrepareUpload, lambda request: run(replica.prepare_upload, request.bucket, request.digests), writers)
-        register(CheckSpace, lambda request: run(self._check_space, request), {Role.CLIENT})
-        register(HoldUploads, lambda request: self._maintenance.collector.hold_bucket(request.bucket), {Role.CLIENT})
+        register(CheckSpace, lambda request: run(self._check_space, request), SUBMITTERS)
+        register(HoldUploads, lambda request: self._maintenance.collector.hold_bucket(request.bucket), SUBMITTERS)
         freed_blobs = self._maintenance.freed_blobs
-        register(HoldFreedBlobs, lambda request: freed_blobs.hold_bucket(request.bucket), {Role.CLIENT})
+        register(HoldFreedBlobs, lambda request: freed_blobs.hold_bucket(request.bucket), READERS)
         register(CopyBlobs, lambda request: run(self._copy_blobs, request), writers)
         register(PublishBlobs, lambda request: run(self._publish_blobs, request), {Role.SCHEDULER})
         register(ReserveCutSpace, lambda request: run(self._cut_space.reserve_space, request), {Role.SCHEDULER})
@@ -188,7 +189,7 @@ class BlobService:
         register(GetCapacity, lambda _: self.space.get_capacity_bytes(), {Role.SCHEDULER})
         register(SyncCheckpoints, self._checkpoints.sync_checkpoints, {Role.SCHEDULER})
         register(StoreBlobs, lambda request: self._store_blobs(request.bucket, request.blobs), {Role.STORE})
-        register(VerifyBlobs, lambda request: run(self._verify_blobs, request), {Role.CLIENT})
+        register(VerifyBlobs, lambda request: run(self._verify_blobs, request), ADMINS)
         register(FindMissingBlobs, self._find_missing_blobs, {Role.STORE, *writers})
 
     def get_samples(self) -> list[Sample]:

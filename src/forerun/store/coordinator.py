@@ -7,8 +7,10 @@ import time
 from msgspec.structs import replace
 
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, FencedError
+from forerun.net.access import User
 from forerun.sink.protocol import AppendBatch, RestoreJob, SubmitJob
-from forerun.sink.records import JobRecord
+from forerun.sink.records import Action, JobRecord
+from forerun.store.actions import create_action
 from forerun.store.blob_service import BlobService
 from forerun.store.metadata import Metadata
 
@@ -27,19 +29,21 @@ class Coordinator:
         self._blobs = blobs
         self._metadata = metadata
 
-    async def submit_job(self, request: SubmitJob) -> JobRecord | None:
+    async def submit_job(self, request: SubmitJob, user: User) -> JobRecord | None:
         started_at = time.monotonic()
         acknowledgements = await self._blobs.replicate_submission(request.job, request.blobs)
         submit_s = request.job.submit_s + time.monotonic() - started_at
         last_job, now = await self._metadata.find_last_job(), time.time()
         if last_job and now <= last_job.submitted_at <= now + _MAX_CLOCK_SKEW_S:  # Another store's clock is ahead.
             now = math.nextafter(last_job.submitted_at, math.inf)
-        job = replace(request.job, state="running", run=1, submit_s=submit_s, submitted_at=now)
+        actions = (Action("submit", user.name, now, request.job.id),)
+        job = replace(request.job, state="running", run=1, submit_s=submit_s, submitted_at=now, actions=actions)
         return await self._metadata.create_job(job, request.pin_sets, request.deletion_revision, acknowledgements)
 
-    async def restore_job(self, request: RestoreJob) -> JobRecord | None:
+    async def restore_job(self, request: RestoreJob, user: User) -> JobRecord | None:
         acknowledgements = await self._blobs.replicate_submission(request.image.assignment.job, request.blobs)
-        return await self._metadata.restore_job(request, acknowledgements)
+        action = create_action("restore", user, request.image.assignment.job.id)
+        return await self._metadata.restore_job(request, acknowledgements, action)
 
     async def append_batch(self, request: AppendBatch) -> None:
         try:

@@ -61,7 +61,7 @@ class HistoryService:
         self._observer = NodeObserver([member.name for member in config.get_membership().schedulers])
         self._recorders: dict[int, JobRecorder] = {}  # This and _progress are by job key.
         self._progress: dict[int, JobProgress] = {}  # Outlasts an outage, during which the records cannot be read.
-        config.credentials.tracker.listeners.add(self)
+        config.credentials.tracker.add_listener(self)
 
     def apply_membership(self, membership: Membership) -> None:
         self._observer.set_schedulers([member.name for member in membership.schedulers])

@@ -13,7 +13,7 @@ from forerun.errors import InvalidInputError
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.job_ids import check_job_id
 from forerun.sink.protocol import AppendBatch, FindPreviousJob, JobImage, JobProgress, LogEntry, RestoreJob, Segment
-from forerun.sink.records import Assignment, JobRecord, Ownership, PartitionSummary, PinSet
+from forerun.sink.records import Action, Assignment, JobRecord, Ownership, PartitionSummary, PinSet
 from forerun.sink.retained import BlobLoader
 from forerun.store import commands, tables
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements, ChangeReader, RetainedJob
@@ -149,15 +149,17 @@ class Metadata(JobReader):
         image = JobImage(
             Assignment(job, [Ownership()] * count), [PartitionSummary()] * count, [0] * count, pin_sets=pin_sets
         )
-        command = commands.CreateJob(image, [[]] * count, deletion_revision, dict(acknowledgements))
+        command = commands.CreateJob(image, [[]] * count, deletion_revision, dict(acknowledgements), None, *job.actions)
         return await self._run_creation(command)
 
-    async def restore_job(self, request: RestoreJob, acknowledgements: Acknowledgements) -> JobRecord | None:
+    async def restore_job(
+        self, request: RestoreJob, acknowledgements: Acknowledgements, action: Action
+    ) -> JobRecord | None:
         """Like create_job, for a job that has logs."""
         check_job_id(request.image.assignment.job.id)
         image = replace(request.image, pin_sets=select_pin_sets(request.image.pin_sets))
         command = commands.CreateJob(
-            image, request.segments, request.deletion_revision, dict(acknowledgements), request.replaced
+            image, request.segments, request.deletion_revision, dict(acknowledgements), request.replaced, action
         )
         return await self._run_creation(command)
 

@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from contextlib import AsyncExitStack, suppress
 from functools import partial
 from typing import NoReturn, TypeVar
@@ -18,6 +18,7 @@ from forerun.machine import retain_transfer_buffers
 from forerun.messages.certificates import GetCertificateExpiries
 from forerun.messages.status import GetForgottenWorkers
 from forerun.metrics import Sample, build_expiry_sample, serve_metrics
+from forerun.net.access import ADMINS, EVERYONE, READERS, SUBMITTERS, Permission, User
 from forerun.net.expiry import get_expiry_time
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
@@ -25,8 +26,9 @@ from forerun.net.tls import Role
 from forerun.sink import protocol
 from forerun.sink.heartbeats import AgedHeartbeats, HeartbeatTable
 from forerun.sink.pool import StorePool
-from forerun.sink.records import StoreState, StoreStatus
+from forerun.sink.records import JobRecord, StoreState, StoreStatus
 from forerun.store import commands, tables
+from forerun.store.actions import check_job_owner, create_action, list_actions
 from forerun.store.assignments import follow_deletions, read_generation, wait_for_assignments, wait_for_job_end
 from forerun.store.blob_service import BlobService
 from forerun.store.coordinator import Coordinator
@@ -45,9 +47,10 @@ from forerun.store.upgrade.reader import load_legacy_copy
 
 RequestT = TypeVar("RequestT", bound=Struct)
 
-_CLIENTS = {Role.CLIENT}
+_JobChange = protocol.CancelJob | protocol.RetryJob | protocol.DeleteJob
+
 _SCHEDULERS = {Role.SCHEDULER}
-_SINK_USERS = _CLIENTS | _SCHEDULERS
+_SINK_USERS = {*READERS, *_SCHEDULERS}
 
 
 async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
@@ -128,6 +131,7 @@ class _Store:
                 follow_deletions(self._records, self._blobs.request_collection),
                 self.histories.write_continuously(),
                 self._recovery.list_copies_continuously(),
+                self._recovery.record_recoveries_continuously(),
                 *([self._objects.run_maintenance(self._is_leader)] if self._objects else ()),
             )
         finally:
@@ -151,30 +155,48 @@ class _Store:
     def _register_node_handlers(self) -> None:
         """Register the requests that a store answers in every state."""
         register = self.server.register
-        register(protocol.ProbeStore, self._answer_probe, set(Role))
+        register(protocol.ProbeStore, self._answer_probe, EVERYONE)
         register(protocol.GetStoreStatus, lambda _: self._get_status(), {*_SINK_USERS, Role.STORE})
         register(protocol.GetStoreTime, lambda _: time.time(), {Role.STORE})
-        register(GetCertificateExpiries, lambda _: {self._node.name: self._get_expiry_time()}, _CLIENTS)
-        register(protocol.SaveMembership, lambda _: self._save_membership(), _CLIENTS)
+        register(GetCertificateExpiries, lambda _: {self._node.name: self._get_expiry_time()}, READERS)
+        register(protocol.SaveMembership, lambda _: self._save_membership(), ADMINS)
+        self.server.register_with_user(protocol.GetUser, lambda _, user: user, READERS)
         register(protocol.ReportStatus, self.histories.record_status, _SCHEDULERS)
 
     def _register_client_handlers(self) -> None:
-        register, metadata, run_command = self._register_sink_handler, self._metadata, self._records.run_command
+        register, register_with_user, metadata = (
+            self._register_sink_handler,
+            self._register_user_handler,
+            self._metadata,
+        )
         register(protocol.ListJobs, lambda page: metadata.read_job_page(page.after_key, page.deleted), _SINK_USERS)
         register(protocol.GetJob, self._get_job, _SINK_USERS)
         register(protocol.ReadLogs, lambda page: metadata.read_log_page(page.job, page.start_indices), _SINK_USERS)
         register(protocol.FindPreviousJob, metadata.find_previous_job, _SINK_USERS)
-        register(protocol.GetGeneration, lambda _: read_generation(self._records), _CLIENTS)
-        register(protocol.GetJobImage, lambda request: metadata.get_job_image(request.job_id, True), _CLIENTS)
-        register(protocol.ListSegments, lambda request: metadata.list_segments(request.job), _CLIENTS)
-        register(protocol.GetHistory, self.histories.get_history, _CLIENTS)
-        register(GetForgottenWorkers, self.histories.list_forgotten_workers, _CLIENTS)
-        register(protocol.PrepareSubmission, lambda request: metadata.prepare_submission(**asdict(request)), _CLIENTS)
-        register(protocol.SubmitJob, self._coordinator.submit_job, _CLIENTS)
-        register(protocol.RestoreJob, self._coordinator.restore_job, _CLIENTS)
-        register(protocol.CancelJob, lambda request: run_command(commands.CancelJob(request.job)), _CLIENTS)
-        register(protocol.RetryJob, lambda request: run_command(commands.RetryJob(**asdict(request))), _CLIENTS)
-        register(protocol.DeleteJob, lambda request: run_command(commands.DeleteJob(**asdict(request))), _CLIENTS)
+        register(protocol.GetGeneration, lambda _: read_generation(self._records), READERS)
+        register(protocol.GetJobImage, lambda request: metadata.get_job_image(request.job_id, True), READERS)
+        register(protocol.ListSegments, lambda request: metadata.list_segments(request.job), READERS)
+        register(protocol.GetHistory, self.histories.get_history, READERS)
+        register(GetForgottenWorkers, self.histories.list_forgotten_workers, READERS)
+        register(protocol.PrepareSubmission, lambda request: metadata.prepare_submission(**asdict(request)), READERS)
+        register(protocol.ListActions, partial(list_actions, self._records), READERS)
+        register_with_user(protocol.SubmitJob, self._coordinator.submit_job, SUBMITTERS)
+        register_with_user(protocol.RestoreJob, self._coordinator.restore_job, ADMINS)
+        register_with_user(protocol.CancelJob, self._change_job, SUBMITTERS)
+        register_with_user(protocol.RetryJob, self._change_job, SUBMITTERS)
+        register_with_user(protocol.DeleteJob, self._change_job, SUBMITTERS)
+
+    async def _change_job(self, request: _JobChange, user: User) -> JobRecord | None:
+        await check_job_owner(self._records, user, request.job)
+        match request:
+            case protocol.CancelJob(job):
+                command = commands.ChangeJob(commands.CancelJob(job), create_action("cancel", user))
+            case protocol.RetryJob():
+                command = commands.ChangeJob(commands.RetryJob(**asdict(request)), create_action("retry", user))
+            case protocol.DeleteJob(job, files_only):
+                action = create_action("delete-files" if files_only else "delete", user)
+                command = commands.ChangeJob(commands.DeleteJob(job, files_only), action)
+        return await self._records.run_command(command)
 
     def _register_scheduler_handlers(self) -> None:
         register, run_command, roles = self._register_sink_handler, self._records.run_command, _SCHEDULERS
@@ -186,16 +208,30 @@ class _Store:
         register(protocol.PutWorkerRecord, lambda put: run_command(commands.PutWorkerRecord(**asdict(put))), roles)
 
     def _register_sink_handler(
-        self, request_type: type[RequestT], handler: Callable[[RequestT], object], roles: Collection[Role]
+        self, request_type: type[RequestT], handler: Callable[[RequestT], object], roles: Permission
     ) -> None:
         """Register a request that the store refuses until it has caught up, or has no room to."""
 
         def handle_request(request: RequestT) -> object:
-            if not (self._blobs.has_caught_up or self._get_state()[0] == "full"):
-                raise ClusterUnavailableError(self._get_state()[1])
+            self._check_caught_up()
             return handler(request)
 
         self.server.register(request_type, handle_request, roles)
+
+    def _register_user_handler(
+        self, request_type: type[RequestT], handler: Callable[[RequestT, User], object], roles: Permission
+    ) -> None:
+        """Like _register_sink_handler, for a handler that takes the caller."""
+
+        def handle_request(request: RequestT, user: User) -> object:
+            self._check_caught_up()
+            return handler(request, user)
+
+        self.server.register_with_user(request_type, handle_request, roles)
+
+    def _check_caught_up(self) -> None:
+        if not (self._blobs.has_caught_up or self._get_state()[0] == "full"):
+            raise ClusterUnavailableError(self._get_state()[1])
 
     def _get_state(self) -> tuple[StoreState, str]:
         ordering = self._ordering

@@ -5,7 +5,7 @@ from typing import Any
 from msgspec import Struct, field
 
 from forerun.sink.protocol import LogEntry, Segment
-from forerun.sink.records import Assignment, JobRecord, PartitionSummary
+from forerun.sink.records import Action, Assignment, JobRecord, PartitionSummary
 from forerun.store.ordering.table import RecordReader, Table
 
 
@@ -33,6 +33,8 @@ JOB_FRAGMENTS = Table("job-fragments", list[bytes])  # By job id: the start of a
 INCARNATIONS = Table("incarnations", int)  # By store name.
 WORKER_RECORDS = Table("worker-records", tuple[int, bytes])  # By worker name: the revision of the write, and the value.
 CLOSED_UPLOADS = Table("closed-uploads", bool)  # By SubmittedObjects.owner.
+ACTIONS = Table("actions", Action)  # By format_job_key of the revision. Like tombstones, they are permanent.
+RECOVERIES = Table("recoveries", bool)  # By OverrideStart.request_id.
 # By the names below.
 COUNTERS = Table("counters", int)
 CONTROL_REVISION = "control-revision"  # Of the last change that Assignments shows.

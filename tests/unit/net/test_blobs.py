@@ -18,8 +18,8 @@ from forerun.blobs.protocol import CHUNK_BYTES, MAX_BATCH_BLOBS, SLOW_READ_S, Pr
 from forerun.blobs.reads import list_hanging_paths
 from forerun.blobs.server import register_blob_handlers
 from forerun.blobs.uploads import register_upload_handlers
-from forerun.errors import BlobUnavailableError
-from forerun.net.rpc import MAX_BULK_REPLIES, AccessDeniedError, PeerUnreachableError, RpcServer
+from forerun.errors import AccessDeniedError, BlobUnavailableError
+from forerun.net.rpc import MAX_BULK_REPLIES, PeerUnreachableError, RpcServer
 from forerun.net.tls import Role
 from tests.harness.blob_files import make_reads_fail_temporarily, make_reads_hang, write_blob
 from tests.harness.coroutines import wait_until

@@ -1,8 +1,13 @@
+import asyncio
+from contextlib import nullcontext
+
 import pytest
 from msgspec import Struct
 from msgspec.structs import replace
 
-from forerun.cluster.certificates import create_authority, sign_content
+from forerun.cluster.certificates import create_authority, issue_credentials, sign_content
+from forerun.errors import AccessDeniedError
+from forerun.net.access import READERS, User, UserRole
 from forerun.net.membership import MEMBERSHIP_FORMAT, SIGNED_FORMAT, Member, Membership, MembershipTracker
 from forerun.net.rpc import PeerUnreachableError, RpcClient, RpcServer
 from forerun.net.tls import Role
@@ -12,8 +17,8 @@ class GetVersion(Struct, tag=True):
     pass
 
 
-def sign_record(authority, version, address="127.0.0.1:1"):
-    content = MEMBERSHIP_FORMAT.encode(Membership(version, [Member("store-0", address)], []))
+def sign_record(authority, version, address="127.0.0.1:1", **fields):
+    content = MEMBERSHIP_FORMAT.encode(Membership(version, [Member("store-0", address)], [], **fields))
     return SIGNED_FORMAT.encode((content, sign_content(authority, content)))
 
 
@@ -67,3 +72,26 @@ def test_saved_record_is_restored_unless_any_byte_is_damaged(network, tmp_path):
     for index in range(len(saved)):
         path.write_bytes(saved[:index] + bytes([saved[index] ^ 0x10]) + saved[index + 1 :])
         assert restore_tracker().signed == configured
+
+
+@pytest.mark.parametrize("role", UserRole)
+async def test_request_that_names_no_role_of_a_user_is_only_for_admins(network, role):
+    network.credentials[Role.CLIENT] = issue_credentials(network.authority, Role.CLIENT, user=User("alice", role))
+    store_tracker, _, client = start_service(network)
+    store_tracker.adopt_record(sign_record(network.authority, 1))
+    with nullcontext() if role == UserRole.ADMIN else pytest.raises(AccessDeniedError):
+        assert await client.call(GetVersion(), int, None) == 1
+
+
+async def test_revocation_ends_a_request_in_progress(network):
+    server, started = network.add_resource(RpcServer()), asyncio.Event()
+    server.register(GetVersion, lambda _: started.set() or asyncio.Future(), READERS)
+    _, address = network.start_listener(server.get_acceptors())
+    client = network.add_resource(RpcClient(address, network.credentials[Role.CLIENT], Role.STORE))
+    call = asyncio.create_task(client.call(GetVersion(), int, 60))
+    await started.wait()
+    network.credentials[Role.STORE].tracker.adopt_record(sign_record(network.authority, 1, revoked_users={"client": 1}))
+    with pytest.raises(PeerUnreachableError, match="cancelled"):
+        await call
+    with pytest.raises(AccessDeniedError, match="revoked"):
+        await client.call(GetVersion(), int, None)

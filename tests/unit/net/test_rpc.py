@@ -5,12 +5,12 @@ from msgspec import Struct
 
 from forerun import errors
 from forerun.cluster.ports import reserve_ports
+from forerun.errors import AccessDeniedError
 from forerun.net.dialer import connect
 from forerun.net.rpc import (
     MAX_BULK_REPLIES,
     MAX_WINDOW_BYTES,
     MAX_WINDOW_REQUESTS,
-    AccessDeniedError,
     InternalError,
     PeerUnreachableError,
     RpcClient,

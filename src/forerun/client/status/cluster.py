@@ -13,7 +13,7 @@ from forerun.client.status.report import Report
 from forerun.config import ClusterConfig
 from forerun.messages.status import SchedulerStatus, WorkerState, WorkerStatus, describe_confinement_errors
 from forerun.monitoring.incidents import Incident, assess_health, update_incidents
-from forerun.sink.records import StoreStatus
+from forerun.sink.records import Action, StoreStatus
 from forerun.text import format_bytes, format_quantity
 
 JOB_NOTICE_DURATION_S = 12 * 3600.0  # After the job's last commit.
@@ -46,6 +46,7 @@ class ClusterStatus(Struct, frozen=True):
     jobs: list[Report] | None  # With only counts, remaining_s and wait_reasons. None without a majority of stores.
     problems: list[str]  # Sentences that say why no job can advance.
     notices: list[Notice]  # The most severe first.
+    actions: list[Action] = []  # The latest changes by users, oldest first.
 
 
 def build_cluster_status(

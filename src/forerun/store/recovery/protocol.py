@@ -1,6 +1,8 @@
 """The requests of `forerun recover`. A store answers them in every state."""
 
-from msgspec import Struct
+import os
+
+from msgspec import Struct, field
 
 from forerun.store.ordering.position import Head
 from forerun.store.ordering.startup import MemberReport
@@ -20,3 +22,4 @@ class OverrideStart(Struct, tag=True):
 
     excluded_stores: list[str]
     chosen_head: Head | None = None
+    request_id: str = field(default_factory=lambda: os.urandom(16).hex())

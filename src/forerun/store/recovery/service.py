@@ -6,10 +6,13 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import NoReturn
 
+from forerun.errors import ClusterUnavailableError
+from forerun.net.access import ADMINS, User
 from forerun.net.rpc import RpcServer
-from forerun.net.tls import Role
 from forerun.store import tables
+from forerun.store.actions import create_action
 from forerun.store.blob_service import BlobService
+from forerun.store.commands import RecordRecovery
 from forerun.store.ordering.service import OrderingService
 from forerun.store.ordering.table import RecordReader, Snapshot
 from forerun.store.recovery.protocol import CopySummary, DescribeCopy, OverrideStart
@@ -25,10 +28,11 @@ class RecoveryService:
         self._data_dir = data_dir
         self._ordering = ordering
         self._blobs = blobs
+        self._unrecorded: list[RecordRecovery] = []
 
     def register_handlers(self, server: RpcServer) -> None:
-        server.register(DescribeCopy, lambda _: self._describe_copy(), {Role.CLIENT})
-        server.register(OverrideStart, self._override_start, {Role.CLIENT})
+        server.register(DescribeCopy, lambda _: self._describe_copy(), ADMINS)
+        server.register_with_user(OverrideStart, self._override_start, ADMINS)
 
     async def list_copies_continuously(self) -> NoReturn:
         """`status` must not wait for the disk, and the operator may delete a copy at any time."""
@@ -37,11 +41,21 @@ class RecoveryService:
                 self.set_aside_paths = list(map(str, await asyncio.to_thread(list_set_aside_copies, self._data_dir)))
             await asyncio.sleep(_LISTING_INTERVAL_S)
 
+    async def record_recoveries_continuously(self) -> NoReturn:
+        """A request arrives while nothing can be written."""
+        while True:
+            with suppress(ClusterUnavailableError):
+                while self._unrecorded:
+                    await self._ordering.records.run_command(self._unrecorded[0])
+                    del self._unrecorded[0]
+            await asyncio.sleep(_LISTING_INTERVAL_S)
+
     async def _describe_copy(self) -> CopySummary:
         report, snapshot = await self._ordering.inspect_copy()
         return CopySummary(report, await asyncio.to_thread(_describe_content, snapshot) if snapshot else "no records")
 
-    def _override_start(self, request: OverrideStart) -> None:
+    def _override_start(self, request: OverrideStart, user: User) -> None:
+        self._unrecorded.append(RecordRecovery(request.request_id, create_action("recover", user)))
         if not (self._ordering.has_majority and self._blobs.has_caught_up):
             self._ordering.exchange.excluded_stores.update(request.excluded_stores)
         if not self._ordering.has_majority:
