@@ -17,12 +17,13 @@ if TYPE_CHECKING:
     from forerun.client.status.report import Failure, Report
     from forerun.client.status.task_logs import TaskLogs
     from forerun.client.submit.waiting import WaitTimeoutError
-    from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
+    from forerun.errors import AccessDeniedError, ClusterUnavailableError, ForerunError, InvalidInputError
     from forerun.job.builder.job import Job, TaskGroup
     from forerun.job.builder.values import File, Task, TaskPath
     from forerun.job.samples.sheet import Lane, Sample, read_sample_sheet
 
 __all__ = [
+    "AccessDeniedError",
     "CheckReport",
     "Client",
     "ClusterStatus",
@@ -68,7 +69,7 @@ _NAMES_BY_MODULE = {
     "forerun.client.status.task_logs": ["TaskLogs"],
     "forerun.client.export.verify": ["Verification", "verify_ledger"],
     "forerun.client.submit.waiting": ["WaitTimeoutError"],
-    "forerun.errors": ["ClusterUnavailableError", "ForerunError", "InvalidInputError"],
+    "forerun.errors": ["AccessDeniedError", "ClusterUnavailableError", "ForerunError", "InvalidInputError"],
     "forerun.job.builder.job": ["Job", "TaskGroup"],
     "forerun.job.samples.sheet": ["Lane", "Sample", "read_sample_sheet"],
     "forerun.job.builder.values": ["File", "Task", "TaskPath"],

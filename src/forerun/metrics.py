@@ -5,9 +5,12 @@ from contextlib import asynccontextmanager, suppress
 
 from msgspec import Struct
 
-from forerun.errors import ForerunError
+from forerun.errors import AccessDeniedError, ForerunError
+from forerun.net.access import READERS, identify_peer
 from forerun.net.address import parse_address
-from forerun.net.tls import Credentials, Role, build_context, create_context, get_peer_role
+from forerun.net.tls import Credentials, Role, build_context, create_context
+
+_JOB_READERS = {*READERS, Role.STORE, Role.SCHEDULER}  # The labels name jobs.
 
 
 class Sample(Struct, frozen=True):
@@ -50,9 +53,11 @@ async def serve_metrics(
     async def handle_scrape(request: web.Request) -> web.Response:
         if (session := request.get_extra_info("ssl_object")) is None:
             raise web.HTTPForbidden(text="the connection has closed")
-        with suppress(ConnectionError):  # The certificate for Prometheus has no role.
-            if get_peer_role(session) == Role.WORKER:  # Every other role may read the jobs that the labels name.
-                raise web.HTTPForbidden(text=f"role {Role.WORKER} may not read metrics")
+        try:
+            with suppress(ConnectionError):  # The certificate for Prometheus has no role.
+                identify_peer(session).check_access(_JOB_READERS, credentials.tracker.membership, "a metrics request")
+        except AccessDeniedError as error:
+            raise web.HTTPForbidden(text=str(error)) from None
         return web.Response(body=generate_latest(registry), headers={"Content-Type": "text/plain; version=0.0.4"})
 
     context = build_context(credentials, True)

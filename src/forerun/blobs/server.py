@@ -2,15 +2,15 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from typing import Protocol, TypeVar
 
 from forerun.blobs.protocol import CHUNK_BYTES, BlobEntry, ProbeServer, ReadBlobs, ReadChunk, SlowReadError, VerifyBlob
 from forerun.blobs.reads import HANG_CHECK_INTERVAL_S, limit_total_duration, run_reads
 from forerun.errors import BlobUnavailableError, ForerunError
+from forerun.net.access import Permission
 from forerun.net.rpc import RpcServer
-from forerun.net.tls import Role
 
 T = TypeVar("T")
 
@@ -42,7 +42,7 @@ class CachedSource:
 
 
 def register_blob_handlers(
-    server: RpcServer, source: BlobSource, read_roles: Collection[Role], cached: CachedSource | None = None
+    server: RpcServer, source: BlobSource, read_roles: Permission, cached: CachedSource | None = None
 ) -> None:
     handlers = _ReadHandlers(source, cached or CachedSource())
     server.register(ProbeServer, lambda request: None, read_roles)

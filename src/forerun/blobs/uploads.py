@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 import operator
 import os
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
 from functools import partial
 from pathlib import Path
@@ -14,8 +14,8 @@ from forerun.blobs.protocol import CHUNK_BYTES, FinishUpload, OpenUpload, WriteB
 from forerun.blocking import raise_if_cancelled
 from forerun.concurrency import BackgroundTasks
 from forerun.errors import ClusterUnavailableError
+from forerun.net.access import Permission
 from forerun.net.rpc import RpcServer
-from forerun.net.tls import Role
 
 BucketOpener = Callable[[str], AbstractAsyncContextManager[BlobTarget]]
 WriteAdmitter = Callable[[int], AbstractAsyncContextManager[object]]  # Takes the byte count of a flushed write.
@@ -27,7 +27,7 @@ def register_upload_handlers(
     server: RpcServer,
     temporary_directory: Path,
     open_bucket: BucketOpener,
-    roles: Collection[Role],
+    roles: Permission,
     run_handler: Callable[..., object] = operator.call,
     admit_write: WriteAdmitter = nullcontext,
 ) -> None:

@@ -32,6 +32,10 @@ def format_rollback(rollback: Rollback) -> str:
 
 def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
     yield f"job {report.job_id} {report.state}: {report.committed_count:,} of {report.task_count:,} tasks committed"
+    if report.actions:
+        yield "  actions: " + ", ".join(
+            f"{each.kind} by {each.user} at {format_time(each.time)}" for each in report.actions
+        )
     if report.has_expired_files:
         yield "  files: deleted; the ledger is kept"
     if report.verified_count:

@@ -39,6 +39,7 @@ from forerun.text import format_quantity
 
 T = TypeVar("T")
 
+MAX_LISTED_ACTIONS = 10
 MAX_LISTED_WORKERS = 20
 MAX_SUMMARIZED_FAILURES = 4000
 
@@ -47,7 +48,9 @@ def show_status(
     cluster: ClusterOption,
     job_id: Annotated[str | None, typer.Argument(metavar="JOB_ID", help="Show this job's report so far.")] = None,
     as_json: JsonOption = False,
-    show_all: Annotated[bool, typer.Option("--all", help="List every worker, ended job, incident or node.")] = False,
+    show_all: Annotated[
+        bool, typer.Option("--all", help="List every worker, ended job, action, incident or node.")
+    ] = False,
     group: GroupOption = None,
     find: Annotated[
         str | None,
@@ -182,6 +185,9 @@ def _format_cluster(status: ClusterStatus, show_all: bool) -> Iterator[str]:
     if status.jobs is not None:
         yield ""
         yield from _format_jobs(status.jobs) if status.jobs else ["no jobs"]
+    if actions := status.actions if show_all else status.actions[-MAX_LISTED_ACTIONS:]:
+        rows = [(_format_submission(each.time), each.user, each.kind, each.job_id or "-") for each in actions]
+        yield from ["", *format_table(("TIME", "USER", "ACTION", "JOB"), rows)]
     # A terminal shows the end of a long listing.
     if status.notices or status.problems:
         yield from ["", *(format_notice(each, show_all) for each in status.notices), *status.problems]
@@ -207,7 +213,7 @@ def _format_workers(workers: list[WorkerStatus], show_all: bool) -> Iterator[str
 def _format_jobs(jobs: list[Report]) -> Iterator[str]:
     counts = "TASKS", "COMMITTED", "VERIFIED", "UNVERIFIED", "RUNNING", "FAILED"
     yield from format_table(
-        ("JOB", "NAME", "STATE", "SUBMITTED", *counts, "DONE", "ETA", "SAMPLES"),
+        ("JOB", "NAME", "STATE", "SUBMITTED", *counts, "DONE", "ETA", "SAMPLES", "USER"),
         (
             (
                 *(job.job_id, job.name, job.state + " (no files)" * job.has_expired_files),
@@ -216,6 +222,7 @@ def _format_jobs(jobs: list[Report]) -> Iterator[str]:
                 *(job.running_count, job.failed_count),
                 *(f"{job.committed_percent}%", format_time_left(job.remaining_s, job.is_remaining_uncertain)),
                 f"{job.released_group_count:,}/{job.group_count:,}" if job.group_count else "-",
+                job.submitter or "-",
             )
             for job in jobs
         ),

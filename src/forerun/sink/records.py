@@ -12,6 +12,7 @@ from forerun.trees.versions import TreeDifference, TreeId
 MAX_PIN_SET_SIZE = 90_000  # These fit into the command that creates a job.
 
 JobState = Literal["running", "succeeded", "failed", "cancelled"]
+ActionKind = Literal["submit", "close", "cancel", "retry", "delete", "delete-files", "restore", "recover"]
 
 
 class RollbackStats(Struct):
@@ -209,6 +210,15 @@ class SubmittedObjects(Struct, frozen=True, array_like=True):
     list_digest: bytes  # An object-list.
 
 
+class Action(Struct, frozen=True):
+    """A change that a user has made."""
+
+    kind: ActionKind
+    user: str
+    time: float  # Of the store that received the request.
+    job_id: str | None  # None for "recover".
+
+
 class JobRecord(Struct, frozen=True):
     """A submitted job."""
 
@@ -230,8 +240,14 @@ class JobRecord(Struct, frozen=True):
     group_names_digest: bytes = b""  # As in the manifest, which a search through all jobs need not read.
     client_time: float | None = None  # The submitting client's clock, shortly before submitted_at.
     objects: SubmittedObjects | None = None
+    actions: tuple[Action, ...] = ()  # Oldest first. Only the stores set them.
     has_expired_files: bool = False  # The job keeps only its logs.
     limits: Resources = ()  # The header's. One scheduler owns all partitions of a job that has any.
+
+    @property
+    def submitter(self) -> str | None:
+        """None for a job of a release that did not record it."""
+        return next((action.user for action in self.actions if action.kind == "submit"), None)
 
     @property
     def is_final(self) -> bool:

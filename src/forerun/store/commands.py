@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from forerun.errors import FencedError, InvalidInputError
 from forerun.sink.protocol import MAX_WORKER_RECORD_BYTES, SEGMENT_LENGTH, JobImage, JobVersion, LogEntry, Pins, Segment
-from forerun.sink.records import Assignment, JobRecord, JobState, Ownership, PartitionSummary, TreePin
+from forerun.sink.records import Action, Assignment, JobRecord, JobState, Ownership, PartitionSummary, TreePin
 from forerun.store import tables
 from forerun.store.ordering.table import RecordReader, Transaction
 from forerun.store.tables import LogState, format_entry_key, format_job_key, format_log_key
@@ -31,6 +31,7 @@ class CreateJob(Struct, tag=True):
     deletion_revision: int
     acknowledgements: dict[str, int]
     replaced: JobVersion | None = None  # An earlier state of the restored job.
+    action: Action | None = None
 
     def execute(self, transaction: Transaction) -> JobRecord | None:
         """Return the job that has the id, or None if deletion_revision or an acknowledgement is outdated."""
@@ -58,6 +59,7 @@ class CreateJob(Struct, tag=True):
             put_log_state(transaction, job, partition, LogState(length, length, summary))
         transaction.put_record(tables.HISTORIES, format_job_key(job.key), self.image.history or None)
         import_pin_sets(transaction, job.key, self.image.pin_sets)
+        _log_action(transaction, self.action)
         put_assignment(transaction, replace(assignment, job=job, owners=_release_partitions(assignment.owners)))
         return job
 
@@ -144,6 +146,35 @@ class DeleteJob(Struct, tag=True):
         transaction.put_record(tables.TOMBSTONES, format_job_key(job.key), job)
         _put_revisions(transaction, tables.CONTROL_REVISION, tables.JOB_DELETION_REVISION)
         return None
+
+
+class ChangeJob(Struct, tag=True):
+    """Executes command, and records action if that has changed the job."""
+
+    command: CancelJob | RetryJob | DeleteJob
+    action: Action
+
+    def execute(self, transaction: Transaction) -> JobRecord | None:
+        previous = _get_job(transaction, key := self.command.job.key)
+        job = self.command.execute(transaction)
+        if previous and job != previous:
+            _log_action(transaction, action := replace(self.action, job_id=previous.id))
+            if job and (current := tables.get_assignment(transaction, key)):
+                job = replace(job, actions=(*job.actions, action))
+                put_assignment(transaction, replace(current, job=job))
+        return job
+
+
+class RecordRecovery(Struct, tag=True):
+    """Each store that received the request sends this."""
+
+    request_id: str
+    action: Action
+
+    def execute(self, transaction: Transaction) -> None:
+        if not transaction.get_record(tables.RECOVERIES, self.request_id):
+            transaction.put_record(tables.RECOVERIES, self.request_id, True)
+            _log_action(transaction, self.action)
 
 
 class ClaimPartition(Struct, tag=True):
@@ -314,7 +345,10 @@ class PutWorkerRecord(Struct, tag=True):
 
 
 _JobCommand = CreateJob | AddJobFragment | CloseUpload | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
-Command = _JobCommand | ClaimPartition | AppendEntry | SealEntries | RegisterIncarnation | PutWorkerRecord
+_UserCommand = ChangeJob | RecordRecovery
+Command = (
+    _JobCommand | _UserCommand | ClaimPartition | AppendEntry | SealEntries | RegisterIncarnation | PutWorkerRecord
+)
 _COMMAND_DECODER: "msgpack.Decoder[Command]" = msgpack.Decoder(Command)
 
 
@@ -352,6 +386,10 @@ def _end_job(transaction: Transaction, assignment: Assignment, state: JobState) 
     put_assignment(transaction, replace(assignment, job=job))
     for partition, log in enumerate(tables.list_log_states(transaction, job)):
         put_log_state(transaction, job, partition, log)  # The rest of the log can now be sealed.
+
+
+def _log_action(transaction: Transaction, action: Action | None) -> None:
+    transaction.put_record(tables.ACTIONS, format_job_key(transaction.revision), action)
 
 
 def _get_job(records: RecordReader, job_key: int) -> JobRecord | None:

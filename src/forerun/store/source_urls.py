@@ -10,6 +10,7 @@ from forerun.job.format.manifest import MANIFEST_FORMAT, SOURCE_URLS_FORMAT
 from forerun.job.format.paths import find_path_violation
 from forerun.lru import LruCache
 from forerun.messages.sources import CheckSources, SignSources
+from forerun.net.access import READERS, SUBMITTERS
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.s3.errors import S3Error
@@ -42,8 +43,8 @@ class SourceSigner:
         self._client_lock, self._urls_lock = asyncio.Lock(), asyncio.Lock()
 
     def register_handlers(self, server: RpcServer) -> None:
-        server.register(SignSources, self._sign_sources, {Role.WORKER, Role.CLIENT})
-        server.register(CheckSources, self._check_sources, {Role.CLIENT})
+        server.register(SignSources, self._sign_sources, {Role.WORKER, *READERS})
+        server.register(CheckSources, self._check_sources, SUBMITTERS)
 
     async def _sign_sources(self, request: SignSources) -> list[PresignedRequest]:
         urls = await self._load_urls(request.job_key)

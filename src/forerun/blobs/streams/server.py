@@ -3,7 +3,7 @@
 import os
 import socket
 import threading
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,9 +12,10 @@ from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.blobs.streams.protocol import SEGMENT_REQUEST, STREAM_TIMEOUT_S
 from forerun.blocking import ThreadPool
 from forerun.errors import ForerunError
+from forerun.net.access import Permission, identify_peer
 from forerun.net.address import format_address
 from forerun.net.counters import SendCounters, read_send_counters
-from forerun.net.tls import Credentials, Role, create_context, get_peer_role
+from forerun.net.tls import Credentials, create_context
 
 MAX_STREAMS = 64
 
@@ -33,7 +34,7 @@ class OpenStream:
 class SegmentServer:
     """After any error it closes the stream. The reader continues over RPC, and thereby finds and reports the cause."""
 
-    def __init__(self, find_path: Callable[[bytes], Path], credentials: Credentials, roles: Collection[Role]) -> None:
+    def __init__(self, find_path: Callable[[bytes], Path], credentials: Credentials, roles: Permission) -> None:
         """find_path blocks, and returns the file of a large blob or raises FileNotFoundError."""
         self.streams: set[OpenStream] = set()
         self._find_path = find_path
@@ -61,10 +62,10 @@ class SegmentServer:
                 connection.settimeout(STREAM_TIMEOUT_S)
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 with create_context(self._credentials, True).wrap_socket(connection, server_side=True) as stream:
-                    if get_peer_role(stream) in self._roles:
-                        buffer = memoryview(bytearray(CHUNK_BYTES))
-                        while len(request := stream.recv(SEGMENT_REQUEST.size)) == SEGMENT_REQUEST.size:
-                            self._send_segment(stream, buffer, *SEGMENT_REQUEST.unpack(request))
+                    peer, buffer = identify_peer(stream), memoryview(bytearray(CHUNK_BYTES))
+                    while len(request := stream.recv(SEGMENT_REQUEST.size)) == SEGMENT_REQUEST.size:
+                        peer.check_access(self._roles, self._credentials.tracker.membership, "a segment request")
+                        self._send_segment(stream, buffer, *SEGMENT_REQUEST.unpack(request))
         finally:
             self._limit.release()
 

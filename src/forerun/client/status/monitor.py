@@ -34,7 +34,7 @@ from forerun.net.rpc import RpcClient
 from forerun.net.tls import Role
 from forerun.sink.client import SinkClient
 from forerun.sink.quorum import compute_majority
-from forerun.sink.records import JobRecord, PartitionSummary, StoreStatus
+from forerun.sink.records import Action, JobRecord, PartitionSummary, StoreStatus
 
 T = TypeVar("T")
 
@@ -65,7 +65,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
         self._ended_reports: dict[tuple[JobRecord, int], Report] = {}  # By job and the stores' generation.
         self._repeat_until_current = config.credentials.tracker.repeat_until_current
         self.apply_membership(config.get_membership())
-        config.credentials.tracker.listeners.add(self)
+        config.credentials.tracker.add_listener(self)
 
     def apply_membership(self, membership: Membership) -> None:
         previous = {client.address: client for client in self.schedulers.values()}
@@ -160,6 +160,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
         expiry_query = asyncio.create_task(self._query_expiry_times())
         forgotten_query = asyncio.create_task(self.sink.call_stores(GetForgottenWorkers(), list[Incident]))
         incidents: list[Incident] = []
+        actions: list[Action] = []
 
         async def read_report(job: JobRecord, generation: int) -> Report | None:
             if job.state != "running":
@@ -174,6 +175,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
 
         async def read_reports() -> tuple[list[Report], list[Report]]:
             generation, jobs = await self.sink.read_generation(), await self.sink.list_jobs_by_submission()
+            actions.extend(await self.sink.list_actions(ended_job_limit))
             listed = select_jobs(jobs, ended_job_limit)
             keys = {job.key for job in listed}
             failed = [job for job in jobs if job.state == "failed" and job.key not in keys][-MAX_OLDER_FAILED_JOBS:]
@@ -185,9 +187,10 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
             with suppress(ClusterUnavailableError):
                 reports, older_failed = await self.read_unless_outage(read_reports())
             incidents += chain.from_iterable(await forgotten_query)
-            return build_cluster_status(
+            status = build_cluster_status(
                 self._config, *await querying, reports, older_failed, incidents, await expiry_query
             )
+            return replace(status, actions=actions)
         finally:
             discard_tasks([querying, expiry_query, forgotten_query])
 

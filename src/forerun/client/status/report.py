@@ -10,7 +10,7 @@ from msgspec import Struct
 from forerun.client.status.notices import Notice, rank_node_name
 from forerun.messages.status import PartitionStatus, SchedulerStatus
 from forerun.monitoring.history import Point, build_point, select_counters, select_live_partitions
-from forerun.sink.records import Counters, JobRecord, JobState, PartitionSummary, RollbackStats
+from forerun.sink.records import Action, Counters, JobRecord, JobState, PartitionSummary, RollbackStats
 from forerun.text import remove_terminal_codes
 
 
@@ -90,6 +90,8 @@ class Report(Struct, kw_only=True):
     throttled_count: int
     running_count: int
     unverified_count: int
+    submitter: str | None = None  # None for a job of a release that did not record it.
+    actions: list[Action] = []  # Oldest first.
     submitted_at: float
     submit_s: float
     makespan_s: float
@@ -153,6 +155,8 @@ def build_report(
         running_count=point.running_count,
         unverified_count=point.unverified_count,
         has_expired_files=job.has_expired_files,
+        submitter=job.submitter,
+        actions=list(job.actions),
         submitted_at=job.submitted_at,
         submit_s=job.submit_s,
         makespan_s=max(0.0, last_commit_at - job.submitted_at),

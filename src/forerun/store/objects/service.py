@@ -13,6 +13,7 @@ from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.lru import LruCache
 from forerun.metrics import Sample
+from forerun.net.access import EVERYONE, READERS, SUBMITTERS
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.s3.locations import PresignedRequest
@@ -87,17 +88,17 @@ class ObjectService:
         self._store_client.close()
 
     def register_handlers(self, server: RpcServer) -> None:
-        register, clients, stores = server.register, {Role.CLIENT}, {Role.STORE}
-        register(protocol.FindObjects, self._find_objects, set(Role))
-        register(protocol.SignReads, lambda request: self._bucket.sign_reads(request.name), {Role.CLIENT, Role.WORKER})
+        register, stores = server.register, {Role.STORE}
+        register(protocol.FindObjects, self._find_objects, EVERYONE)
+        register(protocol.SignReads, lambda request: self._bucket.sign_reads(request.name), {*READERS, Role.WORKER})
         register(protocol.RequestRead, self._readers.request_read, {Role.WORKER})
         register(protocol.ReportRead, self._readers.report_read, {Role.WORKER})
         register(protocol.StoreObject, self._store_object, {Role.SCHEDULER})
         register(protocol.CheckObject, self._check_object, {Role.SCHEDULER})
-        register(protocol.ShareObjects, self._share_objects, clients)
-        register(protocol.SignUpload, self._sign_upload, clients)
-        register(protocol.HoldObjectUpload, self._hold_upload, clients)
-        register(protocol.ConfirmUpload, lambda request: self._bucket.write_receipt(request.owner), clients)
+        register(protocol.ShareObjects, self._share_objects, SUBMITTERS)
+        register(protocol.SignUpload, self._sign_upload, SUBMITTERS)
+        register(protocol.HoldObjectUpload, self._hold_upload, SUBMITTERS)
+        register(protocol.ConfirmUpload, lambda request: self._bucket.write_receipt(request.owner), SUBMITTERS)
         register(protocol.HashChunks, self._hasher.hash_chunks, stores)
         register(protocol.IsUploadHeld, lambda request: request.owner in self._hold_counts, stores)
         register(protocol.SelectGarbage, self._select_garbage, stores)
@@ -241,7 +242,7 @@ def register_refusals(server: RpcServer, store_name: str) -> None:
     def refuse_request(_: object) -> NoReturn:
         raise protocol.BucketUnavailableError(f"{store_name} has no bucket; restart it with the new store.json")
 
-    server.register(protocol.FindObjects, lambda _: {}, set(Role))
+    server.register(protocol.FindObjects, lambda _: {}, EVERYONE)
     for request_type in (
         protocol.SignReads,
         protocol.RequestRead,
@@ -256,7 +257,7 @@ def register_refusals(server: RpcServer, store_name: str) -> None:
         protocol.IsUploadHeld,
         protocol.SelectGarbage,
     ):
-        server.register(request_type, refuse_request, set(Role))
+        server.register(request_type, refuse_request, EVERYONE)
 
 
 def _is_temporary(name: str) -> bool:

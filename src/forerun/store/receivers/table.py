@@ -16,8 +16,9 @@ from forerun.blobs.uploads import BucketOpener
 from forerun.concurrency import BackgroundTasks
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError
+from forerun.net.access import SUBMITTERS
 from forerun.net.rpc import RpcServer
-from forerun.net.tls import Credentials, Role, get_current_credentials
+from forerun.net.tls import Credentials, get_current_credentials
 from forerun.sink.blob_protocol import InstallReceivedBlob, OpenReceiver
 from forerun.sink.upload_stream import STREAM_MARKER, STREAM_STALL_TIMEOUT_S, TOKEN_BYTES
 from forerun.store.etcd.process import set_parent_death_signal
@@ -41,8 +42,8 @@ class ReceiverTable:
 
     def register_handlers(self, server: RpcServer, run_handler: Callable[..., object]) -> None:
         """See register_upload_handlers for run_handler."""
-        server.register(OpenReceiver, self._open_receiver, {Role.CLIENT})
-        server.register(InstallReceivedBlob, partial(run_handler, self._install_blob), {Role.CLIENT})
+        server.register(OpenReceiver, self._open_receiver, SUBMITTERS)
+        server.register(InstallReceivedBlob, partial(run_handler, self._install_blob), SUBMITTERS)
 
     def close(self) -> None:
         self._tasks.close()
