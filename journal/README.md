@@ -78,6 +78,7 @@ places where the manual promised less than the README.
 - [Short values of `environment` in diagnoses](short-secrets.md)
 - [Unpacking images](images.md)
 - [GPUs, counted resources and limits](resources.md)
+- [The HTML report](html-report.md)
 - [A fingerprint of the host's programs](host-programs.md)
 - [Mount fingerprints](mount-fingerprints.md)
 - [Confining and killing commands](command-confinement.md)

@@ -28,6 +28,7 @@ COMMANDS = {
     "status": ("forerun.cli.status:show_status", "Show the cluster, a job or a sample."),
     "dashboard": ("forerun.cli.dashboard:serve_dashboard", "Serve a live page about the cluster."),
     "results": ("forerun.cli.results:export_results", "Export a job's ledger and files."),
+    "report": ("forerun.cli.report_page:write_report_page", "Write an HTML report of a job."),
     "wdl": ("forerun.cli.wdl:run_workflow", "Run a WDL workflow."),
     "logs": ("forerun.cli.logs:show_logs", "Show a task's stdout and stderr."),
     "cancel": ("forerun.cli.jobs:cancel_job", "Stop a job."),
