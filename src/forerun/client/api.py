@@ -10,6 +10,7 @@ from pathlib import Path
 from subprocess import CompletedProcess
 from typing import TYPE_CHECKING, BinaryIO, Self
 
+from forerun.atomic import open_atomically
 from forerun.client.expiry import DeletedJob, check_files_kept, delete_job, delete_old_jobs
 from forerun.client.export.exporter import export_results
 from forerun.client.export.files import Destination, check_inline_data, open_file_exporter
@@ -281,6 +282,13 @@ class Client:
         """Return the report so far. With steps, it has the summary by step however many records that takes to read."""
         job, summaries = self._loop.run(self._sink.get_job(job_id))
         return self._loop.run(self._monitor.create_full_report(job, summaries, steps))
+
+    def write_report(self, job_id: str, path: str | os.PathLike[str]) -> None:
+        """Write the HTML file of `forerun report`."""
+        from forerun.client.report_page.page import render_page
+
+        with open_atomically(parse_local_path("path", path)) as file:
+            file.write(self._loop.run(render_page(self._monitor, job_id)).encode())
 
     def get_task_count(self, job_id: str) -> int:
         """Return the number of tasks in a job. Unlike get_report, this waits for no scheduler."""

@@ -72,8 +72,8 @@ class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
     tool_set: bytes = b""  # An encoded ToolSet.
     logs_digest: bytes = b""  # In a stored batch: the blob with both streams. See command_logs.py.
     logs_index: int = 0
-    started_at: float = 0  # Only release 2a12099 used this and the next.
-    is_unreplayable: bool = False
+    started_at: float = 0  # By the worker's clock. 0 if it is unknown, as in a reused result.
+    is_unreplayable: bool = False  # Only release 2a12099 used this.
     source_digests: tuple[bytes, ...] = ()  # For each of CommandSpec.sources. Since commit-batch 8.
     gpu_driver: str = ""  # The version of the host's, for a command with a GPU.
 

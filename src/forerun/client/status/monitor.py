@@ -19,7 +19,7 @@ from forerun.client.status.eta import estimate_time_left
 from forerun.client.status.failures import FailureLog, summarize_causes
 from forerun.client.status.notices import CLIENT_NAME, describe_incidents
 from forerun.client.status.report import Report, build_report
-from forerun.client.status.steps import summarize_steps
+from forerun.client.status.steps import read_step_summaries
 from forerun.concurrency import discard_tasks, run_until_first
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
@@ -243,7 +243,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
                 failures = list((await log.read_failures(summaries, max_failure_count)).values())
                 omitted_inputs = await self._read_omitted_inputs(catalog, summaries)
                 skipped_groups = await catalog.list_skipped_groups(summaries)
-            step_summaries = await summarize_steps(self.sink, job, summaries, steps)
+            step_summaries = await read_step_summaries(self.sink, job, summaries, steps)
             report = await reporting
         finally:
             discard_tasks([reporting])

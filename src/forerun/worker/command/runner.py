@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, ExitStack, asynccontextmanager
 from pathlib import Path
@@ -152,7 +153,7 @@ class CommandRunner:
         spec = request.spec
         assert isinstance(spec, CommandSpec)
         shell_fds = request.shell_fds
-        result = driver = None
+        result, driver, started_at = None, None, 0.0
         try:
             driver = await lock_gpus(request, holds) if request.units else None
             preparation = holds.enter_context(ExitStack())
@@ -171,6 +172,7 @@ class CommandRunner:
                 raise _CopyRefusedError
             if result is None:
                 result = await self._run_script(supervisor, request.slot, claim)
+                started_at = time.time() - result.duration_s
                 request.set_programs(result.programs)
                 if result.outcome == "shared-write":
                     policy.record_changes(result.written_paths)
@@ -207,7 +209,7 @@ class CommandRunner:
             error.set_report(format_failure(str(error), spec.command, result), record)
             raise
         blob_paths = {file.digest: directory / file.digest.hex() for file in files if file.data is None}
-        return ProducedOutput(FileSet(files, spec.id), blob_paths, _create_record(request, result, driver))
+        return ProducedOutput(FileSet(files, spec.id), blob_paths, _create_record(request, result, driver, started_at))
 
     async def _run_script(self, supervisor: SupervisorConnection, slot: Slot, claim: DiskClaim) -> ProcessResult:
         """Releases slot if the result _is_final. The slot passes to the next script within one callback of the loop."""
@@ -323,7 +325,9 @@ class CommandRunner:
             return await supervisor.wait_for_result()
 
 
-def _create_record(request: ExecutionRequest, result: ProcessResult, driver: GpuDriver | None) -> CommandRecord:
+def _create_record(
+    request: ExecutionRequest, result: ProcessResult, driver: GpuDriver | None, started_at: float = 0
+) -> CommandRecord:
     return CommandRecord(
         result.duration_s,
         result.cpu_s,
@@ -332,6 +336,7 @@ def _create_record(request: ExecutionRequest, result: ProcessResult, driver: Gpu
         result.stderr_tail,
         image.digest if (image := request.settings.image) else b"",
         SANDBOX_VERSION,
+        started_at=started_at,
         gpu_driver=driver.version if driver else "",
     )
 
