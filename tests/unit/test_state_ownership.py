@@ -74,6 +74,17 @@ def test_module_writes_only_its_own_state(path):
     assert [each for each in list_foreign_writes(path.read_text()) if not each.startswith(owned_prefixes)] == []
 
 
+@pytest.mark.parametrize("package", ["placement", "scheduler"])
+def test_package_uses_only_the_interface_of_a_partition(package):
+    uses = [
+        f"{path.name}:{node.lineno}"
+        for path in (ROOT / package).rglob("*.py")
+        for node in ast.walk(ast.parse(path.read_text()))
+        if getattr(node, "attr", "") == "parts" or (isinstance(node, ast.alias) and node.name == "Components")
+    ]
+    assert uses == []
+
+
 @pytest.mark.parametrize(
     "statement",
     [

@@ -8,11 +8,13 @@ import numpy as np
 from forerun.lineage import tasks as states
 from forerun.lineage.tags import ATTEMPTS_PER_EPOCH
 from forerun.messages.status import LevelCounts, PartitionStatus, TaskExplanation, TaskState
+from forerun.partition.commit.groups import encode_task_bitmap
 from forerun.partition.components import Components
 from forerun.partition.edges.imports import SubscriptionState
 from forerun.partition.forecast import EXECUTIONS_PER_TASK
 from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import Attempt
+from forerun.partition.state.outputs import BlobOutput
 
 SLOW_COMMIT_S = 1.0
 MAX_LEVEL_BINS = 32  # Keeps the cost of a reply independent of the graph's depth.
@@ -127,6 +129,31 @@ def explain_task(reactor: PartitionReactor, task: int, attempt_budget: int) -> T
 
 def find_live_attempt(reactor: PartitionReactor, task: int) -> Attempt | None:
     return reactor.parts.attempts.live.get(task - reactor.parts.tasks.first_task)
+
+
+def read_task_id(reactor: PartitionReactor, attempt: Attempt) -> str:
+    return reactor.parts.specs.read_task_id(attempt.vertex)
+
+
+def is_short_of_store_space(reactor: PartitionReactor) -> bool:
+    return reactor.parts.publisher.is_short_of_space()
+
+
+def list_awaited_blobs(reactor: PartitionReactor, max_count: int) -> list[BlobOutput]:
+    """Return outputs that tasks need and only absent workers hold."""
+    parts = reactor.parts
+    return list(filter(None, map(parts.outputs.find_blob, islice(parts.recovery.absent.awaited, max_count))))
+
+
+def encode_committed_bitmap(reactor: PartitionReactor, includes_verified: bool) -> bytes:
+    return encode_task_bitmap(reactor.parts.tasks, [states.COMMITTED, *[states.VERIFIED] * includes_verified])
+
+
+def estimate_verified_work_s(reactor: PartitionReactor) -> float:
+    """Return the slot-seconds of the verified and the committed tasks."""
+    tasks = reactor.parts.tasks
+    is_done = np.isin(np.frombuffer(tasks.states, np.uint8, tasks.task_count), (states.VERIFIED, states.COMMITTED))
+    return EXECUTIONS_PER_TASK * float(np.nansum(reactor.costs.estimate_durations_s(np.flatnonzero(is_done))))
 
 
 def _get_task_state(parts: Components, vertex: int) -> TaskState:

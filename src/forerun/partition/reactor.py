@@ -7,6 +7,7 @@ from typing import Any
 from forerun.job.format.graph import COMMAND_FLAG
 from forerun.lineage.tags import TASK_MASK, get_attempt_epoch
 from forerun.lineage.tasks import COMMITTED, SUPERSEDED, VERIFIED, WAITING
+from forerun.messages.checkpoints import HeldCheckpoints
 from forerun.messages.peer import Envelope, StepMessage
 from forerun.messages.worker import (
     AUDIT,
@@ -25,10 +26,11 @@ from forerun.partition.activity import ShortExecutionMeter
 from forerun.partition.components import Components, StoredPartition
 from forerun.partition.edges.handler import apply_envelope
 from forerun.partition.failures.reboots import RebootChecks
-from forerun.partition.failures.retries import ATTEMPT_LIMITS, Site
+from forerun.partition.failures.retries import ATTEMPT_LIMITS, Site, TaskHistory
 from forerun.partition.failures.sink_checks import CHECK_BATCH_ID
 from forerun.partition.failures.survey import StepSurvey
 from forerun.partition.forecast import Forecaster
+from forerun.partition.holdings import Holdings
 from forerun.partition.interfaces import Claim, Instructions, Replicas
 from forerun.partition.reuse.handler import ResultReuse
 from forerun.partition.state.attempts import CLOSED, Attempt, EndedExecution, Requirements
@@ -37,12 +39,17 @@ from forerun.sink.records import Assignment, Ownership
 
 
 class PartitionReactor:
-    """The constructor issues no instruction, so it may run on another thread."""
+    """The constructor issues no instruction, so it may run on another thread.
+
+    Other packages use its methods and its public attributes, but never parts.
+    """
 
     def __init__(self, claim: Claim, stored: StoredPartition, replicas: Replicas, instructions: Instructions) -> None:
         self.claim = claim
         self.key = claim.key
         self.parts = Components(claim, stored, replicas, instructions)
+        self.costs, self.tools, self.failures = self.parts.costs, self.parts.tools, self.parts.failures
+        self.holdings = Holdings(self.parts)
         self.forecaster = Forecaster(self.parts, claim.job.speculation)
         self.short_executions = ShortExecutionMeter()
         self._instructions = instructions
@@ -53,6 +60,10 @@ class PartitionReactor:
         self._reuse = ResultReuse(claim, plan, self.parts, instructions, stored.has_reused_commits) if plan else None
 
     # Launches
+
+    @property
+    def task_count(self) -> int:
+        return self.parts.tasks.task_count
 
     @property
     def running_count(self) -> int:
@@ -122,18 +133,11 @@ class PartitionReactor:
     def list_blob_inputs(self, attempt: Attempt) -> list[BlobOutput]:
         return self.parts.outputs.list_blob_inputs(attempt.vertex)
 
-    def find_unique_output(self, task: int) -> BlobOutput | None:
-        """Return the output of an own task if it is needed and no majority of stores holds it."""
-        outputs, vertex = self.parts.outputs, self.parts.tasks.get_vertex(task)
-        blob = outputs.find_blob(vertex)
-        if (
-            blob is None
-            or vertex >= self.parts.tasks.task_count
-            or outputs.is_durable(vertex)
-            or not outputs.is_needed(vertex)
-        ):
-            return None
-        return blob
+    def count_inputs(self, attempt: Attempt) -> int:
+        return len(self.parts.tasks.get_inputs(attempt.vertex))
+
+    def prefer_depth(self) -> None:
+        self.parts.queue.prefer_depth()
 
     def is_adopted(self, attempt: Attempt) -> bool:
         return get_attempt_epoch(attempt.id) < self.claim.ownership.epoch
@@ -280,8 +284,10 @@ class PartitionReactor:
         elif any(self.parts.tools.remove_void_executions(site, [execution], [failure])):
             self.parts.failures.handle_error(execution.attempt, execution.role, site, failure)
 
-    def count_executions(self, started_count: int, stale_count: int) -> None:
-        self.parts.statistics.add_counts(execution_count=started_count, stale_result_count=stale_count)
+    def count_executions(self, started_count: int, stale_count: int, transferred_bytes: int = 0) -> None:
+        self.parts.statistics.add_counts(
+            execution_count=started_count, stale_result_count=stale_count, transferred_bytes=transferred_bytes
+        )
 
     def record_containment(self, contained: Contained, now: float) -> None:
         self.parts.statistics.record_containment(contained, now)
@@ -289,7 +295,21 @@ class PartitionReactor:
     def record_slow_execution(self, attempt: Attempt, site: Site, elapsed_s: float) -> None:
         history = self.parts.attempts.get_history(attempt.vertex)
         history.add_note(attempt.id, [site], f"was duplicated after {elapsed_s:.1f} s")
+        history.add_slow_attempt(attempt.id)
         self.parts.attempts.update_requirements(attempt)
+
+    def record_restart(self, attempt: Attempt, site: Site, elapsed_s: float) -> None:
+        self.parts.attempts.get_history(attempt.vertex).record_restart(attempt.id, site, elapsed_s)
+        self.parts.attempts.update_requirements(attempt)
+
+    def find_history(self, attempt: Attempt) -> TaskHistory | None:
+        return self.parts.attempts.histories.get(attempt.vertex)
+
+    def estimate_recomputation_s(self, attempt: Attempt) -> float:
+        return self.parts.redo_costs.estimate_recomputation(attempt.vertex).path_s
+
+    def supersede_attempt(self, attempt: Attempt) -> None:
+        self.parts.rollbacks.supersede_attempt(attempt)
 
     def record_unreported_execution(self, attempt: Attempt, site: Site) -> None:
         self.parts.attempts.get_history(attempt.vertex).add_note(attempt.id, [site], "was never reported")
@@ -324,6 +344,9 @@ class PartitionReactor:
         for entry in inventory.entries:
             if entry.role <= AUDIT and (attempt := self.find_awaiting_attempt(entry)) and self.is_adopted(attempt):
                 self.parts.adoption.check_late_execution(attempt, entry, now)
+
+    def request_adopted_executions(self) -> None:
+        self.parts.adoption.request_executions()
 
     def find_awaiting_attempt(self, entry: InventoryEntry) -> Attempt | None:
         """Return the attempt that still needs the result of a worker's execution."""
@@ -425,6 +448,9 @@ class PartitionReactor:
         else:
             self.parts.publisher.end_batch(batch_id, unavailable_digests, bool(refused_digests), errors)
 
+    def end_checkpoint_request(self, store_index: int, reply: HeldCheckpoints | None, now: float) -> None:
+        self.parts.checkpoints.table.end_request(store_index, reply, now)
+
     def run_tick(self, now: float, reachable_schedulers: Container[str | None]) -> None:
         parts = self.parts
         if released := parts.tools.select_decidable(self._reboots.take_released()):
@@ -445,7 +471,3 @@ class PartitionReactor:
         self._survey.run_tick(now)
         if self._reuse:
             self._reuse.run_tick(now)
-
-    def is_verified(self, task: int) -> bool:
-        attempt = self.parts.attempts.live.get(vertex := self.parts.tasks.get_vertex(task))
-        return attempt.is_logged if attempt else self.parts.tasks.states[vertex] in (VERIFIED, COMMITTED)

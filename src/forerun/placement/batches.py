@@ -132,14 +132,14 @@ class Batcher:
     def _estimate_durations_s(self, subqueue: Subqueue, attempts: list[Attempt]) -> list[float]:
         """At most one execution is queued behind one of an unknown step."""
         unknown_s = max(self._loads.mean_duration_s or inf, self._loads.horizon_s / 2)
-        costs, vertices = subqueue.partition.reactor.parts.costs, [each.vertex for each in attempts]
+        costs, vertices = subqueue.partition.reactor.costs, [each.vertex for each in attempts]
         if len(vertices) >= MIN_BULK_COUNT:
             estimates_s = costs.estimate_durations_s(np.array(vertices))
             return list(np.where(np.isnan(estimates_s), unknown_s, estimates_s).tolist())
         return [unknown_s if each is None else each for each in map(costs.estimate_duration_s, vertices)]
 
     def _build_request(self, subqueue: Subqueue, attempt: Attempt, now: float) -> Request:
-        tables, costs, requirements = self._tables, subqueue.partition.reactor.parts.costs, attempt.requirements
+        tables, costs, requirements = self._tables, subqueue.partition.reactor.costs, attempt.requirements
         (subqueue.duration_s,) = self._estimate_durations_s(subqueue, [attempt])
         subqueue.max_duration_s = costs.estimate_duration_quantile_s(attempt.vertex, 1) or inf
         inputs = tables.locate_inputs(subqueue.partition, attempt)
@@ -170,7 +170,7 @@ class Batcher:
         pool = subqueue.candidates.pool
         own_slots = pool.slot_count * self._tables.progress.shares[attempt.partition_key]
         if attempt.requirements.urgent:  # A hub is built where its consumers will run, unless its input outweighs it.
-            output_bytes = subqueue.partition.reactor.parts.costs.estimate_output_bytes(attempt.vertex)
+            output_bytes = subqueue.partition.reactor.costs.estimate_output_bytes(attempt.vertex)
             is_small = output_bytes is not None and 2 * output_bytes < largest.size
             return None if is_small else SpreadLimit(own_slots, is_preference=True)
         if self._tables.registry.is_recovering():  # The first workers to join would belong to every partition.

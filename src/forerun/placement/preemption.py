@@ -138,7 +138,7 @@ class Preemptor:
             return False
         if reactor.claim.job.priority > priority:
             return False
-        if longest_s := reactor.parts.costs.estimate_duration_quantile_s(attempt.vertex, 1):
+        if longest_s := reactor.costs.estimate_duration_quantile_s(attempt.vertex, 1):
             return elapsed_s > STRAGGLER_FACTOR * longest_s
         return waited_s >= max(elapsed_s - waited_s, MIN_WAIT_S) * (1 + self._repetition_counts[reactor.key])
 

@@ -25,7 +25,7 @@ class CostExchange:
 
     def add_partition(self, reactor: PartitionReactor) -> None:
         if reactor.claim.job.partition_count > 1:
-            reactor.parts.costs.attach_table(self._tables[reactor.key.job_key])
+            reactor.costs.attach_table(self._tables[reactor.key.job_key])
 
     def add_peer(self, scheduler: str) -> None:
         for key, samples in self._sent.items():
@@ -42,9 +42,9 @@ class CostExchange:
         slot_s = LIVENESS_INTERVAL_S * sum(worker.size.slots for worker in answering)
         previous, self._sent = self._sent, {}
         for key, (reactor, _) in self._partitions.items():
-            reactor.parts.costs.refresh_estimates()
+            reactor.costs.refresh_estimates()
             reactor.forecaster.record_capacity(slot_s, now)
-            if (samples := reactor.parts.costs.encoded_samples) and reactor.claim.job.partition_count > 1:
+            if (samples := reactor.costs.encoded_samples) and reactor.claim.job.partition_count > 1:
                 self._sent[key] = samples
                 if samples is not previous.get(key):
                     self._peers.broadcast_message(StepCosts(key, samples))

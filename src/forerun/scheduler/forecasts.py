@@ -42,7 +42,7 @@ class ForecastCache:
         for reactor in nlargest(MAX_FORECAST_COUNT, reactors, key=lambda each: each.claim.job.task_count):
             if sizes and (forecast := reactor.forecaster.build_forecast(sizes, progress_s[reactor.key], now)):
                 self._forecasts[reactor.key] = forecast
-                self._expires_at += MAX_AGE_PER_PARTITION_S + MAX_AGE_PER_TASK_S * reactor.parts.tasks.task_count
+                self._expires_at += MAX_AGE_PER_PARTITION_S + MAX_AGE_PER_TASK_S * reactor.task_count
 
 
 def iterate_long_running(tables: PlacementTables) -> Iterator[tuple[Execution, float]]:

@@ -6,7 +6,6 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from forerun.lineage.tasks import COMMITTED, VERIFIED
 from forerun.messages.status import (
     ExplainTasks,
     GetCommittedTasks,
@@ -18,8 +17,15 @@ from forerun.messages.status import (
     describe_confinement_errors,
 )
 from forerun.messages.worker import AUDIT, PRIMARY, PartitionKey
-from forerun.partition.commit.groups import encode_task_bitmap
-from forerun.partition.introspection import build_partition_status, explain_task, find_live_attempt
+from forerun.partition.introspection import (
+    build_partition_status,
+    encode_committed_bitmap,
+    explain_task,
+    find_live_attempt,
+    is_short_of_store_space,
+    list_awaited_blobs,
+    read_task_id,
+)
 from forerun.partition.state.attempts import Attempt
 from forerun.placement.registry import Worker
 from forerun.placement.tables import Partition, PlacementTables
@@ -42,7 +48,7 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
     for key, partition in scheduler.partitions.active.items():
         if request.job_key in (None, key.job_key):
             reasons = list(dict.fromkeys(_list_wait_reasons(tables, partition)))
-            if partition.reactor.parts.publisher.is_short_of_space():
+            if is_short_of_store_space(partition.reactor):
                 jobs = scheduler.partitions.assignments.jobs
                 if other_ids := [repr(each.job.id) for each in jobs if each.job.key != key.job_key]:
                     reasons.append(f"The stores' space is shared with these running jobs: {join_names(other_ids)}.")
@@ -71,8 +77,7 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
 
 
 def _list_awaited_workers(tables: PlacementTables, partition: Partition) -> list[str]:
-    parts, workers = partition.reactor.parts, tables.registry.workers
-    blobs = filter(None, map(parts.outputs.find_blob, islice(parts.recovery.absent.awaited, MAX_INSPECTED_OUTPUTS)))
+    blobs, workers = list_awaited_blobs(partition.reactor, MAX_INSPECTED_OUTPUTS), tables.registry.workers
     holders = {name for blob in blobs for name in partition.replicas.get_workers(blob.task, blob.digest)}
     return [name for name in holders if name not in workers or not workers[name].is_responsive]
 
@@ -119,7 +124,7 @@ def _list_wait_reasons(tables: PlacementTables, partition: Partition) -> Iterato
                 requirements = attempt.requirements
                 mounted = "".join(f" and the mount {path}" for path in requirements.mounts)
                 mounted += f" and {format_resources(units)}" if (units := subqueue_key.size.resources) else ""
-                task_id = partition.reactor.parts.specs.read_task_id(attempt.vertex)
+                task_id = read_task_id(partition.reactor, attempt)
                 yield (
                     f"Task {task_id!r} with cpus={requirements.cpus} and memory_mb={requirements.memory_mb}{mounted} "
                     f"waits for such workers in two failure domains; the cluster has them in {domain_count}."
@@ -127,9 +132,8 @@ def _list_wait_reasons(tables: PlacementTables, partition: Partition) -> Iterato
 
 
 def encode_committed_tasks(scheduler: Scheduler, request: GetCommittedTasks) -> dict[int, bytes]:
-    states = [VERIFIED, COMMITTED] if request.includes_verified else [COMMITTED]
     return {
-        key.partition: encode_task_bitmap(reactor.parts.tasks, states)
+        key.partition: encode_committed_bitmap(reactor, request.includes_verified)
         for key, (reactor, _) in scheduler.partitions.active.items()
         if key.job_key == request.job_key
     }

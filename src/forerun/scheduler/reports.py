@@ -32,7 +32,7 @@ def apply_report(
     if report.results:
         tables.registry.record_outcome(worker, is_error=False)
         ended = executions.end_executions(name, reactor.key, report.results)
-        results = _discount_absence(reactor.parts.costs, worker, ended, report.results)
+        results = _discount_absence(reactor.costs, worker, ended, report.results)
         sample, duration_s = ended[-1], results[-1].duration_s
         if sample and sample.role == AUDIT and duration_s and sample.attempt.duration_s:
             tables.speeds.record_durations(name, duration_s, sample.attempt.duration_s)
@@ -44,15 +44,14 @@ def apply_report(
         (execution,) = executions.end_executions(name, reactor.key, [failure])
         if execution is None:
             stale_count += 1
-        elif load.awaits_store_space and reactor.parts.failures.await_store_space(execution, worker.site, failure):
+        elif load.awaits_store_space and reactor.failures.await_store_space(execution, worker.site, failure):
             continue
-        elif not (report.disk_usage and reactor.parts.failures.await_space(execution, failure, load.is_freeing_space)):
+        elif not (report.disk_usage and reactor.failures.await_space(execution, failure, load.is_freeing_space)):
             _record_worker_fault(tables, worker, execution.attempt, failure)
             reactor.accept_error(worker.site, execution, failure)
-    reactor.count_executions(report.started_count, stale_count)
+    reactor.count_executions(report.started_count, stale_count, report.transferred_bytes)
     reactor.short_executions.record_executions(report.ended_count, report.busy_s, now)
     if report.transferred_bytes:
-        reactor.parts.statistics.add_counts(transferred_bytes=report.transferred_bytes)
         tables.loads.set_has_transfers(True)
     return stale_count
 
@@ -67,7 +66,7 @@ def _supersede_unverifiable(reactor: PartitionReactor, site: Site, executions: l
         partner = attempt.worker if execution.role == AUDIT else attempt.auditor
         is_renamed = partner and partner.domain != site.domain and not partner.is_independent(site)
         if is_renamed and attempt.awaits_result(execution.role):
-            reactor.parts.rollbacks.supersede_attempt(attempt)
+            reactor.supersede_attempt(attempt)
 
 
 def _discount_absence(
@@ -146,5 +145,5 @@ def apply_takeover(tables: PlacementTables, takeover: Takeover, now: float) -> i
             worker = tables.registry.workers[name]
             stale_count += apply_inventory(tables, partition, worker, inventory, now)
             stale_count += sum(apply_report(tables, partition, worker, each, now) for each in takeover.reports[name])
-    partition.reactor.parts.adoption.request_executions()
+    partition.reactor.request_adopted_executions()
     return stale_count

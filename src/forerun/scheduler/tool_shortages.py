@@ -3,11 +3,9 @@
 from collections.abc import Iterable
 from itertools import islice
 
-import numpy as np
-
 from forerun.costs.waiting import compute_max_wait_s
-from forerun.lineage.tasks import COMMITTED, VERIFIED
 from forerun.messages.worker import AUDIT, PartitionKey
+from forerun.partition.introspection import estimate_verified_work_s
 from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import CLOSED, Attempt
 from forerun.placement.dispatcher import MAX_UNFIT_COUNT
@@ -32,7 +30,7 @@ class ToolShortages:
         self._start_times = {
             reactor.key: self._check_partition(reactor, jobs[reactor.key.job_key], peers, now)
             for reactor in reactors
-            if reactor.parts.tools.has_commands
+            if reactor.tools.has_commands
         }
 
     def _check_partition(self, reactor: PartitionReactor, tools: JobTools, peers: Peers, now: float) -> _StartTimes:
@@ -60,7 +58,7 @@ class ToolShortages:
                 continue
             start_times[file] = earlier.get(file, now)
             if self._has_waited(reactor, now - start_times[file]):
-                attempts = [attempt for attempt, files in reactor.parts.tools.held_attempts.items() if file in files]
+                attempts = [attempt for attempt, files in reactor.tools.held_attempts.items() if file in files]
                 _fail_attempts(reactor, attempts, tools.pins.describe_dispute(file))
         return start_times
 
@@ -81,13 +79,11 @@ class ToolShortages:
         """To give up a version is to redo the verified results, if they are to come from one version."""
         if elapsed_s < MIN_REDO_S:
             return False
-        tasks = reactor.parts.tasks
-        done = np.flatnonzero(np.isin(np.frombuffer(tasks.states, np.uint8, tasks.task_count), (VERIFIED, COMMITTED)))
-        work_s = 2 * np.nansum(reactor.parts.costs.estimate_durations_s(done)) * reactor.claim.job.partition_count
-        return elapsed_s >= compute_max_wait_s(float(work_s), MIN_REDO_S, self._tables.loads.count_idle_slots())
+        work_s = estimate_verified_work_s(reactor) * reactor.claim.job.partition_count
+        return elapsed_s >= compute_max_wait_s(work_s, MIN_REDO_S, self._tables.loads.count_idle_slots())
 
 
 def _fail_attempts(reactor: PartitionReactor, attempts: list[Attempt], message: str) -> None:
     for attempt in attempts:
         if attempt.phase != CLOSED:
-            reactor.parts.failures.fail_attempt(attempt, message)
+            reactor.failures.fail_attempt(attempt, message)
