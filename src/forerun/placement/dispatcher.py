@@ -229,8 +229,7 @@ class Dispatcher:
                     self._disks.record_constraint(subqueue)
                 attempts = self._batcher.send_batch(subqueue, load, batch, now)
                 for attempt in attempts if key.is_wide else ():
-                    inputs = subqueue.partition.reactor.parts.tasks.get_inputs(attempt.vertex)
-                    self._wide_input_counts[load.worker.name] += len(inputs)
+                    self._wide_input_counts[load.worker.name] += subqueue.partition.reactor.count_inputs(attempt)
                 if key.role == PRIMARY:
                     attempts = [each for each in attempts if not each.requirements.defers_audit]
                     audit_keys |= self._waiting.add_executions(attempts, AUDIT, load.worker.site.domain)

@@ -2,10 +2,9 @@
 
 from collections import Counter
 from collections.abc import Mapping
-from itertools import count, filterfalse
+from itertools import count
 from typing import NamedTuple
 
-import numpy as np
 from msgspec.structs import replace
 
 from forerun.blobs.protocol import compute_copy_timeout_s
@@ -86,7 +85,10 @@ class Replicator:
         for key, partition in self._partitions.items():
             targets = targets_by_job[key.job_key] if self._failure_counts[departing.name] < MAX_FAILED_REQUESTS else []
             if not targets:
-                is_incomplete |= departing.is_responsive and _copy_to_stores(partition, departing.name)
+                if departing.is_responsive:
+                    is_incomplete |= partition.reactor.holdings.copy_to_stores(
+                        partition.replicas.list_held_tasks(departing.name)
+                    )
                 continue
             if not (holds := partition.replicas.list_holds(departing.name)):
                 continue
@@ -125,32 +127,15 @@ class Replicator:
         self, partition: Partition, task: int, digest: bytes, departing: Worker
     ) -> tuple[FileSet, list[str]] | None:
         """Return the output with its sources, and its holders, if it should be copied."""
-        blob = partition.reactor.find_unique_output(task)
-        if blob is None or blob.digest != digest:
-            return None
-        parts = partition.reactor.parts
-        if parts.outputs.is_checkpointed(vertex := parts.tasks.get_vertex(task)):
+        holdings = partition.reactor.holdings
+        blob = holdings.find_unique_output(task)
+        if blob is None or blob.digest != digest or holdings.is_checkpointed(task):
             return None
         holders = partition.replicas.list_holders(task, digest, limit=None)
         remaining_count = sum(not self._registry.workers[name].is_draining for name in holders)
         if departing.is_responsive:
             needs_copy = departing.name in holders and not remaining_count
         else:
-            work_s = parts.redo_costs.estimate_recomputation(vertex).work_s
-            needs_copy = remaining_count == 1 and blob.size / TRANSFER_BYTES_PER_S < parts.checkpoints.turnover * work_s
+            needs_copy = remaining_count == 1 and blob.size / TRANSFER_BYTES_PER_S < holdings.estimate_loss_s(task)
         sources = [self._registry.workers[name].hello.blob_address for name in holders[:MAX_LISTED_SOURCES]]
         return (replace(blob.decode_files(), sources=sources), holders) if needs_copy else None
-
-
-def _copy_to_stores(partition: Partition, worker: str) -> bool:
-    """Returns whether an output of the worker awaits its copy on a store, or may do so after the next commit."""
-    parts = partition.reactor.parts
-    vertices = np.array(partition.replicas.list_held_tasks(worker), np.int32) - np.int32(parts.tasks.first_task)
-    vertices = vertices[(vertices >= 0) & (vertices < parts.tasks.task_count)]
-    if parts.checkpoints.rescue_outputs(vertices):
-        return True
-    unstored = filterfalse(parts.outputs.is_checkpointed, vertices.tolist())
-    return parts.planner.is_busy and any(
-        parts.tasks.is_live(vertex) or vertex in parts.publisher.requested or parts.outputs.is_stored(vertex)
-        for vertex in unstored
-    )

@@ -46,7 +46,6 @@ class Duplicator:
             scaled_s = self._scale_elapsed_s(reactor, execution, elapsed_s)
             if not execution.is_suspect and self._needs_duplicate(reactor, execution, scaled_s):
                 reactor.record_slow_execution(attempt, execution.site, elapsed_s)
-                reactor.parts.attempts.get_history(attempt.vertex).add_slow_attempt(attempt.id)
                 self._executions.duplicate_execution(execution)
             elif execution_id not in load.blocked and self._needs_restart(reactor, execution, scaled_s):
                 self._restart_execution(execution, elapsed_s)
@@ -70,7 +69,7 @@ class Duplicator:
             if execution is None or execution.role != PRIMARY or execution_id in load.blocked:
                 continue
             attempt, reactor = execution.attempt, self._partitions[execution.attempt.partition_key].reactor
-            has_samples = reactor.parts.costs.estimate_duration_quantile_s(attempt.vertex, 1)
+            has_samples = reactor.costs.estimate_duration_quantile_s(attempt.vertex, 1)
             scaled_s = self._scale_elapsed_s(reactor, execution, elapsed_s)
             if (
                 _is_outlier(reactor, attempt, scaled_s / (STRAGGLER_FACTOR if has_samples else OUTLIER_FACTOR))
@@ -90,14 +89,12 @@ class Duplicator:
 
     def _restart_execution(self, execution: Execution, elapsed_s: float) -> None:
         attempt = execution.attempt
-        attempts = self._partitions[attempt.partition_key].reactor.parts.attempts
-        attempts.get_history(attempt.vertex).record_restart(attempt.id, execution.site, elapsed_s)
-        attempts.update_requirements(attempt)
+        self._partitions[attempt.partition_key].reactor.record_restart(attempt, execution.site, elapsed_s)
         self._executions.restart_execution(execution)
 
     def _scale_elapsed_s(self, reactor: PartitionReactor, execution: Execution, elapsed_s: float) -> float:
         """Each slow predecessor multiplies the timeouts, in case the task itself is what takes long."""
-        workers, history = self._tables.registry.workers, reactor.parts.attempts.histories.get(execution.attempt.vertex)
+        workers, history = self._tables.registry.workers, reactor.find_history(execution.attempt)
         count = sum(workers[each.site.worker].is_responsive for each in iterate_duplicates(execution.original))
         if history:  # The errors of duplicates can end an attempt whose slow execution would have succeeded.
             count += history.restart_count + len(history.slow_attempt_ids - {execution.attempt.id})
@@ -122,7 +119,7 @@ class Duplicator:
         if elapsed_s <= BRIEF_SILENCE_S:
             return False
         if (expected_s := self._find_expected_s(reactor, execution)) is None:
-            has_error = attempt.held_error_sites or attempt.vertex in reactor.parts.attempts.histories
+            has_error = attempt.held_error_sites or reactor.find_history(attempt)
             return bool(has_error) and not self._find_partner(execution) and _is_outlier(reactor, attempt, elapsed_s)
         inputs = self._tables.locate_inputs(self._partitions[attempt.partition_key], attempt)
         expected_s = max(expected_s, attempt.duration_s or 0) + sum(size for size, _ in inputs) / TRANSFER_BYTES_PER_S
@@ -135,9 +132,9 @@ class Duplicator:
         """Return how long the task has taken in another execution, if one has succeeded."""
         attempt = execution.attempt
         if execution.role > AUDIT:
-            longest_s = reactor.parts.costs.estimate_duration_quantile_s(attempt.vertex, 1)
-            return longest_s or reactor.parts.redo_costs.estimate_recomputation(attempt.vertex).path_s
-        history = reactor.parts.attempts.histories.get(attempt.vertex)
+            longest_s = reactor.costs.estimate_duration_quantile_s(attempt.vertex, 1)
+            return longest_s or reactor.estimate_recomputation_s(attempt)
+        history = reactor.find_history(attempt)
         if history and history.restart_count and attempt.duration_s:  # The primary may have started late.
             return attempt.duration_s
         partner = self._find_partner(execution)
@@ -154,6 +151,6 @@ class Duplicator:
 
 
 def _is_outlier(reactor: PartitionReactor, attempt: Attempt, elapsed_s: float) -> bool:
-    longest_s = reactor.parts.costs.estimate_duration_quantile_s(attempt.vertex, 1)
+    longest_s = reactor.costs.estimate_duration_quantile_s(attempt.vertex, 1)
     timeout_s = OUTLIER_FACTOR * longest_s + BRIEF_SILENCE_S if longest_s else UNKNOWN_OUTLIER_S
     return elapsed_s > timeout_s and not reactor.is_speculative(attempt)

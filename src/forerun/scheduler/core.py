@@ -386,7 +386,7 @@ class Scheduler:
 
     def end_checkpoint_request(self, claim: Claim, store_index: int, reply: HeldCheckpoints | None) -> None:
         if reactor := self.partitions.find_reactor(claim):
-            reactor.parts.checkpoints.table.end_request(store_index, reply, self.effects.get_time())
+            reactor.end_checkpoint_request(store_index, reply, self.effects.get_time())
 
     def abandon_partition(self, claim: Claim) -> None:
         """Stop a partition that cannot commit. It restarts in a new epoch, unless another scheduler has taken it."""

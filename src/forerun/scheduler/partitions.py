@@ -136,7 +136,7 @@ class OwnedPartitions:
         else:
             self.takeovers[claim.key] = Takeover(partition, registry)
         # A worker that holds a job's trees must know one of its partitions, whose owner it awaits when it drains.
-        has_new_trees = partition.reactor.parts.tools.has_commands and claim.job.key not in registry.tools.jobs
+        has_new_trees = partition.reactor.tools.has_commands and claim.job.key not in registry.tools.jobs
         self._update_reactor(partition.reactor)
         for worker in registry.list_connected() if has_new_trees or claim.key in self.takeovers else ():
             self._tables.outbox.define_partition(worker.name, partition.reactor.get_definition())
@@ -164,7 +164,7 @@ class OwnedPartitions:
         return [each.reactor for each in (*self.active.values(), *(each.partition for each in self.takeovers.values()))]
 
     def _update_reactor(self, reactor: PartitionReactor) -> None:
-        assignment, tools = self._by_job[reactor.key.job_key], reactor.parts.tools
+        assignment, tools = self._by_job[reactor.key.job_key], reactor.tools
         reactor.apply_assignment(assignment, self._peers.reachable if self.mark_changed(reactor.key) else ())
         if tools.has_commands or assignment.trees:  # The reuse plan of any partition depends on the pins.
             self._tables.registry.tools.track_partition(assignment, tools)
@@ -184,7 +184,7 @@ class OwnedPartitions:
                 is_resumable = key.job_key in self.assignments.resumable_keys
                 tasks = partition.replicas.list_tasks()
                 partition.replicas.release_holds(
-                    [task for task in tasks if not (is_resumable and partition.reactor.is_verified(task))]
+                    [task for task in tasks if not (is_resumable and partition.reactor.holdings.is_verified(task))]
                 )
         tables.outbox.forget_partition(key, has_ended=assignment is None or assignment.job.run != claim.job.run)
         if all(reactor.key.job_key != key.job_key for reactor in self._list_reactors()):
