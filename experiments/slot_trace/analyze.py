@@ -9,6 +9,7 @@ import os
 import subprocess
 import sys
 import tempfile
+import time
 from collections import Counter, defaultdict
 from pathlib import Path
 
@@ -79,6 +80,23 @@ def print_phases(rows, tasks):
     print(f"prepared in vain {unstarted_count} horizons {horizons}")
 
 
+def print_start_and_end(rows, last_attempts, origin, total_s):
+    """Times are seconds after origin, the start of the submission."""
+    for name in "ref/genome", "ref/panel0", "ref/panel7":
+        for row in (row for row in rows if row["task"] == name):
+            times = (row[phase] for phase in ("queued", "fetched", "started", "ended", "finished"))
+            print(name[4:], *(f"{each - origin:.2f}" if each else "-" for each in times), end="; ")
+    ran = [row for row in rows if row["started"]]
+    busy = count_active([(row["started"], row["ended"]) for row in ran], origin, int(total_s + 1) * round(1 / STEP_S))
+    busy = busy.reshape(-1, round(1 / STEP_S)).mean(axis=1).round().astype(int)
+    print("\nbusy slots in the first 30 s", *busy[:30], "\nin the last 45 s", *busy[-45:])
+    restart = max(row["queued"] for row in rows if row["task"] == "ref/genome")
+    wasted = Counter()
+    for row in (row for row in ran if row["queued"] > restart and row["attempt"] != last_attempts[row["task"]]):
+        wasted[row["task"].split("/")[1].rstrip("0123456789")] += row["ended"] - row["started"]
+    print("slot seconds wasted after the reference", *(f"{step}={total:.0f}" for step, total in wasted.most_common(8)))
+
+
 def main():
     arguments, root = sys.argv[1:], Path(__file__).resolve().parent
     command = [sys.executable, root.parents[1] / "benchmarks/run.py", *arguments]
@@ -97,13 +115,15 @@ def main():
     slots = metrics["cluster"]["slots"] // len(workers)
     print_slot_states(workers, slots, last_attempts, metrics["makespan_s"], timeline)
     print_phases(rows, tasks)
+    origin = metrics["report"]["submitted_at"] - metrics["submit_s"] - time.time() + time.monotonic()
+    print_start_and_end(rows, last_attempts, origin, metrics["total_s"])
     ends = defaultdict(float)
     for row in rows:
         ends[row["partition"]] = round(row["finished"] - rows[0]["queued"])
     print("partition ends", *ends.values(), "incidents", len(metrics["report"]["incidents"]))
     for name in "cpu_s", "machine", "group_release_s", "extra_attempts_percent":
         print(*(f"{key}={value:.0f}" for key, value in metrics[name].items()))
-    names = "state", "violation_count", "execution_count", "transferred_bytes", "peak_revocable_count", "total_s"
+    names = "state", "violation_count", "execution_count", "transferred_bytes", "submit_s", "total_s"
     print(*(f"{name}={metrics[name]}" for name in names))
 
 
