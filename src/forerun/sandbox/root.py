@@ -7,7 +7,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from forerun.job.format.paths import iterate_ancestors
-from forerun.sandbox.protocol import TEMPORARY_DIRECTORIES, Entry, Mount
+from forerun.sandbox.protocol import TEMPORARY_DIRECTORIES, Entry, Launch, Mount
 
 
 class Root(NamedTuple):
@@ -44,6 +44,11 @@ def list_outer_destinations(mounts: tuple[Mount, ...]) -> list[str]:
         if not is_inside(destination, *destinations):
             destinations.append(destination)
     return destinations
+
+
+def list_mount_points(launch: Launch) -> list[str]:
+    """Return the paths of launch.entries that the system's mounts cover. With an image, none is known."""
+    return ["/proc", "/dev", "/sys", *list_outer_destinations(launch.system_mounts)] if launch.system_mounts else []
 
 
 def list_directory_entries(paths: Iterable[str]) -> list[Entry]:

@@ -1,5 +1,6 @@
 """Creates and deletes directory trees. All functions block, and check_cancellation interrupts one by raising."""
 
+import errno
 import fcntl
 import os
 import stat
@@ -24,28 +25,36 @@ _DIRECTORY_FLAGS = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
 def create_tree(
     root: str, entries: list[Entry], check_cancellation: Callable[[], None], existing_names: Container[str] = ()
 ) -> None:
-    """Create entries in root, whatever the umask is. A directory in existing_names may exist, with its mode."""
+    """Create entries in root, whatever the umask is. One in existing_names may exist, and differ only in time."""
     os.makedirs(root, exist_ok=True)
     for name, mode, content, _ in entries:
-        check_cancellation()
         path = f"{root}/{name}"
+        exists = name in existing_names and _touch_entry(path)
+        if exists and content != OPAQUE_DIRECTORY:
+            continue
+        check_cancellation()
         if stat.S_ISLNK(mode):
-            os.symlink(content, path)
+            if not exists:
+                os.symlink(content, path)
             continue
         if stat.S_ISDIR(mode):
-            try:
+            if not exists:
                 os.mkdir(path)
-            except FileExistsError:
-                if name not in existing_names:
-                    raise
-                if not content:
-                    continue
             if content == OPAQUE_DIRECTORY:
                 os.setxattr(path, "user.overlay.opaque", b"y")
         else:
             write_file(path, content, check_cancellation)
         os.chmod(path, stat.S_IMODE(mode))
     date_entries(root, entries)
+
+
+def _touch_entry(path: str) -> bool:
+    """Return whether path exists. Sites purge scratch space."""
+    try:
+        os.utime(path, follow_symlinks=False)
+    except FileNotFoundError:
+        return False
+    return True
 
 
 def copy_tree(source_root: str, root: str, check_cancellation: Callable[[], None]) -> None:
@@ -128,6 +137,16 @@ def read_inode_flags(fd: int) -> int:
     with suppress(OSError):
         return int.from_bytes(fcntl.ioctl(fd, _FS_IOC_GETFLAGS, bytes(4)), "little")
     return 0
+
+
+def read_attributes(fd: int) -> dict[str, bytes]:
+    """Return the extended attributes, of which a filesystem without support for them has none."""
+    try:
+        return {name: os.getxattr(fd, name) for name in os.listxattr(fd)}
+    except OSError as error:
+        if error.errno != errno.ENOTSUP:
+            raise
+        return {}
 
 
 def open_directory(path: str, dir_fd: int | None) -> int:

@@ -68,3 +68,11 @@ def test_purge_of_an_idle_supervisors_directory_fails_no_command(harness, worker
     (directory,) = worker.data_dir.glob("executor/executions/supervisor-*/root/forerun/work")
     shutil.rmtree(directory.parents[2])
     assert worker.read_stdout("ls -A / /var") == expected
+
+
+def test_purge_of_one_mount_point_fails_no_command(harness, worker):
+    expected = worker.read_stdout("ls -A /etc")
+    wait_for_supervisors(harness, worker)
+    (directory,) = worker.data_dir.glob("executor/executions/supervisor-*/root/etc")
+    directory.rmdir()
+    assert worker.read_stdout("ls -A /etc") == expected

@@ -167,3 +167,28 @@ def test_supervisor_shows_a_system_directory_that_has_replaced_an_earlier_one(ha
 def test_shell_starts_with_default_signals_and_only_the_standard_descriptors(worker):
     command = "grep -E '^Sig(Blk|Ign)' /proc/self/status | cut -f 2; cut -d ' ' -f 5 /proc/$$/stat; ls /proc/self/fd"
     assert worker.read_stdout(command).split() == ["0" * 16, "0" * 16, "3", "0", "1", "2", "3"]
+
+
+DESCRIBE_DEVICES = """
+    stat -c '%n %a' /dev/shm /dev/pts /dev/pts/*; ls -A /dev/shm; find /dev/shm /dev/pts -mmin +60
+    python3 -c "import os; print(os.listxattr('/dev/shm'), os.ttyname(os.openpty()[1]))"
+"""
+
+
+def test_commands_with_only_the_system_tree_mount_it_once(harness, worker):
+    def read_mount_ids(script):
+        wait_for_supervisors(harness, worker)
+        return worker.read_stdout(f"{script}; grep -E ' /(proc|dev/shm) ' /proc/self/mountinfo; stat -c %z /dev/shm")
+
+    assert len({read_mount_ids("touch /tmp/x; sleep 0.02") for _ in range(3)}) == 1
+
+
+@pytest.mark.parametrize(
+    "script",
+    ["touch /dev/shm/x", "chmod 700 /dev/shm", "chmod 700 /dev/pts", "chmod 0 /dev/pts/ptmx", "touch -d @1 /dev/shm"],
+)
+def test_next_command_sees_no_change_of_the_kept_devices(harness, worker, script):
+    expected = worker.read_stdout(DESCRIBE_DEVICES)
+    for _ in range(3):  # At least one of these runs in a kept namespace.
+        wait_for_supervisors(harness, worker)
+        assert worker.read_stdout(f"{DESCRIBE_DEVICES}\n{script}") == expected
