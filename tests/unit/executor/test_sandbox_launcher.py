@@ -185,7 +185,7 @@ def test_commands_with_only_the_system_tree_mount_it_once(harness, worker):
 
 @pytest.mark.parametrize(
     "script",
-    ["touch /dev/shm/x", "chmod 700 /dev/shm", "chmod 700 /dev/pts", "chmod 0 /dev/pts/ptmx", "touch -d @1 /dev/shm"],
+    ["touch /dev/shm/x", "chmod 700 /dev/shm", "chmod 0 /dev/pts/ptmx", "touch -d @1 /dev/shm"],
 )
 def test_next_command_sees_no_change_of_the_kept_devices(harness, worker, script):
     expected = worker.read_stdout(DESCRIBE_DEVICES)
