@@ -56,7 +56,9 @@ def measure_round(workers: int, slots: int, task_count: int) -> None:
     options = ClusterOptions(workers=workers, slots=slots, schedulers=2)
     with run_local_cluster(None, options) as cluster, Client(cluster.directory) as client:
         tasks = generate_tasks(task_count)
-        job_id = client.submit(PreparedJob(compile_tasks(tasks, PARTITION_COUNT), compile_s=0))
+        job_id = client.submit(
+            PreparedJob(compile_tasks(tasks, PARTITION_COUNT, header={"order": "groups"}), compile_s=0)
+        )
         windows = {}
 
         def run_change(label: str, *arguments: str) -> None:

@@ -197,6 +197,8 @@ release has written meanwhile; if both have written, one history is set aside.
 | `job-keys`, `running-jobs`, `resumable-jobs` | Job | Indexes by id and by state |
 | `tombstones` | Deleted job | Its last state |
 | `closed-uploads` | Upload with garbage | That no submission may name it |
+| `actions` | Revision | What a [user](users.md) did then |
+| `recoveries` | Request of `recover` | That it is in `actions` |
 | `job-histories` | Job | A `job-history` |
 | `job-fragments` | Job id | The parts so far of a submission or restore that exceeds one command |
 | `log-states` | Partition | The log's length, its sealed length, and the counts as of its last entry |

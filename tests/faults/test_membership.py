@@ -1,7 +1,6 @@
 """Changes of membership under load and faults. run_cluster checks each history against P1 to P5."""
 
 import shutil
-import signal
 import time
 from contextlib import closing
 from functools import partial
@@ -169,10 +168,12 @@ def test_changes_during_overlapping_random_faults_on_five_stores(run_cluster):
 def test_process_from_before_a_move_and_a_move_back_exits(open_cluster):
     with open_cluster(scheduler_count=1, worker_count=0) as cluster:
         operator = Operator(cluster)
-        cluster.signal_nodes(signal.SIGSTOP, "store-0")
-        operator.run_command("move-store", "store-0", operator.define_process("store-0")[1])
-        operator.run_command("move-store", "store-0", f"127.0.0.1:{cluster.ports['store-0']}")
-        cluster.signal_nodes(signal.SIGCONT, "store-0")
+
+        def move_twice(membership):  # The process sees only the result, as if it had been cut off in between.
+            moved = changes.move_store("store-0", "127.0.0.1:1", membership)
+            return changes.move_store("store-0", f"127.0.0.1:{cluster.ports['store-0']}", moved)
+
+        changes.change_membership(operator.directory, move_twice)
         cluster.wait_for_exits("store-0")  # It would claim to remember every write that store-0 has acknowledged.
         cluster.start_nodes("store-0")
         cluster.wait_until_ready()

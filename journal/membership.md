@@ -1,0 +1,58 @@
+# Changing the membership of a running cluster
+
+## The problem
+
+The stores and schedulers were a list in four JSON files. A new address needed an edit of `authority.json`, new files on every machine and a full stop of about 20 s.
+The handshake compared the lists of stores and refused a peer with another one, which prevented two majorities and also every rolling change.
+
+## Where the record lives
+
+Only the last option was built. The others were rejected by reasoning.
+
+| Option | Why not |
+| --- | --- |
+| A table of the replicated records, changed by a command | It gives compare-and-swap. But a store needs the addresses before it has a quorum or any records, so a second copy in a file is needed anyway. A record can be flushed, applied or durable, and the fence would have to pick one. `recover` and old disks can roll it back, and with it a revocation. Nothing could change during an outage. |
+| etcd's own membership | It is discarded at each [cold start](cold-start.md), and does not decide durability. |
+| Joint consensus, or two versions with the store vacant in between | Not needed; see below. |
+| A record that the CA signs, whose greatest version wins | Any process may relay it, a client too, and no old disk can undo it. The price is that a change needs `authority.json`, which a new etcd certificate needs anyway. |
+
+`authority.json` is the only writer. A command first connects to the stores, so a file from a backup continues from their version. Two copies that sign one version
+at the same time are ordered by their hashes, and the loser's command fails if it notices. A command that has already returned can still lose to a copy that
+reached no store before it signed.
+
+## How it travels
+
+The first plan closed every connection after a change and let the handshakes spread it. That makes every worker reconnect to every scheduler, and fails transfers in progress.
+Instead the greeting has the record's rank, and a process sends a newer record on each of its connections **before any other frame**. So whoever hears from a process knows at least what it knew.
+The frame starts with 0xc1, which MessagePack never uses, and is looked for only after the decoder has failed. Other frames pay nothing.
+
+## Why one step suffices
+
+The names of the stores are fixed, so a move is a restart, perhaps with an empty disk, whose old process may still run. We expected to need a separate fence, and found that the
+start-up rules already have one: a new process has made no promise and is not current, so it joins or starts a generation only after a majority of the *other* stores has answered it.
+By answering they have adopted the record, and have closed their links to the old address. The old process and the uninformed stores are then a minority.
+A store that forgets the record by a restart is a new process too, and must ask again. So saving the record matters for finding the peers, not for safety.
+
+Four cases needed a rule:
+
+| Case | Rule |
+| --- | --- |
+| The old machine restarts, has saved the record, and believes that it is at the new address. It could take the learner that etcd admits for its successor. | A store is admitted only if the process that answers at its address has the caller's random id. Proposals were already read only from that address. |
+| A store moves away and back while its first process is cut off. That process would claim to be current, and lack what the second one acknowledged. | A member has the version of its last move, and a process exits when its own entry changes. |
+| Two stores move in quick succession with copies of their disks, and start cold with the third, while the two old processes still form a majority. | A move needs a majority that serves without that store. `--offline` is the operator's statement that no old process runs. |
+| The record has reached one store, the successor starts, and `recover --without` excludes the other, which still serves with the old process. | `store.json` is written only after a majority has saved the record. `cluster renew` after an interrupted move writes it earlier, and leaves this case to the operator. |
+
+The moved store's old etcd member stays a voter until its successor is admitted, as after a crash. Adding the successor first would keep three copies throughout, but needs a fourth name in every majority.
+
+## Finding the cluster with an old file
+
+A worker dials only schedulers, and a client mostly stores, and all of either may have been replaced. So a worker without a scheduler connects to the stores, and a client without a store to the schedulers.
+A client's saved record is keyed by the path of its connection file, because a copy of a local cluster's directory has the same cluster id.
+
+## Tests
+
+`tests/faults/test_membership.py` records histories while every scheduler and store is replaced, while an isolated leader is moved, across an interrupted move that splits the stores two against two,
+and under random faults on five stores. Five seeded bugs each fail one of them: no check of the process id, no version of a member, no precondition of a move, a cold start without the absent store, and no discovery by workers.
+The second survived at first: the paused process found the intermediate version in its socket. The test now hands it only the result of both moves.
+
+The exhaustive model of the start-up has no second process of one name, so the argument above is not model-checked.
