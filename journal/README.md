@@ -103,6 +103,8 @@ places where the manual promised less than the README.
 - [Each store keeps its own copy of the records](record-copies.md)
 - [Cold starts with generations](cold-start.md)
 - [Starting etcd on disks that may be old or empty](etcd-start-up.md)
+- [Changing the membership of a running cluster](membership.md)
+- [Users, roles and revocation](users.md)
 - [Forked histories, empty majorities and stalled disks](forked-histories.md)
 - [Stores on full disks](full-disks.md)
 - [Bulk writes and the quorum](bulk-writes.md)
