@@ -5,7 +5,7 @@ import os
 import sys
 import time
 
-if "SLOT_TRACE_DIR" in os.environ and sys.orig_argv[1:5] == ["-P", "-m", "forerun.cluster.node", "worker"]:
+if "SLOT_TRACE_DIR" in os.environ and "worker" in sys.orig_argv[3:5]:
     from forerun.worker.server import WorkerServer
     from forerun.worker.slots.machine import WorkerSlots
     from forerun.worker.transfer.inputs import InputFetcher
