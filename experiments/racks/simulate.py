@@ -78,10 +78,19 @@ def run_night(arguments, scenario, seed):
     links, reported_bytes = Links(), Counter()
     tasks = sort_tasks(list(Workload("panel", arguments.samples, seed=seed).generate_tasks()))
     losses = list_losses(arguments, scenario)
+    staged, fetched_bytes = set(), Counter()
     fetch_inputs = links.delay_routine(Executor.hold_inputs, lambda each: each.inputs)
 
     def stage_inputs(executor, request):
-        previous_bytes = links.byte_counts.total()
+        previous_bytes, files = links.byte_counts.total(), [getattr(each, "files", ()) for each in request.inputs]
+        missing = [
+            each for each, own in zip(request.inputs, files, strict=True) if own and links.is_missing(executor, own[0])
+        ]
+        key = request.task, request.is_audit, *(file.digest for own in files for file in own)
+        for each in missing:
+            kind = "reference" if each.task_id.startswith("ref/") else "repeat" if key in staged else "first"
+            fetched_bytes[kind] += each.files[0].size
+        staged.add(key)
         steps = fetch_inputs(executor, request)
         delay_s = next(steps, 0)
         reported_bytes[executor] += links.byte_counts.total() - previous_bytes
@@ -140,6 +149,8 @@ def run_night(arguments, scenario, seed):
         "executions": sum_counter(job, "execution_count"),
         "checkpointed_gb": sum_counter(job, "checkpointed_bytes") / 1e9,
         "fetched_gb": links.byte_counts.total() / 1e9,
+        "replicated_gb": (links.byte_counts.total() - fetched_bytes.total()) / 1e9,
+        **{f"{kind}_gb": byte_count / 1e9 for kind, byte_count in sorted(fetched_bytes.items())},
     }
 
 

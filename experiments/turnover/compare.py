@@ -75,6 +75,9 @@ class Links:
         self.byte_counts = Counter()  # By whether the blob is a reference.
         self._arrival_times = defaultdict(dict)  # By executor and digest.
 
+    def is_missing(self, executor, file):
+        return not (file.data or file.digest in executor.blobs or file.digest in self._arrival_times[executor])
+
     def delay_routine(self, routine, get_outputs):
         def run_delayed(executor, request):
             now, times = executor._cluster.loop.now, self._arrival_times[executor]

@@ -144,3 +144,15 @@ def test_owner_yields_to_a_peer_that_reaches_many_more_workers_and_declines_offe
     assert finish_job(cluster, job) < 60 + 3
     assert job.owners[0].epoch == 2
     assert_nothing_discarded(cluster, job)
+
+
+def test_takeover_does_not_wait_again_for_workers_that_fell_silent_with_the_owner():
+    cluster = start_cluster(make_workers(6), scheduler_count=2)
+    job = cluster.submit_job(make_tasks("a", 2000, sleep_ms=50))
+    cluster.run_for(6)
+    for name in get_owner_name(job, "a-0"), "worker-0", "worker-1":
+        cluster.nodes[name].pause()
+    cluster.run_for(0.1)
+    commit_count = cluster.counts["commits"]
+
+    cluster.run_until(lambda: cluster.counts["commits"] > commit_count, timeout_s=2.6)

@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from forerun.resources import Resources
 from forerun.sink.records import Counters
 
 _MAX_DESCRIBED_ERROR_COUNT = 10
@@ -81,6 +82,7 @@ class WorkerStatus(Struct):
     blame_count: int
     slowness: str = ""  # What it does far more slowly than the median worker.
     confinement_error: str = ""  # Why it runs no confined command.
+    resources: dict[str, int] = {}
 
 
 class SchedulerStatus(Struct):
@@ -98,6 +100,24 @@ class SchedulerStatus(Struct):
     @property
     def worker_count(self) -> int:
         return len(self.responsive_workers)
+
+
+class GetWaitingWork(Struct, tag=True):
+    """Answered by WaitingWork."""
+
+
+class WaitingExecutions(Struct):
+    """Executions of one size that lack a worker."""
+
+    count: int
+    cpus: int = 1
+    memory_mb: int = 0
+    resources: Resources = ()  # Those that the worker must have.
+
+
+class WaitingWork(Struct):
+    executions: list[WaitingExecutions]
+    workers: list[WorkerStatus]  # The connected ones.
 
 
 class GetForgottenWorkers(Struct, tag=True):

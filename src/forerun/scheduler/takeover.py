@@ -30,10 +30,11 @@ class Takeover:
         self._check_count += not self._registry.is_reconnecting()
 
     def is_complete(self) -> bool:
+        """A worker's silence before the takeover counts towards the timeout, since both may have one cause."""
         registry = self._registry
         if registry.is_reconnecting():
             return False
-        return self._check_count >= INVENTORY_TIMEOUT_CHECKS or (
-            len(self.inventories) >= registry.responsive_count
-            and all(name in self.inventories for name, worker in registry.workers.items() if worker.is_responsive)
+        return self._check_count >= INVENTORY_TIMEOUT_CHECKS or all(
+            name in self.inventories or not worker.is_responsive or worker.silent_checks >= INVENTORY_TIMEOUT_CHECKS
+            for name, worker in registry.workers.items()
         )

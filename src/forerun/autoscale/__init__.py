@@ -1,0 +1,1 @@
+"""Workers that follow the demand: a policy without I/O, and the Slurm commands that carry it out."""
