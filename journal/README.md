@@ -41,6 +41,7 @@ places where the manual promised less than the README.
 - [Sharing workers among schedulers](worker-sharing.md)
 - [When an audit may stop a speculative execution](preemption.md)
 - [Slow machines](slow-machines.md)
+- [Workers that follow the demand](autoscaling.md)
 - [Placement for files](locality.md)
 - [Starting a job before its acknowledgement](early-start.md)
 - [Transport: TLS for small frames](transport.md)

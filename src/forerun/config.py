@@ -74,6 +74,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     host: str = field(default_factory=socket.gethostname)  # The failure domain.
     kernel_id: str = ""  # Workers with an equal, non-empty kernel_id are one failure domain, whatever their host.
     scans_host_at_start: bool = False  # Otherwise the first command's result waits for the scan of the host's programs.
+    idle_timeout_s: float | None = None  # The worker drains after this long without work.
     corrupt_rate: float = 0.0  # Stand-in for a faulty machine: the share of executions that it corrupts.
     slowdown: float = 1.0  # Stand-in for a slow machine: multiplies the duration of synthetic tasks.
 

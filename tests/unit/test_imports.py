@@ -27,7 +27,7 @@ LAYERS = [
     ["cluster.local"],
     ["client"],
     ["check"],
-    ["dashboard", "wdl"],
+    ["autoscale", "dashboard", "wdl"],
     ["cli"],
     ["__init__", "__main__"],
 ]

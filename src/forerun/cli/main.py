@@ -45,6 +45,7 @@ COMMANDS = {
     "store": ("forerun.cli.nodes:run_store", "Run a store."),
     "scheduler": ("forerun.cli.nodes:run_scheduler", "Run a scheduler."),
     "worker": ("forerun.cli.nodes:run_worker", "Run a worker."),
+    "autoscale": ("forerun.cli.autoscale:app", "Start workers in a batch system as work waits."),
 }
 
 

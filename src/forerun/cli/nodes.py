@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
-from forerun.cli.options import DiskOption, ResourceOption, parse_resource_options
+from forerun.cli.options import DiskOption, ResourceOption, parse_resource_options, reject_nan
 from forerun.cluster.node import run_node
 from forerun.cluster.options import MAX_SLOTS
 from forerun.config import ClusterConfig, NodeConfig, check_stand_ins, load_cluster_config
@@ -79,6 +79,10 @@ def run_worker(
     failure_domain: Annotated[
         str | None, typer.Option(help="An audit always runs in another domain. Default: this machine.")
     ] = None,
+    idle_timeout: Annotated[
+        float | None,
+        typer.Option(min=1, metavar="SECONDS", callback=reject_nan, help="Drain after this long without work."),
+    ] = None,
     corrupt_rate: Annotated[float, typer.Option(help="Stand-in: corrupt this share of executions.")] = 0.0,
     slowdown: Annotated[float, typer.Option(help="Stand-in: lengthen synthetic tasks by this factor.")] = 1.0,
     log_file: LogFileOption = None,
@@ -103,6 +107,7 @@ def run_worker(
         kernel_id=kernel_id,
         resources=resolve_worker_resources(parse_resource_options(resources) or {}),
         scans_host_at_start=True,
+        idle_timeout_s=idle_timeout,
         corrupt_rate=corrupt_rate,
         slowdown=slowdown,
     )

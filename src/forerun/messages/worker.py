@@ -463,6 +463,14 @@ class Draining(Message):
     """The worker takes no more executions. It exits once they are reported and every partition is handed over."""
 
 
+class Idle(Message):
+    """Repeated by a worker with an idle timeout while it has no execution. May be answered by ExecutionsWaiting."""
+
+
+class ExecutionsWaiting(Message):
+    """The worker could run an execution that waits, for example for a second failure domain."""
+
+
 class HandOverOutputs(Message):
     """A draining worker holds these outputs of a job that has no partition there. Ignored if the job runs."""
 
@@ -503,6 +511,7 @@ CacheMessage = (
     | EndedJobs
     | DrainProgress
     | HandoverProgress
+    | ExecutionsWaiting
     | ToWorkerTrees
     | SourceAdvice
 )
@@ -531,6 +540,7 @@ FromWorker = (
     | Contained
     | RetainedJobs
     | Draining
+    | Idle
     | HandOverOutputs
     | Confinement
     | Pong

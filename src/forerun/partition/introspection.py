@@ -13,7 +13,7 @@ from forerun.partition.components import Components
 from forerun.partition.edges.imports import SubscriptionState
 from forerun.partition.forecast import EXECUTIONS_PER_TASK
 from forerun.partition.reactor import PartitionReactor
-from forerun.partition.state.attempts import Attempt
+from forerun.partition.state.attempts import Attempt, Requirements
 from forerun.partition.state.outputs import BlobOutput
 
 SLOW_COMMIT_S = 1.0
@@ -125,6 +125,11 @@ def explain_task(reactor: PartitionReactor, task: int, attempt_budget: int) -> T
         ],
         remote_inputs=[tasks.get_task(each) for each in tag if each >= tasks.task_count],
     )
+
+
+def count_ready_tasks(reactor: PartitionReactor) -> dict[Requirements, int]:
+    counts = reactor.parts.queue.buckets.count_by_example() if reactor.count_launchable() else {}
+    return {reactor.parts.attempts.build_requirements(vertex): count for vertex, count in counts.items()}
 
 
 def find_live_attempt(reactor: PartitionReactor, task: int) -> Attempt | None:

@@ -125,17 +125,18 @@ class WorkerRegistry:
         tools = self.tools.jobs.get(job_key)
         return not tools or (not worker.confinement_error and tools.is_usable(worker.name, task_mounts))
 
+    def is_capable(self, worker: Worker, job_key: int, size: Size) -> bool:
+        """Like is_eligible, but also while worker is absent, draining, in a backoff or still obtaining trees."""
+        tools = self.tools.jobs.get(job_key)
+        is_unable = tools and (worker.confinement_error or tools.is_unable(worker.name, size.mounts))
+        return not is_unable and worker.size.can_fit(size)
+
     def list_eligible(self, job_key: int | None = None, size: Size | None = None) -> list[Worker]:
         return [worker for worker in self.workers.values() if self.is_eligible(worker, job_key, size)]
 
     def list_prospective(self, job_key: int, size: Size) -> list[Worker]:
         """Like list_eligible, but with the workers that are still obtaining the job's trees."""
-        tools = self.tools.jobs.get(job_key)
-        return [
-            worker
-            for worker in self.list_eligible(size=size)
-            if not (tools and (worker.confinement_error or tools.is_unable(worker.name, size.mounts)))
-        ]
+        return [worker for worker in self.list_eligible() if self.is_capable(worker, job_key, size)]
 
     def list_healthy(self, job_key: int | None = None) -> list[Worker]:
         """Like list_eligible, but without the quarantined workers."""
@@ -143,7 +144,7 @@ class WorkerRegistry:
 
     def list_capable(self, job_key: int, size: Size) -> list[CapableWorker]:
         """Like list_eligible, but with the workers that are absent, draining or in a backoff."""
-        now, tools = self._get_time(), self.tools.jobs.get(job_key)
+        now = self._get_time()
         return [
             CapableWorker(
                 worker.site,
@@ -151,8 +152,7 @@ class WorkerRegistry:
                 inf if worker.is_responsive else now - worker.absent_since,
             )
             for worker in self.workers.values()
-            if worker.size.can_fit(size)
-            if not (tools and (worker.confinement_error or tools.is_unable(worker.name, size.mounts)))
+            if self.is_capable(worker, job_key, size)
         ]
 
     def list_resource_names(self) -> frozenset[str]:

@@ -35,9 +35,11 @@ from forerun.messages.worker import (
     Draining,
     EarlyOffers,
     EndedJobs,
+    ExecutionsWaiting,
     FromWorker,
     Grant,
     Hello,
+    Idle,
     Inventory,
     Occupancy,
     PartitionKey,
@@ -177,8 +179,18 @@ class Scheduler:
                     self._early_starter.record_offers(name, offers, now)
                 case Confinement(error):
                     registry.record_confinement(worker, error)
+                case Idle() if self._has_work_for(worker):
+                    self.tables.outbox.queue_message(name, ExecutionsWaiting())
                 case Draining():
                     registry.start_drain(worker)
+
+    def _has_work_for(self, worker: Worker) -> bool:
+        """A partition is claimed only once two workers respond, so the first must stay for the second."""
+        registry, waiting = self.tables.registry, self.tables.executions.waiting
+        keys = [key for key in waiting.list_keys() if waiting.find_first(key)]
+        keys += [key for reactor, _ in self._active.values() for key in waiting.count_ready(reactor)]
+        is_usable = any(registry.is_capable(worker, key.partition_key.job_key, key.size) for key in keys)
+        return (is_usable or self.has_unclaimed_partition) and worker.name not in registry.health.quarantined
 
     def _accept_report(self, worker: Worker, report: Report, now: float) -> None:
         if partition := self.partitions.mark_changed(report.partition_key):
@@ -337,6 +349,10 @@ class Scheduler:
             self._update_quarantines()
             self._update_shares()
 
+    @property
+    def has_unclaimed_partition(self) -> bool:
+        return any(self._ownership.find_claimable(self.partitions.assignments))
+
     def predict_claims(self) -> list[Claim]:
         return self._ownership.predict_claims(self.partitions.assignments)
 
@@ -459,7 +475,10 @@ class Scheduler:
         tables = self.tables
         # The answers to pings also keep the usage of a filling disk current.
         loads, is_busy = tables.loads.by_name, tables.executions.is_busy
-        tables.registry.check_liveness(lambda name: is_busy(name) or loads[name].disk_usage > DEPTH_FIRST_USAGE)
+        expects_takeover = bool(self.predict_claims())  # Workers may be lost together with the silent owner.
+        tables.registry.check_liveness(
+            lambda name: expects_takeover or is_busy(name) or loads[name].disk_usage > DEPTH_FIRST_USAGE
+        )
         self._disks.reduce_usage(now)
         self._duplicator.restart_if_stalled(now)
         tables.executions.compact_tables()

@@ -1,6 +1,6 @@
 """Answers clients' read-only questions about a scheduler's state."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import islice
 
@@ -12,13 +12,17 @@ from forerun.messages.status import (
     GetStatus,
     SchedulerStatus,
     TaskExplanation,
+    WaitingExecutions,
+    WaitingWork,
     WorkerState,
     WorkerStatus,
     describe_confinement_errors,
 )
 from forerun.messages.worker import AUDIT, PRIMARY, PartitionKey
+from forerun.partition.forecast import EXECUTIONS_PER_TASK
 from forerun.partition.introspection import (
     build_partition_status,
+    count_ready_tasks,
     encode_committed_bitmap,
     explain_task,
     find_live_attempt,
@@ -26,10 +30,10 @@ from forerun.partition.introspection import (
     list_awaited_blobs,
     read_task_id,
 )
-from forerun.partition.state.attempts import Attempt
+from forerun.partition.state.attempts import Attempt, Requirements
 from forerun.placement.registry import Worker
 from forerun.placement.tables import Partition, PlacementTables
-from forerun.resources import format_resources
+from forerun.resources import Resources, format_resources
 from forerun.scheduler.core import Scheduler
 from forerun.scheduler.forecasts import iterate_long_running
 from forerun.text import MAX_NAME_COUNT, join_names
@@ -76,6 +80,33 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
     )
 
 
+def describe_waiting_work(scheduler: Scheduler) -> WaitingWork:
+    """The tasks of a partition without an owner are unknown, so it counts as one attempt of the least size."""
+    tables, waiting = scheduler.tables, scheduler.tables.executions.waiting
+    counts = Counter[tuple[int, int, int, Resources, Resources]]()
+
+    def add_executions(job_key: int, requirements: Requirements, count: int) -> None:
+        size = waiting.find_class(job_key, requirements)
+        counts[job_key, requirements.cpus, requirements.memory_mb, size.resources, size.limited] += count
+
+    tables.selector.refresh_pools()
+    for key in waiting.list_keys():
+        attempts = (each for each in waiting.get_subqueue(key) if each.awaits_result(key.role))
+        is_pair = key.role == PRIMARY and not key.excluded_domain
+        for requirements, count in Counter(each.requirements for each in attempts).items():
+            add_executions(key.partition_key.job_key, requirements, count * (1 + is_pair))
+    for reactor, _ in scheduler.partitions.active.values():
+        for requirements, count in count_ready_tasks(reactor).items():
+            add_executions(reactor.key.job_key, requirements, EXECUTIONS_PER_TASK * count)
+    limits = {each.job.key: dict(each.job.limits) for each in scheduler.partitions.assignments.jobs}
+    executions = [WaitingExecutions(EXECUTIONS_PER_TASK)] * scheduler.has_unclaimed_partition
+    for (job_key, cpus, memory_mb, resources, limited), count in counts.items():
+        count = min([count, *(limits[job_key][name] // units for name, units in limited)])
+        executions.append(WaitingExecutions(count, cpus, memory_mb, resources))
+    workers = [_build_worker_status(tables, worker) for worker in tables.registry.list_connected()]
+    return WaitingWork(executions, workers)
+
+
 def _list_awaited_workers(tables: PlacementTables, partition: Partition) -> list[str]:
     blobs, workers = list_awaited_blobs(partition.reactor, MAX_INSPECTED_OUTPUTS), tables.registry.workers
     holders = {name for blob in blobs for name in partition.replicas.get_workers(blob.task, blob.digest)}
@@ -97,6 +128,7 @@ def _build_worker_status(tables: PlacementTables, worker: Worker) -> WorkerStatu
         blame_count=health.get_blame_count(worker.name),
         slowness=tables.speeds.slow[worker.name].description if worker.name in tables.speeds.slow else "",
         confinement_error=worker.confinement_error,
+        resources=worker.hello.resources,
     )
 
 

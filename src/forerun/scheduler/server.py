@@ -20,7 +20,7 @@ from forerun.messages.certificates import GetCertificateExpiries
 from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.early_start import StartSources
 from forerun.messages.peer import PeerHello, PeerMessage, split_frames
-from forerun.messages.status import ExplainTasks, GetCommittedTasks, GetStatus
+from forerun.messages.status import ExplainTasks, GetCommittedTasks, GetStatus, GetWaitingWork
 from forerun.messages.stored_outputs import StoreOutputs
 from forerun.messages.trees import CompareTrees, GetDonors
 from forerun.messages.worker import FromWorker, Hello, PartitionKey, ToWorker
@@ -42,7 +42,7 @@ from forerun.scheduler.connections import NamedConnections
 from forerun.scheduler.core import TICK_INTERVAL_S, Scheduler
 from forerun.scheduler.ended_jobs import EndedJobHandover
 from forerun.scheduler.generations import GenerationConflicts
-from forerun.scheduler.introspection import build_status, encode_committed_tasks, explain_tasks
+from forerun.scheduler.introspection import build_status, describe_waiting_work, encode_committed_tasks, explain_tasks
 from forerun.scheduler.loading import read_partition
 from forerun.scheduler.metrics import collect_samples
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
@@ -124,6 +124,7 @@ class SchedulerServer:
         config, node, core = self._config, self._node, self._core
         rpc = RpcServer()
         rpc.register(GetStatus, lambda request: build_status(core, request), READERS)
+        rpc.register(GetWaitingWork, lambda _: describe_waiting_work(core), READERS)
         rpc.register(GetCertificateExpiries, lambda _: self._get_expiry_times(), READERS)
         rpc.register(ExplainTasks, lambda request: explain_tasks(core, request), READERS)
         rpc.register(GetCommittedTasks, partial(encode_committed_tasks, core), READERS)

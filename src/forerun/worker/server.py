@@ -23,13 +23,16 @@ from forerun.messages.worker import (
     HASH,
     CacheMessage,
     Confinement,
+    Dispatch,
     Draining,
     DrainProgress,
     ErrorKind,
+    ExecutionsWaiting,
     FromWorker,
     HandOverOutputs,
     HandoverProgress,
     Hello,
+    Idle,
     PartitionKey,
     RetainedJobs,
     ToWorker,
@@ -56,6 +59,7 @@ DISCOVERY_INTERVAL_S = 2.0
 TRIAL_TIMEOUT_S = 5.0  # After this long, a worker connects without knowing whether it can confine commands.
 TRIAL_RETRY_INTERVAL_S = 30.0
 DRAIN_POLL_INTERVAL_S = 0.05
+IDLE_POLL_INTERVAL_S = 0.5
 
 _DECODER = msgpack.Decoder(list[ToWorker])
 
@@ -104,6 +108,7 @@ class WorkerServer:
         self._file_requests = FileRequests(executor, self._send_reply)
         executor.trees.set_listener(self._send_to_all)
         self._handover = Handover()
+        self._has_had_work = False  # Since the previous poll of wait_until_idle.
         self._slots = WorkerSlots(
             self, Random(), node.slots, node.memory_mb, node.corrupt_rate, node.slowdown, node.resources
         )
@@ -210,7 +215,7 @@ class WorkerServer:
             self._handover.record_job_progress(message, time.monotonic())
         elif isinstance(message, SourceAdvice):
             self._executor.sources.advisor.receive_advice(message)
-        else:
+        elif not isinstance(message, ExecutionsWaiting):
             self._file_requests.handle_message(scheduler, message)
 
     def _send_reply(self, scheduler: str, message: FromWorker) -> None:
@@ -234,6 +239,7 @@ class WorkerServer:
         self._run_step()
 
     def _receive_frame(self, scheduler: str, messages: list[ToWorker]) -> None:
+        self._has_had_work = self._has_had_work or not {Dispatch, ExecutionsWaiting}.isdisjoint(map(type, messages))
         self._slots.receive_messages(scheduler, messages)
         self._run_step()
 
@@ -277,6 +283,17 @@ class WorkerServer:
         for connection in self._connections.values():
             connection.send([message])
 
+    async def wait_until_idle(self, timeout_s: float) -> None:
+        """Return after timeout_s in which the worker had no execution, and none waited that it could run."""
+        idle_s = 0.0
+        while idle_s < timeout_s:
+            self._has_had_work = not self._slots.is_idle
+            if not self._has_had_work:
+                self._send_to_all(Idle())
+            await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+            idle_s = 0 if self._has_had_work else idle_s + IDLE_POLL_INTERVAL_S
+        logger.info("idle for %g s", timeout_s)
+
     async def drain_executions(self) -> None:
         logger.info("draining")
         self._announce_state(Draining())
@@ -311,7 +328,7 @@ class WorkerServer:
 
 
 async def run_worker(config: ClusterConfig, node: NodeConfig) -> None:
-    """Run until cancelled, or until drained after SIGTERM."""
+    """Run until cancelled, or until drained after SIGTERM or node.idle_timeout_s."""
     retain_transfer_buffers()
     gc.freeze()
     gc.set_threshold(10_000, 20, 20)  # Each collection traverses the tables of holds and results.
@@ -328,6 +345,9 @@ async def run_worker(config: ClusterConfig, node: NodeConfig) -> None:
                 lambda: config.get_membership().schedulers, config.credentials, server.add_connection
             )
             tasks += map(group.create_task, (dialing, server.discover_schedulers(config), server.query_jobs()))
+            if node.idle_timeout_s:
+                tasks.append(group.create_task(server.wait_until_idle(node.idle_timeout_s)))
+                tasks[-1].add_done_callback(lambda _: terminated.set())
             await terminated.wait()
             await server.drain_executions()
             for task in tasks:

@@ -59,7 +59,7 @@ def build_cluster_status(
     expiry_times: dict[str, float],
 ) -> ClusterStatus:
     """incidents are those that the stores know, also of faults that the schedulers have forgotten."""
-    now, workers = time.time(), _merge_workers(schedulers)
+    now, workers = time.time(), merge_workers(each.workers for each in schedulers)
     counts = {each.name: (each.worker_count, len(each.partitions), each.stale_result_count) for each in schedulers}
     members = config.get_membership().schedulers
     summaries = [
@@ -99,11 +99,11 @@ def describe_store_outage(stores: Sequence[StoreStatus]) -> list[str]:
     ]
 
 
-def _merge_workers(schedulers: Iterable[SchedulerStatus]) -> list[WorkerStatus]:
+def merge_workers(views: Iterable[list[WorkerStatus]]) -> list[WorkerStatus]:
     """Add up the schedulers' counts for each worker, and take the most severe state that any of them reports."""
     merged: dict[str, WorkerStatus] = {}
-    for scheduler in schedulers:
-        for worker in scheduler.workers:
+    for view in views:
+        for worker in view:
             if total := merged.get(worker.name):
                 total.state = max(total.state, worker.state, key=_WORKER_STATES_BY_SEVERITY.index)
                 total.assigned_count += worker.assigned_count

@@ -61,6 +61,11 @@ class RankedBuckets:
     def count_by_size(self) -> dict[Hashable, int]:
         return {size: queue.task_count for size, queue in self._queues.items() if queue.task_count}
 
+    def count_by_example(self) -> dict[int, int]:
+        """Return the count of each kind that has queued tasks, by its element of example_vertices."""
+        counts = np.bincount(np.asarray(self._kinds)[np.frombuffer(self.is_queued, np.bool_)])
+        return {vertex: count for vertex, count in zip(self.example_vertices, counts.tolist(), strict=False) if count}
+
     def get_best_rank(self, size: Hashable) -> int:
         return self._queues[size].ranks[0]
 
