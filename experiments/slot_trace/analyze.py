@@ -73,7 +73,7 @@ def print_phases(rows, tasks):
     summaries = []
     for name, measure in phases.items():
         values = 1000 * np.array(list(map(measure, completed)))
-        summaries.append(f"{name} {values.mean():.0f}/{np.median(values):.0f}/{np.quantile(values, 0.99):.0f}")
+        summaries.append(f"{name} {values.mean():.1f}/{np.median(values):.1f}/{np.quantile(values, 0.99):.0f}")
     print("ms mean/p50/p99:", *summaries)
     unstarted_count = sum(not row["started"] for row in rows)
     horizons = Counter(round(row["horizon_s"], 1) for row in rows).most_common(3)
@@ -103,7 +103,8 @@ def main():
     tasks = load_job(Path(subprocess.check_output([*command, "--generate-only"], text=True).strip()))
     with tempfile.TemporaryDirectory() as temporary:
         directory = Path(os.environ.get("SLOT_TRACE_DIR", temporary))
-        environment = os.environ | {"SLOT_TRACE_DIR": str(directory), "PYTHONPATH": str(root)}
+        python_path = os.pathsep.join([str(root), *filter(None, [os.environ.get("PYTHONPATH")])])
+        environment = os.environ | {"SLOT_TRACE_DIR": str(directory), "PYTHONPATH": python_path}
         outputs = ["--json", directory / "metrics.json", "--timeline", directory / "timeline.csv"]
         subprocess.run([*command, *outputs], env=environment, stdout=subprocess.DEVNULL, check=False)
         metrics = json.loads((directory / "metrics.json").read_text())

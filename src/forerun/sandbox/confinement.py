@@ -132,7 +132,7 @@ class Confinement:
         )
         self.machine_files.open_statistics(launch, machine)
         mounts = launch.mounts + (write_resolver_files(launch.directory) if self._has_network else [])
-        kept, key = self._kept_namespace, (launch.cpus, launch.memory_mb, launch.system_key, launch.system_mounts)
+        kept, key = self._kept_namespace, (machine, launch.system_key, launch.system_mounts)
         if launch.layers or mounts or launch.devices or not launch.system_mounts:
             self._mount_root(launch, machine, mounts, None)
         elif kept.key is None:
