@@ -135,7 +135,7 @@ def measure_slot_states(run, rows):
     size, states = int(run["total_s"] / STEP_S), defaultdict(int)
     reference_kib = REFERENCE_MB * 1e6 / run["plan"]["compression"] // 1024
     times = [row["time"] - run["started_at"] for row in run["timeline"]]
-    is_ready = np.interp(np.arange(size) * STEP_S, times, [row["ready"] for row in run["timeline"]], left=0) >= 1
+    ready_counts = np.interp(np.arange(size) * STEP_S, times, [row["ready"] for row in run["timeline"]], left=0)
     bounds = np.searchsorted(rows["worker"], np.arange(len(run["workers"]) + 1))
     for index in range(len(run["workers"])):
         each = select_rows(rows, slice(*bounds[index : index + 2]))
@@ -157,8 +157,9 @@ def measure_slot_states(run, rows):
         }.items():
             states[name] += (count := np.minimum(idle, count_active(*spans, size)))
             idle = idle - count
-        states["Idle: tasks are ready at a scheduler"] += idle * is_ready
-        states["Idle: no task is ready"] += idle * ~is_ready
+        states["Idle: no task is ready"] += idle
+    states["Idle: tasks are ready at a scheduler"] = np.minimum(states["Idle: no task is ready"], 2 * ready_counts)
+    states["Idle: no task is ready"] = states["Idle: no task is ready"] - states["Idle: tasks are ready at a scheduler"]
     return {name: counts / (len(run["workers"]) * run["slots_per_worker"]) for name, counts in states.items()}
 
 
