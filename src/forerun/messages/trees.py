@@ -37,12 +37,14 @@ class GetTreeListing(TreeMessage):
 
     name: str
     id: TreeId
+    omitted_parts: frozenset[bytes] = frozenset()  # By Part.key. Those that all compared trees have decide nothing.
 
 
 class TreeListing(TreeMessage):
     name: str
     id: TreeId
     data: bytes  # From tools.listings.encode_listing. Empty if the worker lacks the manifest.
+    omitted_parts: frozenset[bytes] = frozenset()
 
 
 class HoldTrees(TreeMessage):

@@ -44,7 +44,7 @@ class Election:
         self._outdated_workers: set[str] = set()  # Their answers precede a restart.
         self._quorum_at = inf
         self._chosen: dict[str, TreePin] = {}  # They wait for the listings of other trees.
-        self._listings: dict[tuple[str, bytes], Listing] = {}  # By name and version.
+        self._listings: dict[tuple[str, bytes, frozenset[bytes]], Listing] = {}  # By name, version and omitted parts.
         self._listing_deadlines: dict[tuple[str, str, bytes], float] = {}  # By worker, name and version.
 
     def restart(self, earlier_pins: dict[str, bytes]) -> None:
@@ -69,7 +69,7 @@ class Election:
         if self._listing_deadlines.pop((worker, message.name, message.id.version), None) is None:
             return
         if message.data:
-            self._listings[message.name, message.id.version] = decode_listing(message.data)
+            self._listings[message.name, message.id.version, message.omitted_parts] = decode_listing(message.data)
         else:
             self._withdraw_offer(worker, message.name)
 
@@ -165,7 +165,8 @@ class Election:
         ranked = sorted(ids, key=lambda each: -weights[ids[each].version])
         ranked.insert(1, next(each for each in ranked if domains[each] != domains[ranked[0]]))
         versions = list(dict.fromkeys(ids[each].version for each in ranked))[:MAX_COMPARED_COUNT]
-        listings = list(filter(None, [self._fetch_listing(name, version, ids, now) for version in versions]))
+        common_parts = frozenset.intersection(*(self.reports[worker][name].part_keys for worker in ids))
+        listings = list(filter(None, [self._fetch_listing(name, each, common_parts, ids, now) for each in versions]))
         if len(listings) < len(versions):
             return None
         indices = {worker: versions.index(each.version) for worker, each in ids.items() if each.version in versions}
@@ -181,14 +182,16 @@ class Election:
         difference = describe_difference(*map(listings.__getitem__, pair)) if len(pair) > 1 else TreeDifference()
         return TreePin((ids[first], ids[second]), (first, second), difference)
 
-    def _fetch_listing(self, name: str, version: bytes, ids: dict[str, TreeId], now: float) -> Listing | None:
+    def _fetch_listing(
+        self, name: str, version: bytes, omitted_parts: frozenset[bytes], ids: dict[str, TreeId], now: float
+    ) -> Listing | None:
         """Return the listing, or request it."""
-        if listing := self._listings.get((name, version)):
+        if listing := self._listings.get((name, version, omitted_parts)):
             return listing
         worker = next(worker for worker, each in ids.items() if each.version == version)
         if (key := (worker, name, version)) not in self._listing_deadlines:
             self._listing_deadlines[key] = now + ANSWER_TIMEOUT_S
-            self._send_message(worker, GetTreeListing(name, ids[worker]))
+            self._send_message(worker, GetTreeListing(name, ids[worker], omitted_parts))
         elif now >= self._listing_deadlines[key]:
             self._withdraw_offer(worker, name)
         return None

@@ -76,5 +76,5 @@ class TreeQueries:
             elif isinstance(message, TreeListing):
                 for election in self._elections.values():
                     election.record_listing(worker, message)
-                for answers in self._listings.values():
+                for answers in () if message.omitted_parts else self._listings.values():
                     answers[worker, message.id] = message.data

@@ -65,6 +65,11 @@ class Part(Struct, array_like=True, frozen=True, gc=False):
     large_file_count: int
     has_outer_links: bool
 
+    @property
+    def key(self) -> bytes:
+        """Return a prefix of version that suffices to compare hosts."""
+        return self.version[:8]
+
 
 class Manifest(Struct, array_like=True, frozen=True):
     parts: tuple[Part, ...]  # Outer ones first.

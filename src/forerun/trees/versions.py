@@ -28,6 +28,7 @@ class TreeReport(Struct, array_like=True, frozen=True):
     is_empty: bool = False  # It has no file, as when a filesystem is not mounted.
     locations: tuple[str, ...] = ()  # Its real paths, and "DEVICE:/path" in each filesystem. Overlaps share a prefix.
     architecture: str = ""  # Only for SYSTEM.
+    part_keys: frozenset[bytes] = frozenset()  # The Part.key of each of its parts.
 
 
 class TreeDifference(Struct, array_like=True, frozen=True):

@@ -9,11 +9,13 @@ import sys
 import threading
 import time
 from contextlib import ExitStack, suppress
+from functools import partial
 
 import pytest
 
-from forerun.messages.trees import HoldTrees
+from forerun.messages.trees import HoldTrees, TreeListing
 from forerun.messages.worker import ErrorKind
+from forerun.placement.donors import Choices, Election
 from forerun.tools.listings import decode_listing, describe_difference
 from forerun.trees import manifest
 from forerun.trees.versions import SYSTEM, PinnedTree, TreeDifference
@@ -628,6 +630,23 @@ def test_listings_of_two_versions_differ_in_the_changed_file(harness, start_host
         data = harness.runner.run(worker.executor.trees.own.read_listing(tree.name, worker.report_tree(tree.name).id))
         listings.append(decode_listing(data))
     assert describe_difference(*listings) == TreeDifference([f"{tree.root}/bin/tool"], 1)
+
+
+def test_election_lists_only_the_parts_in_which_hosts_differ(harness, start_host, tree, small_parts):
+    worker, reports, requests = start_host(), {}, []
+    for host, change in ("a", lambda root: None), ("b", CHANGES["tool"]):
+        change(tree.root)
+        reports[host] = worker.report_tree(tree.name)
+    election = Election(1, lambda *request: requests.append(request), Choices(1))
+    election.reports = {host: {tree.name: report} for host, report in reports.items()}
+    choose_pins = partial(election.choose_pins, [tree.name], {}, {"a": "a", "b": "b"}, False, 0)
+    assert choose_pins() is None and len(requests) == 2
+    for host, request in requests:
+        read_listing = partial(worker.executor.trees.own.read_listing, request.name, request.id)
+        data, whole = harness.runner.run(read_listing(request.omitted_parts)), harness.runner.run(read_listing())
+        assert len(decode_listing(data).path_keys) < len(decode_listing(whole).path_keys)
+        election.record_listing(host, TreeListing(request.name, request.id, data, request.omitted_parts))
+    assert choose_pins()[tree.name].difference == TreeDifference([f"{tree.root}/bin/tool"], 1)
 
 
 @pytest.mark.parametrize("change", CHANGES)

@@ -62,10 +62,10 @@ class HostTrees:
         """Spare the first job the wait for that, unless a worker of this host has done it before."""
         await self.get_tree(SYSTEM).scan_tree(0)
 
-    async def read_listing(self, name: str, tree_id: TreeId) -> bytes:
+    async def read_listing(self, name: str, tree_id: TreeId, omitted_parts: frozenset[bytes] = frozenset()) -> bytes:
         """Answer GetTreeListing."""
         try:
-            return await self._host.calls.run_call(self._encode_listing, name, tree_id)
+            return await self._host.calls.run_call(self._encode_listing, name, tree_id, omitted_parts)
         except OSError:
             return b""
 
@@ -103,13 +103,14 @@ class HostTrees:
             elif name not in held_names and time.monotonic() > tree.used_at + IDLE_TIMEOUT_S and not tree.is_scanning:
                 self._live_trees.pop(name).stop_watching()
 
-    def _encode_listing(self, name: str, tree_id: TreeId) -> bytes:
+    def _encode_listing(self, name: str, tree_id: TreeId, omitted_parts: frozenset[bytes]) -> bytes:
         from forerun.tools.listings import encode_listing  # It imports NumPy, which most workers never need.
 
         if not (manifest := self._host.cache.load_manifest(tree_id.manifest)):
             return b""
         prefix = os.fsencode(format_path(name, b""))
-        entries = (entry for part in manifest.parts for entry in self._host.cache.load_entries(part))
+        parts = [part for part in manifest.parts if part.key not in omitted_parts]
+        entries = (entry for part in parts for entry in self._host.cache.load_entries(part))
         versions = [
             (prefix + entry.path, entry.encode_version())
             for entry in entries
@@ -131,6 +132,7 @@ def _build_report(state: LiveState) -> TreeReport:
         is_empty=state.scan.is_empty,
         locations=tuple(each.decode(errors="backslashreplace") for each in locations),
         architecture=state.scan.manifest.architecture,
+        part_keys=frozenset(part.key for part in state.scan.manifest.parts),
     )
 
 
