@@ -72,8 +72,8 @@ class FileRequests:
         self._send_reply(scheduler, Trees(message.job_key, reports))
 
     async def _report_listing(self, scheduler: str, message: GetTreeListing) -> None:
-        data = await self._executor.trees.own.read_listing(message.name, message.id)
-        self._send_reply(scheduler, TreeListing(message.name, message.id, data))
+        data = await self._executor.trees.own.read_listing(message.name, message.id, message.omitted_parts)
+        self._send_reply(scheduler, TreeListing(message.name, message.id, data, message.omitted_parts))
 
     async def _hold_trees(self, scheduler: str, message: HoldTrees) -> None:
         self._send_reply(scheduler, self._executor.trees.hold_trees(message))
