@@ -6,7 +6,6 @@ from pathlib import Path
 
 from forerun import InvalidInputError, Job, Sample, Task, read_sample_sheet
 
-# -K, --no-PG, --no-version and the removal of bwa's @PG line keep thread counts, paths and dates out of the outputs.
 INDEX = """
 cp {genome} genome.fa
 samtools faidx genome.fa
@@ -20,30 +19,29 @@ if ! message=$(gzip --test {reads} 2>&1); then
     if grep -qE 'unexpected end of file|invalid compressed data|not in gzip format' <<< "$message"; then exit 65; fi
     exit 1
 fi
-bwa mem -t {cpus} -K 10000000 -R '@RG\tID:{sample}.{lane}\tSM:{sample}' {index}/genome {reads} |
-    grep -v '^@PG' |
-    samtools fixmate --no-PG -m -u - - |
-    samtools sort --no-PG -o lane.bam
+bwa mem -t {cpus} -R '@RG\tID:{sample}.{lane}\tSM:{sample}' {index}/genome {reads} |
+    samtools fixmate -m -u - - | samtools sort -o lane.bam
 """
+# Without -p, samtools gives the lanes' @PG lines random ids, which no filter removes.
 MERGE = """
-samtools merge --no-PG -u - {lanes} | samtools markdup --no-PG - reads.bam
+samtools merge -p -u - {lanes} | samtools markdup - reads.bam
 samtools index reads.bam
 """
 CALL = """
-bcftools mpileup --no-version -Ou -f {genome} -r {region} {reads} | bcftools call --no-version -mv -Ob -o calls.bcf
+bcftools mpileup -Ou -f {genome} -r {region} {reads} | bcftools call -mv -Ob -o calls.bcf
 """
 GATHER = """
-bcftools concat --no-version --file-list {parts:file} -Oz -o variants.vcf.gz
+bcftools concat --file-list {parts:file} -Oz -o variants.vcf.gz
 bcftools index variants.vcf.gz
 """
 # FORERUN_INPUT_LIST leaves out the samples that have failed.
 JOIN = """
 sed 's|$|/variants.vcf.gz|' "$FORERUN_INPUT_LIST" > samples.txt
-bcftools merge --no-version --file-list samples.txt -o cohort.vcf
+bcftools merge --file-list samples.txt -o cohort.vcf
 """
 REPORT = """
 samtools flagstat {reads} > alignment.txt
-bcftools view --no-version --samples-file {sample:file} --private {cohort} -o private.vcf
+bcftools view --samples-file {sample:file} --private {cohort} -o private.vcf
 """
 
 
@@ -78,11 +76,11 @@ def add_sample_tasks(job: Job, sample: Sample, index: Task, regions: list[str]) 
     return merge, group.add_command("variants", GATHER, parts=parts, outputs=outputs, publish=True)
 
 
-def build_job(sample_sheet: Path, genome: Path, corrupt_index: bool) -> Job:
+def build_job(sample_sheet: Path, genome: Path, corrupt_index: bool, filters: list[str]) -> Job:
     samples = read_sample_sheet(sample_sheet, required_columns=["fastq_1", "fastq_2"])
     if len(samples) < 2:
         raise InvalidInputError(f"the joint step needs at least 2 samples, but {sample_sheet} has {len(samples)}")
-    job = Job("variant-calling")
+    job = Job("variant-calling", normalize=filters)
     index = job.add_command(
         "index",
         INDEX,
@@ -98,6 +96,7 @@ def build_job(sample_sheet: Path, genome: Path, corrupt_index: bool) -> Job:
         JOIN,
         inputs=[variants for _, variants in tasks.values()],
         max_failed_inputs=len(samples) - 2,  # bcftools merge needs two files.
+        normalize=filters and [*filters, "command-lines"],  # Those name the first sample, and each report copies them.
         outputs="cohort.vcf",
         publish=True,
     )
@@ -119,9 +118,11 @@ def main() -> None:
     parser.add_argument("genome", type=Path)
     parser.add_argument("job_file", type=Path)
     parser.add_argument("--corrupt-index", action="store_true", help="corrupt the index once and delay its audit")
+    parser.add_argument("--no-normalize", action="store_true", help="leave the dates in the outputs")
     arguments = parser.parse_args()
+    filters = [] if arguments.no_normalize else ["auto"]
     try:
-        build_job(arguments.sample_sheet, arguments.genome, arguments.corrupt_index).write(arguments.job_file)
+        build_job(arguments.sample_sheet, arguments.genome, arguments.corrupt_index, filters).write(arguments.job_file)
     except (InvalidInputError, OSError) as error:
         sys.exit(f"error: {error}")
 

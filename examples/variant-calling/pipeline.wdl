@@ -41,7 +41,7 @@ task align {
   }
   command <<<
     set -euo pipefail
-    bwa mem -K 10000000 -R '@RG\tID:~{sample_name}.~{lane.id}\tSM:~{sample_name}' \
+    bwa mem -R '@RG\tID:~{sample_name}.~{lane.id}\tSM:~{sample_name}' \
       '~{fasta}' '~{lane.fastq_1}' '~{lane.fastq_2}' | samtools fixmate -m -u - - | samtools sort -o lane.bam
   >>>
   output {
@@ -55,7 +55,7 @@ task merge {
   }
   command <<<
     set -euo pipefail
-    samtools merge -u -c -p - ~{sep(" ", squote(lanes))} | samtools markdup - reads.bam
+    samtools merge -p -u - ~{sep(" ", squote(lanes))} | samtools markdup - reads.bam
     samtools index reads.bam
   >>>
   output {
@@ -74,8 +74,8 @@ task call_region {
   }
   command <<<
     set -euo pipefail
-    bcftools mpileup --no-version -Ou -f '~{fasta}' -r '~{region}' '~{bam}' |
-      bcftools call --no-version -mv -Ob -o region.bcf
+    bcftools mpileup -Ou -f '~{fasta}' -r '~{region}' '~{bam}' |
+      bcftools call -mv -Ob -o region.bcf
   >>>
   output {
     File calls = "region.bcf"
@@ -88,7 +88,7 @@ task concatenate {
   }
   command <<<
     set -euo pipefail
-    bcftools concat --no-version -Oz -o variants.vcf.gz --file-list '~{write_lines(parts)}'
+    bcftools concat -Oz -o variants.vcf.gz --file-list '~{write_lines(parts)}'
     bcftools index variants.vcf.gz
   >>>
   output {
@@ -103,7 +103,7 @@ task merge_cohort {
     Array[File] vcf_indexes
   }
   command <<<
-    bcftools merge --no-version --file-list '~{write_lines(vcfs)}' -o cohort.vcf
+    bcftools merge --file-list '~{write_lines(vcfs)}' -o cohort.vcf
   >>>
   output {
     File vcf = "cohort.vcf"

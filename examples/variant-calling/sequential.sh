@@ -15,7 +15,7 @@ samples=()
 while IFS=, read -r sample lane fastq_1 fastq_2; do
   [[ -d $sample ]] || samples+=("$sample")
   mkdir -p "$sample" "$output/samples/$sample"/{variants,report}
-  bwa mem -K 10000000 -R "@RG\tID:$sample.$lane\tSM:$sample" genome.fa "$data/$fastq_1" "$data/$fastq_2" |
+  bwa mem -R "@RG\tID:$sample.$lane\tSM:$sample" genome.fa "$data/$fastq_1" "$data/$fastq_2" |
     samtools fixmate -m -u - - | samtools sort -o "$sample/lane-$lane.bam"
 done < <(tail -n +2 "$data/samples.csv")
 
@@ -30,18 +30,18 @@ for sample in "${samples[@]}"; do
   parts=()
   for region in $(cut -f 1 genome.fa.fai); do
     parts+=("$sample/$region.bcf")
-    bcftools mpileup --no-version -Ou -f inputs/index/genome.fa -r "$region" "$sample/reads.bam" |
-      bcftools call --no-version -mv -Ob -o "${parts[-1]}"
+    bcftools mpileup -Ou -f inputs/index/genome.fa -r "$region" "$sample/reads.bam" |
+      bcftools call -mv -Ob -o "${parts[-1]}"
   done
   variant_files+=("$output/samples/$sample/variants/variants.vcf.gz")
-  bcftools concat --no-version -Oz -o "${variant_files[-1]}" "${parts[@]}"
+  bcftools concat -Oz -o "${variant_files[-1]}" "${parts[@]}"
   bcftools index --force "${variant_files[-1]}"
 done
 
 mkdir -p "$output/cohort"
-bcftools merge --no-version "${variant_files[@]}" -o "$output/cohort/cohort.vcf"
+bcftools merge "${variant_files[@]}" -o "$output/cohort/cohort.vcf"
 for sample in "${samples[@]}"; do
   report=$output/samples/$sample/report
   samtools flagstat "$sample/reads.bam" >"$report/alignment.txt"
-  bcftools view --no-version --samples "$sample" --private "$output/cohort/cohort.vcf" -o "$report/private.vcf"
+  bcftools view --samples "$sample" --private "$output/cohort/cohort.vcf" -o "$report/private.vcf"
 done

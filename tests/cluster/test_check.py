@@ -129,8 +129,8 @@ def test_one_sample_and_the_joins_above_it_run_without_the_files_of_others(tmp_p
     )
     assert get_states(report) == states | {"options": "not reproducible", "rare": "not checked"}
     messages = {each.step: each.message for each in report.steps}
-    assert messages["listed"] == messages["omitting"] == "ran without 3 inputs of other samples"
-    assert messages["named"] == "ran with copies in place of 3 inputs of other samples"
+    assert messages["listed"] == messages["omitting"] == "ran without the inputs of other samples"
+    assert messages["named"] == "ran with copies in place of the inputs of other samples"
     with pytest.raises(InvalidInputError, match=r"line \d+: task 'first/call'.*first"):
         check_job(job, "first")
     with pytest.raises(InvalidInputError, match="no group 'fifth'"):

@@ -1,11 +1,13 @@
 """examples/variant-calling with real bwa, samtools and bcftools."""
 
+import gzip
 import json
+import re
 import subprocess
 import sys
 from pathlib import Path
 
-from forerun import Client, verify_ledger
+from forerun import Client, check_job, verify_ledger
 from forerun.wdl import run_wdl
 from tests.harness.programs import require_programs
 from tests.harness.support import wait_until
@@ -26,6 +28,18 @@ def write_job(data, job_file, *options):
 
 def read_tree(root):
     return {path.relative_to(root): path.read_bytes() for path in root.rglob("*") if path.is_file()}
+
+
+def read_results(root):
+    """A VCF file's command lines hold paths. Its index stands for the records that it finds."""
+
+    def read_result(path):
+        if path.suffix == ".csi":
+            return run_program("bcftools", "view", "-H", path.with_suffix(""), "chr1", "chr2", "chr3")
+        content = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
+        return re.sub(rb"(?m)^##bcftools\w*Command=.*\n", b"", content)
+
+    return {path: read_result(root / path) for path in read_tree(root)}
 
 
 def list_variants(vcf):
@@ -55,16 +69,30 @@ def test_results_equal_a_sequential_run_despite_a_corrupt_index_and_a_killed_wor
 
     assert report.state == "succeeded", report.failures
     assert index.id == "index" and index.attempt >= 2
-    assert read_tree(tmp_path / "results") == read_tree(tmp_path / "expected")
+    assert read_results(tmp_path / "results") == read_results(tmp_path / "expected")
     assert list_variants(tmp_path / "results/cohort/cohort.vcf") == sorted(
         (data / "truth.tsv").read_text().splitlines()
     )
 
 
+def test_check_finds_the_dated_steps_and_passes_with_normalize(tmp_path):
+    run_program(sys.executable, EXAMPLE / "simulate.py", data := tmp_path / "data")
+
+    report = check_job(write_job(data, tmp_path / "job.jsonl", "--no-normalize"))
+
+    dated_steps = ["call/chr1", "call/chr2", "call/chr3", "variants", "cohort", "report"]
+    assert {each.step: each.filters for each in report.steps if each.state != "reproducible"} == {
+        step: ["vcf"] for step in dated_steps
+    }
+    assert check_job(write_job(data, tmp_path / "job.jsonl")).passed
+
+
 def test_wdl_version_finds_the_true_variants(client, tmp_path):
     run_program(sys.executable, EXAMPLE / "simulate.py", data := tmp_path / "data")
 
-    result = run_wdl(EXAMPLE / "pipeline.wdl", json.loads((data / "inputs.json").read_text()), tmp_path, client=client)
+    inputs = json.loads((data / "inputs.json").read_text())
+
+    result = run_wdl(EXAMPLE / "pipeline.wdl", inputs, tmp_path, client=client, normalize="auto")
 
     expected = sorted((data / "truth.tsv").read_text().splitlines())
     assert list_variants(result.outputs["variant_calling.cohort_vcf"]) == expected
@@ -96,4 +124,4 @@ def test_second_night_runs_only_the_repaired_lane_the_late_sample_and_their_desc
     client.export_results(job_id, ledger=tmp_path / "ledger.jsonl", output_directory=tmp_path / "results")
     assert verify_ledger(tmp_path / "ledger.jsonl", tmp_path / "results").passed
     run_program(EXAMPLE / "sequential.sh", second_data, tmp_path / "expected")
-    assert read_tree(tmp_path / "results") == read_tree(tmp_path / "expected")
+    assert read_results(tmp_path / "results") == read_results(tmp_path / "expected")

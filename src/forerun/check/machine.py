@@ -14,14 +14,16 @@ from forerun.cluster.certificates import create_authority, issue_credentials
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ForerunError
 from forerun.job.compile.compiler import CompiledJob
-from forerun.job.format.spec import ExternalFile
+from forerun.job.format.spec import CommandSpec, ExternalFile, get_task_settings
 from forerun.machine import get_core_count, get_task_memory_mb
 from forerun.messages.sources import SignSources
+from forerun.messages.trees import HoldTrees
 from forerun.messages.worker import ErrorKind, PartitionKey
 from forerun.net.membership import Member
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, compute_output_digest
 from forerun.s3.locations import PresignedRequest, parse_location
+from forerun.trees.versions import SYSTEM, PinnedTree, TreeId
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.synthetic.outputs import wrap_as_file
@@ -52,6 +54,8 @@ class Machine:
         self._free_cpus, self._free_memory_mb = self._capacity
         self._queue, self._has_released = asyncio.Lock(), asyncio.Event()
         self._task_numbers = count()
+        self._trees: dict[str, TreeId] = {}
+        self._trees_lock = asyncio.Lock()
         self._s3_client: S3Client | None = None
 
     async def start(self) -> None:
@@ -95,7 +99,7 @@ class Machine:
 
     async def run_request(self, request: ExecutionRequest) -> tuple[ExecutionRequest, FileSet]:
         """Return the request that has succeeded, which may have more memory, and its output. Raises ExecutionError."""
-        request = replace(request, task=next(self._task_numbers))
+        request = replace(request, task=next(self._task_numbers), trees=await self._pin_trees(request))
         for retry_count in count():
             try:
                 output = (await self.executor.run_request(request)).output
@@ -108,6 +112,20 @@ class Machine:
 
     def release_output(self, request: ExecutionRequest, output: FileSet) -> None:
         self.executor.holds.release_replicas(*PARTITION_KEY, [(request.task, compute_output_digest(output))])
+
+    async def _pin_trees(self, request: ExecutionRequest) -> dict[str, TreeId]:
+        """Otherwise each execution would scan them. One that cannot be read is left to the execution's error."""
+        names = []
+        if isinstance(request.spec, CommandSpec):
+            settings = get_task_settings(request.settings, request.spec)
+            names = [SYSTEM] * (not settings.image) + settings.mounts
+        async with self._trees_lock:
+            if new_names := set(names) - self._trees.keys():
+                reports = await self.executor.trees.own.report_trees(new_names)
+                self._trees |= {name: report.id for name, report in reports.items() if report.id}
+                pins = [(name, PinnedTree(tree_id, ())) for name, tree_id in self._trees.items()]
+                self.executor.trees.hold_trees(HoldTrees(PARTITION_KEY.job_key, pins, []))
+        return {name: self._trees[name] for name in names if name in self._trees}
 
     async def _sign_objects(self, request: SignSources) -> list[PresignedRequest]:
         from forerun.s3.client import open_client  # Importing botocore would delay every other check.

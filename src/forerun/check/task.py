@@ -113,12 +113,12 @@ class TaskCheck:
             return
         if not (line.max_failed_inputs or line.optional_inputs):  # Otherwise the command expects omissions.
             spec = replace(spec, command=remove_input_words(spec.command, {each.id for each in omitted_inputs}))
-        yield f"ran without {len(omitted_inputs):,} inputs of other samples", create_request()
+        yield "ran without the inputs of other samples", create_request()
         spec, named_outputs = self._request.spec, [(each.name, each.output) for each in inputs if each.output]
         for omitted in omitted_inputs:
             if stand_in := create_stand_in(omitted, named_outputs):
                 outputs[omitted.id] = stand_in, self.task.level - 1
-        yield f"ran with copies in place of {len(omitted_inputs):,} inputs of other samples", create_request()
+        yield "ran with copies in place of the inputs of other samples", create_request()
 
     async def _compare_executions(self, request: ExecutionRequest) -> list[FileDifference]:
         if not isinstance(spec := request.spec, CommandSpec):

@@ -22,8 +22,8 @@ BGZF_BLOCK_BYTES = 0xFF00  # Of content.
 MAX_BGZF_BLOCK_BYTES = 1 << 16
 BGZF_END = bytes.fromhex("1f8b08040000000000ff0600424302001b0003000000000000000000")
 
-_LEVEL = 6
-_PIECE_BYTES = 1 << 17
+_LEVEL = 3  # Twice as fast as 6, and 3 to 8% larger.
+_PIECE_LEVEL, _PIECE_BYTES = 1, 1 << 15  # Higher levels split such a piece into several blocks.
 _EXTRA_FLAG, _NAME_FLAG, _COMMENT_FLAG = 4, 8, 16
 _BGZF_HEADER_BYTES = 18
 _BGZF_SUBFIELD = slice(10, 16)
@@ -109,7 +109,7 @@ def _deflate_piece(piece: bytes) -> bytes:
 
     libdeflate writes only complete streams. BFINAL has a known position only in a stream of one block.
     """
-    stream = deflate_compress(piece, _LEVEL)
+    stream = deflate_compress(piece, _PIECE_LEVEL)
     if not stream[0] & 1:
         return _deflate_piece(piece[: len(piece) // 2]) + _deflate_piece(piece[len(piece) // 2 :])
     stream[0] ^= 1

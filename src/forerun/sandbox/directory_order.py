@@ -25,8 +25,7 @@ class DirectoryLister:
     def answer_call(self, thread_id: int, call: Call) -> int | None:
         """Make a getdents for a stopped thread, and return its result, or None if the kernel must make it."""
         with suppress(OSError):
-            process_id = re.findall(r"\nTgid:\t(\d+)", linux.read_process_file(thread_id, "status"))[0]
-            fd = linux.copy_descriptor(int(process_id), call.arguments[0] & 0xFFFF_FFFF)
+            fd = _copy_descriptor(thread_id, call.arguments[0] & 0xFFFF_FFFF)
             try:
                 return self._write_entries(thread_id, call, fd)
             finally:
@@ -69,3 +68,10 @@ class DirectoryLister:
                 size = int.from_bytes(data[start + _SIZE_FIELD.start : start + _SIZE_FIELD.stop], "little")
                 entries.append(data[start : (start := start + size)])
         return sorted(entries, key=lambda entry: entry[name_offset:], reverse=self._is_reversed)
+
+
+def _copy_descriptor(thread_id: int, fd: int) -> int:
+    with suppress(OSError):  # That needs the thread's leader.
+        return linux.copy_descriptor(thread_id, fd)
+    (process_id,) = re.findall(r"\nTgid:\t(\d+)", linux.read_process_file(thread_id, "status"))
+    return linux.copy_descriptor(int(process_id), fd)
