@@ -6,6 +6,7 @@ Expected results come from the sequential evaluator in check_ledger, which share
 import sys
 import tempfile
 from collections import Counter, defaultdict, deque
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -32,6 +33,8 @@ PROMISE_BY_KIND = {
     "commit replaced": "P3",
     "committed after the job ended": "P3",
     "final state changed": "P3",
+    "appended after the close": "P3",
+    "ended before the close": "P4",
     "recorded job refused": "P4",
     "answered without a majority": "P4",
     "committed without a majority": "P4",
@@ -61,17 +64,21 @@ def find_violations(events):
 
 
 def _check_job(operations, isolations):
-    lines = next(operation.tasks for operation in operations if operation.kind == "submit")
+    submission = next(operation for operation in operations if operation.kind == "submit")
+    appends = [each for each in operations if each.kind == "append" and each.outcome != "refused"]
+    lines = list({line["id"]: line for each in (submission, *appends) for line in each.tasks}.values())
+    acknowledged = [submission, *(each for each in appends if each.outcome == "ok")]
     with tempfile.TemporaryDirectory() as directory:
         tasks = check_ledger.load_job(write_job_file(Path(directory, "job.jsonl"), lines))
     expected = check_ledger.Expectation.compute(tasks)
     reads = [operation for operation in operations if operation.records is not None]
-    submitted_at = next(operation.started_at for operation in operations if operation.kind == "submit")
     for read in reads:
-        yield from _check_read(read, tasks, expected, submitted_at)
+        yield from _check_read(read, tasks, expected, submission.started_at)
     yield from _check_read_order(reads)
     yield from _check_files(operations, reads, lines, tasks, expected)
-    yield from _check_job_end(operations, reads, tasks)
+    yield from _check_job_end(operations, reads, {line["id"] for each in acknowledged for line in each.tasks})
+    if submission.is_open:
+        yield from _check_close(operations, appends)
     yield from _check_acknowledgement(operations)
     for isolation in isolations:
         yield from _check_isolation(isolation, operations)
@@ -111,7 +118,9 @@ def _check_files(operations, reads, lines, tasks, expected):
     consumed = {input_id for task in tasks.values() for input_id in task.inputs}
     lines = [line for line in lines if expected.digests[line["id"]] != check_ledger.SKIPPED_DIGEST]
     published = {
-        f"{line['id']}/output": line["id"] for line in lines if line.get("publish", line["id"] not in consumed)
+        f"{line['id']}/output": line["id"]
+        for line in lines
+        if line.get("publish", line["id"] not in consumed and not line.get("keep"))
     }
     for export in (operation for operation in operations if operation.files is not None):
         next_read = next((read for read in reads if read.outcome == "ok" and read.started_at > export.ended_at), None)
@@ -126,7 +135,7 @@ def _check_files(operations, reads, lines, tasks, expected):
                 yield "file missing", path
 
 
-def _check_job_end(operations, reads, tasks):
+def _check_job_end(operations, reads, task_ids):
     ends = [operation for operation in operations if operation.state not in (None, "running")]
     if not ends:
         if any(operation.outcome == "ok" for operation in operations):
@@ -143,13 +152,30 @@ def _check_job_end(operations, reads, tasks):
     for committed in final_reads:
         yield from (("committed after the job ended", task_id) for task_id in committed - final_reads[0])
         if end.state == "succeeded":
-            yield from (("succeeded with an uncommitted task", task_id) for task_id in tasks.keys() - committed)
+            yield from (("succeeded with an uncommitted task", task_id) for task_id in task_ids - committed)
+
+
+def _check_close(operations, appends):
+    """Only a close lets the job succeed or fail. After it, only the repetition of an earlier append is accepted."""
+    closes = [operation for operation in operations if operation.kind == "close"]
+    for operation in operations:
+        if operation.state in ("succeeded", "failed") and all(each.started_at > operation.ended_at for each in closes):
+            yield "ended before the close", operation.state
+    closed_at = min((each.ended_at for each in closes if each.outcome == "ok"), default=inf)
+    earlier = [each.tasks for each in appends if each.started_at < closed_at]
+    for append in appends:
+        if append.outcome == "ok" and append.tasks not in earlier:
+            yield "appended after the close", append.tasks[0]["id"]
 
 
 def _check_acknowledgement(operations):
-    """Once any reply has shown that the job exists, no operation on it is refused."""
+    """Once any reply has shown that the job exists, no operation on it is refused, but for a late, new append."""
     reply_times = [operation.ended_at for operation in operations if operation.outcome == "ok"]
+    ends_at = min((each.started_at for each in operations if each.kind in ("close", "cancel")), default=inf)
+    appended = [each.tasks for each in operations if each.kind == "append" and each.outcome == "ok"]
     for operation in operations:
+        if operation.kind == "append" and operation.ended_at > ends_at and operation.tasks not in appended:
+            continue
         if operation.outcome == "refused" and reply_times and operation.started_at > min(reply_times):
             yield "recorded job refused", operation.kind
 

@@ -66,9 +66,11 @@ class FaultCluster(ProcessCluster):
             client = RecordingClient(name, self.config_directory, self.history, self.directory / name)
         return self._resources.enter_context(closing(client))
 
-    def start_load(self, name="client", client_count=3):
+    def start_load(self, name="client", client_count=3, is_open=False):
         load = Load(
-            [self.connect_client(f"{name}-{index}") for index in range(client_count)], blob_bytes=self._blob_bytes
+            [self.connect_client(f"{name}-{index}") for index in range(client_count)],
+            blob_bytes=self._blob_bytes,
+            is_open=is_open,
         )
         self._loads.append(self._resources.enter_context(closing(load)))
         load.wait_until_mid_job()

@@ -27,13 +27,14 @@ class Operation(Struct, tag=True, omit_defaults=True):
     """One call by a client. Times are Unix times. With the outcome "unknown", a write may still take effect."""
 
     client: str
-    kind: Literal["submit", "cancel", "status", "read", "export"]
+    kind: Literal["submit", "append", "close", "cancel", "status", "read", "export"]
     job_id: str
     started_at: float
     ended_at: float = 0
     outcome: Literal["ok", "unknown", "refused"] = "unknown"
     error: str = ""
-    tasks: list[dict] | None = None  # submit: the lines of the job file.
+    tasks: list[dict] | None = None  # submit, append: the lines of the job file.
+    is_open: bool = False  # submit
     state: str | None = None  # cancel, status
     records: list[Record] | None = None  # read, export
     files: dict[str, str] | None = None  # export, even a failed one: the SHA-256 of each file by relative path.

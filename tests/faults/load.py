@@ -8,6 +8,7 @@ import itertools
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -61,17 +62,32 @@ def _generate_gated_tasks(gate_id, other_id):
     ]
 
 
-class Load:
-    """One thread per client, each running one job after another. Every fourth job is cancelled."""
+def split_appends(tasks):
+    """Return the reference, each sample and the rest, with `keep` in each task that a later part reads."""
+    parts = [list(part) for _, part in itertools.groupby(tasks, lambda task: task.get("group"))]
+    read_ids = set()
+    for part in reversed(parts):
+        part[:] = [task | {"keep": task["id"] in read_ids} for task in part]
+        for task in part:
+            read_ids.update(task["inputs"], task.get("after", ()), [task.get("run_if", {}).get("input")])
+    return parts
 
-    def __init__(self, clients, sample_count=SAMPLE_COUNT, blob_bytes=BLOB_BYTES):
+
+class Load:
+    """One thread per client, each running one job after another. Every fourth job is cancelled.
+
+    With is_open, each sample is an append, and every call of the submission is made at least twice.
+    """
+
+    def __init__(self, clients, sample_count=SAMPLE_COUNT, blob_bytes=BLOB_BYTES, is_open=False):
+        self._is_open = is_open
         self.client_names = [client.name for client in clients]
         self._sample_count = sample_count
         self._blob_bytes = blob_bytes
         self._stopping = threading.Event()
         self._aborted = threading.Event()
         self._ended_counts = dict.fromkeys(self.client_names, 0)
-        self._partial_read_count = 0
+        self._partial_read_count = self._opened_count = 0
         self._threads = ThreadPoolExecutor(len(clients))
         self._futures = [self._threads.submit(self._run_jobs, *pair) for pair in enumerate(clients)]
 
@@ -79,6 +95,11 @@ class Load:
         """Return just after a client has read a partly committed job."""
         count = self._partial_read_count
         self._wait_until(lambda: self._partial_read_count > count)
+
+    def wait_until_appending(self):
+        """Return just after a client has opened a job."""
+        count = self._opened_count
+        self._wait_until(lambda: self._opened_count > count)
 
     def wait_for_jobs(self):
         """Wait until every client's present job has ended, and so has a job that is submitted from now on."""
@@ -118,9 +139,20 @@ class Load:
             tasks.append(create_task("unaudited", [tasks[0]["id"]], audit_delay_ms=DAY_MS))
             tasks.append(create_task("speculative", ["unaudited"], output_bytes=self._blob_bytes))
         inject = {"audit_failure_rate": 0.03, "seed": seed}
-        while client.submit_job(job_id, tasks, PARTITION_COUNT, inject=inject).outcome != "ok":
-            if self._aborted.wait(READ_INTERVAL_S):
-                return
+        calls = [partial(client.submit_job, job_id, tasks, PARTITION_COUNT, inject=inject)]
+        if self._is_open:
+            first, *appends = split_appends(tasks)
+            calls = [partial(client.open_job, job_id, first, inject=inject)]
+            calls += [
+                *(partial(client.append_tasks, job_id, part) for part in appends),
+                partial(client.close_job, job_id),
+            ]
+            calls *= 2
+        for index, call in enumerate(calls):
+            self._opened_count += index == 1
+            while (outcome := call().outcome) == "unknown" or (outcome == "refused" and not self._is_open):
+                if self._aborted.wait(READ_INTERVAL_S):
+                    return
         for read_index in itertools.count(1):
             if self._aborted.wait(READ_INTERVAL_S):
                 return
@@ -150,12 +182,13 @@ def main():
     parser.add_argument("--clients", type=int, default=3)
     parser.add_argument("--samples", type=int, default=SAMPLE_COUNT, help=f"chains of {STEP_COUNT} tasks per job")
     parser.add_argument("--blob-bytes", type=int, default=BLOB_BYTES, help="above 1 MiB, a bucket gets the outputs")
+    parser.add_argument("--open", action="store_true", help="submit each sample as an append")
     options = parser.parse_args()
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
     history = HistoryFile(options.directory / "history.jsonl")
     names = [f"{options.name}-{suffix}" for suffix in (*range(options.clients), "final")]
     clients = [RecordingClient(name, options.cluster, history, options.directory / name) for name in names]
-    load = Load(clients[:-1], options.samples, options.blob_bytes)
+    load = Load(clients[:-1], options.samples, options.blob_bytes, options.open)
     try:
         signal.sigwait([signal.SIGTERM])
         load.finish_jobs()

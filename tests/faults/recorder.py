@@ -58,6 +58,21 @@ class RecordingClient:
             self._client.submit(job, job_id=job_id)
         return operation
 
+    def open_job(self, job_id, tasks, **header):
+        with self.record_operation("submit", job_id, tasks=tasks, is_open=True) as operation:
+            self._client.submit(self.write_job_file(job_id, tasks, **header), job_id=job_id, open=True)
+        return operation
+
+    def append_tasks(self, job_id, tasks):
+        with self.record_operation("append", job_id, tasks=tasks) as operation:
+            self._client.submit(self.write_job_file(job_id, tasks), append=job_id)
+        return operation
+
+    def close_job(self, job_id):
+        with self.record_operation("close", job_id) as operation:
+            self._client.close_job(job_id)
+        return operation
+
     def cancel_job(self, job_id):
         with self.record_operation("cancel", job_id) as operation:
             operation.state = self._client.cancel(job_id)

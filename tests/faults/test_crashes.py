@@ -77,6 +77,22 @@ def test_jobs_resume_after_the_whole_cluster_is_killed(run_cluster):
             load.wait_until_mid_job()
 
 
+def test_open_jobs_lose_no_append_while_nodes_fail(run_cluster):
+    with run_cluster() as cluster:
+        load = cluster.start_load(is_open=True)
+        for apply_fault, scheduler in zip(PROCESS_FAULTS, cluster.schedulers, strict=False):
+            leader = cluster.find_leader()
+            load.wait_until_appending()
+            with apply_fault(cluster, leader, scheduler, "worker-0"):
+                load.wait_for_jobs()
+            cluster.wait_until_ready()
+        load.wait_until_appending()
+        cluster.kill_nodes(*cluster.nodes)
+        cluster.start_nodes(*cluster.nodes)
+        cluster.wait_until_ready()
+        load.wait_for_jobs()
+
+
 def test_paused_worker_is_refused_and_rejoins(run_cluster):
     with run_cluster(scheduler_count=1, worker_count=3) as cluster:
         client = cluster.connect_client("extra")

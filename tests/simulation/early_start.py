@@ -27,7 +27,11 @@ def start_sources(cluster, job, job_id, duration_s, scheduler="scheduler-0"):
 def draw_submission(cluster, rng, job, delay_s, interval_s):
     """Submit job after delay_s to interval_s. Before that, clients may start its sources, also under another id."""
     job_id = f"job-{rng.getrandbits(32)}"
-    if rng.random() < 0.3 and not msgpack.decode(job.manifest.settings, type=JobSettings).mounts:
+    if (
+        rng.random() < 0.3
+        and not job.manifest.is_open
+        and not msgpack.decode(job.manifest.settings, type=JobSettings).mounts
+    ):
         delay_s = max(delay_s, rng.uniform(0, interval_s / 2))
         for early_id in rng.choices([job_id, f"{job_id}-abandoned"], [4, 1], k=rng.choice([1, 1, 2])):
             lead_s, scheduler = rng.uniform(0, delay_s), rng.choice(cluster.scheduler_names)

@@ -99,7 +99,7 @@ class TaskMix:
         return make_synthetic(task_id, inputs, duration_ms, cpu_ms, output_bytes, **fields)
 
 
-def draw_job(rng, feature_rng, max_cpus, is_slow, has_skips=False):
+def draw_job(rng, feature_rng, max_cpus, is_slow, has_skips=False, is_open=False):
     """max_cpus is the most that two workers can each supply. A slow job outlasts the timeouts that detect failures."""
     shape = rng.choice(SHAPES)(rng, rng.randint(1, rng.choices([6, 12, 24, 48, 200], [40, 80, 50, 29, 1])[0]))
     mix = TaskMix(rng, max_cpus, is_slow)
@@ -108,7 +108,7 @@ def draw_job(rng, feature_rng, max_cpus, is_slow, has_skips=False):
     _draw_groups(feature_rng, lines)
     if has_skips:
         _draw_skips(feature_rng, lines)
-    return draw_layout(rng, lines)
+    return draw_layout(rng, lines, is_open)
 
 
 def _draw_skips(rng, lines):
@@ -137,7 +137,11 @@ def _draw_groups(rng, lines):
             line["group"] = groups[line["id"]] = rng.choice(inherited) if is_inherited else f"g{rng.randrange(4)}"
 
 
-def draw_layout(rng, lines, **options):
+def draw_layout(rng, lines, is_open=False, **options):
+    """An open job may have empty appends, and kept outputs that nothing reads."""
+    if is_open:
+        options["append_starts"] = sorted(rng.choices(range(len(lines) + 1), k=rng.choice([0, 1, 1, 2, 3, 6])))
+        lines = [line | {"keep": rng.random() < 0.1} for line in lines]
     partition_count = min(rng.choice([1, 2, 2, 3, 4, 6]), len(lines))
     partitions = None
     if rng.random() < 0.7:

@@ -191,21 +191,26 @@ def list_retained_results(slots, job_key):
     return [key for key, each in slots._results._retained.items() if each.partition.key.job_key == job_key]
 
 
-def find_partition_leaks(partition):
-    """Return what a partition still holds, which must be nothing once its whole job is committed."""
+def find_partition_leaks(partition, kept_tasks=()):
+    """Return what a partition still holds, which must be only its kept_tasks once its whole job is committed."""
     parts = partition.reactor.parts
-    outputs = parts.outputs
+    outputs, tasks = parts.outputs, parts.tasks
+    kept = [vertex for vertex in range(tasks.task_count) if tasks.get_task(vertex) in kept_tasks]
     return _select_nonempty(
-        reference_counts=outputs.reference_counts.nonzero()[0].tolist(),
-        values=[vertex for vertex, value in enumerate(outputs.values) if value and not outputs.is_durable(vertex)],
-        replicas=partition.replicas.list_tasks(),
+        reference_counts=[vertex for vertex, count in enumerate(outputs.reference_counts) if count != (vertex in kept)],
+        values=[
+            vertex
+            for vertex, value in enumerate(outputs.values)
+            if value and not (outputs.is_durable(vertex) or vertex in kept)
+        ],
+        replicas=[task for task in partition.replicas.list_tasks() if tasks.get_vertex(task) not in kept],
         attempts=parts.attempts.live | parts.attempts.verified | parts.attempts.auxiliary,
         live_count=parts.tasks.live_count,
         running_count=parts.tasks.running_count,
         uncommitted_count=parts.commits.uncommitted_count,
         publishing=parts.publisher.requested,
         missing=parts.recovery.missing,
-        cuts=list(parts.cuts.blobs),
+        cuts=[vertex for vertex in parts.cuts.blobs if vertex not in kept],
         histories=parts.attempts.histories,
     )
 

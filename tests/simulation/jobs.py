@@ -4,15 +4,18 @@ from bisect import bisect_right
 from collections import defaultdict
 from enum import StrEnum, auto
 from hashlib import sha256
+from itertools import pairwise
 
 from msgspec import UNSET, Struct, UnsetType, json
 from msgspec.structs import replace
 
+from forerun.job.compile.appends import JobTail
 from forerun.job.compile.compiler import compile_tasks
 from forerun.job.format.codec import decode_graph, decode_names
 from forerun.job.format.graph import HUB_FLAG
 from forerun.lineage.tags import TASK_BITS
 from forerun.outputs import MAX_INLINE_BYTES, SKIPPED_OUTPUT, SYNTHETIC_FILE_NAME, FileSet, OutputFile
+from forerun.sink.manifests import merge_manifests
 from forerun.worker.synthetic.outputs import compute_output, corrupt_output
 
 BLOB_BYTES = 1 << 20
@@ -99,6 +102,29 @@ def list_edges(line):
     return list(dict.fromkeys([*line["inputs"], *line.get("after", ()), *gate_ids]))
 
 
+def compile_appends(lines, starts, header, partitions=None, **options):
+    """Return the submissions, and lines with `keep` in each task that a later one reads."""
+    submissions, blobs, read_ids = [], {}, set()
+    lines, bounds = list(lines), list(pairwise([0, *starts, len(lines)]))
+    for start, end in reversed(bounds):
+        lines[start:end] = [line | {"keep": True} if line["id"] in read_ids else line for line in lines[start:end]]
+        read_ids.update(task_id for line in lines[start:end] for task_id in list_edges(line))
+    tail = JobTail(lambda digests: [blobs[digest] for digest in digests])
+    for start, end in bounds:
+        groups = sorted({line["group"] for line in lines[end:] if "group" in line})
+        own_header = header | {
+            "open_groups": groups,
+            "complete_groups": [f"unused-{len(submissions)}"],
+        }  # No repetition.
+        own_partitions = partitions and partitions[start:end]
+        submissions.append(
+            compile_tasks(lines[start:end], header=own_header, partitions=own_partitions, tail=tail, **options)
+        )
+        blobs |= submissions[-1].blobs
+        tail.add_manifests([submissions[-1].manifest])
+    return submissions, lines
+
+
 class Task:
     def __init__(self, line, index, partition, inputs, is_hub, is_published, context, day):
         self.id = line["id"]
@@ -156,7 +182,10 @@ class Task:
 
 
 class Job:
-    """lines are task lines with inputs before consumers. options are those of compile_tasks."""
+    """lines are task lines with inputs before consumers. options are those of compile_tasks.
+
+    With append_starts the job is open, and each of those lines starts an append. The checks know all tasks in advance.
+    """
 
     def __init__(
         self,
@@ -170,25 +199,32 @@ class Job:
         day=0,
         priority=0,
         limits=None,
+        append_starts=None,
         **options,
     ):
         header = {"inject": {"audit_failure_rate": audit_failure_rate, "seed": injection_seed}, "mounts": list(mounts)}
         self.limits = tuple((limits or {}).items())
-        header |= {"limits": limits} if limits else {}
-        self.compiled = compiled = compile_tasks(lines, header=header | {"environment": environment or {}}, **options)
+        header |= {"environment": environment or {}} | ({"limits": limits} if limits else {})
+        if append_starts is None:
+            self.submissions = [compile_tasks(lines, header=header, **options)]
+        else:
+            self.submissions, lines = compile_appends(lines, append_starts, header, **options)
+        self.compiled = self.submissions[0]
+        self.blobs = {digest: blob for each in self.submissions for digest, blob in each.blobs.items()}
+        self.kept_ids = {line["id"] for line in lines if line.get("keep") and append_starts is not None}
         self.lines = lines
         self.tools = tools  # The reuse_digest of the workers' systems.
         self.day = day
         self.priority = priority
-        self.reuse_plans = []  # Encoded.
+        self.reuse_plans = {}  # Encoded, by partition.
         self.reused_jobs = []
         self.speculation = speculation
-        self.manifest = manifest = compiled.manifest
-        self.graphs = [decode_graph(compiled.blobs[digest]) for digest in manifest.graph_digests]
-        ids = [each for digest in manifest.names_digests for each in decode_names(compiled.blobs[digest]).ids]
+        self.manifest = manifest = merge_manifests([each.manifest for each in self.submissions])
+        self.graphs = [decode_graph(self.blobs[digest]) for digest in manifest.graph_digests]
+        ids = [each for digest in manifest.names_digests for each in decode_names(self.blobs[digest]).ids]
         indices = {task_id: index for index, task_id in enumerate(ids)}
         flags = b"".join(graph.flags.tobytes() for graph in self.graphs)
-        consumed_ids = {task_id for line in lines for task_id in list_edges(line)}
+        consumed_ids = {task_id for line in lines for task_id in list_edges(line)} | self.kept_ids
         self.tasks_by_id = {}
         for line in lines:
             index = indices[line["id"]]
@@ -216,6 +252,9 @@ class Job:
 
     def __getitem__(self, task_id):
         return self.tasks_by_id[task_id]
+
+    def find_manifest(self, partition):
+        return next(each.manifest for each in self.submissions if partition in each.manifest.partitions)
 
     @property
     def is_running(self):

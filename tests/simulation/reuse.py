@@ -13,6 +13,7 @@ from forerun.client.reuse.sources import SourceJob
 from forerun.client.reuse.trees import TreeComparison
 from forerun.job.format.spec import SANDBOX_VERSION
 from forerun.messages.trees import Donors
+from forerun.sink.manifests import merge_manifests
 from forerun.sink.records import CommandRecord, TreePin
 from forerun.sink.verified_rows import collect_verified_rows
 from forerun.tools.sets import ToolSet, encode_tool_set
@@ -23,13 +24,17 @@ from tests.simulation.trees import REFERENCE_VERSION, build_tree_id
 
 def submit_with_reuse(cluster, job, sources, cached_fraction=1.0):
     """Returns the preview. Each earlier output is still on its two workers with probability cached_fraction."""
-    graph = JobGraph(job.manifest, job.compiled.blobs)
-    source_jobs = list(map(_load_source, sources))
-    pins = {name: TreePin((each, each), ("a", "b")) for name, each in _list_tree_ids(job, graph).items()}
-    tools = TreeComparison(Donors(pins, {}))
-    selection = select_candidates(graph, source_jobs, tools)
-    compiled = attach_plans(job.compiled, graph, source_jobs, tools, selection)
-    job.reuse_plans = [compiled.blobs[digest] for digest in compiled.manifest.reuse_digests]
+    source_jobs, manifests = list(map(_load_source, sources)), []
+    for submission in job.submissions:
+        manifests.append(submission.manifest)
+        if submission.manifest.partitions:
+            graph = JobGraph(merge_manifests(manifests), job.blobs, submission.manifest.partition_starts[0])
+            pins = {name: TreePin((each, each), ("a", "b")) for name, each in _list_tree_ids(job, graph).items()}
+            tools = TreeComparison(Donors(pins, {}))
+            selection = select_candidates(graph, source_jobs, tools)
+            compiled = attach_plans(submission, graph, source_jobs, tools, selection)
+            plans = map(compiled.blobs.__getitem__, compiled.manifest.reuse_digests)
+            job.reuse_plans.update(zip(compiled.manifest.partitions, plans, strict=False))
     job.reused_jobs = sources
     cluster.cached_blobs.clear()
     succeeded_keys = {source.record.key for source in sources if source.record.state == "succeeded"}
@@ -56,7 +61,7 @@ def _list_tree_ids(job, graph):
 
 def _load_source(job):
     """Each command gets a complete CommandRecord, with the tools of its job."""
-    graph = JobGraph(job.manifest, job.compiled.blobs)
+    graph = JobGraph(job.manifest, job.blobs)
     tool_set = encode_tool_set(ToolSet(trees=_list_tree_ids(job, graph)))
     record = CommandRecord(0, 0, 0, b"", b"", job.tools, SANDBOX_VERSION)
     columns = LogColumns(job.record.id)

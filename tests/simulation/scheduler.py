@@ -185,11 +185,16 @@ class SchedulerProcess(Process):
         batches, counters = deepcopy((logs[index], summaries[index].counters))
         omitting = [log[entry] for log, each in zip(logs, summaries, strict=True) for entry in each.omitting_entries]
         omitted_tasks = collect_omitted_tasks(omitting if claim.job.run > 1 else [])
-        plan = REUSE_PLAN_FORMAT.decode(job.reuse_plans[index]) if job.reuse_plans else None
+        plan = REUSE_PLAN_FORMAT.decode(job.reuse_plans[index]) if index in job.reuse_plans else None
         seed = self._sink.read_cost_seed(claim.job)
-        stored = StoredPartition(job.manifest, job.graphs[index], batches, counters, omitted_tasks, plan, seed)
-        has_reused_commits = any(each.counters.reused_count for each in summaries)
-        partition = self.core.partitions.build_partition(claim, stored._replace(has_reused_commits=has_reused_commits))
+        stored = StoredPartition(
+            manifest := job.find_manifest(index), job.graphs[index], batches, counters, omitted_tasks, plan, seed
+        )
+        stored = stored._replace(
+            has_reused_commits=any(summaries[each].counters.reused_count for each in manifest.partitions),
+            partition_starts=job.manifest.partition_starts[: claim.job.partition_count + 1],
+        )
+        partition = self.core.partitions.build_partition(claim, stored)
         self._deliver_event(self._add_partition, claim, partition)
 
     def _add_partition(self, claim, partition):

@@ -6,6 +6,7 @@ from math import inf
 from random import Random
 
 from tests.simulation import internals
+from tests.simulation.appends import submit_and_append
 from tests.simulation.cluster import Cluster, ClusterOptions
 from tests.simulation.early_start import draw_submission
 from tests.simulation.faults import RandomFaults, find_largest_pair
@@ -19,10 +20,14 @@ from tests.simulation.waste_checks import check_execution_count
 from tests.simulation.worker import WorkerOptions
 
 LONG_NIGHT_INTERVAL_S = 25
+FIRST_OPEN_SEED = 10**9
 
 
 def run_seed(seed, is_tracing=False):
-    """Return the cluster at the end of the run, or raise ViolationError or an error of the production code."""
+    """Return the cluster at the end of the run, or raise ViolationError or an error of the production code.
+
+    From FIRST_OPEN_SEED on, most jobs are open ones.
+    """
     rng = Random(seed)
     turnover_rng = Random(f"turnover {seed}")
     options = _draw_disks(turnover_rng, _draw_cluster_options(rng))
@@ -33,21 +38,26 @@ def run_seed(seed, is_tracing=False):
         cluster = Cluster(options, rng.getrandbits(64), is_tracing)
         cluster.loop.trace_event(options, "with reduced", limit_names)
         _draw_stores(Random(f"stores {seed}"), cluster.sink)
-        feature_rng = Random(f"features {seed}")
+        feature_rng, open_rng = Random(f"features {seed}"), Random(f"open {seed}")
+
+        def draw_is_open():
+            return seed >= FIRST_OPEN_SEED and open_rng.random() < 0.8
+
+        cluster.sink.submit_job = partial(submit_and_append, cluster, open_rng, cluster.sink.submit_job)
         has_faults = _run_with_faults(
-            cluster, rng, turnover_rng, partial(_submit_new_jobs, feature_rng, Random(f"early {seed}"))
+            cluster, rng, turnover_rng, partial(_submit_new_jobs, draw_is_open, feature_rng, Random(f"early {seed}"))
         )
         _run_to_completion(cluster, has_faults)
         jobs = [feature_rng.choice(list(cluster.sink.jobs.values()))]
         for _ in range(feature_rng.choice([0, 0, 0, 1, 1, 3])):
             for name in list(cluster.nodes):
                 cluster.start_node(name)
-            has_faults |= _run_with_faults(cluster, rng, turnover_rng, partial(_submit_next_night, jobs))
+            has_faults |= _run_with_faults(cluster, rng, turnover_rng, partial(_submit_next_night, draw_is_open, jobs))
             _run_to_completion(cluster, has_faults)
         if (night_rng := Random(f"long night {seed}")).random() < 0.08:
             _run_long_night(cluster, night_rng, has_faults)
         elif (skip_rng := Random(f"skips {seed}")).random() < 0.25:
-            _run_nights_with_skips(cluster, skip_rng, has_faults)
+            _run_nights_with_skips(cluster, skip_rng, has_faults, draw_is_open)
     return cluster
 
 
@@ -65,15 +75,15 @@ def _draw_stores(rng, sink):
         sink.storage.capacity_bytes, sink.submit_job = 0, submit_job
 
 
-def _run_nights_with_skips(cluster, rng, has_faults):
+def _run_nights_with_skips(cluster, rng, has_faults, draw_is_open):
     jobs = []
 
     def submit_first_night(cluster, rng, is_slow, _interval_s):
         max_cpus = cluster.worker_options[find_largest_pair(cluster.worker_options)[0]].slots
-        jobs.append(draw_job(rng, rng, max_cpus, is_slow, has_skips=True))
+        jobs.append(draw_job(rng, rng, max_cpus, is_slow, has_skips=True, is_open=draw_is_open()))
         cluster.sink.submit_job(jobs[0])
 
-    for submit_jobs in [submit_first_night, *[partial(_submit_next_night, jobs)] * rng.choice([0, 1])]:
+    for submit_jobs in [submit_first_night, *[partial(_submit_next_night, draw_is_open, jobs)] * rng.choice([0, 1])]:
         for name in list(cluster.nodes):
             cluster.start_node(name)
         has_faults |= _run_with_faults(cluster, rng, rng, submit_jobs)
@@ -129,16 +139,16 @@ def _draw_disks(rng, options):
     )
 
 
-def _submit_new_jobs(feature_rng, early_rng, cluster, rng, is_slow, interval_s):
+def _submit_new_jobs(draw_is_open, feature_rng, early_rng, cluster, rng, is_slow, interval_s):
     max_cpus = cluster.worker_options[find_largest_pair(cluster.worker_options)[0]].slots
     for index in range(rng.choice([1, 1, 1, 1, 2, 3])):
         delay_s = rng.uniform(0, interval_s) if index else 0
-        job = draw_job(rng, feature_rng, max_cpus, is_slow)
+        job = draw_job(rng, feature_rng, max_cpus, is_slow, is_open=draw_is_open())
         job.priority = Random(job.manifest.content_digest).choice([0, 0, 1, -1])
         draw_submission(cluster, early_rng, job, delay_s, interval_s)
 
 
-def _submit_next_night(jobs, cluster, rng, _is_slow, interval_s):
+def _submit_next_night(draw_is_open, jobs, cluster, rng, _is_slow, interval_s):
     """Submit a variant of one of jobs that reuses some of them, and add it to jobs.
 
     One of those may have been cancelled midway, so that it has revocable rows. It is retried beside the new job.
@@ -153,7 +163,7 @@ def _submit_next_night(jobs, cluster, rng, _is_slow, interval_s):
         jobs.append(cancelled)
         sources = rng.choice([[cancelled], [cancelled, *sources]])
     options = rng.choices([{}, {"tools": b"v2"}, {"environment": {"MODE": "strict"}}], [18, 1, 1])[0]
-    job = draw_layout(rng, draw_changes(rng, lines), day=len(jobs), **options)
+    job = draw_layout(rng, draw_changes(rng, lines), draw_is_open(), day=len(jobs), **options)
     submit_with_reuse(cluster, job, sources, rng.choice([0, 0.5, 0.9, 1]))
     jobs.append(job)
 
@@ -222,13 +232,18 @@ def _find_partition_leaks(cluster):
     for job_key, job in cluster.sink.jobs.items():
         if job_key not in cluster.sink.hidden_successes:
             continue
+        kept_tasks = {job[task_id].index for task_id in job.kept_ids}
         for scheduler in cluster.list_schedulers():
             for key, lineage in scheduler.checker.lineages.items():
                 if lineage.job is job:
-                    yield f"partition {key}", internals.find_partition_leaks(lineage.partition)
+                    yield f"partition {key}", internals.find_partition_leaks(lineage.partition, kept_tasks)
         for worker in cluster.list_workers():
             yield f"results of job {job_key} on {worker.name}", internals.list_retained_results(worker.slots, job_key)
             yield (
                 f"holds of job {job_key} on {worker.name}",
-                [key for key in worker.executor.holds if key[0] == job_key],
+                [
+                    key
+                    for key in worker.executor.holds
+                    if key[0] == job_key and not (key[2] in kept_tasks and key[1] == job.tasks[key[2]].partition)
+                ],
             )

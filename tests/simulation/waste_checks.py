@@ -11,7 +11,7 @@ MIN_PROTECTED_AGE_S = 5.0
 def check_aborted_execution(cluster, execution_id, job_key, run, age_s):
     """Call this when a worker stops an execution that has run for age_s."""
     execution, job = cluster.executions.get(execution_id), cluster.sink.jobs.get(job_key)
-    if age_s < MIN_PROTECTED_AGE_S or not (execution and job.is_running and job.record.run == run):
+    if age_s < MIN_PROTECTED_AGE_S or not (execution and job.is_running and job.record.execution_run == run):
         return
     attempt, role = execution.attempt, execution.role
     if role > AUDIT or any(role in progress.digests for progress in attempt.progress.values()):

@@ -1,4 +1,4 @@
-"""forerun submit, wait, cancel, retry and delete."""
+"""forerun submit, close, wait, cancel, retry and delete."""
 
 import sys
 import warnings
@@ -45,31 +45,38 @@ def submit_job(
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Print how many tasks would run and why, and submit nothing.")
     ] = False,
+    is_open: Annotated[bool, typer.Option("--open", help="Accept appends, and do not end until `close`.")] = False,
+    append: Annotated[
+        str | None, typer.Option(metavar="JOB_ID", help="Add the tasks to this open job. Safe to repeat.")
+    ] = None,
 ) -> None:
     """Submit a job, and print its id once a majority of stores has recorded it."""
-    job_id = generate_job_id() if job_id is None else job_id
+    job_id = generate_job_id() if job_id is None and append is None else job_id
     with (
         Client(cluster) as client,
         warnings.catch_warnings(record=True, action="always", category=UserWarning) as caught,
     ):
         if dry_run:
-            return print_lines(client.preview_reuse(job_file, reuse or ()).format_lines())
+            return print_lines(client.preview_reuse(job_file, reuse or (), open=is_open, append=append).format_lines())
         try:
-            client.submit(
+            job_id = client.submit(
                 job_file,
                 job_id=job_id,
                 speculation=speculation is Switch.ON,
                 priority=priority,
                 order=order,
                 reuse=reuse or (),
+                open=is_open,
+                append=append,
                 on_preview=lambda preview: print_lines(preview.format_lines(), sys.stderr),
             )
         except StoreFullError:
             raise
         except ClusterUnavailableError as error:
-            raise ClusterUnavailableError(
-                f"{error}\nThe job may still be recorded. Submitting it again with --job-id {job_id!r} is safe."
-            ) from error
+            hint = f"The job may still be recorded. Submitting it again with --job-id {job_id!r} is safe."
+            if append is not None:
+                hint = "The append may still be recorded. Repeating the command is safe."
+            raise ClusterUnavailableError(f"{error}\n{hint}") from error
     print(job_id)
     print_lines((f"warning: {warning.message}" for warning in caught), sys.stderr)
     if is_renewal_due(expiry_time := get_expiry_time(load_cluster_config(cluster).credentials)):
@@ -100,6 +107,13 @@ def wait_for_job(
     raise typer.Exit(0 if status.released else 1)
 
 
+def close_job(job_id: JobIdArgument, cluster: ClusterOption) -> None:
+    """Accept no more appends, and complete every group. The job ends once its tasks have."""
+    with Client(cluster) as client:
+        client.close_job(job_id)
+    print_lines([f"job {job_id} closed"])
+
+
 def cancel_job(job_id: JobIdArgument, cluster: ClusterOption) -> None:
     """Stop a job. What is committed stays."""
     with Client(cluster) as client:
@@ -118,7 +132,7 @@ def retry_job(
         ),
     ] = False,
 ) -> None:
-    """Resume a failed or cancelled job from its committed results."""
+    """Resume a failed or cancelled job from its committed results, or run the failed tasks of an open job again."""
     with Client(cluster) as client:
         is_resumed = client.retry(job_id, accept_changed_mounts=accept_changed_mounts)
     print_lines([f"job {job_id} running" if is_resumed else f"job {job_id} is already running; retry did nothing"])

@@ -107,7 +107,7 @@ def _open_live_display(tracker: ProgressTracker) -> Iterator[Callable[[Report, f
         counts = (report.committed_count, report.verified_count, report.unverified_count, report.running_count)
         totals, styles = [*accumulate(counts), report.task_count], [*_STATE_STYLES.values(), "dim"]
         for total, character, style in zip(totals, "█▓▒░·", styles, strict=True):
-            bar.append(character * (min(width, width * total // report.task_count) - len(bar)), style)
+            bar.append(character * (min(width, width * total // max(report.task_count, 1)) - len(bar)), style)
         bar.append(f" {report.committed_percent:3}% {timedelta(seconds=int(elapsed_s))}")
         legend = Text(_format_counts(report))
         for label, style in (_STATE_STYLES | {"failed": "red"}).items():

@@ -4,8 +4,8 @@ import os
 import time
 import warnings
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, field
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from subprocess import CompletedProcess
 from typing import TYPE_CHECKING, BinaryIO, Self
@@ -49,7 +49,9 @@ from forerun.sink.records import JobRecord, JobState
 from forerun.sink.restore import RestoreSummary, restore_sink
 
 if TYPE_CHECKING:
+    from forerun.client.submit.appending import Appender
     from forerun.job.builder.job import Job
+    from forerun.job.compile.appends import JobTail
     from forerun.job.compile.compiler import CompiledJob, Listeners
     from forerun.job.format.schema import Order
 
@@ -72,15 +74,20 @@ class PreparedJob:
 
 
 def prepare_job(
-    job: "Job | StrPath", scheduler_count: int, listeners: "Listeners | None" = None, order: "Order | None" = None
+    job: "Job | StrPath",
+    scheduler_count: int,
+    listeners: "Listeners | None" = None,
+    order: "Order | None" = None,
+    tail: "JobTail | None" = None,
 ) -> PreparedJob:
+    """tail is JobTail() for the first submission of an open job, and a result of Client.read_job_tail for an append."""
     from forerun.job.compile.compiler import compile_job_file  # Only a submission pays for importing the compiler.
 
     started_at = time.monotonic()
     if isinstance(job, str | os.PathLike):
-        compiled = compile_job_file(parse_local_path("job", job), scheduler_count, listeners, order)
+        compiled = compile_job_file(parse_local_path("job", job), scheduler_count, listeners, order, tail)
     else:
-        compiled = job.compile(scheduler_count, listeners, order)
+        compiled = job.compile(scheduler_count, listeners, order, tail)
     return PreparedJob(compiled, time.monotonic() - started_at)
 
 
@@ -133,6 +140,7 @@ class Client:
 
         self._local_size: ClusterSize | None = None  # Set by start_local_cluster.
         self._index: JobIndex | None = None  # Of the job whose tasks or groups were requested last.
+        self._appender: Appender | None = None  # Of the job that was appended to last.
         self._loop = LoopThread()
         self._monitor = self._loop.run(create_monitor())
         self._sink = self._monitor.sink
@@ -164,6 +172,8 @@ class Client:
         order: "Order | None" = None,
         reuse: str | Sequence[str] = (),
         on_preview: Callable[[ReusePreview], object] | None = None,
+        open: bool = False,
+        append: str | None = None,
     ) -> str:
         """Submit a Job or a job file, and return its id once a majority of stores has recorded it.
 
@@ -172,7 +182,16 @@ class Client:
 
         reuse names earlier jobs whose identical results are taken over. on_preview then receives the result of
         preview_reuse before anything is submitted. order replaces that of the job's header.
+
+        With open, the job takes appends until close_job. append names such a job, which gets the tasks of job.
         """
+        if append is not None:
+            if open or job_id not in (None, append) or not speculation or priority:
+                raise InvalidInputError(
+                    "an append cannot set open, job_id, speculation or priority; they are the job's"
+                )
+            self._append_tasks(append, job, order, reuse, on_preview)
+            return append
         job_id = generate_job_id() if job_id is None else job_id
         check_job_id(job_id)
         if type(priority) is not int or abs(priority) > MAX_PRIORITY:
@@ -182,17 +201,11 @@ class Client:
         with ExitStack() as stack:
             is_new = reuse and not self._loop.run(self._sink.find_job(job_id))
             sources = self._prepare_reuse(reuse) if is_new else []
-            prepared, upload_key = self._prepare_submission(job, job_id, order, not reuse, stack)
+            prepared, upload_key = self._prepare_submission(job, job_id, order, not reuse, stack, open)
             started_at, compiled = time.time() - prepared.compile_s, prepared.compiled
-            if self._local_size:
-                from forerun.client.submit.requirements import check_local_confinement, check_local_requirements
-
-                check_local_requirements(compiled, self._local_size)
-                check_local_confinement(compiled, lambda: self.get_status(ended_job_limit=0).workers)
-            if compiled.source_urls:
-                from forerun.client.submit.requirements import check_source_access
-
-                self._loop.run(check_source_access(self._config, compiled.source_urls))
+            if compiled.relink or compiled.manifest.is_open != open:
+                raise InvalidInputError(f"the job was not prepared for a first submission with open={open}")
+            self._check_requirements(compiled)
             if sources:
                 compiled, preview = self._plan_reuse(prepared, sources)
                 if on_preview:
@@ -212,11 +225,79 @@ class Client:
             warnings.warn(f"{prefix}, in the state {record.state!r}; `retry` resumes it", stacklevel=2)
         return job_id
 
-    def preview_reuse(self, job: "Job | StrPath | PreparedJob", reuse: str | Sequence[str]) -> ReusePreview:
+    def close_job(self, job_id: str) -> None:
+        """Accept no more appends, and complete every group. The job ends once its tasks have. Safe to repeat."""
+        self._loop.run(self._sink.close_job(job_id))
+
+    def read_job_tail(self, job_id: str) -> "JobTail":
+        """Return what prepare_job needs for an append to an open job."""
+        with (appender := self._get_appender(job_id)).lock:
+            appender.read_job()
+            return appender.tail
+
+    def preview_reuse(
+        self,
+        job: "Job | StrPath | PreparedJob",
+        reuse: str | Sequence[str],
+        *,
+        open: bool = False,
+        append: str | None = None,
+    ) -> ReusePreview:
         """Return how many tasks a submission with reuse would run, and why. Submits nothing."""
+        from forerun.job.compile.appends import JobTail
+
         sources = self._prepare_reuse(reuse)
-        prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self.scheduler_count)
-        return self._plan_reuse(prepared, sources)[1]
+        tail = self.read_job_tail(append) if append is not None else JobTail() if open else None
+        prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self.scheduler_count, tail=tail)
+        return self._plan_reuse(prepared, sources, tail)[1]
+
+    def _append_tasks(
+        self,
+        job_id: str,
+        job: "Job | StrPath | PreparedJob",
+        order: "Order | None",
+        reuse: str | Sequence[str],
+        on_preview: Callable[[ReusePreview], object] | None,
+    ) -> None:
+        from forerun.job.compile.appends import RepeatedAppendError
+
+        def add_reuse(compiled: "CompiledJob") -> "CompiledJob":
+            if sources:
+                compiled, preview = self._plan_reuse(replace(prepared, compiled=compiled), sources, appender.tail)
+                if on_preview:
+                    on_preview(preview)
+            return compiled
+
+        sources = self._prepare_reuse(reuse) if reuse else []
+        with (appender := self._get_appender(job_id)).lock, suppress(RepeatedAppendError):
+            record = appender.read_job()
+            prepared = (
+                job
+                if isinstance(job, PreparedJob)
+                else prepare_job(job, self.scheduler_count, None, order, appender.tail)
+            )
+            if not prepared.compiled.relink:
+                raise InvalidInputError("the job was not prepared for an append")
+            self._check_requirements(prepared.compiled)
+            appender.append_tasks(record, prepared.compiled, add_reuse)
+
+    def _get_appender(self, job_id: str) -> "Appender":
+        from forerun.client.submit.appending import Appender
+
+        if (appender := self._appender) is None or appender.job_id != job_id:
+            appender = self._appender = Appender(self._loop, self._sink, job_id)
+        return appender
+
+    def _check_requirements(self, compiled: "CompiledJob") -> None:
+        if self._local_size:
+            from forerun.client.submit.requirements import check_local_confinement, check_local_requirements
+
+            check_local_requirements(compiled, self._local_size)
+            check_local_confinement(compiled, lambda: self.get_status(ended_job_limit=0).workers)
+        if compiled.source_urls:
+            from forerun.client.submit.requirements import check_source_access
+
+            self._loop.run(check_source_access(self._config, compiled.source_urls))
 
     def _prepare_submission(
         self,
@@ -225,11 +306,13 @@ class Client:
         order: "Order | None",
         starts_early: bool,
         stack: ExitStack,
+        is_open: bool,
     ) -> tuple[PreparedJob, bytes]:
         """Compile job, uploading each large file as soon as it is hashed. Also return JobRecord.upload_key.
 
         With starts_early, the job's source tasks start meanwhile, and their leases are renewed until stack closes.
         """
+        from forerun.job.compile.appends import JobTail
         from forerun.job.compile.compiler import Listeners
 
         def start_sources(settings: bytes, tasks: list[SourceTask]) -> None:
@@ -242,7 +325,9 @@ class Client:
         listeners = Listeners(
             lambda *file: self._loop.start(uploader.upload_file(*file)), start_sources if starts_early else None
         )
-        return prepare_job(job, self.scheduler_count, listeners, order), uploader.upload_key
+        return prepare_job(
+            job, self.scheduler_count, listeners, order, JobTail() if is_open else None
+        ), uploader.upload_key
 
     def _prepare_reuse(self, job_ids: str | Sequence[str]) -> list[JobRecord]:
         """Call this before the compilation, whose threads would otherwise keep as much memory as the plans need."""
@@ -252,7 +337,9 @@ class Client:
             check_files_kept(job, "reuse its results")
         return jobs
 
-    def _plan_reuse(self, job: PreparedJob, sources: list[JobRecord]) -> tuple["CompiledJob", ReusePreview]:
+    def _plan_reuse(
+        self, job: PreparedJob, sources: list[JobRecord], tail: "JobTail | None" = None
+    ) -> tuple["CompiledJob", ReusePreview]:
         from forerun.client.reuse.submission import plan_reuse
 
         return plan_reuse(
@@ -263,6 +350,7 @@ class Client:
             job.keeps_programs,
             job.required_digests,
             job.continued_job_id,
+            tail.manifests if tail else [],
         )
 
     def wait(
@@ -425,6 +513,8 @@ class Client:
 
     def retry(self, job_id: str, *, accept_changed_mounts: bool = False) -> bool:
         """Resume a failed or cancelled job from its committed results. Returns False if nothing was done.
+
+        In a running open job, it runs the failed tasks again.
 
         With accept_changed_mounts, the uncommitted tasks use the mounts and the hosts' programs as they are now, also
         in a running job.

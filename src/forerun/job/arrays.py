@@ -95,6 +95,15 @@ def compute_offsets(lengths: Array, dtype: type[np.integer[Any]] = np.int64) -> 
     return offsets.cumsum(out=offsets)
 
 
+def extend_array(values: Array, length: int) -> Array:
+    """Return values with at least length rows. The added ones are zero, and take no memory until they are written."""
+    if len(values) >= length:
+        return values
+    extended = np.zeros((max(length, 2 * len(values)), *values.shape[1:]), values.dtype)
+    extended[: len(values)] = values
+    return extended
+
+
 def sort_pairs(keys: Array, values: Array) -> tuple[NDArray[np.uint32], NDArray[np.int32]]:
     """Sort pairs of nonnegative 32-bit integers by key, then by value.
 

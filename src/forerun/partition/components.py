@@ -1,5 +1,6 @@
 """Builds and connects the tables and handlers of one partition. Each calls only those that precede it."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from forerun.costs.estimates import CostEstimates
@@ -54,7 +55,8 @@ class StoredPartition(NamedTuple):
     reuse_plan: ReusePlan | None = None
     cost_seed: bytes = b""  # CommitBatch.job_step_costs of the previous job with the same name.
     previous_turnover: float = 0  # Counters.turnover of that job.
-    has_reused_commits: bool = False  # In any partition.
+    has_reused_commits: bool = False  # In any partition of the submission.
+    partition_starts: Sequence[int] = ()  # Of the whole job, if it has appends.
 
 
 class Components:
@@ -86,7 +88,9 @@ class Components:
         segments = SegmentTable(graph, tasks)
         self.queue = queue = ReadyQueue(graph, tasks, exposures, costs, segments, claim.job.speculation)
         self.exports = exports = Exports(graph, tasks, outputs, exposures, replicas, instructions)
-        self.imports = imports = Imports(manifest.partition_starts, tasks, outputs, instructions)
+        self.imports = imports = Imports(
+            stored.partition_starts or manifest.partition_starts, tasks, outputs, instructions
+        )
         self.cuts = cuts = CutTable(log.stored_vertices, tasks, outputs)
         self.checkpoints = CheckpointPolicy(
             stored.previous_turnover, tasks, outputs, table, redo_costs, statistics, replicas
@@ -156,15 +160,15 @@ class Components:
         definition = DefinePartition(
             claim.key,
             claim.ownership.epoch,
-            claim.job.run,
+            claim.job.execution_run,
             manifest.settings,
             {},
-            claim.job.input_time,
+            manifest.input_time or claim.job.input_time,
             claim.generation,
         )
         self.builder = DispatchBuilder(
             graph,
-            claim.job.task_count,
+            manifest.task_count,  # Later appends must not change the inline limit of an attempt.
             definition,
             specs,
             tasks,

@@ -34,7 +34,7 @@ class JobTools:
         self.has_news = True  # Workers, answers or pins have arrived since the last exchange.
         self.refusal = "" if checks.settings.confined else f"The job was submitted unconfined. {UNCONFINED_REMEDY}."
         self._common_names = list(checks.settings.mounts)  # The trees of all commands.
-        self._task_mounts = checks.settings.task_mounts
+        self._task_mounts: list[str] = []
         self._outbox = outbox
         self._election = Election(job.key, outbox.queue_message, past_choices)
         self._progress = ProgressTable()
@@ -52,6 +52,12 @@ class JobTools:
     def require_system(self) -> None:
         if SYSTEM not in self._common_names:
             self._common_names.insert(0, SYSTEM)
+            self.has_news = True
+
+    def add_task_mounts(self, mounts: list[str]) -> None:
+        """Each append may name further ones."""
+        if added := sorted(set(mounts).difference(self._task_mounts)):
+            self._task_mounts += added
             self.has_news = True
 
     def list_names(self, task_mounts: Collection[str] | None = None) -> list[str]:
@@ -184,6 +190,7 @@ class ToolRegistry:
             self.forget_job(job.key)
             self.jobs[job.key] = JobTools(job, checks, self._outbox, self.past_choices)
         tools = self.jobs[job.key]
+        tools.add_task_mounts(checks.settings.task_mounts)
         if checks.needs_system:
             tools.require_system()
         tools.has_news |= assignment.trees.keys() != tools.pins.trees.keys()

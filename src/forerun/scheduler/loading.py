@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+from bisect import bisect_right
 from concurrent.futures import Executor
 from contextlib import suppress
 
@@ -18,6 +19,7 @@ from forerun.partition.components import StoredPartition
 from forerun.partition.interfaces import Claim
 from forerun.partition.takeover.replay import collect_omitted_tasks
 from forerun.sink.client import SinkClient
+from forerun.sink.manifests import read_append_list
 from forerun.sink.records import CommitBatch, Counters, JobRecord, PartitionSummary
 from forerun.sink.verified_rows import VerifiedRowFilter
 
@@ -26,19 +28,21 @@ SEED_TIMEOUT_S = 1.0  # The partition starts without a seed if the stores that h
 
 
 async def read_partition(sink: SinkClient, claim: Claim, executor: Executor) -> StoredPartition:
-    (manifest, graph, plan), (batches, summaries, omitted_tasks), seeds = await asyncio.gather(
+    (manifest, partition_starts, graph, plan), (batches, summaries, omitted_tasks), seeds = await asyncio.gather(
         _read_submission(sink, claim, executor), _read_logs(sink, claim), _read_seeds(sink, claim.job)
     )
     counters = summaries[claim.partition].counters if summaries else Counters()
-    has_reused_commits = any(each.counters.reused_count for each in summaries)
-    return StoredPartition(manifest, graph, batches, counters, omitted_tasks, plan, *seeds, has_reused_commits)
+    has_reused_commits = any(summaries[each].counters.reused_count for each in manifest.partitions if summaries)
+    return StoredPartition(
+        manifest, graph, batches, counters, omitted_tasks, plan, *seeds, has_reused_commits, partition_starts
+    )
 
 
 async def _read_seeds(sink: SinkClient, job: JobRecord) -> tuple[bytes, float]:
     """Return the step costs and the turnover of the previous job with the same name."""
     with suppress(ForerunError, TimeoutError):  # The previous job may be deleted meanwhile.
         async with asyncio.timeout(SEED_TIMEOUT_S):
-            if progress := await sink.find_previous_job(job):
+            if (progress := await sink.find_previous_job(job)) and progress[1]:
                 previous, summaries = progress
                 partition = max(range(len(summaries)), key=lambda index: summaries[index].committed_at)
                 digests = (await sink.read_logs(previous, {partition: 0}))[partition]
@@ -49,17 +53,19 @@ async def _read_seeds(sink: SinkClient, job: JobRecord) -> tuple[bytes, float]:
 
 async def _read_submission(
     sink: SinkClient, claim: Claim, executor: Executor
-) -> tuple[JobManifest, PartitionGraph, ReusePlan | None]:
-    loop = asyncio.get_running_loop()
-    manifest = decode_manifest(await sink.read_blob(claim.job.manifest_digest))
+) -> tuple[JobManifest, list[int], PartitionGraph, ReusePlan | None]:
+    loop, appends = asyncio.get_running_loop(), await read_append_list(claim.job, sink.read_blobs)
+    digests = [claim.job.manifest_digest, *appends.manifest_digests]
+    manifest = decode_manifest(await sink.read_blob(digests[bisect_right(appends.first_partitions, claim.partition)]))
+    index = claim.partition - manifest.first_partition
 
     async def read_graph() -> PartitionGraph:
-        blob = await sink.read_blob(manifest.graph_digests[claim.partition])
+        blob = await sink.read_blob(manifest.graph_digests[index])
         return await loop.run_in_executor(executor, decode_graph, blob)
 
     async def read_plan() -> ReusePlan | None:
         digests = manifest.reuse_digests
-        return REUSE_PLAN_FORMAT.decode(await sink.read_blob(digests[claim.partition])) if digests else None
+        return REUSE_PLAN_FORMAT.decode(await sink.read_blob(digests[index])) if digests else None
 
     graph, plan = await asyncio.gather(read_graph(), read_plan())
     if not manifest.step_names:
@@ -71,7 +77,7 @@ async def _read_submission(
         graph_blobs = await asyncio.gather(*map(sink.read_blob, manifest.graph_digests))
         levels = await loop.run_in_executor(executor, decode_job_levels, graph_blobs)
         graph = dataclasses.replace(graph, remote_levels=levels[graph.remote_tasks])
-    return manifest, graph, plan
+    return manifest, appends.partition_starts, graph, plan
 
 
 async def _read_logs(

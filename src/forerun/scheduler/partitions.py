@@ -98,8 +98,9 @@ class OwnedPartitions:
             if key not in self.claims:
                 self.claims[key], self._unloaded[key] = claim, False
         self._start_loads()
+        changed_keys = {key for key, assignment in self._by_job.items() if assignment != previous.get(key)}
         for reactor in self._list_reactors():
-            if self._by_job[reactor.key.job_key] != previous[reactor.key.job_key]:
+            if reactor.key.job_key in changed_keys:
                 self._update_reactor(reactor)
 
     def _start_loads(self) -> None:
@@ -186,6 +187,8 @@ class OwnedPartitions:
                 partition.replicas.release_holds(
                     [task for task in tasks if not (is_resumable and partition.reactor.holdings.is_verified(task))]
                 )
-        tables.outbox.forget_partition(key, has_ended=assignment is None or assignment.job.run != claim.job.run)
+        tables.outbox.forget_partition(
+            key, has_ended=assignment is None or assignment.job.execution_run != claim.job.execution_run
+        )
         if all(reactor.key.job_key != key.job_key for reactor in self._list_reactors()):
             tables.registry.tools.forget_job(key.job_key)

@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.sink.backup_archive import (
     SAVED_JOB_FORMAT,
@@ -19,6 +21,7 @@ from forerun.sink.backup_archive import (
 )
 from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.formats import SEGMENT_FORMAT
+from forerun.sink.manifests import list_manifest_digests
 from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
 
@@ -126,9 +129,11 @@ class _BackupWriter:
 
     async def _copy_logs(self, job: JobRecord, image: JobImage) -> list[list[LogEntry]]:
         """Return the logs as of image, after copying the blobs of their entries."""
+        job = replace(image.assignment.job, key=job.key)  # It may have more appends. Another key raises an error.
         longer_logs = await self._sink.read_log_entries(job, dict.fromkeys(range(job.partition_count), 0))
         logs = [longer_logs[partition][:length] for partition, length in enumerate(image.log_lengths)]
         await self._copy_blobs(list_direct_digests(job, logs))
+        await self._copy_blobs(set(await list_manifest_digests(job, self._archive.read_blobs)))
         return logs
 
     async def _is_saved_completely(self, digest: bytes, image: JobImage) -> bool:

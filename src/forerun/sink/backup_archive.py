@@ -15,6 +15,7 @@ from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
 from forerun.sink.downloads import BlobDownloader, CopyRecorder
 from forerun.sink.formats import SEGMENT_FORMAT, PublishedList, decode_kept_manifest, decode_published_list
+from forerun.sink.manifests import list_manifest_digests
 from forerun.sink.protocol import JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
 from forerun.sink.retained import LISTS_PER_READ, RetainedBlobs
@@ -33,7 +34,7 @@ class SavedJob(Struct, frozen=True):
 
 Index = list[tuple[JobRecord, bytes]]  # Each job, and the digest of its SavedJob.
 
-SAVED_JOB_FORMAT = StoredFormat("backup-job", 1, SavedJob)
+SAVED_JOB_FORMAT = StoredFormat("backup-job", 2, SavedJob, oldest_version=1)
 _INDEX_FORMAT = StoredFormat("backup-index", 1, Index)
 
 
@@ -111,10 +112,12 @@ class BackupArchive(ABC):
         return saved, logs
 
     async def list_job_blobs(self, job: JobRecord, logs: list[list[LogEntry]]) -> JobBlobs:
-        """The blobs of list_direct_digests must be present."""
-        manifest = decode_kept_manifest((await self.read_blobs([job.manifest_digest]))[0], job)
-        metadata = list_direct_digests(job, logs).union(replace(manifest, file_digests=[]).list_blob_digests())
-        files, retained = set(manifest.file_digests), RetainedBlobs()
+        """The blobs of list_direct_digests and the manifests must be present."""
+        digests = await list_manifest_digests(job, self.read_blobs)
+        metadata, files, retained = list_direct_digests(job, logs).union(digests), set[bytes](), RetainedBlobs()
+        for manifest in (decode_kept_manifest(data, job) for data in await self.read_blobs(digests)):
+            metadata.update(replace(manifest, file_digests=[]).list_blob_digests())
+            files.update(manifest.file_digests)
         for partition, log in enumerate(logs):
             async for listed in self._iterate_published_lists(job, log):
                 files.update(listed.published)
@@ -133,7 +136,7 @@ def get_blob_path(digest: bytes) -> str:
 
 def list_direct_digests(job: JobRecord, logs: list[list[LogEntry]]) -> set[bytes]:
     digests = (digest for log in logs for entry in log for digest in astuple(entry))
-    return {job.manifest_digest, *filter(None, digests)}
+    return {job.manifest_digest, *filter(None, [job.appends_digest, *digests])}
 
 
 def identify_job(job: JobRecord) -> tuple[str, float]:

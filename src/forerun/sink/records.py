@@ -243,6 +243,13 @@ class JobRecord(Struct, frozen=True):
     actions: tuple[Action, ...] = ()  # Oldest first. Only the stores set them.
     has_expired_files: bool = False  # The job keeps only its logs.
     limits: Resources = ()  # The header's. One scheduler owns all partitions of a job that has any.
+    is_open: bool = False  # It takes appends, and ends only if it is cancelled.
+    appends_digest: bytes = b""  # An AppendList. manifest_digest and content_digest remain the first submission's.
+    append_count: int = 0
+    continued_run_count: int = 0  # The retries of the running job that have kept its executions.
+    # Of a job that was submitted as an open one: zlib-compressed, a uint16 for each group that is open or has tasks in
+    # several partitions. It counts those partitions, plus OPEN_GROUP_BIT until an append has completed the group.
+    shared_groups: bytes = b""
 
     @property
     def submitter(self) -> str | None:
@@ -253,6 +260,16 @@ class JobRecord(Struct, frozen=True):
     def is_final(self) -> bool:
         """Whether the job can never run again, and therefore needs no cuts or checkpoints."""
         return self.state == "succeeded" or self.has_expired_files
+
+    @property
+    def execution_run(self) -> int:
+        """The run, as far as workers know it. They discard their executions when it changes."""
+        return self.run - self.continued_run_count
+
+    @property
+    def may_grow(self) -> bool:
+        """Whether the job has appends, or may get some."""
+        return self.is_open or self.append_count > 0
 
     @property
     def input_time(self) -> float:

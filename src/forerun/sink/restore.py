@@ -6,6 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from hashlib import sha256
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -15,11 +16,16 @@ from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.blob_protocol import StoreFullError
 from forerun.sink.client import SinkClient
 from forerun.sink.formats import SEGMENT_FORMAT
+from forerun.sink.manifests import list_manifest_digests
 from forerun.sink.protocol import JobVersion, LogEntry, Segment
 from forerun.sink.records import JobRecord
 from forerun.sink.retained import RetainedBlobFollower
 
-_JobWithLogs = tuple[JobRecord, list[list[LogEntry]]]
+
+class _JobVersion(NamedTuple):
+    job: JobRecord
+    manifest_digests: list[bytes]
+    logs: list[list[LogEntry]]
 
 
 @dataclass
@@ -109,6 +115,7 @@ async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) 
     cuts = cuts - optional | await archive.select_present(optional)
     saved_segments = {segment.digest for log in saved.segments for segment in log}
     restorer = _JobRestorer(sink, archive, saved, metadata | saved_segments, files, cuts)
+    saved_version = _JobVersion(job, await list_manifest_digests(job, archive.read_blobs), logs)
     while True:  # The write has no effect if the cluster's job changes meanwhile.
         replaced: JobVersion | None = None
         if existing := await sink.find_job(job.id):
@@ -117,9 +124,13 @@ async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) 
             async with archive.open_blobs(saved_segments) as paths:
                 segments = await asyncio.to_thread(_encode_segments, await sink.list_segments(existing), logs, paths)
                 is_written |= await sink.blobs.restore_lost_blobs(existing, segments)
-            start_indices = dict.fromkeys(range(job.partition_count), 0)
+            start_indices = dict.fromkeys(range(existing.partition_count), 0)
             existing_logs = list((await sink.read_log_entries(existing, start_indices)).values())
-            if _is_extension((existing, existing_logs), (job, logs)):
+            is_same = existing.appends_digest == job.appends_digest  # The cluster may have lost that blob.
+            digests = (
+                saved_version.manifest_digests if is_same else await list_manifest_digests(existing, sink.read_blobs)
+            )
+            if _is_extension(existing_version := _JobVersion(existing, digests, existing_logs), saved_version):
                 # Its log is readable, so it needs none of the saved segments.
                 is_written |= await restorer.restore_lost_blobs(existing, metadata | files)
                 if not existing.is_final and cuts:
@@ -127,7 +138,7 @@ async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) 
                         existing, await _select_unfreed(sink, existing, cuts), True
                     )
                 return is_written
-            if not _is_extension((job, logs), (existing, existing_logs)):
+            if not _is_extension(saved_version, existing_version):
                 raise InvalidInputError(
                     f"it has continued differently in this cluster, where its state is {existing.state!r}; "
                     "to replace it with the backup's, delete it and restore again"
@@ -180,10 +191,7 @@ class _JobRestorer:
 
 
 async def _select_unfreed(sink: SinkClient, job: JobRecord, digests: Collection[bytes]) -> list[bytes]:
-    async def read_blobs(listed: list[bytes]) -> list[bytes]:
-        return list(map((await sink.blobs.read_blobs(listed)).__getitem__, listed))
-
-    return await RetainedBlobFollower(sink.read_log_entries, read_blobs).select_unfreed(job, list(digests))
+    return await RetainedBlobFollower(sink.read_log_entries, sink.read_blobs).select_unfreed(job, list(digests))
 
 
 def _encode_segments(
@@ -191,7 +199,7 @@ def _encode_segments(
 ) -> dict[bytes, bytes | Path]:
     """Return the blobs of those segments that logs cover. Unlike a backup, the stores end a segment with each run."""
     blobs: dict[bytes, bytes | Path] = {}
-    for log_segments, log in zip(segments, logs, strict=True):
+    for log_segments, log in zip(segments, logs, strict=False):
         start_index = 0
         for segment in log_segments:
             data, start_index = SEGMENT_FORMAT.encode(log[start_index : segment.end_index]), segment.end_index
@@ -200,10 +208,12 @@ def _encode_segments(
     return blobs
 
 
-def _is_extension(later: _JobWithLogs, earlier: _JobWithLogs) -> bool:
-    """Return whether later has every commit, cancellation and retry of earlier, and has its files."""
-    later_stage, earlier_stage = ((job.run, job.state != "running") for job, _ in (later, earlier))
-    log_pairs = zip(later[1], earlier[1], strict=True)
-    if later[0].has_expired_files and not earlier[0].has_expired_files:
+def _is_extension(later: _JobVersion, earlier: _JobVersion) -> bool:
+    """Return whether later has every append, close, commit, cancellation and retry of earlier, and has its files."""
+    later_stage, earlier_stage = ((each.job.run, each.job.state != "running") for each in (later, earlier))
+    log_pairs = zip(later.logs, earlier.logs, strict=False)
+    if later.job.has_expired_files > earlier.job.has_expired_files or later.job.is_open > earlier.job.is_open:
+        return False
+    if later.manifest_digests[: len(earlier.manifest_digests)] != earlier.manifest_digests:
         return False
     return later_stage >= earlier_stage and all(log[: len(prefix)] == prefix for log, prefix in log_pairs)

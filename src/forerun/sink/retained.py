@@ -55,7 +55,7 @@ class RetainedBlobFollower(RetainedBlobs):
 
     async def apply_new_entries(self, job: JobRecord) -> bool:
         """Returns False if a list is unavailable. A freed blob may then be retained again."""
-        self._log_lengths = self._log_lengths or dict.fromkeys(range(job.partition_count), 0)
+        self._log_lengths = dict.fromkeys(range(job.partition_count), 0) | self._log_lengths
         try:
             while True:
                 logs = await self._read_logs(job, self._log_lengths)
@@ -64,7 +64,7 @@ class RetainedBlobFollower(RetainedBlobs):
                         digests = [entry.published_list_digest for entry in entries if entry.published_list_digest]
                         for data in await self._read_blobs(digests):
                             self.apply_list(partition, decode_published_list(data, job))
-                        self._log_lengths[partition] += len(entries)
+                        self._log_lengths[partition] = self._log_lengths.get(partition, 0) + len(entries)
                 if sum(map(len, logs.values())) != self._max_page_entries:
                     return True
         except BlobUnavailableError:

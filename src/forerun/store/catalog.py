@@ -37,4 +37,7 @@ class Catalog(Protocol):
         """Return a function whose first call returns every job, and each later one the jobs that have changed."""
 
     async def read_logs(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[LogEntry]]:
-        """Return the first MAX_PAGE_ENTRIES entries, sealed or not, from start_indices on."""
+        """Return the first MAX_PAGE_ENTRIES entries, sealed or not, from start_indices on.
+
+        A partition that start_indices lacks is read from its start, even if it is newer than job.
+        """

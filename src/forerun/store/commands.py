@@ -13,14 +13,18 @@ from msgspec.structs import replace
 
 from forerun.errors import FencedError, InvalidInputError
 from forerun.sink.protocol import MAX_WORKER_RECORD_BYTES, SEGMENT_LENGTH, JobImage, JobVersion, LogEntry, Pins, Segment
-from forerun.sink.records import Action, Assignment, JobRecord, JobState, Ownership, PartitionSummary, TreePin
+from forerun.sink.records import Action, Assignment, JobRecord, JobState, Ownership, PartitionSummary, PinSet, TreePin
 from forerun.store import tables
 from forerun.store.ordering.table import RecordReader, Transaction
 from forerun.store.tables import LogState, format_entry_key, format_job_key, format_log_key
-from forerun.store.tool_pins import FilePins, delete_pin_sets, import_pin_sets
+from forerun.store.tool_pins import FilePins, delete_pin_sets, extend_pin_sets, import_pin_sets
 
 MAX_WORKER_RECORDS = 4096
 _MIN_FINAL_SEGMENT_LENGTH = 4  # Fewer entries take about as much space as the record of their segment.
+_EXTENDED_FIELDS = (  # Of JobRecord.
+    *("appends_digest", "append_count", "task_count", "partition_count"),
+    *("group_count", "group_names_digest", "shared_groups", "objects"),
+)
 
 
 class CreateJob(Struct, tag=True):
@@ -64,8 +68,54 @@ class CreateJob(Struct, tag=True):
         return job
 
 
+class ExtendJob(Struct, tag=True):
+    """Adds the partitions of an append."""
+
+    job: JobRecord
+    previous_digest: bytes
+    deletion_revision: int
+    acknowledgements: dict[str, int]
+    pin_sets: dict[str, PinSet]
+
+    def execute(self, transaction: Transaction) -> JobRecord | None:
+        """Return the job if it has this append as its last one, and otherwise None."""
+        current, new = tables.get_assignment(transaction, self.job.key), self.job
+        if current is None or (job := current.job).submitted_at != new.submitted_at:
+            return None
+        if job.appends_digest == new.appends_digest:
+            return job
+        if not (job.is_open and job.state == "running" and job.appends_digest == self.previous_digest):
+            return None
+        if not _are_incarnations_current(transaction, self.acknowledgements):
+            return None
+        if new.objects and new.objects != job.objects:
+            is_current = self.deletion_revision == tables.get_counter(transaction, tables.JOB_DELETION_REVISION)
+            if not is_current or transaction.get_record(tables.CLOSED_UPLOADS, new.objects.owner):
+                return None
+            if job.objects:
+                transaction.put_record(tables.APPEND_UPLOADS, job.objects.owner, job.key)
+        extend_pin_sets(transaction, job, self.pin_sets)
+        for partition in range(job.partition_count, new.partition_count):
+            put_log_state(transaction, job, partition, LogState())
+        owners = current.owners + [Ownership()] * (new.partition_count - job.partition_count)
+        job = replace(job, **{name: getattr(new, name) for name in _EXTENDED_FIELDS})
+        put_assignment(transaction, replace(current, job=job, owners=owners))
+        return job
+
+
+class CloseJob(Struct, tag=True):
+    job: JobRecord
+
+    def execute(self, transaction: Transaction) -> JobRecord | None:
+        if (current := tables.get_assignment(transaction, self.job.key)) and current.job.is_open:
+            put_assignment(transaction, current := replace(current, job=replace(current.job, is_open=False)))
+            if current.job.state == "running":
+                _end_settled_job(transaction, current)
+        return _get_job(transaction, self.job.key)
+
+
 class AddJobFragment(Struct, tag=True):
-    """A part of an encoded CreateJob that exceeds the size of one command, as it does with thousands of pins."""
+    """A part of an encoded CreateJob or ExtendJob that exceeds the size of one command, as with thousands of pins."""
 
     job_id: str
     index: int
@@ -73,11 +123,12 @@ class AddJobFragment(Struct, tag=True):
     digest: bytes = b""  # Of all parts, in the last one.
 
     def execute(self, transaction: Transaction) -> JobRecord | None:
-        """The last one returns the result of CreateJob, or None if it must be sent again from the first."""
+        """The last one returns that command's result, or None if it must be sent again from the first."""
         fragments = [*(transaction.get_record(tables.JOB_FRAGMENTS, self.job_id) or [])[: self.index], self.data]
         transaction.put_record(tables.JOB_FRAGMENTS, self.job_id, None if self.digest else fragments)
         if self.digest and sha256(data := b"".join(fragments)).digest() == self.digest:
-            return msgpack.decode(data, type=CreateJob).execute(transaction)
+            command: CreateJob | ExtendJob = msgpack.decode(data, type=CreateJob | ExtendJob)
+            return command.execute(transaction)
         return None
 
 
@@ -105,21 +156,26 @@ class RetryJob(Struct, tag=True):
 
     def execute(self, transaction: Transaction) -> JobRecord | None:
         current = _get_same_run(transaction, self.job)
-        if current is None or (self.job.state == "running" and not self.accept_changed_mounts):
+        if current is None or not (
+            self.job.state != "running" or self.accept_changed_mounts or _has_open_failure(transaction, current.job)
+        ):
             return _get_job(transaction, self.job.key)
         if current.job.state == "succeeded":
             raise InvalidInputError(f"job {self.job.id!r} has succeeded; only a failed or cancelled job can be retried")
         if current.job.has_expired_files:
             raise InvalidInputError(f"job {self.job.id!r} cannot be retried, because its files were deleted")
         job = replace(current.job, state="running", run=current.job.run + 1)
+        if current.job.state == "running" and not self.accept_changed_mounts:
+            job = replace(job, continued_run_count=job.continued_run_count + 1)
         for partition, log in enumerate(tables.list_log_states(transaction, job)):
             summary = replace(log.summary, settled=False, failed_count=0, blocked_count=0)
             put_log_state(transaction, job, partition, replace(log, summary=summary))
         if self.accept_changed_mounts:
             delete_pin_sets(transaction, job.key)
             current = Assignment(job, current.owners)
-        put_assignment(transaction, replace(current, job=job, owners=_release_partitions(current.owners)))
-        return job
+        put_assignment(transaction, current := replace(current, job=job, owners=_release_partitions(current.owners)))
+        _end_settled_job(transaction, current)  # It may have no task.
+        return _get_job(transaction, job.key)
 
 
 class DeleteJob(Struct, tag=True):
@@ -151,7 +207,7 @@ class DeleteJob(Struct, tag=True):
 class ChangeJob(Struct, tag=True):
     """Executes command, and records action if that has changed the job."""
 
-    command: CancelJob | RetryJob | DeleteJob
+    command: CancelJob | RetryJob | DeleteJob | CloseJob
     action: Action
 
     def execute(self, transaction: Transaction) -> JobRecord | None:
@@ -253,10 +309,7 @@ class AppendEntry(Struct, tag=True):
             transaction, current.job, self.partition, LogState(log.length + 1, log.sealed_length, self.summary)
         )
         if self.summary.settled:
-            summaries = [each.summary for each in tables.list_log_states(transaction, current.job)]
-            if all(summary.settled for summary in summaries):
-                has_failed = any(summary.failed_count or summary.blocked_count for summary in summaries)
-                _end_job(transaction, current, "failed" if has_failed else "succeeded")
+            _end_settled_job(transaction, current)
         return True
 
     def check_fences(self, records: RecordReader) -> tuple[Assignment, LogState]:
@@ -345,7 +398,7 @@ class PutWorkerRecord(Struct, tag=True):
 
 
 _JobCommand = CreateJob | AddJobFragment | CloseUpload | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
-_UserCommand = ChangeJob | RecordRecovery
+_UserCommand = ChangeJob | RecordRecovery | ExtendJob
 Command = (
     _JobCommand | _UserCommand | ClaimPartition | AppendEntry | SealEntries | RegisterIncarnation | PutWorkerRecord
 )
@@ -379,6 +432,19 @@ def put_log_state(transaction: Transaction, job: JobRecord, partition: int, log:
     min_length = SEGMENT_LENGTH if job.state == "running" else _MIN_FINAL_SEGMENT_LENGTH
     transaction.put_record(tables.LOG_STATES, log_key, log)
     transaction.put_record(tables.SEALABLE_LOGS, log_key, log.length - log.sealed_length >= min_length or None)
+
+
+def _has_open_failure(records: RecordReader, job: JobRecord) -> bool:
+    is_open = job.is_open and job.state == "running"
+    return is_open and any(log.summary.failed_count for log in tables.list_log_states(records, job))
+
+
+def _end_settled_job(transaction: Transaction, assignment: Assignment) -> None:
+    if not assignment.job.is_open:
+        summaries = [each.summary for each in tables.list_log_states(transaction, assignment.job)]
+        if all(summary.settled for summary in summaries):
+            has_failed = any(summary.failed_count or summary.blocked_count for summary in summaries)
+            _end_job(transaction, assignment, "failed" if has_failed else "succeeded")
 
 
 def _end_job(transaction: Transaction, assignment: Assignment, state: JobState) -> None:

@@ -8,7 +8,8 @@ import zlib
 from collections.abc import Collection
 from itertools import chain, count, islice
 
-from forerun.sink.records import MAX_PIN_SET_SIZE, Assignment, PinSet
+from forerun.errors import InvalidInputError
+from forerun.sink.records import MAX_PIN_SET_SIZE, Assignment, JobRecord, PinSet
 from forerun.store.ordering.table import RecordReader, Table, Transaction
 from forerun.store.tables import format_job_key
 from forerun.tools.names import ABSENT, EARLIER_FILE, PIN_KEY_BYTES, compute_pin_key
@@ -84,6 +85,18 @@ def import_pin_sets(transaction: Transaction, job_key: int, pin_sets: dict[str, 
     if any(each.pins is None for each in pin_sets.values()):
         transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), {_LOST.decode(): _LOST})
     _add_pins(transaction, job_key, unpack_pins(each.pins for each in pin_sets.values()))
+
+
+def extend_pin_sets(transaction: Transaction, job: JobRecord, pin_sets: dict[str, PinSet]) -> None:
+    """Add the pins of the results that an append reuses, unless one contradicts the job's."""
+    pins, set_ids = unpack_pins(each.pins for each in pin_sets.values()), _get_set_ids(transaction, job.key).values()
+    for index in {key[0] for key in pins}:
+        if any(pins.get(key, version) != version for key, version in _read_pins(transaction, set_ids, index).items()):
+            raise InvalidInputError(
+                f"the results to reuse read another version of a source or a large mounted file than job {job.id!r} "
+                "has pinned; append without --reuse"
+            )
+    import_pin_sets(transaction, job.key, pin_sets)
 
 
 def delete_pin_sets(transaction: Transaction, job_key: int) -> None:

@@ -20,11 +20,12 @@ def test_follower_outlasts_an_outage_that_starts_after_it_has_read_the_log(monke
     compiled = compile_tasks([{"id": "a", "synthetic": {}, "publish": False}])
     job = JobRecord("job", 5, "job", compiled.manifest_digest, b"", 1, 1, True, "running", 1, 0, 0)
     batch = CommitBatch(1, 0, [0], [1], bytes(32), bytes(32), ["w0"], ["w1"], [None])
-    digests = [compiled.manifest_digest, *compiled.manifest.names_digests, *compiled.manifest.graph_digests]
+    digests = [compiled.manifest_digest, *compiled.manifest.graph_digests]
     replies = {
         "read_logs": [{0: []}, {0: [b"batch digest"]}],
         "wait_for_job": [(replace(job, state="succeeded"), [])],
         "read_blob": [compiled.blobs[digest] for digest in digests],
+        "read_blobs": [[compiled.blobs[digest] for digest in compiled.manifest.names_digests]],
         "read_batches": [[batch]],
     }
     replies[failing_method].insert(-1, BlobUnavailableError("no store answers"))
@@ -48,6 +49,7 @@ def read_chain(published_only):
     sink = create_autospec(SinkClient, instance=True)
     sink.read_logs.return_value = {0: [b"first"], 1: [b"second"]}
     sink.read_blob.side_effect = compiled.blobs.get
+    sink.read_blobs.side_effect = lambda digests: list(map(compiled.blobs.get, digests))
     sink.read_batches.side_effect = lambda digests: [batches[digest] for digest in digests]
 
     async def list_commits():
@@ -82,6 +84,7 @@ def test_each_line_shows_the_domains_and_mounts_of_its_own_batch():
     sink = create_autospec(SinkClient, instance=True)
     sink.read_logs.return_value = {0: [b"a", b"b", b"c"]}
     sink.read_blob.side_effect = compiled.blobs.get
+    sink.read_blobs.side_effect = lambda digests: list(map(compiled.blobs.get, digests))
     sink.read_batches.return_value = batches
 
     async def list_lines():

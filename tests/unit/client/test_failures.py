@@ -60,7 +60,8 @@ async def test_failure_log_reads_only_failure_batches_unless_an_entry_has_versio
         read_log_entries=AsyncMock(side_effect=lambda job, starts: {0: entries[starts[0] : log_length]}),
         read_batches=AsyncMock(side_effect=lambda digests: [batches[int(digest)] for digest in digests]),
     )
-    log = FailureLog(sink, JobCatalog(sink, SimpleNamespace(partition_count=1, task_count=6), compiled.manifest), run=2)
+    job = SimpleNamespace(partition_count=1, task_count=6, manifest_digest=compiled.manifest_digest)
+    log = FailureLog(sink, JobCatalog(sink, job, [compiled.manifest]), run=2)
 
     log_length = 5
     assert list(await log.read_failures([PartitionSummary(failed_count=4)], max_count=2)) == [1, 2]

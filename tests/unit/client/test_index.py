@@ -26,7 +26,7 @@ class FakeLog:
         self._indexes = {}
         self.blobs = SimpleNamespace(read_blobs=self._read_blobs)
         compiled = compile_tasks([{"id": f"t{task}", "synthetic": {}} for task in range(TASK_COUNT)])
-        self.index = JobIndex(self, JobCatalog(self, _build_job_record("job", compiled, True, 0), compiled.manifest))
+        self.index = JobIndex(self, JobCatalog(self, _build_job_record("job", compiled, True, 0), [compiled.manifest]))
 
     def append_batch(self, batch):
         if index := self.indexer.add_batch(batch):

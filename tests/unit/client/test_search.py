@@ -15,21 +15,24 @@ from forerun.sink.client import _build_job_record
 class FakeSink:
     def __init__(self, **groups_by_job):
         self.jobs, self.contents, self.read_digests = {}, {}, []
-        self.blobs = SimpleNamespace(read_blobs=self.read_blobs)
+        self.blobs = SimpleNamespace(read_blobs=self.read_contents)
         for job_id, groups in groups_by_job.items():
             lines = [{"id": f"t{index}", "group": group, "synthetic": {}} for index, group in enumerate(groups)]
             compiled = compile_tasks(lines, partitions=range(len(lines)))
             self.jobs[job_id] = _build_job_record(job_id, compiled, True, 0)
             self.contents |= compiled.blobs
 
-    async def read_blobs(self, digests):
+    async def read_contents(self, digests):
         self.read_digests += digests
         if not self.contents.keys() >= set(digests):
             raise BlobUnavailableError("no store has the blob")
         return {digest: self.contents[digest] for digest in digests}
 
     async def read_blob(self, digest):
-        return (await self.read_blobs([digest]))[digest]
+        return (await self.read_contents([digest]))[digest]
+
+    async def read_blobs(self, digests):
+        return [await self.read_blob(digest) for digest in digests]
 
     async def find_job(self, job_id):
         return self.jobs.get(job_id)

@@ -147,7 +147,9 @@ def test_scheduler_derives_the_steps_of_an_older_format():
         return msgpack.encode((name, 2, {key: value for key, value in fields.items() if "step" not in key}))
 
     for partition, digest in enumerate(job.manifest.graph_digests):
-        claim = SimpleNamespace(job=job, partition=partition)
-        manifest, graph, _ = asyncio.run(_read_submission(SimpleNamespace(read_blob=read_blob), claim, None))
+        record = SimpleNamespace(manifest_digest=job.manifest_digest, appends_digest=b"")
+        claim = SimpleNamespace(job=record, partition=partition)
+        sink = SimpleNamespace(read_blob=read_blob, read_blobs=None)
+        manifest, _, graph, _ = asyncio.run(_read_submission(sink, claim, None))
         assert manifest.step_names == ["lane*", "qc1", "qc2"]
         assert graph.step_indices.tolist() == decode_graph(job.blobs[digest]).step_indices.tolist()

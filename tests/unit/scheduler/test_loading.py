@@ -25,7 +25,9 @@ def test_graph_without_remote_levels_gets_them_from_the_other_partitions():
     manifest = MANIFEST_FORMAT.encode(job.manifest)
     blobs[manifest_digest := sha256(manifest).digest()] = manifest
     sink = SimpleNamespace(
-        read_blob=lambda digest: asyncio.sleep(0, blobs[digest]), find_previous_job=lambda _: asyncio.sleep(0)
+        read_blobs=None,
+        read_blob=lambda digest: asyncio.sleep(0, blobs[digest]),
+        find_previous_job=lambda _: asyncio.sleep(0),
     )
     record = JobRecord("job", 5, "job", manifest_digest, b"", 4, 3, True, "running", 1, 0, 0)
 
@@ -39,6 +41,7 @@ def test_partition_that_is_first_claimed_after_a_retry_learns_of_reused_commits(
     record = JobRecord("job", 5, "job", job.manifest_digest, b"", 2, 2, True, "running", 2, 0, 0)
     summaries = [PartitionSummary(counters=Counters(reused_count=1)), PartitionSummary()]
     sink = SimpleNamespace(
+        read_blobs=None,
         read_blob=lambda digest: asyncio.sleep(0, job.blobs[digest]),
         find_previous_job=lambda _: asyncio.sleep(0),
         get_job=lambda _: asyncio.sleep(0, (record, summaries)),

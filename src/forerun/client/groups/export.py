@@ -54,11 +54,9 @@ async def write_group(
 
 async def write_crate(sink: SinkClient, job: JobRecord, content: GroupLedger, directory: Destination) -> None:
     """The ledger is written first and marks the directory as this group's. The metadata file, last, completes it."""
-    if content.uncommitted_count:
-        raise ForerunError(
-            f"cannot write an RO-Crate: group {content.group!r} is not released; "
-            f"{content.uncommitted_count:,} of its tasks are not committed"
-        )
+    if content.uncommitted_count or content.is_open:
+        reason = "it is open" if content.is_open else f"{content.uncommitted_count:,} of its tasks are not committed"
+        raise ForerunError(f"cannot write an RO-Crate: group {content.group!r} is not released; {reason}")
     check_files_kept(job, "write an RO-Crate")
     await directory.create_directory()
     async with directory.replace_ledger(crate.LEDGER_NAME) as writer, directory.fetch_file(crate.LEDGER_NAME) as ledger:

@@ -19,6 +19,7 @@ from forerun.sink.backup_archive import identify_job
 
 MAX_LISTED_TASKS = 50
 GROUP_POLL_INTERVAL_S = 0.25
+OPEN_GROUP_REASON = "The group is open. It is released once an append has completed it, or the job is closed."
 
 GroupState = Literal["waiting", "released", "skipped", "failed", "cancelled"]
 
@@ -27,7 +28,7 @@ class GroupStatus(Struct, kw_only=True):
     job_id: str
     group: str
     state: GroupState
-    released: bool  # Every task of the group is committed. If one of them is a skip, state is "skipped".
+    released: bool  # The group is complete, and its tasks are committed. If one of them is a skip, state is "skipped".
     task_count: int
     committed_count: int
     # See ReleaseState.awaited.
@@ -40,14 +41,17 @@ class GroupStatus(Struct, kw_only=True):
 async def get_group_status(monitor: ClusterMonitor, index: JobIndex, group: str) -> GroupStatus:
     # The job's state is read before its logs, so the logs of a job that has ended are complete.
     job, summaries = await index.catalog.read_progress()
-    members = await index.catalog.find_group(group)
+    is_open = group in index.catalog.list_open_groups(job)
+    members = await (index.catalog.list_group_tasks if is_open else index.catalog.find_group)(group)
+    if members and members[-1] >= job.task_count:  # A concurrent call has read a later append.
+        return await get_group_status(monitor, index, group)
     state = await read_release_state(monitor, index, job, summaries, members)
     uncommitted = state.uncommitted
     status = GroupStatus(
         job_id=job.id,
         group=group,
-        state="waiting" if uncommitted else "released",
-        released=not uncommitted,
+        state="waiting" if uncommitted or is_open else "released",
+        released=not (uncommitted or is_open),
         task_count=len(members),
         committed_count=len(members) - len(uncommitted),
     )
@@ -66,14 +70,14 @@ async def get_group_status(monitor: ClusterMonitor, index: JobIndex, group: str)
     if is_blocked or job.state != "running":
         status.state = "cancelled" if job.state == "cancelled" and not is_blocked else "failed"
     else:
-        status.wait_reasons = report.wait_reasons
+        status.wait_reasons = [OPEN_GROUP_REASON] * is_open + report.wait_reasons
     return status
 
 
 async def wait_for_group(monitor: ClusterMonitor, index: JobIndex, group: str, timeout_s: float | None) -> GroupStatus:
     """Return the status as soon as its state is not "waiting", or after timeout_s."""
     deadline = math.inf if timeout_s is None else time.monotonic() + timeout_s
-    status, duration_s = await get_group_status(monitor, index, group), 0.0
+    status, duration_s = await _get_awaited_status(monitor, index, group), 0.0
     while status.state == "waiting" and (remaining_s := deadline - time.monotonic()) > 0:
         # A large ancestry is polled less often.
         await asyncio.sleep(min(remaining_s, GROUP_POLL_INTERVAL_S + 4 * duration_s))
@@ -89,12 +93,30 @@ async def wait_for_group(monitor: ClusterMonitor, index: JobIndex, group: str, t
     return status
 
 
+async def _get_awaited_status(monitor: ClusterMonitor, index: JobIndex, group: str) -> GroupStatus:
+    """An open job may yet get the group."""
+    if index.catalog.job.is_open:
+        job, _ = await index.catalog.read_progress()
+        if job.is_open and job.state == "running" and not await index.catalog.list_group_tasks(group):
+            reasons = ["The job is open, and has no task of this group so far."]
+            return GroupStatus(
+                job_id=job.id,
+                group=group,
+                state="waiting",
+                released=False,
+                task_count=0,
+                committed_count=0,
+                wait_reasons=reasons,
+            )
+    return await get_group_status(monitor, index, group)
+
+
 async def _poll_group(monitor: ClusterMonitor, index: JobIndex, group: str) -> tuple[JobIndex, GroupStatus]:
     """Return the status and the index that it is from, which is a new one if a restore has replaced the job."""
     while True:
         index = await index.revalidate_cache()
         try:
-            return index, await get_group_status(monitor, index, group)
+            return index, await _get_awaited_status(monitor, index, group)
         except InvalidInputError:
             job, _ = await index.sink.get_job(index.catalog.job.id)
             if job.key == index.catalog.job.key or identify_job(job) != identify_job(index.catalog.job):

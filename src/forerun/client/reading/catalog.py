@@ -3,7 +3,6 @@
 import asyncio
 import zlib
 from bisect import bisect_right
-from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
@@ -16,7 +15,7 @@ from numpy.typing import NDArray
 from forerun.client.groups.names import NameTable
 from forerun.client.reading.names import PartitionNameIndex
 from forerun.errors import InvalidInputError
-from forerun.job.arrays import Array, compute_offsets
+from forerun.job.arrays import Array, compute_offsets, extend_array
 from forerun.job.compile.steps import derive_stored_steps
 from forerun.job.format.codec import GRAPH_FORMAT, decode_graph, decode_manifest, decode_names, unpack_column
 from forerun.job.format.graph import COMMAND_FLAG, PartitionGraph, PartitionNames
@@ -24,8 +23,19 @@ from forerun.job.format.input_rules import DEFAULT_RULES, InputRules
 from forerun.job.format.manifest import JobManifest
 from forerun.job.format.spec import decode_settings
 from forerun.sink.client import SinkClient
+from forerun.sink.manifests import list_manifest_digests, merge_manifests
 from forerun.sink.protocol import JobProgress
 from forerun.sink.records import JobRecord, PartitionSummary
+
+
+class ReplacedLogError(InvalidInputError):
+    """The stores have continued from old disks, or from another branch of their history."""
+
+    def __init__(self, job: JobRecord) -> None:
+        super().__init__(
+            f"the stores have continued from disks that lack results of job {job.id!r} which were already read; "
+            "read its results again, with a new ledger"
+        )
 
 
 class PartitionInputs:
@@ -64,31 +74,57 @@ class JobNames:
     ids: NDArray[np.object_]
     groups: NDArray[np.object_]
 
-    @cached_property
-    def group_sizes(self) -> Counter[str]:
-        sizes = Counter(self.groups.tolist())
-        del sizes[None]
-        return sizes
-
 
 class JobCatalog:
-    """Loads each partition's names and inputs from the sink on first use."""
+    """Loads each partition's names and inputs from the sink on first use. It grows with an open job."""
 
-    def __init__(self, sink: SinkClient, job: JobRecord, manifest: JobManifest) -> None:
-        self.job = job
-        self.settings = decode_settings(manifest.settings)
-        self.stored_step_names = np.array(manifest.step_names, object)  # Empty before job-manifest 3.
+    def __init__(self, sink: SinkClient, job: JobRecord, manifests: list[JobManifest]) -> None:
         self._sink = sink
-        self._has_name = np.zeros(job.task_count, np.bool_)
-        self._group_name_table: NameTable | None = None
-        self._manifest = manifest
+        self._manifest_digests = [job.manifest_digest]
+        self._names = JobNames(np.empty(0, object), np.empty(0, object))  # Allocated on first use.
+        self._has_name = np.zeros(0, np.bool_)
+        self._set_manifests(job, manifests)
         self._name_indexes: dict[int, PartitionNameIndex] = {}
         self._inputs: dict[int, PartitionInputs] = {}
         self._step_names: dict[int, NDArray[np.object_]] = {}
 
     @classmethod
     async def load(cls, sink: SinkClient, job: JobRecord) -> Self:
-        return cls(sink, job, decode_manifest(await sink.read_blob(job.manifest_digest)))
+        catalog = cls(sink, job, [decode_manifest(await sink.read_blob(job.manifest_digest))])
+        await catalog.add_appends(job)
+        return catalog
+
+    async def add_appends(self, job: JobRecord) -> None:
+        """Cover at least the appends that job has. job may be older than self.job."""
+        if job.append_count < len(self.manifests) and (
+            job.append_count < self.job.append_count or job.appends_digest == self.job.appends_digest
+        ):
+            return
+        digests, known = await list_manifest_digests(job, self._sink.read_blobs), self._manifest_digests
+        if digests[: len(known)] != known[: len(digests)]:
+            raise ReplacedLogError(job)
+        manifests = [*self.manifests, *map(decode_manifest, await self._sink.read_blobs(digests[len(known) :]))]
+        if len(digests) > len(self._manifest_digests):  # A concurrent call may have read more.
+            self._manifest_digests = digests
+            self._set_manifests(job, manifests)
+
+    def _set_manifests(self, job: JobRecord, manifests: list[JobManifest]) -> None:
+        self.job, self.manifests, self._manifest = job, manifests, merge_manifests(manifests)
+        self.settings = decode_settings(self._manifest.settings)
+        self.stored_step_names = np.array(self._manifest.step_names, object)  # Empty before job-manifest 3.
+        self._group_name_table: NameTable | None = None
+
+    def find_submission(self, task: int) -> int:
+        """Return the index in manifests of the submission that has task."""
+        return bisect_right(self.manifests, task, key=lambda manifest: manifest.task_count)
+
+    def list_open_groups(self, job: JobRecord) -> set[str]:
+        """Return the groups that could still get tasks when job, which the catalog must cover, was read."""
+        names: set[str] = set()
+        for manifest in self.manifests[: job.append_count + 1] if job.is_open else ():
+            names.update(manifest.open_groups)
+            names.difference_update(manifest.complete_groups)
+        return names
 
     async def read_progress(self, timeout_s: float = 0) -> JobProgress:
         """Return the job's current record and summaries, after waiting up to timeout_s for it to end."""
@@ -97,6 +133,7 @@ class JobCatalog:
             raise InvalidInputError(
                 f"job {job.id!r} was deleted, or replaced by a restore, while its results were being read"
             )
+        await self.add_appends(job)
         return job, summaries
 
     def split_by_partition(self, tasks: NDArray[np.int64]) -> dict[int, NDArray[np.int64]]:
@@ -112,20 +149,23 @@ class JobCatalog:
     async def load_names(self, partition: int) -> PartitionNames:
         return decode_names(await self._sink.read_blob(self._manifest.names_digests[partition]))
 
-    @cached_property
-    def _names(self) -> JobNames:
-        return JobNames(np.empty(self.job.task_count, object), np.empty(self.job.task_count, object))
+    def _allocate_names(self) -> None:
+        if len(self._has_name) < (count := self.job.task_count):
+            self._names = JobNames(extend_array(self._names.ids, count), extend_array(self._names.groups, count))
+            self._has_name = extend_array(self._has_name, count)
 
-    async def load_all_names(self) -> JobNames:
-        parts = await asyncio.gather(*map(self.load_names, range(self.job.partition_count)))
-        for start, part in zip(self._manifest.partition_starts, parts, strict=False):
-            tasks = slice(start, start + len(part.ids))
+    async def load_partition_names(self, partitions: range) -> JobNames:
+        blobs = await self._sink.read_blobs(self._manifest.names_digests[partitions.start : partitions.stop])
+        self._allocate_names()
+        for partition, part in zip(partitions, map(decode_names, blobs), strict=True):
+            tasks = slice(*self._manifest.partition_starts[partition : partition + 2])
             self._names.ids[tasks] = np.fromiter(part.ids, object)
             self._names.groups[tasks] = np.fromiter(part.groups, object)
-        self._has_name[:] = True
+            self._has_name[tasks] = True
         return self._names
 
     async def load_task_names(self, tasks: Iterable[int]) -> JobNames:
+        self._allocate_names()
         indices = np.fromiter(tasks, np.int64)
         for partition, missing in self.split_by_partition(indices[~self._has_name[indices]]).items():
             index = await self._load_name_index(partition)
@@ -136,9 +176,13 @@ class JobCatalog:
         return self._names
 
     async def load_group_name_table(self) -> NameTable:
-        if self._group_name_table is None:
-            indexes = await self._load_name_indexes()
-            self._group_name_table = NameTable(chain.from_iterable(each.group_names.list_names() for each in indexes))
+        while self._group_name_table is None:
+            manifests, indexes = self.manifests, await self._load_name_indexes()
+            declared = (chain(each.open_groups, each.complete_groups) for each in manifests)  # They may have no task.
+            if manifests is self.manifests:
+                self._group_name_table = NameTable(
+                    chain(*(each.group_names.list_names() for each in indexes), *declared)
+                )
         return self._group_name_table
 
     async def read_graph(self, partition: int) -> PartitionGraph:
@@ -254,4 +298,10 @@ class JobCatalog:
         return self._name_indexes[partition]
 
     async def _load_name_indexes(self) -> list[PartitionNameIndex]:
-        return await asyncio.gather(*map(self._load_name_index, range(self.job.partition_count)))
+        digests = self._manifest.names_digests
+        missing = [partition for partition in range(len(digests)) if partition not in self._name_indexes]
+        for partition, blob in zip(
+            missing, await self._sink.read_blobs([digests[each] for each in missing]), strict=True
+        ):
+            self._name_indexes.setdefault(partition, PartitionNameIndex(blob))
+        return [self._name_indexes[partition] for partition in range(len(digests))]

@@ -11,10 +11,11 @@ import numpy as np
 
 from forerun.client.export.entries import create_entries
 from forerun.client.export.ledger import LedgerEntry
-from forerun.client.reading.catalog import JobCatalog, JobNames, PartitionInputs
+from forerun.client.reading.catalog import JobCatalog, JobNames, PartitionInputs, ReplacedLogError
 from forerun.client.retry import add_outage_retries, retry_during_outage
 from forerun.concurrency import split_batches
 from forerun.errors import InvalidInputError
+from forerun.job.arrays import extend_array
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.outputs import OutputFile
 from forerun.sink.backup_archive import identify_job
@@ -26,10 +27,6 @@ T = TypeVar("T")
 
 BATCHES_PER_READ = 32
 FOLLOW_INTERVAL_S = 0.2
-
-
-class ReplacedLogError(InvalidInputError):
-    """The stores have continued from old disks, or from another branch of their history."""
 
 
 class SkippedGroup(str):
@@ -74,9 +71,11 @@ async def iterate_commits(
     """Yield the job's commits at one revision of the sink; with follow, also later ones until the job ends."""
     catalog = await JobCatalog.load(sink, job)
     known_logs: dict[int, list[bytes]] = {partition: [] for partition in range(job.partition_count)}
-    names, logs = await asyncio.gather(catalog.load_all_names(), read_log_tails(sink.read_logs, job, known_logs))
-    merger = _LogMerger(sink, catalog, names, follow, track_groups)
+    merger = _LogMerger(sink, catalog, follow, track_groups)
+    completed, logs = await asyncio.gather(merger.apply_record(job), read_log_tails(sink.read_logs, job, known_logs))
     while True:
+        if completed:
+            yield Commits(0, [], {}, True, completed)
         async for commits in merger.merge_logs(logs, published_only):
             yield commits
         # The state was read before the logs, so the logs of a job that has ended are complete.
@@ -85,6 +84,7 @@ async def iterate_commits(
         for partition, digests in logs.items():
             known_logs[partition] += digests
         job, logs = await retry_during_outage(_poll_logs, sink, job, known_logs)
+        completed = await retry_during_outage(merger.apply_record, job)
 
 
 async def _poll_logs(
@@ -95,6 +95,9 @@ async def _poll_logs(
         current, _ = await sink.wait_for_job(job.id, FOLLOW_INTERVAL_S)
         if identify_job(current) != identify_job(job):
             raise InvalidInputError(f"job {job.id!r} was deleted while its results were being read")
+        if current.append_count < job.append_count or current.is_open > job.is_open:
+            raise ReplacedLogError(job)
+        known_logs |= {partition: [] for partition in range(len(known_logs), current.partition_count)}
         try:
             return current, await read_log_tails(sink.read_logs, current, known_logs)
         except InvalidInputError:
@@ -110,26 +113,38 @@ async def read_log_tails(
     """Return the items that follow the known ones of each partition. Raises ReplacedLogError."""
     logs = await read_logs(job, {partition: max(len(log) - 1, 0) for partition, log in known.items()})
     if any(log and logs[partition][:1] != log[-1:] for partition, log in known.items()):
-        raise ReplacedLogError(
-            f"the stores have continued from disks that lack results of job {job.id!r} which were already read; "
-            "read its results again, with a new ledger"
-        )
+        raise ReplacedLogError(job)
     return {partition: items[1:] if known[partition] else items for partition, items in logs.items()}
 
 
 class _LogMerger:
     """Orders batches by their dependencies, because the clocks of different schedulers cannot be compared."""
 
-    def __init__(
-        self, sink: SinkClient, catalog: JobCatalog, names: JobNames, follow: bool, track_groups: bool
-    ) -> None:
+    def __init__(self, sink: SinkClient, catalog: JobCatalog, follow: bool, track_groups: bool) -> None:
         self._sink = sink
         self._catalog = catalog
         self._follow = follow
-        self._names = names
-        self._is_delivered = np.zeros(catalog.job.task_count, np.bool_)
-        self._undelivered_counts = dict(names.group_sizes) if track_groups else {}  # By group.
+        self._track_groups = track_groups
+        self._job = catalog.job
+        self._names = JobNames(np.empty(0, object), np.empty(0, object))
+        self._partition_count = self._task_count = 0
+        self._is_delivered = np.zeros(0, np.bool_)
+        self._undelivered_counts = Counter[str]()  # By group.
+        self._open_groups: set[str] = set()
         self._skipped_groups: set[str] = set()
+
+    async def apply_record(self, job: JobRecord) -> list[str]:
+        """Take job's appends. Returns the groups that were delivered while they were open, and are complete now."""
+        await self._catalog.add_appends(job)
+        if partitions := range(self._partition_count, job.partition_count):
+            self._names = await self._catalog.load_partition_names(partitions)
+        self._is_delivered = extend_array(self._is_delivered, job.task_count)
+        counts, previous = self._undelivered_counts, self._open_groups
+        if self._track_groups:
+            counts.update(self._names.groups[self._task_count : job.task_count].tolist())
+            self._open_groups = self._catalog.list_open_groups(job)
+        self._job, self._partition_count, self._task_count = job, job.partition_count, job.task_count
+        return self._mark_skipped(sorted(group for group in previous - self._open_groups if counts.get(group) == 0))
 
     async def merge_logs(self, logs: dict[int, list[bytes]], published_only: bool) -> AsyncIterator[Commits]:
         readers = [self._iterate_heads(partition, digests) for partition, digests in logs.items() if digests]
@@ -158,10 +173,13 @@ class _LogMerger:
             is_published = graph.flags[head.tasks - graph.first_task] & PUBLISH_FLAG > 0
             is_published &= ~np.isin(head.tasks, batch.list_skipped_tasks())
             batch = select_rows(batch, np.flatnonzero(is_published).tolist())
-        entries, published_files = create_entries(self._catalog, self._names, graph, batch)
+        entries, published_files = create_entries(self._catalog, self._names, graph, batch, self._job)
         self._skipped_groups.update(self._names.groups[head.batch.list_skipped_tasks()].tolist())
-        groups = [SkippedGroup(each) if each in self._skipped_groups else each for each in self._release_groups(head)]
+        groups = self._mark_skipped(self._release_groups(head))
         return Commits(len(head.tasks), entries, published_files, is_latest, groups)
+
+    def _mark_skipped(self, groups: list[str]) -> list[str]:
+        return [SkippedGroup(each) if each in self._skipped_groups else each for each in groups]
 
     def _release_groups(self, head: _LogHead) -> list[str]:
         if not self._undelivered_counts:
@@ -170,4 +188,4 @@ class _LogMerger:
         del counts[None]
         for group, count in counts.items():
             self._undelivered_counts[group] -= count
-        return [group for group in counts if not self._undelivered_counts[group]]
+        return [group for group in counts if not (self._undelivered_counts[group] or group in self._open_groups)]

@@ -10,12 +10,13 @@ from numpy.typing import NDArray
 
 from forerun.client.export.entries import create_entries
 from forerun.client.export.ledger import LedgerEntry
-from forerun.client.reading.catalog import JobCatalog
-from forerun.client.reading.commits import BATCHES_PER_READ, ReplacedLogError, read_log_tails
+from forerun.client.reading.catalog import JobCatalog, ReplacedLogError
+from forerun.client.reading.commits import BATCHES_PER_READ, read_log_tails
 from forerun.client.reading.verified import iterate_verified_rows, read_image_logs
 from forerun.client.status.failures import FailureLog
 from forerun.client.status.report import Failure
 from forerun.concurrency import run_until_all, split_batches
+from forerun.job.arrays import extend_array
 from forerun.outputs import DIGEST_BYTES, SKIPPED_DIGEST, OutputFile
 from forerun.sink.client import SinkClient
 from forerun.sink.formats import decode_batch_in_part
@@ -42,14 +43,20 @@ class JobIndex:
 
     async def revalidate_cache(self) -> "JobIndex":
         """Return this index, or an empty one if the stores have started a generation, which may have other logs."""
-        generation = await self.sink.read_generation()
-        return self if generation == self._generation else JobIndex(self.sink, self.catalog, generation)
+        generation, catalog = await self.sink.read_generation(), self.catalog
+        if catalog.manifests[0].is_open:
+            job, _ = await self.sink.get_job(catalog.job.id)
+            if job.key == catalog.job.key and self._generation in (None, generation):
+                await catalog.add_appends(job)
+            elif job.key == catalog.job.key:  # It may have other appends too.
+                catalog = await JobCatalog.load(self.sink, job)
+        return self if generation == self._generation else JobIndex(self.sink, catalog, generation)
 
     def _reset_tables(self) -> None:
         catalog = self.catalog
         self.omitted_inputs: dict[int, list[int]] = {}  # Of the tasks that find_committed has returned, at least.
-        self._logs: list[list[LogEntry]] = [[] for _ in range(catalog.job.partition_count)]
-        self._unindexed: list[set[int]] = [set() for _ in self._logs]  # Log indices that are not read yet either.
+        self._logs: dict[int, list[LogEntry]] = defaultdict(list)
+        self._unindexed = defaultdict[int, set[int]](set)  # Log indices that are not read yet either.
         # 1 plus the log index of the last indexed entry that names the task; 0 if none does, or its failure is read.
         self._unread_positions = np.zeros(catalog.job.task_count, np.int32)
         self._positions = np.zeros(catalog.job.task_count, np.int32)  # 1 plus the log index; 0 if not found so far.
@@ -129,6 +136,10 @@ class JobIndex:
         return found
 
     async def _scan_logs(self, tasks: NDArray[np.int64]) -> None:
+        self._unread_positions, self._positions, self._digests = (
+            extend_array(each, self.catalog.job.task_count)
+            for each in (self._unread_positions, self._positions, self._digests)
+        )
         if missing := self.catalog.split_by_partition(tasks[self._positions[tasks] == 0]):
             known = {partition: self._logs[partition] for partition in missing}
             tails = await read_log_tails(self.sink.read_log_entries, self.catalog.job, known)

@@ -8,8 +8,8 @@ from typing import NamedTuple
 from forerun.client.reading.names import PartitionNameIndex
 from forerun.concurrency import split_batches
 from forerun.errors import BlobUnavailableError
-from forerun.job.format.codec import decode_manifest
 from forerun.sink.client import SinkClient
+from forerun.sink.manifests import read_manifests
 from forerun.sink.records import JobRecord
 
 JOBS_PER_READ = 256
@@ -46,7 +46,10 @@ async def _read_names(sink: SinkClient, job: JobRecord) -> list[bytes]:
     try:
         digests = [job.group_names_digest]
         if not job.group_names_digest:
-            digests = decode_manifest(await sink.read_blob(job.manifest_digest)).names_digests
+            manifests = await read_manifests(job, sink.read_blobs)  # Those of an earlier release have no such blob.
+            digests = [each.group_names_digest for each in manifests if each.group_names_digest] or manifests[
+                0
+            ].names_digests
         return list((await sink.blobs.read_blobs(digests)).values())
     except BlobUnavailableError:
         if (current := await sink.find_job(job.id)) and current.key == job.key:

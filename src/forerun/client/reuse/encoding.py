@@ -7,7 +7,6 @@ from itertools import accumulate, chain, compress
 from typing import TypeVar
 
 import numpy as np
-from msgspec.structs import replace
 
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.log_columns import IN_SINK
@@ -18,7 +17,6 @@ from forerun.job.arrays import Array, RaggedArray, invert_permutation, sort_indi
 from forerun.job.compile.compiler import CompiledJob
 from forerun.job.format.codec import Column, pack_column
 from forerun.job.format.graph import PUBLISH_FLAG
-from forerun.job.format.manifest import MANIFEST_FORMAT
 from forerun.job.format.reuse import REUSE_PLAN_FORMAT, SHORT_OUTPUT_TYPE, ReusePlan
 from forerun.outputs import SKIPPED_OUTPUT, FileSet, Output
 from forerun.sink.records import PinSet
@@ -39,7 +37,7 @@ def attach_plans(
     required_digests: dict[str, bytes] | None = None,
 ) -> CompiledJob:
     """Return compiled with one ReusePlan per partition, or unchanged if every task will run and may have any output."""
-    if selection.preview.run_count == len(job) and not required_digests:
+    if selection.preview.run_count == selection.preview.task_count and not required_digests:
         return compiled
     compiled = replace_fields(
         compiled, pin_sets={"": PinSet(pack_pins(trees.file_pins | selection.source_checks.pins))}
@@ -54,7 +52,7 @@ def attach_plans(
         return sha256(blob).digest(), blob
 
     with ThreadPoolExecutor(MAX_ENCODER_COUNT) as executor:
-        plans = list(executor.map(encode_plan, range(compiled.manifest.partition_count)))
+        plans = list(executor.map(encode_plan, compiled.manifest.partitions))
     file_digests = set(compiled.manifest.file_digests)
     # The submission refers to the logs and published files, so that deleting their job at once does not take them away.
     for source, all_rows in zip(sources, selection.rows, strict=True):
@@ -63,14 +61,9 @@ def attach_plans(
             file_digests.update(output.list_blob_digests() if isinstance(output, FileSet) else ())
         indices = np.unique(source.logs_digest_indices[all_rows[all_rows >= 0]])
         file_digests.update(filter(None, map(source.logs_digests.__getitem__, indices.tolist())))
-    manifest = replace(
-        compiled.manifest, file_digests=sorted(file_digests), reuse_digests=[digest for digest, _ in plans]
+    return replace_fields(compiled, blobs=compiled.blobs | dict(plans)).replace_manifest(
+        file_digests=sorted(file_digests), reuse_digests=[digest for digest, _ in plans]
     )
-    manifest_blob = MANIFEST_FORMAT.encode(manifest)
-    blobs = {digest: blob for digest, blob in compiled.blobs.items() if digest != compiled.manifest_digest}
-    blobs.update(plans)
-    blobs[manifest_digest := sha256(manifest_blob).digest()] = manifest_blob
-    return replace_fields(compiled, manifest=manifest, manifest_digest=manifest_digest, blobs=blobs)
 
 
 def _build_plan(

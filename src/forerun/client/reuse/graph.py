@@ -18,8 +18,9 @@ from forerun.job.format.spec import CommandSpec, JobSettings, TaskSpec, decode_s
 
 
 class JobGraph:
-    def __init__(self, manifest: JobManifest, blobs: Mapping[bytes, bytes]) -> None:
-        """blobs holds the manifest's graphs and names."""
+    def __init__(self, manifest: JobManifest, blobs: Mapping[bytes, bytes], first_task: int = 0) -> None:
+        """blobs holds the manifest's graphs and names. The tasks before first_task precede an append."""
+        self.first_task = first_task
         self._graphs = graphs = [GRAPH_FORMAT.decode(blobs[digest]) for digest in manifest.graph_digests]
         self._names_blobs = list(map(blobs.__getitem__, manifest.names_digests))
         self.manifest = manifest
@@ -67,8 +68,18 @@ class JobGraph:
         return self.inputs.transpose(len(self))
 
     @cached_property
+    def is_kept(self) -> Array:
+        """Whether later appends may read the task."""
+        is_kept = np.zeros(len(self), np.bool_)
+        for each in self._graphs:
+            producers = self.list_tasks([each.index]).repeat(unpack_column(each.export_counts))
+            is_kept[producers[unpack_column(each.export_partitions) == each.index]] = True
+        return is_kept
+
+    @cached_property
     def has_command_consumer(self) -> Array:
-        return self.mark_tasks(self.list_inputs(np.flatnonzero(self.is_command)))
+        has_consumer: Array = self.mark_tasks(self.list_inputs(np.flatnonzero(self.is_command))) | self.is_kept
+        return has_consumer
 
     def list_tasks(self, partitions: list[int]) -> Array:
         starts = self.manifest.partition_starts

@@ -73,6 +73,7 @@ def compare_jobs(job: JobGraph, source: SourceJob, trees: TreeComparison) -> Com
         reasons[tasks] = np.minimum(reasons[tasks], np.array(reason, np.uint8))
 
     add_reason(counterparts < 0, Reason.NEW_TASK)
+    reasons[: job.first_task] = Reason.NEW_TASK  # Their outputs are what they are, so their descendants may change.
     add_reason(rows < 0, Reason.NO_RESULT)
     has_other_resources = (job.cpus != earlier.cpus[counterparts]) | (job.memory_mb != earlier.memory_mb[counterparts])
     add_reason(has_other_resources, Reason.RESOURCES)
@@ -94,7 +95,9 @@ def compare_jobs(job: JobGraph, source: SourceJob, trees: TreeComparison) -> Com
         return _compare_definitions(job, job.decode_spec(task), earlier, earlier_spec)
 
     for partition, (start, end) in enumerate(pairwise(earlier.manifest.partition_starts)):
-        tasks = np.flatnonzero((counterparts >= start) & (counterparts < end))
+        tasks = np.flatnonzero((counterparts >= start) & (counterparts < end) & (reasons != Reason.NEW_TASK))
+        if not len(tasks):
+            continue
         specs = earlier.decompress_specs(partition)
         changed = tasks[~job.specs.compare_rows(tasks, specs, counterparts[tasks] - start) | may_differ[tasks]]
         earlier_specs = (decode_spec(specs.get_row(row).data) for row in (counterparts[changed] - start).tolist())

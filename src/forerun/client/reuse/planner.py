@@ -67,17 +67,21 @@ def select_candidates(
     may_change = compute_closure(will_run | checks.has_new_version, job.list_consumers)
 
     # The sink lacks the bytes of an *evictable* result. If they are needed and gone, its task runs, with any output.
-    is_evictable = find_tasks(locations != INLINE) & ~is_published & (job.consumers.lengths > 0)
+    is_evictable = find_tasks(locations != INLINE) & ~is_published & ((job.consumers.lengths > 0) | job.is_kept)
     may_run = compute_closure(
-        may_change | (is_published & find_tasks(locations == ON_WORKERS)),
+        may_change | (is_published & find_tasks(locations == ON_WORKERS)) | (is_evictable & job.is_kept),
         lambda tasks: np.concatenate([job.list_consumers(tasks), _select_tasks(job.list_inputs(tasks), is_evictable)]),
     )
     preview = ReusePreview(
-        task_count=len(job),
+        task_count=len(job) - job.first_task,
         reused_count=int((~may_change).sum()),
-        run_count=int(will_run.sum()),
+        run_count=int(will_run.sum()) - job.first_task,
         conditional_count=int((may_change & ~will_run).sum()),
-        cached_count=int((is_evictable & ~may_change)[np.unique(job.list_inputs(np.flatnonzero(may_change)))].sum()),
+        cached_count=int(
+            (is_evictable & ~may_change)[
+                job.mark_tasks(job.list_inputs(np.flatnonzero(may_change))) | job.is_kept
+            ].sum()
+        ),
         reasons=_summarize_reasons(job, reasons.max(axis=0, initial=Reason.NEW_TASK)),
     )
     job.release_specs()
@@ -118,7 +122,7 @@ def _find_outranked(job: JobGraph, sources: list[SourceJob], rows: Array, is_can
 def _summarize_reasons(job: JobGraph, reasons: Array) -> list[RunReason]:
     summaries = []
     for reason, description in DESCRIPTIONS.items():
-        if len(tasks := np.flatnonzero(reasons == reason)):
+        if len(tasks := job.first_task + np.flatnonzero(reasons[job.first_task :] == reason)):
             examples = list(map(job.read_task_id, tasks[:EXAMPLE_COUNT].tolist()))
             summaries.append(RunReason(reason.name.lower(), description, len(tasks), examples))
     return sorted(summaries, key=lambda summary: -summary.task_count)

@@ -16,9 +16,10 @@ from forerun.client.reuse.trees import TreeComparison
 from forerun.client.status.monitor import ClusterMonitor
 from forerun.errors import InvalidInputError
 from forerun.job.compile.compiler import CompiledJob
-from forerun.job.format.codec import decode_manifest
+from forerun.job.format.manifest import JobManifest
 from forerun.machine import get_core_count
 from forerun.sink.client import SinkClient
+from forerun.sink.manifests import merge_manifests, read_manifests
 from forerun.sink.records import JobRecord
 
 TASKS_PER_PROCESS = 100_000  # Reading this many commit records takes as long as starting a process.
@@ -33,10 +34,21 @@ def plan_reuse(
     keeps_programs: bool,
     required_digests: dict[str, bytes],
     continued_job_id: str,
+    earlier_manifests: list[JobManifest],
 ) -> tuple[CompiledJob, ReusePreview]:
-    """Add the results of the jobs with records to compiled. Read during the compilation, they would add to its peak."""
+    """Add the results of the jobs with records to compiled. Read during the compilation, they would add to its peak.
+
+    earlier_manifests are those that compiled continues, if it is an append.
+    """
+    if not compiled.manifest.partition_count:
+        return compiled, ReusePreview(0, 0, 0, 0, 0, [])
+    records = [record for record in records if record.task_count]
     sources = [loop.run(_load_source(monitor.sink, record)) for record in records]
-    job = JobGraph(compiled.manifest, compiled.blobs)
+    digests = [digest for each in earlier_manifests for digest in each.graph_digests + each.names_digests]
+    blobs = dict(zip(digests, loop.run(monitor.sink.read_blobs(digests)), strict=True)) | compiled.blobs
+    job = JobGraph(
+        merge_manifests([*earlier_manifests, compiled.manifest]), blobs, compiled.manifest.partition_starts[0]
+    )
     trees = TreeComparison(loop.run(query_donors(monitor, job, sources)), ignores_system=keeps_programs)
     selection = select_candidates(job, sources, trees, [each.id == continued_job_id for each in records])
     preview = loop.run(explain_changes(monitor, trees, selection.preview))
@@ -50,7 +62,7 @@ async def _load_source(sink: SinkClient, record: JobRecord) -> SourceJob:
     logs = await read_image_logs(sink, image, list(range(record.partition_count)))
 
     async def load_graph() -> JobGraph:
-        manifest = decode_manifest(await sink.read_blob(record.manifest_digest))
+        manifest = merge_manifests(await read_manifests(record, sink.read_blobs))
         blobs = await sink.blobs.read_blobs(manifest.graph_digests + manifest.names_digests)
         return await asyncio.to_thread(JobGraph, manifest, blobs)
 

@@ -18,6 +18,8 @@ def estimate_time_left(
     """Return the seconds, or None without a forecast or while a step never agrees, and whether they are uncertain."""
     live = select_live_partitions(job, schedulers)
     unsettled = [live.get(index) for index, summary in enumerate(summaries) if not summary.settled]
+    if job.is_open and not unsettled:
+        return 0, False
     forecasts = [status.forecast for status in unsettled if status and status.forecast]
     if not forecasts or len(forecasts) < len(unsettled) or any(each.disagreeing_steps for each in live.values()):
         return None, False

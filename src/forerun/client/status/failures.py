@@ -36,8 +36,8 @@ class FailureLog:
         self.run = run
         self._sink = sink
         self._catalog = catalog
-        self._failures: list[dict[int, Failure]] = [{} for _ in range(catalog.job.partition_count)]
-        self._log_lengths = [0] * catalog.job.partition_count
+        self._failures = defaultdict[int, dict[int, Failure]](dict)  # By partition.
+        self._log_lengths = Counter[int]()
 
     async def read_failures(
         self, summaries: Sequence[PartitionSummary], max_count: float = math.inf
@@ -58,7 +58,7 @@ class FailureLog:
                 await self._add_failures(found, [entry.batch_digest for entry in entries], limit)
             if share == 1:
                 self._log_lengths[partition] = start_indices[partition] + len(entries)
-        return {task: part[task] for part in self._failures for task in sorted(part)}
+        return {task: part[task] for _, part in sorted(self._failures.items()) for task in sorted(part)}
 
     async def _add_failures(self, found: dict[int, Failure], digests: list[bytes], limit: float) -> None:
         async for batch in iterate_batches(self._sink, digests):

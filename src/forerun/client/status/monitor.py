@@ -263,7 +263,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
             return extend_history(history, observe_job(job, summaries, nodes.schedulers, health, observing_since))
         first, *others = history.points
         # The time of a cancellation is known only from the history.
-        ended_at = max(first.time, *(summary.committed_at for summary in summaries))
+        ended_at = max([first.time, *(summary.committed_at for summary in summaries)])
         ended_at = max(ended_at, history.recorded_at) if job.state == "cancelled" else ended_at
         points = [first, *(point for point in others if point.time < ended_at), build_point(summaries, {}, ended_at)]
         return replace(history, points=points)

@@ -75,9 +75,9 @@ async def _find_verified_tasks(monitor: ClusterMonitor, index: JobIndex, job: Jo
             mask[batch.tasks] = True
         return mask
     for reply in await monitor.call_schedulers(request, dict[int, bytes]):
-        for partition, bitmap in reply.items():
+        for partition in reply.keys() & range(job.partition_count):  # A later append may have added others.
             own_tasks = index.catalog.get_task_range(partition)
-            mask[own_tasks.start : own_tasks.stop] |= _decode_bitmap(bitmap, len(own_tasks))
+            mask[own_tasks.start : own_tasks.stop] |= _decode_bitmap(reply[partition], len(own_tasks))
     return mask
 
 

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from forerun.client.status.notices import Notice, rank_node_name
+from forerun.job.format.manifest import OPEN_GROUP_BIT
 from forerun.messages.status import PartitionStatus, SchedulerStatus
 from forerun.monitoring.history import Point, build_point, select_counters, select_live_partitions
 from forerun.sink.records import Action, Counters, JobRecord, JobState, PartitionSummary, RollbackStats
@@ -71,6 +72,9 @@ class Report(Struct, kw_only=True):
     job_id: str
     name: str
     state: JobState
+    is_open: bool = False  # The counts and remaining_s cover the appends so far.
+    is_idle: bool = False  # It is open and running, and nothing of it can run before an append or a retry.
+    append_count: int = 0
     has_expired_files: bool = False  # `delete --files-only` has left only the ledger.
     speculation: bool
     priority: int
@@ -140,14 +144,17 @@ def build_report(
         job_id=job.id,
         name=job.name,
         state=job.state,
+        is_open=job.is_open,
+        is_idle=job.is_open and job.state == "running" and all(summary.settled for summary in summaries),
+        append_count=job.append_count,
         speculation=job.speculation,
         priority=job.priority,
         task_count=job.task_count,
         committed_count=point.committed_count,
         verified_count=point.verified_count,
-        committed_percent=100 * point.committed_count // job.task_count,
+        committed_percent=100 * point.committed_count // max(job.task_count, 1),
         group_count=job.group_count,
-        released_group_count=None if job.group_count is None else count_released_groups(summaries),
+        released_group_count=None if job.group_count is None else count_released_groups(summaries, job),
         failed_count=sum(summary.failed_count for summary in summaries),
         blocked_count=sum(summary.blocked_count for summary in summaries),
         ready_count=sum(status.ready_count for status in live.values()),
@@ -188,12 +195,17 @@ def build_report(
     )
 
 
-def count_released_groups(summaries: Sequence[PartitionSummary]) -> int:
+def count_released_groups(summaries: Sequence[PartitionSummary], job: JobRecord | None = None) -> int:
     """partition/commit/groups.py describes shared_groups."""
     count = sum(summary.released_group_count for summary in summaries)
     if rows := [np.frombuffer(zlib.decompress(each.shared_groups), "<u2") for each in summaries if each.shared_groups]:
-        partition_counts = np.max(rows, axis=0)
-        count += int(((np.count_nonzero(rows, axis=0) == partition_counts) & (partition_counts > 0)).sum())
+        if job and job.shared_groups:
+            partition_counts = np.frombuffer(zlib.decompress(job.shared_groups), "<u2")
+            partition_counts = partition_counts if job.is_open else partition_counts % OPEN_GROUP_BIT
+        else:
+            partition_counts = np.max(rows, axis=0)
+        committed_counts = np.bincount(np.concatenate(list(map(np.flatnonzero, rows))), minlength=len(partition_counts))
+        count += int(((committed_counts == partition_counts) & (partition_counts > 0)).sum())
     return count
 
 

@@ -1,10 +1,12 @@
 """Topological analysis of a job's graph: levels, heights, cycles, connected components and hubs."""
 
+from itertools import pairwise
+
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from forerun.job.arrays import Array, RaggedArray, rank_representatives
+from forerun.job.arrays import Array, RaggedArray, rank_representatives, sort_indices
 
 DEFAULT_HUB_REACH = 1000
 MAX_HUB_COUNT = 1000
@@ -88,6 +90,18 @@ def _visit_narrow_frontiers(
     return start, end
 
 
+def raise_levels(inputs: RaggedArray, depths: Array, outer_levels: Array) -> Array:
+    """Return the level of each task. An input of len(inputs) + i is outside the graph, and has outer_levels[i]."""
+    if not len(outer_levels):
+        return depths
+    levels, edge_depths = np.append(depths, outer_levels), depths.take(inputs.row_indices)
+    edges = sort_indices(edge_depths)
+    producers, consumers = inputs.values.take(edges), inputs.row_indices.take(edges)
+    for start, stop in pairwise([0, *np.bincount(edge_depths).cumsum().tolist()]):
+        np.maximum.at(levels, consumers[start:stop], levels[producers[start:stop]] + 1)
+    return levels[: len(depths)]
+
+
 def find_cycle(inputs: RaggedArray, visited: Array) -> list[int]:
     """Return tasks of which each reads the next and the last reads the first, given an incomplete forward order."""
     is_blocked = np.ones(len(inputs), np.bool_)
@@ -119,16 +133,19 @@ def label_components(vertex_count: int, left: Array, right: Array) -> Array:
     return rank_representatives(roots)
 
 
-def select_hubs(inputs: RaggedArray, descendant_shares: Array, hub_reach: int) -> list[int]:
+def select_hubs(
+    inputs: RaggedArray, descendant_shares: Array, hub_reach: int, is_reference: Array | bool = False
+) -> list[int]:
     """Return the tasks whose estimated reach is at least hub_reach, or those that stand out if there are too many.
 
     The estimate counts each direct consumer and its share of its own descendants. A wide join divides its share
-    among its inputs, so a task does not become a hub only by feeding one.
+    among its inputs, so a task does not become a hub only by feeding one. is_reference marks the tasks that later
+    appends are expected to give that reach.
     """
     is_wide_join = inputs.lengths >= MIN_DIVIDING_INPUT_COUNT
     weights = 1 + descendant_shares
     weights[is_wide_join] = 1 + descendant_shares[is_wide_join] / inputs.lengths[is_wide_join]
-    reaches = np.bincount(inputs.values, weights.repeat(inputs.lengths), len(inputs))
+    reaches = np.bincount(inputs.values, weights.repeat(inputs.lengths), len(inputs)) + is_reference * hub_reach
     limit = min(MAX_HUB_COUNT, max(MIN_HUB_LIMIT, len(inputs) // TASKS_PER_HUB))
     candidates = (reaches >= hub_reach).nonzero()[0]
     if len(candidates) > limit:

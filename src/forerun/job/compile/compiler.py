@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import closing
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from hashlib import sha256
 from itertools import chain, islice
@@ -16,7 +16,15 @@ from msgspec import json, msgpack, structs
 
 from forerun.errors import InvalidInputError
 from forerun.job.arrays import Array
-from forerun.job.compile.analysis import DEFAULT_HUB_REACH, Traversal, find_cycle, select_hubs, traverse_graph
+from forerun.job.compile.analysis import (
+    DEFAULT_HUB_REACH,
+    Traversal,
+    find_cycle,
+    raise_levels,
+    select_hubs,
+    traverse_graph,
+)
+from forerun.job.compile.appends import JobGroups, JobTail, Linkage, encode_index
 from forerun.job.compile.early_start import SourceListener, find_first_sources, list_sources
 from forerun.job.compile.encoder import JobAnalysis, PartitionEncoder
 from forerun.job.compile.external_files import DigestLookup, FileListener, FileResolver
@@ -25,7 +33,7 @@ from forerun.job.compile.groups import number_groups
 from forerun.job.compile.images import ImagePinner
 from forerun.job.compile.parser import PUBLISH_UNSET, ToolDeclaration
 from forerun.job.compile.parser_pool import parse_chunks
-from forerun.job.compile.partitioning import choose_partition_count, create_layout, partition_tasks
+from forerun.job.compile.partitioning import Layout, choose_partition_count, create_layout, partition_tasks
 from forerun.job.compile.sources import ObjectListing
 from forerun.job.compile.table import TaskTable, build_table
 from forerun.job.format.codec import encode_group_names
@@ -74,6 +82,15 @@ class CompiledJob:
     get_source_digests: DigestLookup | None = field(default=None, compare=False)
     source_urls: list[str] = field(default_factory=list)  # Its objects and prefixes.
     resource_sets: list[Resources] = field(default_factory=list)  # The distinct ones of its tasks.
+    # Of an append: returns it for a longer tail, without reading its files again. Raises InvalidInputError.
+    relink: "Callable[[JobTail], CompiledJob] | None" = field(default=None, compare=False)
+    previous_manifest: JobManifest | None = None  # The one that an append is linked to.
+
+    def replace_manifest(self, **changes: Any) -> "CompiledJob":
+        manifest = structs.replace(self.manifest, **changes)
+        digest, blob = _pair_with_digest(MANIFEST_FORMAT.encode(manifest))
+        blobs = {key: value for key, value in self.blobs.items() if key != self.manifest_digest}
+        return replace(self, manifest=manifest, manifest_digest=digest, blobs=blobs | {digest: blob})
 
     def has_content(self, content_digest: bytes) -> bool:
         """Return whether a stored job with content_digest, of any release, is this job."""
@@ -92,11 +109,15 @@ class _InlineExecutor(Executor):
 
 
 def compile_job_file(
-    path: str | os.PathLike[str], scheduler_count: int, listeners: Listeners | None = None, order: Order | None = None
+    path: str | os.PathLike[str],
+    scheduler_count: int,
+    listeners: Listeners | None = None,
+    order: Order | None = None,
+    tail: JobTail | None = None,
 ) -> CompiledJob:
     """Validate and compile the job file at path, or raise InvalidInputError."""
     path = Path(path)
-    return compile_blocks(read_blocks(path), path.parent, scheduler_count, listeners, order)
+    return compile_blocks(read_blocks(path), path.parent, scheduler_count, listeners, order, tail)
 
 
 def compile_blocks(
@@ -105,20 +126,21 @@ def compile_blocks(
     scheduler_count: int,
     listeners: Listeners | None = None,
     order: Order | None = None,
+    tail: JobTail | None = None,
 ) -> CompiledJob:
     """Compile the job file that blocks form. Paths of external files are relative to base_directory.
 
-    order replaces the header's.
+    order replaces the header's. With tail, the job is an open one, and the result continues it.
     """
     if order not in (None, *get_args(Order)):
         raise InvalidInputError(f"order must be one of {list(get_args(Order))}; found {order!r}")
     if scheduler_count < 1:
         raise InvalidInputError(f"scheduler_count must be at least 1; found {scheduler_count}")
     listeners = listeners or Listeners()
-    header, table = load_table(blocks, listeners.on_sources)
+    header, table = load_table(blocks, listeners.on_sources, tail)
     header.order = order or header.order
     partition_count = choose_partition_count(len(table), scheduler_count, header.order == "groups")
-    return _compile_table(header, table, base_directory, partition_count, DEFAULT_HUB_REACH, listeners)
+    return _compile_table(header, table, base_directory, partition_count, DEFAULT_HUB_REACH, listeners, tail)
 
 
 def compile_tasks(
@@ -129,6 +151,7 @@ def compile_tasks(
     *,
     base_directory: Path = Path(),
     partitions: Sequence[int] | None = None,
+    tail: JobTail | None = None,
 ) -> CompiledJob:
     """Compile the objects of task lines into at most partition_count partitions, none of them empty.
 
@@ -136,20 +159,26 @@ def compile_tasks(
     replaces the partitioner; each partition then keeps the order of tasks.
     """
     lines = [*([] if header is None else [{"job": header}]), *tasks]
-    parsed_header, table = load_table(split_blocks(json.Encoder().encode_lines(lines)))
-    return _compile_table(parsed_header, table, base_directory, partitions or partition_count, hub_reach, Listeners())
+    parsed_header, table = load_table(split_blocks(json.Encoder().encode_lines(lines)), None, tail)
+    return _compile_table(
+        parsed_header, table, base_directory, partitions or partition_count, hub_reach, Listeners(), tail
+    )
 
 
-def load_table(blocks: Iterable[bytes], on_sources: SourceListener | None = None) -> tuple[ParsedHeader, TaskTable]:
+def load_table(
+    blocks: Iterable[bytes], on_sources: SourceListener | None = None, tail: JobTail | None = None
+) -> tuple[ParsedHeader, TaskTable]:
     header, chunks = read_job(blocks)
+    if tail:
+        tail.inherit_header(header)
     first_chunks = list(islice(chunks, MIN_EARLY_START_CHUNK_COUNT))
     is_large = len(first_chunks) == MIN_EARLY_START_CHUNK_COUNT
     executor = ThreadPoolExecutor(1) if is_large else _InlineExecutor()
     with closing(parse_chunks(chain(first_chunks, chunks))) as parsed_chunks, executor:
         first_parsed = list(islice(parsed_chunks, 1))
-        if on_sources and is_large and (sources := list_sources(first_parsed[0])):
+        if on_sources and is_large and not tail and (sources := list_sources(first_parsed[0])):
             on_sources(_encode_settings(header, [], None), sources)
-        return header, build_table(chain(first_parsed, parsed_chunks), executor)
+        return header, build_table(chain(first_parsed, parsed_chunks), executor, bool(tail))
 
 
 def _compile_table(
@@ -159,50 +188,42 @@ def _compile_table(
     partitions: int | Sequence[int],
     hub_reach: int,
     listeners: Listeners,
+    tail: JobTail | None,
 ) -> CompiledJob:
     """partitions is either a partition count or the partition of each row."""
     _check_limits(header, table)
-    images = ImagePinner(header, base_directory)
-    settings = _encode_settings(header, table.tool_declarations, images.resolve_images(table))
+    images = ImagePinner(header, base_directory, tail.image_references if tail else {})
+    if tail:
+        tail.check_inputs(table)
+    image = images.resolve_images(table)
+    if tail and (image := tail.inherit_image(header, image)):
+        images.summaries.setdefault(image.digest, tail.settings.image_summary or images.summaries[image.digest])
+    settings = _encode_settings(header, table.tool_declarations, image)
     is_threaded = len(table) >= MIN_THREADED_TASK_COUNT or table.file_declarations
     executor = ThreadPoolExecutor(min(get_core_count(), MAX_THREAD_COUNT)) if is_threaded else _InlineExecutor()
     try:
         # A call waits only for calls that were submitted before it, so one thread is enough.
         forward = executor.submit(traverse_forward, table)
         backward = executor.submit(traverse_graph, table.inputs)
-        flags = executor.submit(lambda: _compute_flags(table, backward.result(), hub_reach))
+        flags = executor.submit(lambda: _compute_flags(table, backward.result(), hub_reach, tail))
         if table.file_declarations:
             forward.result()  # Report a cycle before the files are read.
-        resolver = FileResolver(table, listeners.object_listings)
+        resolver = FileResolver(table, listeners.object_listings, bool(tail))
         specs = resolver.resolve_files(base_directory, executor, listeners.on_file)
         files, directory_blobs = resolver.paths | images.paths, resolver.manifests
-        compute_digest = partial(_compute_content_digest, header, settings, table)
+        compute_digest = partial(_compute_content_digest, header, settings, table, bool(tail))
         content_digest = executor.submit(compute_digest, lambda: [specs.values.data])
         executor.submit(lambda: table.specs.offsets)
         positions: Array = np.empty(0, np.uint16)
         if header.order == "groups":
             forward.result()  # Refuse a cycle.
             positions = compute_positions(table.inputs, table.groups, backward.result().depths)
-        if isinstance(partitions, int):
+        if not len(table):
+            layout = Layout(table.groups, table.groups, [0])
+        elif isinstance(partitions, int):
             layout = partition_tasks(table.inputs, table.groups, forward, backward, partitions, executor, positions)
         else:
             layout = create_layout(np.arange(len(table), dtype=np.int32), np.array(partitions, np.int32))
-        encoder, indices = PartitionEncoder(table, layout), range(len(layout.starts) - 1)
-        groups = executor.submit(lambda: number_groups(table.groups.take(layout.rows), layout.starts))
-        inputs = executor.map(encoder.resolve_inputs, indices)
-        compressed = [executor.submit(encoder.compress_specs, index) for index in indices]
-        name_results = executor.map(lambda index: _pair_with_digest(encoder.encode_names(index)), indices)
-        levels = forward.result().depths
-        analysis = JobAnalysis(
-            levels, backward.result().depths, flags.result(), groups.result(), list(inputs), positions
-        )
-        graphs = dict(
-            executor.map(
-                lambda index: _pair_with_digest(encoder.encode_graph(index, analysis, compressed[index])), indices
-            )
-        )
-        names = dict(name_results)
-        group_names_digest, group_names = _pair_with_digest(encode_group_names(table.group_names))
         stored_settings = structs.replace(decode_settings(settings), image_summaries=images.summaries)
         file_blobs = dict(directory_blobs)
         if table.variables:
@@ -210,38 +231,78 @@ def _compile_table(
             variables_file = ExternalFile("variables", digest, len(file_blobs[digest]))
             stored_settings = structs.replace(stored_settings, variables_file=variables_file)
         urls = dict([_pair_with_digest(SOURCE_URLS_FORMAT.encode(resolver.urls))] if resolver.urls else [])
-        manifest = JobManifest(
-            name=header.name,
-            content_digest=content_digest.result(),
-            partition_starts=layout.starts,
-            graph_digests=list(graphs),
-            names_digests=list(names),
-            file_digests=sorted(files.keys() | file_blobs.keys()),
-            settings=encode_settings(stored_settings),
-            level_count=int(levels.max()) + 1,
-            group_count=groups.result().group_count,
-            step_names=table.steps.names,
-            group_names_digest=group_names_digest,
-            may_omit_inputs=bool(table.max_failed_inputs.any()),
-            source_urls_digest=next(iter(urls), b""),
-        )
+        group_names_digest, group_names = _pair_with_digest(encode_group_names(table.group_names))
+
+        def link_job(executor: Executor, tail: JobTail | None) -> CompiledJob:
+            """Everything that depends on the earlier submissions."""
+            indices, no_values = range(len(layout.starts) - 1), np.empty(0, np.int32)
+            linkage = Linkage(0, 0, no_values, no_values, table.steps.names, table.steps.indices)
+            if tail:
+                linkage = tail.link_tasks(table, content_digest.result(), len(indices))
+            encoder, is_open = (
+                PartitionEncoder(table, layout, linkage),
+                tail.mark_shared_groups(header, table) if tail else False,
+            )
+            groups = executor.submit(lambda: number_groups(table.groups.take(layout.rows), layout.starts, is_open))
+            inputs = executor.map(encoder.resolve_inputs, indices)
+            compressed = [executor.submit(encoder.compress_specs, index) for index in indices]
+            name_results = executor.map(lambda index: _pair_with_digest(encoder.encode_names(index)), indices)
+            levels = raise_levels(table.declared_inputs, forward.result().depths, linkage.kept_levels)
+            job_groups, index_blobs = JobGroups(groups.result().group_count, b"", {}, [], no_values), {}
+            if tail:
+                job_groups = tail.link_groups(header, table, groups.result())
+                index_blobs = dict([_pair_with_digest(encode_index(header, table, encoder.task_indices, levels))])
+            heights = backward.result().depths
+            analysis = JobAnalysis(
+                levels, heights, flags.result(), groups.result(), list(inputs), positions, job_groups.indices
+            )
+            graphs = dict(
+                executor.map(
+                    lambda index: _pair_with_digest(encoder.encode_graph(index, analysis, compressed[index])), indices
+                )
+            )
+            names = dict(name_results)
+            manifest = JobManifest(
+                name=header.name,
+                content_digest=content_digest.result(),
+                partition_starts=[linkage.first_task + start for start in layout.starts],
+                graph_digests=list(graphs),
+                names_digests=list(names),
+                file_digests=sorted(files.keys() | file_blobs.keys()),
+                settings=encode_settings(stored_settings),
+                level_count=int(levels.max(initial=-1)) + 1,
+                group_count=job_groups.group_count,
+                step_names=linkage.step_names,
+                group_names_digest=group_names_digest,
+                may_omit_inputs=bool(table.max_failed_inputs.any() or tail),
+                source_urls_digest=next(iter(urls), b""),
+                index_digest=next(iter(index_blobs), b""),
+                first_partition=linkage.first_partition,
+                shared_groups=job_groups.shared_groups,
+                open_groups=job_groups.open_groups,
+                complete_groups=job_groups.complete_groups,
+            )
+            manifest_digest, manifest_blob = _pair_with_digest(MANIFEST_FORMAT.encode(manifest))
+            blobs = graphs | names | file_blobs | urls | index_blobs
+            return CompiledJob(
+                manifest,
+                manifest_digest,
+                blobs | {group_names_digest: group_names, manifest_digest: manifest_blob},
+                files,
+                bool(table.is_command.any()),
+                int(table.cpus.max(initial=0)),
+                int(table.memory_mb.max(initial=0)),
+                partial(compute_digest, resolver.iterate_expanded_specs) if directory_blobs else None,
+                get_source_digests=resolver.create_digest_lookup(),
+                source_urls=resolver.urls,
+                resource_sets=list(table.resource_declarations),
+                relink=partial(link_job, _InlineExecutor()) if tail and tail.manifests else None,
+                previous_manifest=tail.manifests[-1] if tail and tail.manifests else None,
+            )
+
+        return link_job(executor, tail)
     finally:
         executor.shutdown(cancel_futures=True)
-    manifest_digest, manifest_blob = _pair_with_digest(MANIFEST_FORMAT.encode(manifest))
-    blobs = {**graphs, **names, **file_blobs, **urls, group_names_digest: group_names, manifest_digest: manifest_blob}
-    compute_expanded_digest = partial(compute_digest, resolver.iterate_expanded_specs) if directory_blobs else None
-    requirements = bool(table.is_command.any()), int(table.cpus.max()), int(table.memory_mb.max())
-    return CompiledJob(
-        manifest,
-        manifest_digest,
-        blobs,
-        files,
-        *requirements,
-        compute_expanded_digest,
-        get_source_digests=resolver.create_digest_lookup(),
-        source_urls=resolver.urls,
-        resource_sets=list(table.resource_declarations),
-    )
 
 
 def _encode_settings(header: ParsedHeader, tools: Iterable[ToolDeclaration], image: ExternalFile | None) -> bytes:
@@ -289,20 +350,25 @@ def traverse_forward(table: TaskTable) -> Traversal:
     return forward
 
 
-def _compute_flags(table: TaskTable, backward: Traversal, hub_reach: int) -> Array:
-    is_published = np.where(table.publish == PUBLISH_UNSET, backward.depths == 0, table.publish)
+def _compute_flags(table: TaskTable, backward: Traversal, hub_reach: int, tail: JobTail | None) -> Array:
+    is_published = np.where(table.publish == PUBLISH_UNSET, (backward.depths == 0) & ~table.keep, table.publish)
+    is_reference = table.keep & (table.groups < 0) if tail and not tail.manifests else False
     flags: Array = is_published * np.uint8(PUBLISH_FLAG) | table.is_command * np.uint8(COMMAND_FLAG)
-    flags[select_hubs(table.inputs, backward.shares, hub_reach)] |= HUB_FLAG
-    flags[find_first_sources(table.inputs.lengths)] |= EARLY_FLAG
+    flags[select_hubs(table.inputs, backward.shares, hub_reach, is_reference)] |= HUB_FLAG
+    flags[find_first_sources(table.declared_inputs.lengths)] |= EARLY_FLAG
     flags[table.has_network] |= NETWORK_FLAG
     return flags
 
 
 def _compute_content_digest(
-    header: ParsedHeader, settings: bytes, table: TaskTable, iterate_specs: Callable[[], Iterable[bytes | memoryview]]
+    header: ParsedHeader,
+    settings: bytes,
+    table: TaskTable,
+    is_open: bool,
+    iterate_specs: Callable[[], Iterable[bytes | memoryview]],
 ) -> bytes:
     """Return a digest that depends on neither the JSON formatting nor the partition count."""
-    columns: list[Array] = [table.inputs.lengths, table.inputs.values, table.groups]
+    columns: list[Array] = [table.declared_inputs.lengths, table.declared_inputs.values, table.groups]
     columns += [table.group_names.values, table.publish, table.cpus, table.memory_mb]
     if table.max_failed_inputs.any():  # A job without the field keeps the digest that it is stored under.
         columns.append(table.max_failed_inputs)
@@ -314,6 +380,9 @@ def _compute_content_digest(
         columns.append(np.frombuffer(msgpack.encode(list(table.resource_declarations.items())), np.uint8))
     if header.order == "groups":
         columns.append(np.frombuffer(b"groups", np.uint8))
+    if is_open:
+        names = table.kept_inputs, header.open_groups, header.complete_groups
+        columns += [table.keep, np.frombuffer(msgpack.encode(names), np.uint8)]
     digest = sha256(msgpack.encode((header.name, settings, [sum(map(len, iterate_specs())), *map(len, columns)])))
     for part in iterate_specs():
         digest.update(part)

@@ -109,6 +109,7 @@ class ParsedChunk(Struct):
     publish: bytes  # uint8: 0, 1 or PUBLISH_UNSET.
     is_command: bytes  # bool.
     has_network: bytes  # bool.
+    keep: bytes  # bool.
     cpus: bytes  # uint16.
     memory_mb: bytes  # uint32.
     max_failed_inputs: bytes  # int32.
@@ -149,6 +150,7 @@ class _Columns:
         self._publish = bytearray()
         self._is_command = bytearray()
         self._has_network = bytearray()
+        self._keep = bytearray()
         self._cpus = array("H")
         self._memory_mb = array("I")
         self._max_failed_inputs = array("i")
@@ -170,6 +172,7 @@ class _Columns:
         self._publish.extend([PUBLISH_UNSET if task.publish is None else task.publish for task in tasks])
         self._is_command.extend([task.synthetic is None for task in tasks])
         self._has_network.extend([task.network for task in tasks])
+        self._keep.extend([task.keep for task in tasks])
         self._cpus.fromlist([task.cpus for task in tasks])
         self._memory_mb.fromlist([task.memory_mb or 0 for task in tasks])
         self._max_failed_inputs.fromlist([task.max_failed_inputs for task in tasks])
@@ -195,6 +198,7 @@ class _Columns:
             publish=bytes(self._publish),
             is_command=bytes(self._is_command),
             has_network=bytes(self._has_network),
+            keep=bytes(self._keep),
             cpus=self._cpus.tobytes(),
             memory_mb=self._memory_mb.tobytes(),
             max_failed_inputs=self._max_failed_inputs.tobytes(),

@@ -28,7 +28,7 @@ def assign_steps(columns: Sequence[StepColumn], group_count: int) -> JobSteps:
         indices = [key_indices.setdefault(key, len(key_indices)) for key in unpack_strings(column.keys)]
         parts.append(np.array(indices, np.int32).take(np.frombuffer(column.indices, np.int32)))
     task_keys, keys = np.concatenate(parts), np.fromiter(key_indices, object)
-    is_declared = np.array([key.startswith(DECLARED_STEP_PREFIX) for key in key_indices])
+    is_declared = np.array([key.startswith(DECLARED_STEP_PREFIX) for key in key_indices], np.bool_)
     if is_declared.sum() > MAX_DECLARED_STEP_COUNT:
         raise InvalidInputError(
             f"`step` has {is_declared.sum():,} distinct values; the limit is {MAX_DECLARED_STEP_COUNT:,}. "

@@ -1,7 +1,7 @@
 """Merges parsed chunks into one table of tasks, with the checks that span lines."""
 
 from bisect import bisect_left
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import Executor
 from functools import lru_cache
 from typing import TypeVar
@@ -11,7 +11,7 @@ from msgspec import Struct, msgpack
 from numpy.typing import NDArray
 
 from forerun.errors import InvalidInputError
-from forerun.job.arrays import Array, RaggedArray, join_buffers, rank_representatives
+from forerun.job.arrays import Array, RaggedArray, invert_permutation, join_buffers, rank_representatives
 from forerun.job.compile.parser import FileDeclaration, PackedStrings, ParsedChunk, ToolDeclaration, pack_strings
 from forerun.job.compile.steps import JobSteps, assign_steps
 from forerun.job.compile.strings import StringColumn, count_strings, unpack_strings
@@ -25,6 +25,7 @@ from forerun.outputs import SYNTHETIC_FILE_NAME
 from forerun.resources import Resources
 
 T = TypeVar("T")
+Outputs = tuple[str | OutputRule, ...] | None  # As a command declares them. None for a synthetic task.
 
 
 class TaskTable(Struct):
@@ -32,7 +33,11 @@ class TaskTable(Struct):
 
     line_numbers: NDArray[np.int64]
     ids: StringColumn  # Has further strings after the id of the last row.
-    inputs: RaggedArray  # Rows.
+    directory_count: int  # The last strings of ids are the proper prefixes of the rows' ids.
+    inputs: RaggedArray  # Rows. Omits the inputs from earlier submissions.
+    declared_inputs: RaggedArray  # Has those too, as the row count plus an index into kept_inputs.
+    kept_inputs: list[str]
+    keep: NDArray[np.bool_]  # All false unless the job is open.
     groups: NDArray[np.int32]  # Index into group_names in order of first use, or -1.
     group_names: RaggedArray
     steps: JobSteps
@@ -55,6 +60,9 @@ class TaskTable(Struct):
     def decode_spec(self, row: int) -> TaskSpec:
         return decode_spec(self.specs.get_row(row).data)
 
+    def get_outputs(self, row: int) -> Outputs:
+        return tuple(spec.outputs) if isinstance(spec := self.decode_spec(row), CommandSpec) else None
+
     def replace_specs(self, specs: dict[int, bytes]) -> RaggedArray:
         """Return the column of specs with those of some rows replaced."""
         if not specs:
@@ -72,9 +80,14 @@ class TaskTable(Struct):
         return LineError(int(self.line_numbers[row]), f"task {self.quote_id(row)}: {reason}")
 
 
-def build_table(parsed_chunks: Iterable[ParsedChunk], executor: Executor) -> TaskTable:
-    """Merge chunks. Refuses an empty or oversized job, duplicate ids, unknown inputs and colliding files."""
+def build_table(parsed_chunks: Iterable[ParsedChunk], executor: Executor, is_open: bool = False) -> TaskTable:
+    """Merge chunks. Refuses an oversized job, duplicate ids and colliding files.
+
+    Unless the job is open, it also refuses unknown inputs, and a job without tasks.
+    """
     chunks, specs = _collect_chunks(parsed_chunks)
+    if not (len(specs) or (is_open and chunks)):
+        raise InvalidInputError("the job is empty: it has no task lines")
     ids = [chunk.ids for chunk in chunks]
     external_ids = [chunk.external_ids for chunk in chunks]
     directories = [chunk.directories for chunk in chunks]
@@ -99,14 +112,20 @@ def build_table(parsed_chunks: Iterable[ParsedChunk], executor: Executor) -> Tas
         resource_declarations=_merge_declarations(chunks, lambda chunk: chunk.resource_declarations),
         variables={value: name for chunk in chunks for value, name in chunk.variables.items()},
         ids=strings.result(),
-        inputs=_merge_inputs(chunks, first_indices := occurrences.result()),
+        directory_count=sum(map(count_strings, directories)),
+        inputs=(inputs := _merge_inputs(chunks, first_indices := occurrences.result())),
+        declared_inputs=inputs,
+        kept_inputs=[],
+        keep=join_buffers([chunk.keep for chunk in chunks], np.bool_) & is_open,
     )
+    if is_open:
+        _separate_kept_inputs(table)
     _validate_references(table, first_indices)
-    _validate_gates(table)
+    validate_gates(table, {})
     directory_indices = first_indices[sum(map(count_strings, ids + external_ids)) :]
     if parent_rows := sorted(set(directory_indices[directory_indices < len(table)].tolist())):
         _validate_nested_tasks(table, parent_rows, ids + directories)
-    if table.is_command.any():
+    if table.is_command.any() or table.keep.any():
         _mark_file_outputs(table)
     return table
 
@@ -130,8 +149,6 @@ def _collect_chunks(parsed_chunks: Iterable[ParsedChunk]) -> tuple[list[ParsedCh
         specs += chunk.specs
         chunk.specs = b""
         chunks.append(chunk)
-    if task_count == 0:
-        raise InvalidInputError("the job is empty: it has no task lines")
     return chunks, np.frombuffer(specs, np.uint8)
 
 
@@ -145,6 +162,19 @@ def _merge_inputs(chunks: list[ParsedChunk], first_indices: Array) -> RaggedArra
         parts.append(rows.take(np.frombuffer(chunk.inputs, np.int32)))
         row, external_index = row_end, external_end
     return RaggedArray(join_buffers([chunk.input_counts for chunk in chunks], np.int32), np.concatenate(parts))
+
+
+def _separate_kept_inputs(table: TaskTable) -> None:
+    """Take each input that is no row for a task of an earlier submission."""
+    declared = table.declared_inputs
+    is_kept = declared.values >= len(table)
+    string_indices, kept_indices = np.unique(declared.values[is_kept], return_inverse=True)
+    ids = np.array(unpack_strings(table.ids.rows.take_rows(string_indices).values.tobytes()), object)
+    order = ids.argsort()  # The order of first use would depend on the chunks, and so would the content digest.
+    table.kept_inputs = ids[order].tolist()
+    declared.values[is_kept] = len(table) + invert_permutation(order)[kept_indices]
+    kept_counts = np.bincount(declared.row_indices[is_kept], minlength=len(table)).astype(np.int32)
+    table.inputs = RaggedArray(declared.lengths - kept_counts, declared.values[~is_kept])
 
 
 def _merge_groups(chunks: list[ParsedChunk]) -> tuple[NDArray[np.int32], RaggedArray]:
@@ -174,8 +204,8 @@ def _merge_declarations(
 
 
 def _mark_file_outputs(table: TaskTable) -> None:
-    """Set SyntheticSpec.as_file, the last byte of the encoding, for each synthetic task that a command consumes."""
-    rows = table.inputs.values[table.is_command.repeat(table.inputs.lengths)]
+    """Set SyntheticSpec.as_file, the last byte of the encoding, for each synthetic task that a command may read."""
+    rows = np.append(table.inputs.values[table.is_command.repeat(table.inputs.lengths)], np.flatnonzero(table.keep))
     table.specs.values[table.specs.offsets[rows[~table.is_command[rows]] + 1] - 1] = msgpack.encode(True)[0]
 
 
@@ -191,19 +221,20 @@ def _validate_references(table: TaskTable, first_indices: Array) -> None:
         raise table.create_error(table.inputs.row_indices[edge], reason)
 
 
-def _validate_gates(table: TaskTable) -> None:
+def validate_gates(table: TaskTable, kept_outputs: Mapping[str, Outputs]) -> None:
     """Refuse a `run_if` whose file the command cannot output, because a typo would skip every sample."""
     for rules, rows in table.input_rules.items():
         if rules.gate is None:
             continue
-        gates = table.inputs.values[table.inputs.offsets[rows] + rules.gate]
+        gates = table.declared_inputs.values[table.declared_inputs.offsets[rows] + rules.gate]
         for gate, row in dict(zip(gates.tolist(), rows, strict=True)).items():
-            spec = table.decode_spec(gate)
-            if isinstance(spec, CommandSpec) and not _can_output_path(tuple(spec.outputs), rules.gate_file):
+            gate_id = table.ids.get_string(gate) if gate < len(table) else table.kept_inputs[gate - len(table)]
+            outputs = table.get_outputs(gate) if gate < len(table) else kept_outputs.get(gate_id)
+            if outputs is not None and not _can_output_path(outputs, rules.gate_file):
                 path = quote_value(rules.gate_file)
                 raise table.create_error(
                     row,
-                    f"run_if.exists: {path} is not among the outputs of task {table.quote_id(gate)}; "
+                    f"run_if.exists: {path} is not among the outputs of task {quote_value(gate_id)}; "
                     'declare it there as {"path": ..., "optional": true}',
                 )
 

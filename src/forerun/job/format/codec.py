@@ -56,6 +56,7 @@ class StoredGraph(Struct):
     positions: Column = _EMPTY_COLUMN
     resource_sets: list[tuple[Resources, Column]] = []  # Like mount_sets.
     input_rules: list[tuple[InputRules, Column]] = []  # Each with the vertices that have it.
+    shared_group_indices: Column = _EMPTY_COLUMN
 
     def index_input_rules(self) -> dict[int, InputRules]:
         return {vertex: rules for rules, vertices in self.input_rules for vertex in unpack_column(vertices).tolist()}
@@ -146,6 +147,7 @@ def decode_graph(data: bytes) -> PartitionGraph:
         resource_set_indices=_index_sets(stored.resource_sets, len(inputs)),
         group_numbers=unpack_column(stored.group_numbers),
         group_partition_counts=unpack_column(stored.group_partition_counts, np.uint16),
+        shared_group_indices=unpack_column(stored.shared_group_indices),
         step_indices=unpack_column(stored.step_indices, np.uint16),
         positions=unpack_column(stored.positions, np.uint16),
     )

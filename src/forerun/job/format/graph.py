@@ -34,7 +34,7 @@ class PartitionGraph:
     consumer_offsets: NDArray[np.int32]  # One row per vertex, remote inputs included.
     consumers: NDArray[np.int32]  # Own tasks only, ascending.
     export_offsets: NDArray[np.int32]  # One row per own task.
-    export_partitions: NDArray[np.int32]  # The other partitions that consume the task, without repeats.
+    export_partitions: NDArray[np.int32]  # The partitions that consume the task: other ones, or its own for `keep`.
     heights: NDArray[np.int32]  # Edges on the longest path from the task to a sink of the whole job.
     levels: NDArray[np.int32]  # Edges on the longest path from a source of the whole job to the task.
     remote_levels: NDArray[np.int32]  # Likewise, of remote_tasks. Empty in an older format, until a scheduler loads it.
@@ -51,6 +51,7 @@ class PartitionGraph:
     resource_set_indices: NDArray[np.int32]
     group_numbers: NDArray[np.int32]  # This and the next field are described by GroupNumbers.
     group_partition_counts: NDArray[np.uint16]
+    shared_group_indices: NDArray[np.int32]  # Into JobRecord.shared_groups. Empty unless the job is an open one.
     # Into JobManifest.step_names, by own task. Readers of an older format fill both from derive_stored_steps.
     step_indices: NDArray[np.uint16]
     # By own task: the share of the grouped tasks that precede the first group that needs it, up to LAST_POSITION.

@@ -1,12 +1,14 @@
-"""The root blob of a compiled job."""
+"""The root blob of a submission. An open job has one for its first submission, and one for each append."""
 
 from msgspec import Struct
 
 from forerun.formats import StoredFormat
 
+OPEN_GROUP_BIT = 0x8000
+
 
 class JobManifest(Struct, frozen=True):
-    """Names every other blob of a compiled job by its SHA-256."""
+    """Names every other blob of a submission by its SHA-256."""
 
     name: str
     content_digest: bytes  # Identifies the job's content, whatever its partition count.
@@ -22,10 +24,27 @@ class JobManifest(Struct, frozen=True):
     group_names_digest: bytes = b""  # StoredNames with the whole job's groups and no task. Likewise.
     may_omit_inputs: bool = True  # False if no task has max_failed_inputs. Likewise.
     source_urls_digest: bytes = b""  # The job's objects and prefixes, in SOURCE_URLS_FORMAT, if it names any.
+    # The rest is set only in an open job. There, group_count and step_names cover the earlier submissions too.
+    index_digest: bytes = b""  # A SubmissionIndex.
+    first_partition: int = 0
+    input_time: float = 0  # Replaces JobRecord.input_time for the tasks of an append.
+    shared_groups: bytes = b""  # As in JobRecord.
+    open_groups: dict[str, int] = {}  # Those that this submission declares, each with its index in shared_groups.
+    complete_groups: list[str] = []  # Those that it declares complete, or completes with tasks.
 
     @property
     def task_count(self) -> int:
+        """Includes the tasks of earlier submissions."""
         return self.partition_starts[-1]
+
+    @property
+    def partitions(self) -> range:
+        return range(self.first_partition, self.first_partition + self.partition_count)
+
+    @property
+    def is_open(self) -> bool:
+        """Whether the job was submitted as an open one."""
+        return bool(self.index_digest)
 
     @property
     def partition_count(self) -> int:
@@ -33,8 +52,18 @@ class JobManifest(Struct, frozen=True):
 
     def list_blob_digests(self) -> list[bytes]:
         digests = self.graph_digests + self.names_digests + self.file_digests + self.reuse_digests
-        return list(dict.fromkeys(filter(None, [*digests, self.group_names_digest, self.source_urls_digest])))
+        digests += [self.group_names_digest, self.source_urls_digest, self.index_digest]
+        return list(dict.fromkeys(filter(None, digests)))
 
 
-MANIFEST_FORMAT = StoredFormat("job-manifest", 3, JobManifest, oldest_version=1)
+class AppendList(Struct, frozen=True):
+    """The appends of a job. Each one writes a new list."""
+
+    manifest_digests: list[bytes]
+    first_partitions: list[int]  # Of each manifest.
+    partition_starts: list[int]  # As in JobManifest, of the whole job.
+
+
+MANIFEST_FORMAT = StoredFormat("job-manifest", 4, JobManifest, oldest_version=1)
+APPEND_LIST_FORMAT = StoredFormat("append-list", 1, AppendList)
 SOURCE_URLS_FORMAT = StoredFormat("source-urls", 1, list[str])

@@ -43,6 +43,8 @@ class Header(Struct, forbid_unknown_fields=True):
     order: Order | UnsetType = UNSET  # The default is "makespan".
     normalize: list[str] | UnsetType = UNSET
     limits: dict[str, int] | UnsetType = UNSET
+    open_groups: list[Name] = []  # This and the next apply to an open job.
+    complete_groups: list[Name] = []
 
 
 class ParsedHeader(Header):
@@ -108,6 +110,7 @@ class TaskLine(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False)
     optional_inputs: bool = False
     normalize: list[str] | None = None
     links: Annotated[dict[str, str], Meta(max_length=limits.MAX_FILE_COUNT)] | None = None
+    keep: bool = False
 
 
 class LineError(InvalidInputError):

@@ -14,7 +14,8 @@ class GroupCounter:
     """A group within one partition is counted here. One that is shared is released once all its partitions say so.
 
     shared_groups is zlib-compressed, with a uint16 for each shared group: the number of its partitions if this one
-    has committed its part, and otherwise 0. It is empty while all are 0.
+    has committed its part, and otherwise 0. It is empty while all are 0. In an open job it has the indices of
+    JobRecord.shared_groups, which also counts the partitions of other submissions.
     """
 
     def __init__(self, graph: PartitionGraph, committed: NDArray[np.bool_], skipped_tasks: Sequence[int] = ()) -> None:
@@ -25,7 +26,10 @@ class GroupCounter:
         self.shared_groups = b""
         self._numbers = graph.group_numbers.astype(np.min_scalar_type(graph.group_numbers.max(initial=0)))
         self._partition_counts = graph.group_partition_counts
-        self._shared_states = np.zeros_like(self._partition_counts)
+        self._indices = graph.shared_group_indices
+        if not len(self._indices):
+            self._indices = np.arange(len(self._partition_counts), dtype=np.int32)
+        self._shared_states = np.zeros(self._indices.max(initial=-1) + 1, np.uint16)
         self._uncommitted_counts = np.bincount(self._numbers).astype(np.int32)
         self.record_commits(np.flatnonzero(committed[: graph.task_count]))
         self.record_skips(skipped_tasks)
@@ -46,7 +50,7 @@ class GroupCounter:
         shared = complete[complete < len(self._partition_counts)]
         self.released_count += len(complete) - len(shared)
         if len(shared):
-            self._shared_states[shared] = self._partition_counts[shared]
+            self._shared_states[self._indices[shared]] = self._partition_counts[shared]
             self.shared_groups = zlib.compress(self._shared_states.astype("<u2").data, zlib.Z_BEST_SPEED)
 
 

@@ -1,6 +1,7 @@
 """The producer's side of the edges that leave a partition."""
 
 from collections.abc import Iterable
+from itertools import chain
 
 import numpy as np
 from msgspec import msgpack
@@ -26,7 +27,11 @@ from forerun.sink.records import Ownership
 
 
 class Exports:
-    """Sends each subscribed partition a snapshot of the tasks that it consumes, and then every change in order."""
+    """Sends each subscribed partition a snapshot of the tasks that it consumes, and then every change in order.
+
+    A task with `keep` is exported to its own partition, which never subscribes and so never drops that reference. A
+    partition of a later append therefore needs no reference, and becomes a consumer of each task that it asks for.
+    """
 
     def __init__(
         self,
@@ -51,6 +56,7 @@ class Exports:
         # For each consuming partition: the vertices that it consumes, ascending, and whether it still needs each.
         producers = np.repeat(np.arange(graph.task_count, dtype=np.int32), export_counts)
         partitions = np.unique(graph.export_partitions).tolist()
+        self._appended_consumers: dict[int, dict[int, None]] = {}  # By vertex: an ordered set of partitions.
         self._vertices = {partition: producers[graph.export_partitions == partition] for partition in partitions}
         self._needed = {partition: np.ones(len(vertices), np.bool_) for partition, vertices in self._vertices.items()}
 
@@ -78,6 +84,10 @@ class Exports:
     def set_needed(self, partition: int, tasks: list[int], needed: bool) -> None:
         """Add or remove partition's reference to each of tasks. Repeating a call changes nothing."""
         vertices = np.unique(np.array(tasks, np.int32)) - np.int32(self._tasks.first_task)
+        if partition not in self._vertices:
+            for vertex in vertices.tolist():
+                self._appended_consumers.setdefault(vertex, {})[partition] = None
+            return
         edges = np.searchsorted(self._vertices[partition], vertices)
         changed = vertices[self._needed[partition][edges] != needed]
         self._needed[partition][edges] = needed
@@ -110,7 +120,8 @@ class Exports:
         is_exported = self.is_exported
         for vertex in vertices:
             if is_exported[vertex]:
-                for partition in self._partitions[self._offsets[vertex] : self._offsets[vertex + 1]]:
+                compiled = self._partitions[self._offsets[vertex] : self._offsets[vertex + 1]]
+                for partition in chain(compiled, self._appended_consumers.get(vertex, ())):
                     if partition in self._subscribers:
                         by_subscriber.setdefault(partition, []).append(vertex)
         return by_subscriber

@@ -1,7 +1,7 @@
 """The consumer's side of the edges that enter a partition: its subscriptions and requests."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from itertools import pairwise
@@ -43,7 +43,7 @@ class Imports:
     """Subscribes again whenever a producer's epoch or connection changes, so a lost message only delays."""
 
     def __init__(
-        self, partition_starts: list[int], tasks: TaskTable, outputs: OutputTable, instructions: Instructions
+        self, partition_starts: Sequence[int], tasks: TaskTable, outputs: OutputTable, instructions: Instructions
     ) -> None:
         self._partition_starts = partition_starts
         self._tasks = tasks

@@ -86,7 +86,7 @@ class Adoption:
             attempt_id = entry.attempt_id
             vertex = (attempt_id & TASK_MASK) - tasks.first_task
             is_open = entry.role <= AUDIT and 0 <= vertex < tasks.task_count and tasks.states[vertex] == WAITING
-            if is_open and not self._is_superseded(attempt_id):
+            if is_open and not self._is_superseded(attempt_id) and self._has_all_remote_inputs(vertex, entry):
                 known = candidates.get(vertex)
                 if known is None or known[0].attempt_id >> TASK_BITS < attempt_id >> TASK_BITS:
                     candidates[vertex] = [entry]
@@ -100,8 +100,7 @@ class Adoption:
         for attempt_id, hubs in self._launches.iterate_attempts():
             vertex = (attempt_id & TASK_MASK) - tasks.first_task
             if vertex not in candidates and tasks.states[vertex] == WAITING and not self._is_superseded(attempt_id):
-                remote_inputs = [each for each in tasks.get_inputs(vertex) if each >= tasks.task_count]
-                numbers = [remote_numbers[tasks.get_task(each)] for each in remote_inputs]
+                numbers = [remote_numbers[tasks.get_task(each)] for each in self._list_remote_inputs(vertex)]
                 candidates[vertex] = [InventoryEntry(0, attempt_id, hubs, PRIMARY, numbers, input_digest=b"", age_s=0)]
 
     def _is_superseded(self, attempt_id: int) -> bool:
@@ -109,10 +108,16 @@ class Adoption:
             return True
         return attempt_id in self._superseded_ids
 
+    def _list_remote_inputs(self, vertex: int) -> list[int]:
+        return [each for each in self._tasks.get_inputs(vertex) if each >= self._tasks.task_count]
+
+    def _has_all_remote_inputs(self, vertex: int, entry: InventoryEntry) -> bool:
+        """False if entry omits a remote input whose failure this owner does not know, or that was retried."""
+        return len(entry.remote_attempts or ()) == len(self._list_remote_inputs(vertex))
+
     def _list_remote_attempts(self, vertex: int, entry: InventoryEntry) -> list[tuple[int, int]]:
-        """Return (vertex, attempt number) for each remote input. A number that entry lacks is 0: never live."""
-        remote_inputs = [each for each in self._tasks.get_inputs(vertex) if each >= self._tasks.task_count]
-        return list(zip(remote_inputs, [*(entry.remote_attempts or ()), *[0] * len(remote_inputs)], strict=False))
+        """Return (vertex, attempt number) for each remote input."""
+        return list(zip(self._list_remote_inputs(vertex), entry.remote_attempts or (), strict=True))
 
     def request_executions(self) -> None:
         """Request what the adopted attempts lack, as far as their inputs exist."""

@@ -1,6 +1,7 @@
 """Enumerates the blobs that a job refers to, in bounded batches, apart from those in the cluster's S3 bucket."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
 from functools import cached_property, partial
 
@@ -9,6 +10,7 @@ from msgspec.structs import astuple
 from forerun.concurrency import split_batches
 from forerun.sink.blob_protocol import get_owning_bucket, get_result_bucket, get_retained_bucket, get_submission_bucket
 from forerun.sink.formats import PublishedList, decode_kept_manifest, decode_published_list
+from forerun.sink.manifests import list_manifest_digests
 from forerun.sink.objects.names import parse_digests
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import JobRecord
@@ -27,7 +29,9 @@ class ReferenceCursor:
         self._catalog = catalog
         self._read_blobs = read_blobs
         self._visited_sealed_digests: set[bytes] = set()
-        self._log_lengths: dict[int, int] = {}  # Empty until the submission has been visited.
+        self._log_lengths = Counter[int]()
+        self._append_count = -1  # As of the last complete visit of the submissions.
+        self._manifest_count = 0  # Of those whose blobs have been visited.
 
     @cached_property
     def retained(self) -> RetainedBlobFollower:
@@ -39,9 +43,9 @@ class ReferenceCursor:
 
     async def visit_new_references(self, job: JobRecord, sealed_digests: list[bytes], visit: Visitor) -> None:
         """Advance to the end of the logs. After an error, the next call repeats the batch that had it."""
-        if not self._log_lengths:
-            await self._visit_submission(job, visit)
-            self._log_lengths = dict.fromkeys(range(job.partition_count), 0)
+        if self._append_count < job.append_count:
+            await self._visit_submissions(job, visit)
+            self._append_count = job.append_count
         if new_digests := set(sealed_digests) - self._visited_sealed_digests:
             if await visit(get_result_bucket(job), list(new_digests)):
                 return  # The logs cannot be read.
@@ -55,14 +59,19 @@ class ReferenceCursor:
             for partition, log in logs.items():
                 self._log_lengths[partition] += len(log)
 
-    async def _visit_submission(self, job: JobRecord, visit: Visitor) -> None:
-        bucket, digest = get_submission_bucket(job.id, job.bucket_key), job.manifest_digest
-        if not await visit(bucket, [digest]):
-            manifest = decode_kept_manifest((await self._read_blobs([digest]))[0], job)
-            if job.objects and await visit(bucket, [job.objects.list_digest]):
-                return
-            object_digests = await self._read_submitted_digests(job)
-            await visit(bucket, [each for each in manifest.list_blob_digests() if each not in object_digests])
+    async def _visit_submissions(self, job: JobRecord, visit: Visitor) -> None:
+        bucket = get_submission_bucket(job.id, job.bucket_key)
+        is_list_lost = job.appends_digest and await visit(bucket, [job.appends_digest])
+        digests = [job.manifest_digest] if is_list_lost else await list_manifest_digests(job, self._read_blobs)
+        lost = await visit(bucket, new_digests := digests[self._manifest_count :])
+        if job.objects and await visit(bucket, [job.objects.list_digest]):
+            return
+        object_digests = await self._read_submitted_digests(job)
+        for batch in split_batches((digest for digest in new_digests if digest not in lost), LISTS_PER_READ):
+            manifests = [decode_kept_manifest(data, job) for data in await self._read_blobs(batch)]
+            listed = dict.fromkeys(digest for manifest in manifests for digest in manifest.list_blob_digests())
+            await visit(bucket, [each for each in listed if each not in object_digests])
+        self._manifest_count += len(new_digests)
 
     async def _read_submitted_digests(self, job: JobRecord) -> set[bytes]:
         names = await read_submitted_names(job, self._read_blobs)

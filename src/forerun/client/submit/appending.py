@@ -1,0 +1,99 @@
+"""Appends tasks to an open job, by compare-and-swap on its list of appends."""
+
+import threading
+import time
+from collections.abc import Callable
+from contextlib import AsyncExitStack
+from hashlib import sha256
+
+from msgspec.structs import replace
+
+from forerun.client.loop_thread import LoopThread
+from forerun.errors import InvalidInputError
+from forerun.job.compile.appends import JobTail
+from forerun.job.compile.compiler import CompiledJob
+from forerun.job.format.manifest import APPEND_LIST_FORMAT, MANIFEST_FORMAT, AppendList
+from forerun.sink.backup_archive import identify_job
+from forerun.sink.client import SinkClient
+from forerun.sink.manifests import list_manifest_digests, list_partition_starts
+from forerun.sink.objects.submission import ObjectUpload
+from forerun.sink.records import JobRecord
+
+
+class Appender:
+    """Keeps the tail of one job between appends. Hold lock while you use it."""
+
+    def __init__(self, loop: LoopThread, sink: SinkClient, job_id: str) -> None:
+        self.job_id = job_id
+        self.lock = threading.Lock()
+        self.tail = JobTail(lambda digests: loop.run(sink.read_blobs(digests)))
+        self._loop = loop
+        self._sink = sink
+        self._manifest_digests: list[bytes] = []
+
+    def read_job(self) -> JobRecord:
+        """Return the job's record, and bring tail up to it."""
+        loop, sink, known = self._loop, self._sink, self._manifest_digests
+        job, _ = loop.run(sink.get_job(self.job_id))
+        digests = loop.run(list_manifest_digests(job, sink.read_blobs))
+        if digests[: len(known)] != known:  # The job was replaced, or the stores have continued from old disks.
+            self.tail, known = JobTail(self.tail.read_blobs), []
+            self._manifest_digests = known
+        manifests = list(map(MANIFEST_FORMAT.decode, self.tail.read_blobs(digests[len(known) :])))
+        if not (known or manifests[0].is_open):
+            raise InvalidInputError(f"cannot append to job {job.id!r}: it was not submitted with --open")
+        self.tail.add_manifests(manifests)
+        self._manifest_digests = digests
+        return job
+
+    def append_tasks(
+        self, job: JobRecord, compiled: CompiledJob, add_reuse: Callable[[CompiledJob], CompiledJob]
+    ) -> None:
+        """job must be the latest result of read_job. Raises RepeatedAppendError."""
+        assert compiled.relink
+        relink, stack = compiled.relink, AsyncExitStack()
+        upload = stack.enter_context(self._sink.blobs.open_upload())
+        try:
+            while True:
+                if compiled.previous_manifest is not self.tail.manifests[-1]:
+                    compiled = relink(self.tail)
+                if not job.is_open:
+                    raise InvalidInputError(f"cannot append to job {job.id!r}: it is closed")
+                if job.state != "running":
+                    raise InvalidInputError(f"cannot append to job {job.id!r}: it is {job.state}; `retry` resumes it")
+                if self._try_append(job, add_reuse(compiled), upload):
+                    return
+                previous, job = job, self.read_job()
+                if identify_job(job) != identify_job(previous):
+                    raise InvalidInputError(f"job {job.id!r} was deleted during the append")
+                if upload and job == previous:  # The stores may have given up the upload.
+                    self._loop.run(_restart_upload(upload))
+        finally:
+            self._loop.run(stack.aclose())
+
+    def _try_append(self, job: JobRecord, compiled: CompiledJob, upload: ObjectUpload | None) -> bool:
+        deletion_revision, store_time = self._loop.run(self._sink.prepare_append())
+        input_time = max(min(time.time(), store_time), self.tail.manifests[-1].input_time, job.input_time)
+        compiled = compiled.replace_manifest(input_time=input_time)
+        manifest, manifests = compiled.manifest, [*self.tail.manifests, compiled.manifest]
+        appends = AppendList(
+            [*self._manifest_digests[1:], compiled.manifest_digest],
+            [each.first_partition for each in manifests[1:]],
+            list_partition_starts(manifests),
+        )
+        blob = APPEND_LIST_FORMAT.encode(appends)
+        extended = replace(
+            job,
+            appends_digest=sha256(blob).digest(),
+            append_count=len(appends.manifest_digests),
+            task_count=manifest.task_count,
+            partition_count=manifest.partitions.stop,
+            group_count=manifest.group_count,
+            group_names_digest=b"",
+            shared_groups=manifest.shared_groups,
+        )
+        return self._loop.run(self._sink.extend_job(job, extended, compiled, blob, deletion_revision, upload))
+
+
+async def _restart_upload(upload: ObjectUpload) -> None:
+    upload.restart()
