@@ -37,7 +37,20 @@ SUBMIT = create_operation("submit", 0, tasks=TASKS)
 SUCCESS = create_operation("status", 30, state="succeeded")
 CANCEL = create_operation("cancel", 12, state="cancelled")
 
+OPEN = create_operation("submit", -1, tasks=[TASKS[0] | {"keep": True}], is_open=True)
+APPEND = create_operation("append", 2, tasks=TASKS[1:])
+CLOSE = create_operation("close", 4)
+
 LEGAL_HISTORIES = {
+    "append": [OPEN, APPEND, CLOSE, SUCCESS, create_read(40, RECORD_A, RECORD_B, files=FILES)],
+    "append is repeated after the close": [OPEN, APPEND, CLOSE, replace(APPEND, started_at=8, ended_at=9), SUCCESS],
+    "append after the close is refused": [
+        OPEN,
+        CLOSE,
+        create_operation("append", 8, 1, "refused", tasks=TASKS[1:]),
+        SUCCESS,
+    ],
+    "unanswered append is lost": [OPEN, replace(APPEND, outcome="unknown"), CLOSE, SUCCESS, create_read(40, RECORD_A)],
     "success": [SUBMIT, create_read(10, RECORD_A), SUCCESS, create_read(40, RECORD_A, RECORD_B, files=FILES)],
     "cancellation": [SUBMIT, CANCEL, create_read(20, RECORD_A), create_read(30, RECORD_A)],
     "unanswered cancellation": [
@@ -61,7 +74,7 @@ LEGAL_HISTORIES = {
     ],
 }
 
-# Each history also contains SUBMIT.
+# Each history also contains SUBMIT, which OPEN precedes.
 ILLEGAL_HISTORIES = [
     ("committed without its inputs", [create_read(20, RECORD_B), SUCCESS]),
     ("committed before its audit", [create_read(2, RECORD_A), SUCCESS]),
@@ -85,6 +98,10 @@ ILLEGAL_HISTORIES = [
     ("committed twice", [create_read(10, RECORD_A, RECORD_A), SUCCESS]),
     ("commit replaced", [create_read(10, RECORD_A), create_read(12, replace(RECORD_A, attempt=3)), SUCCESS]),
     ("committed after the job ended", [CANCEL, create_read(14, RECORD_A), create_read(20, RECORD_A, RECORD_B)]),
+    ("succeeded with an uncommitted task", [OPEN, APPEND, CLOSE, SUCCESS, create_read(40, RECORD_A)]),
+    ("appended after the close", [OPEN, CLOSE, replace(APPEND, started_at=8, ended_at=9), SUCCESS]),
+    ("ended before the close", [OPEN, APPEND, SUCCESS]),
+    ("recorded job refused", [OPEN, replace(APPEND, outcome="refused"), CLOSE, SUCCESS]),
     ("final state changed", [CANCEL, SUCCESS]),
     ("recorded job refused", [create_operation("read", 9, outcome="refused"), SUCCESS]),
     ("answered without a majority", [Isolation(["client"], -1, 5), SUCCESS]),

@@ -13,6 +13,10 @@ from tests.simulation.storage import BlobStorage
 SPREAD_DELAY_S = 10  # As journal/adoption.md states.
 
 
+def _identify_run(record):
+    return record.run, record.state
+
+
 class Sink:
     def __init__(self, loop, mean_delay_s, can_fetch_blob):
         self.mean_delay_s = mean_delay_s
@@ -62,7 +66,7 @@ class Sink:
 
     def _update_job(self, job, **changes):
         self._loop.trace_event("job", job.record.key, "changes:", changes)
-        if self.hides_successes and changes["state"] == "succeeded":
+        if self.hides_successes and changes.get("state") == "succeeded":
             self.hidden_successes[job.record.key] = job.record
         job.record = replace(job.record, **changes)
         self._add_revision()
@@ -70,14 +74,14 @@ class Sink:
     # Requests of clients
 
     def submit_job(self, job, job_id=None):
-        key, partition_count = len(self.history), job.manifest.partition_count
+        key, partition_count = len(self.history), job.compiled.manifest.partition_count
         job.record = JobRecord(
             id=job_id or f"job-{key}",
             key=key,
             name=job.manifest.name,
             manifest_digest=b"",
             content_digest=job.manifest.content_digest,
-            task_count=len(job.tasks),
+            task_count=job.compiled.manifest.task_count,
             partition_count=partition_count,
             speculation=job.speculation,
             state="running",
@@ -86,6 +90,8 @@ class Sink:
             submitted_at=self._loop.now,
             priority=job.priority,
             limits=job.limits,
+            is_open=job.compiled.manifest.is_open,
+            shared_groups=job.compiled.manifest.shared_groups,
         )
         self._loop.trace_event(
             "job", key, "is submitted:", [(task, [each.id for each in task.inputs]) for task in job.tasks]
@@ -96,16 +102,41 @@ class Sink:
         self.jobs[key] = job
         self._add_revision()
 
+    def append_tasks(self, job):
+        """Record the job's next append. Returns False if it is not running."""
+        if not job.is_running:
+            return False
+        manifest = job.submissions[job.record.append_count + 1].manifest
+        self.counts["appends"] += 1
+        job.owners += [Ownership()] * manifest.partition_count
+        job.logs += [[] for _ in manifest.partitions]
+        job.summaries += [PartitionSummary() for _ in manifest.partitions]
+        self._update_job(
+            job,
+            append_count=job.record.append_count + 1,
+            task_count=manifest.task_count,
+            partition_count=manifest.partitions.stop,
+            shared_groups=manifest.shared_groups,
+        )
+        return True
+
+    def close_job(self, job):
+        self._update_job(job, is_open=False)
+        self._end_settled_job(job)
+
     def cancel_job(self, job):
         if job.is_running:
             self._update_job(job, state="cancelled")
 
     def retry_job(self, job):
-        if job.record.state in ("failed", "cancelled"):
+        is_continued = job.is_running and job.record.is_open and any(each.failed_count for each in job.summaries)
+        if job.record.state in ("failed", "cancelled") or is_continued:
             self.counts["job retries"] += 1
+            self.counts["retries of running jobs"] += is_continued
             job.owners = [Ownership(epoch=owner.epoch) for owner in job.owners]
             job.summaries = [replace(each, failed_count=0, blocked_count=0, settled=False) for each in job.summaries]
-            self._update_job(job, state="running", run=job.record.run + 1)
+            continued_count = job.record.continued_run_count + is_continued
+            self._update_job(job, state="running", run=job.record.run + 1, continued_run_count=continued_count)
 
     # Requests of schedulers
 
@@ -124,7 +155,8 @@ class Sink:
 
     def _is_current(self, claim):
         job = self.jobs[claim.job.key]
-        return self._get_visible_record(job) == claim.job and job.owners[claim.partition] == claim.ownership
+        is_same_run = _identify_run(self._get_visible_record(job)) == _identify_run(claim.job)
+        return is_same_run and job.owners[claim.partition] == claim.ownership
 
     def claim_partition(self, expected, name, incarnation):
         if self._is_current(expected):
@@ -143,7 +175,7 @@ class Sink:
         return is_uneven and self._loop.now >= self._claim_times[owner] + SPREAD_DELAY_S
 
     def pin_tools(self, request):
-        if (job := self.jobs[request.job.key]).record != request.job:
+        if _identify_run((job := self.jobs[request.job.key]).record) != _identify_run(request.job):
             return Pins()
         for proposal in request.file_proposals:
             if all(
@@ -199,10 +231,13 @@ class Sink:
         check_append(job, claim.partition)
         if not self.allows_lost_commits:
             check_durable_frontier(job, partial(self.storage.is_listed, claim.job.key))
-        if job.is_running and all(summary.settled for summary in job.summaries):
+        self._end_settled_job(job)
+        return True
+
+    def _end_settled_job(self, job):
+        if job.is_running and not job.record.is_open and all(summary.settled for summary in job.summaries):
             check_outcome(job)
             is_complete = sum(summary.committed_count for summary in job.summaries) == len(job.tasks)
             self._update_job(job, state="succeeded" if is_complete else "failed")
             if is_complete:
-                self.storage.delete_cuts(claim.job.key)
-        return True
+                self.storage.delete_cuts(job.record.key)

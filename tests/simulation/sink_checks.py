@@ -1,5 +1,6 @@
 """Checks of what the sink is sent and what it holds."""
 
+from forerun.client.status.report import count_released_groups
 from forerun.lineage.tags import TASK_MASK, make_attempt_id
 from forerun.messages.worker import AUDIT, PRIMARY
 from forerun.outputs import (
@@ -105,7 +106,17 @@ def _check_summary(job, partition):
     require(summary.counters.skipped_count == skipped_count, "summary", "skipped_count is not {}", skipped_count)
     # A new owner counts a row once it has heard of the commits of the row's remote inputs.
     require(summary.verified_count <= verified_count, "summary", "verified_count exceeds {}", verified_count)
+    if job.compiled.manifest.is_open:
+        _check_released_groups(job)
     require(not summary.counters.input_mismatch_count, "input mismatch", "partition {} raised the alarm", partition)
+
+
+def _check_released_groups(job):
+    """A group counts as released only once every task of it has committed, those of later appends too."""
+    groups = {line["group"] for line in job.lines if "group" in line}
+    groups -= {line.get("group") for line in job.lines if not job[line["id"]].committed_attempt}
+    count = count_released_groups(job.summaries, job.record)
+    require(count == len(groups), "summary", "{} groups count as released, and not {}", count, len(groups))
 
 
 def check_durable_frontier(job, is_listed):
@@ -115,6 +126,7 @@ def check_durable_frontier(job, is_listed):
     without its bytes, but then LineageChecker requires that no consumer runs.
     """
     needed = {each for task in job.tasks if not task.committed_attempt for each in task.inputs}
+    needed.update(job[task_id] for task_id in job.kept_ids if job.record.state != "succeeded")
     for task in job.tasks:
         if (attempt := task.committed_attempt) and (task.is_published or task in needed):
             output = task.committed_output

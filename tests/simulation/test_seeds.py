@@ -7,7 +7,7 @@ from collections import Counter
 
 import pytest
 
-from tests.simulation.seeds import run_seed
+from tests.simulation.seeds import FIRST_OPEN_SEED, run_seed
 
 SEEDS_PER_TEST = 100
 REGRESSION_SEEDS = [
@@ -17,11 +17,11 @@ REGRESSION_SEEDS = [
     *(7100863, 7102070, 7102586),  # An audit fails with the correct digest and a misreported size.
     7201977,  # A hung scheduler's last message crosses a grant.
     7311256,  # The stores have space for each output once, and an edited task's output has grown.
+    1000000398,  # An attempt that omits a remote input outlives the retry of that input.
 ]
 
 
-@pytest.mark.parametrize("first_seed", range(0, 600, SEEDS_PER_TEST))
-def test_random_runs_keep_every_promise(first_seed):
+def _run_seeds(first_seed):
     counts = Counter()
     for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
         try:
@@ -29,10 +29,22 @@ def test_random_runs_keep_every_promise(first_seed):
         except Exception as error:
             error.add_note(f"Replay with: python -m tests.simulation {seed} --trace")
             raise
+    return counts
+
+
+@pytest.mark.parametrize("first_seed", range(0, 600, SEEDS_PER_TEST))
+def test_random_runs_keep_every_promise(first_seed):
+    counts = _run_seeds(first_seed)
     assert counts.keys() >= {"commits", "rolled back descendants", "stale results", "takeovers", "recomputations"}
     assert counts.keys() >= {"omitted inputs", "reused results", "recomputations of reused results"}
     assert counts.keys() >= {"replaced workers", "checkpoints", "revoked attempts", "refused copies"}
     assert counts["skips"]
+
+
+@pytest.mark.parametrize("first_seed", range(FIRST_OPEN_SEED, FIRST_OPEN_SEED + 200, SEEDS_PER_TEST))
+def test_random_runs_of_open_jobs_keep_every_promise(first_seed):
+    counts = _run_seeds(first_seed)
+    assert counts.keys() >= {"appends", "retries of running jobs", "rolled back descendants", "reused results"}
 
 
 @pytest.mark.parametrize("seed", REGRESSION_SEEDS)

@@ -24,6 +24,7 @@ COMMANDS = {
     "validate": ("forerun.cli.validate:validate_job", "Check a job file and print its shape."),
     "check": ("forerun.cli.check:check_reproducibility", "Find the steps that are not reproducible."),
     "submit": ("forerun.cli.jobs:submit_job", "Submit a job and print its id."),
+    "close": ("forerun.cli.jobs:close_job", "Let an open job end."),
     "wait": ("forerun.cli.jobs:wait_for_job", "Show progress until a job ends."),
     "status": ("forerun.cli.status:show_status", "Show the cluster, a job or a sample."),
     "dashboard": ("forerun.cli.dashboard:serve_dashboard", "Serve a live page about the cluster."),

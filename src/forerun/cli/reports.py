@@ -36,6 +36,9 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
         yield "  actions: " + ", ".join(
             f"{each.kind} by {each.user} at {format_time(each.time)}" for each in report.actions
         )
+    if report.is_open:
+        activity = "its tasks so far have ended" if report.is_idle else "the figures cover its tasks so far"
+        yield f"  open: {format_quantity(report.append_count, 'append')}; {activity}. `forerun close` lets it end."
     if report.has_expired_files:
         yield "  files: deleted; the ledger is kept"
     if report.verified_count:

@@ -47,7 +47,6 @@ def export_results(
         if group is not None:
             _export_group(client, job_id, group, destination, output_directory, ro_crate, follow)
             return
-        task_count = client.get_task_count(job_id)
         count = client.export_results(
             job_id,
             ledger=destination,
@@ -55,6 +54,7 @@ def export_results(
             follow=follow,
             on_group_released=partial(_print_release, job_id) if print_groups else None,
         )
+        task_count = client.get_task_count(job_id)
         _print_counts(count, task_count - count)
         if follow:
             report = client.get_report(job_id)
@@ -79,7 +79,7 @@ def _export_group(
         job_id, group, ledger=ledger, output_directory=output_directory, ro_crate=ro_crate, resume=follow
     )
     _print_counts(len(content.entries), content.uncommitted_count)
-    if follow and content.uncommitted_count:
+    if follow and (content.uncommitted_count or content.is_open):
         raise typer.Exit(1)
 
 

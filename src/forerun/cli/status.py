@@ -216,7 +216,7 @@ def _format_jobs(jobs: list[Report]) -> Iterator[str]:
         ("JOB", "NAME", "STATE", "SUBMITTED", *counts, "DONE", "ETA", "SAMPLES", "USER"),
         (
             (
-                *(job.job_id, job.name, job.state + " (no files)" * job.has_expired_files),
+                *(job.job_id, job.name, job.state + " (open)" * job.is_open + " (no files)" * job.has_expired_files),
                 _format_submission(job.submitted_at),
                 *(job.task_count, job.committed_count, job.verified_count, job.unverified_count),
                 *(job.running_count, job.failed_count),

@@ -30,6 +30,8 @@ def print_verification(verification: Verification) -> None:
         scope += f" of group {verification.group}"
     if verification.passed:
         print_lines([f"verified {scope}"])
+        if verification.was_open:
+            print("the job was still open when the last line was exported, so it may have later appends")
         if count := verification.reused_count:
             print(f"{count:,} results were executed and audited in earlier jobs")
         if count := verification.skipped_count:

@@ -65,7 +65,7 @@ def check_files_kept(job: JobRecord, action: str) -> None:
 
 def _describe_job(progress: JobProgress) -> DeletedJob:
     job, summaries = progress
-    last_time = max(job.submitted_at, *(summary.committed_at for summary in summaries))
+    last_time = max([job.submitted_at, *(summary.committed_at for summary in summaries)])
     return DeletedJob(job.id, job.name, job.state, _get_age_days(last_time))
 
 

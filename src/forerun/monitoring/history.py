@@ -70,6 +70,7 @@ def select_live_partitions(job: JobRecord, schedulers: Sequence[SchedulerStatus]
     if job.state != "running":
         return {}
     statuses = [status for scheduler in schedulers for status in scheduler.partitions if status.job_key == job.key]
+    statuses = [status for status in statuses if status.partition < job.partition_count]  # job may lack an append.
     return {status.partition: status for status in sorted(statuses, key=lambda status: status.epoch)}
 
 

@@ -55,7 +55,7 @@ class PartitionReactor:
         self._instructions = instructions
         self._may_omit_inputs = stored.manifest.may_omit_inputs
         self._reboots = RebootChecks(self.parts.rollbacks)
-        self._survey = StepSurvey(claim.partition, self.parts, instructions)
+        self._survey = StepSurvey(claim.partition, stored.manifest.partitions, self.parts, instructions)
         plan = stored.reuse_plan
         self._reuse = ResultReuse(claim, plan, self.parts, instructions, stored.has_reused_commits) if plan else None
 

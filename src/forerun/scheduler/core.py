@@ -80,6 +80,7 @@ TICK_INTERVAL_S = 0.02
 PEER_PING_INTERVAL_S = 2.0
 MAX_HEARTBEAT_AGE_S = 5.0  # After this long without the stores, a job that seems ended may have been retried.
 MAX_APPENDS_IN_FLIGHT = 3  # With many partitions, entries grow instead of overloading the stores.
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
 class Scheduler:
@@ -314,7 +315,8 @@ class Scheduler:
     def _accept_offer(self, scheduler: str, offer: Offer) -> None:
         job_key, index = offer.partition_key
         for assignment in self.partitions.assignments.jobs:
-            if assignment.job.key == job_key and assignment.owners[index].scheduler == scheduler:
+            is_known = assignment.job.key == job_key and index < len(assignment.owners)
+            if is_known and assignment.owners[index].scheduler == scheduler:
                 is_settled = not self._pending_claims and len(self._active) == len(self.partitions.claims)
                 has_workers = self._ownership.has_enough_workers(self._count_pairable_workers())
                 if is_settled and has_workers and self._handover.accept_offer(self.effects.get_time()):
@@ -517,13 +519,16 @@ class Scheduler:
         has_changed = remaining_counts.keys() != tables.progress.shares.keys()
         tables.progress.update_shares(remaining_counts, [each.job for each in self.partitions.assignments.jobs])
         if has_changed:
-            counts = {reactor.key: reactor.claim.job.partition_count for reactor in reactors}
-            tables.selector.set_positions(
-                {key: key.partition / n if n > 1 else self._position for key, n in counts.items()}
-            )
+            tables.selector.set_positions({reactor.key: self._get_position(reactor.claim) for reactor in reactors})
             tables.demands.drop_ended()
             tables.loads.set_has_transfers(tables.loads.has_transfers and bool(reactors))
         return remaining_counts
+
+    def _get_position(self, claim: Claim) -> float:
+        """Return an argument of order_workers. The golden ratio spaces any number of appended partitions evenly."""
+        if claim.job.may_grow:
+            return claim.partition * _GOLDEN_RATIO % 1
+        return claim.partition / claim.job.partition_count if claim.job.partition_count > 1 else self._position
 
 
 def _find_ended_jobs(assignments: Assignments, job_keys: list[int]) -> EndedJobs:

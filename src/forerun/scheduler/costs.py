@@ -11,7 +11,7 @@ from forerun.partition.reactor import PartitionReactor
 from forerun.placement.registry import BUSY_PING_CHECKS, LIVENESS_INTERVAL_S, Worker
 from forerun.placement.tables import Partition
 from forerun.scheduler.routing import PeerOutbox
-from forerun.sink.records import Assignments
+from forerun.sink.records import Assignments, JobRecord
 
 
 class CostExchange:
@@ -24,7 +24,7 @@ class CostExchange:
         self._sent: dict[PartitionKey, bytes] = {}
 
     def add_partition(self, reactor: PartitionReactor) -> None:
-        if reactor.claim.job.partition_count > 1:
+        if _has_other_partitions(reactor.claim.job):
             reactor.costs.attach_table(self._tables[reactor.key.job_key])
 
     def add_peer(self, scheduler: str) -> None:
@@ -44,7 +44,7 @@ class CostExchange:
         for key, (reactor, _) in self._partitions.items():
             reactor.costs.refresh_estimates()
             reactor.forecaster.record_capacity(slot_s, now)
-            if (samples := reactor.costs.encoded_samples) and reactor.claim.job.partition_count > 1:
+            if (samples := reactor.costs.encoded_samples) and _has_other_partitions(reactor.claim.job):
                 self._sent[key] = samples
                 if samples is not previous.get(key):
                     self._peers.broadcast_message(StepCosts(key, samples))
@@ -53,3 +53,7 @@ class CostExchange:
         for job_key in self._tables.keys() - {assignment.job.key for assignment in assignments.jobs}:
             if job_key <= assignments.revision:
                 del self._tables[job_key]
+
+
+def _has_other_partitions(job: JobRecord) -> bool:
+    return job.partition_count > 1 or job.is_open

@@ -15,7 +15,7 @@ from msgspec.structs import astuple, replace
 
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, FencedError, InvalidInputError
-from forerun.job.format.manifest import MANIFEST_FORMAT
+from forerun.job.format.manifest import APPEND_LIST_FORMAT, MANIFEST_FORMAT
 from forerun.job.format.spec import decode_settings
 from forerun.messages.status import SchedulerStatus
 from forerun.net.access import User
@@ -26,6 +26,7 @@ from forerun.sink.command_logs import has_inline_logs, split_logs
 from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT, SEGMENT_FORMAT, PublishedList
 from forerun.sink.heartbeats import AgedHeartbeats, merge_heartbeats
 from forerun.sink.job_ids import check_job_id
+from forerun.sink.objects.protocol import OBJECT_LIST_FORMAT
 from forerun.sink.objects.submission import ObjectUpload
 from forerun.sink.pool import OUTAGE_TIMEOUT_S, StoreLink, StorePool, retry_write
 from forerun.sink.protocol import JobImage, JobProgress, LogEntry, Segment
@@ -95,6 +96,42 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             raise InvalidInputError(f"job id {job_id!r} already belongs to a job with different content")
         return job
 
+    async def prepare_append(self) -> tuple[int, float]:
+        """See PrepareAppend."""
+        return await self._pool.call_any(protocol.PrepareAppend(), tuple[int, float])
+
+    async def extend_job(
+        self,
+        job: JobRecord,
+        extended: JobRecord,
+        compiled: "CompiledJob",
+        append_list: bytes,
+        deletion_revision: int,
+        upload: ObjectUpload | None,
+    ) -> bool:
+        """Replace job with extended, which has compiled as its last append. Returns False if job is outdated."""
+        blobs: dict[bytes, bytes | Path] = {**compiled.files, **compiled.blobs, extended.appends_digest: append_list}
+        reused_digests = [digest for digest in compiled.manifest.file_digests if digest not in blobs]
+        if upload and (names := await upload.stage_objects(blobs, reused_digests)):
+            earlier = OBJECT_LIST_FORMAT.decode(await self.read_blob(job.objects.list_digest)) if job.objects else []
+            objects, object_list = upload.encode_names(names, earlier)
+            extended = replace(extended, objects=objects)
+            blobs = {digest: each for digest, each in blobs.items() if digest not in names} | object_list
+            reused_digests = [digest for digest in reused_digests if digest not in names]
+        staged = await self.blobs.stage_submission(job.id, job.bucket_key, blobs, reused_digests)
+        request = protocol.ExtendJob(extended, job.appends_digest, staged, deletion_revision, compiled.pin_sets)
+        try:
+            is_extended: bool = await self._pool.call_any(request, bool)
+        except MissingUploadError:
+            return False
+        if is_extended and upload:
+            await upload.confirm_job(extended)
+        return is_extended
+
+    async def close_job(self, job_id: str) -> JobRecord:
+        """Let an open job end once its tasks have. Any other job is left as it is."""
+        return _require_job(job_id, await self._change_job(protocol.CloseJob, job_id))
+
     async def restore_job(
         self,
         image: JobImage,
@@ -130,7 +167,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
                 return job
 
     async def retry_job(self, job_id: str, accept_changed_mounts: bool = False) -> JobRecord:
-        """Start the next run of a failed or cancelled job. A running job is left as it is.
+        """Start the next run of a failed or cancelled job. A running one needs to be open and have a failed task.
 
         accept_changed_mounts clears the job's pins, and starts the next run of a running job too.
         """
@@ -269,6 +306,10 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
 
     async def read_blob(self, digest: bytes) -> bytes:
         return (await self.blobs.read_blobs([digest]))[digest]
+
+    async def read_blobs(self, digests: list[bytes]) -> list[bytes]:
+        """A BlobLoader."""
+        return list(map((await self.blobs.read_blobs(digests)).__getitem__, digests)) if digests else []
 
     async def watch_assignments(self, known_revision: int, generation: int = 0) -> Assignments:
         """Return the first Assignments newer than known_revision. With 0, return the current ones at once."""
@@ -473,6 +514,8 @@ def _build_job_record(job_id: str, compiled: "CompiledJob", speculation: bool, s
         group_count=manifest.group_count,
         limits=decode_settings(manifest.settings).limits,
         group_names_digest=manifest.group_names_digest,
+        is_open=manifest.is_open,
+        shared_groups=manifest.shared_groups,
     )
 
 
@@ -484,11 +527,13 @@ def _list_metadata_digests(
     def read_blob(digest: bytes) -> bytes:
         return content if isinstance(content := blobs[digest], bytes) else content.read_bytes()
 
-    manifest = MANIFEST_FORMAT.decode(read_blob(job.manifest_digest))
+    appends = APPEND_LIST_FORMAT.decode(read_blob(job.appends_digest)).manifest_digests if job.appends_digest else []
+    manifests = {digest: MANIFEST_FORMAT.decode(read_blob(digest)) for digest in (job.manifest_digest, *appends)}
     digests = {segment.digest for log in segments for segment in log}
     entries = [entry for digest in digests for entry in SEGMENT_FORMAT.decode(read_blob(digest))]
     digests.update(digest for entry in entries for digest in astuple(entry) if digest)
-    return digests.union([job.manifest_digest], replace(manifest, file_digests=[]).list_blob_digests())
+    listed = (replace(manifest, file_digests=[]).list_blob_digests() for manifest in manifests.values())
+    return digests.union(manifests, [job.appends_digest], *listed)
 
 
 def _extract_failures(batch: CommitBatch) -> CommitBatch:

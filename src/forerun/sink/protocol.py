@@ -148,6 +148,26 @@ class SubmitJob(Struct, tag=True):
     pin_sets: dict[str, PinSet] = {}  # Of the results that the job reuses.
 
 
+class PrepareAppend(Struct, tag=True):
+    """Answered by the deletion_revision for ExtendJob, and by the store's Unix time."""
+
+
+class ExtendJob(Struct, tag=True):
+    """Answered by whether the job now has the appends of job. If not, the client reads the job and tries again."""
+
+    job: JobRecord  # With the new append.
+    previous_digest: bytes  # The appends_digest that it continues.
+    blobs: BlobSet
+    deletion_revision: int  # Matters only for objects that the append shares with other jobs.
+    pin_sets: dict[str, PinSet] = {}
+
+
+class CloseJob(Struct, tag=True):
+    """Answered like CancelJob."""
+
+    job: JobRecord
+
+
 class CancelJob(Struct, tag=True):
     """Answered by the current JobRecord, or None if the job was deleted. Affects only the run of job."""
 

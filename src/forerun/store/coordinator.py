@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, FencedError
 from forerun.net.access import User
-from forerun.sink.protocol import AppendBatch, RestoreJob, SubmitJob
+from forerun.sink.protocol import AppendBatch, ExtendJob, RestoreJob, SubmitJob
 from forerun.sink.records import Action, JobRecord
 from forerun.store.actions import create_action
 from forerun.store.blob_service import BlobService
@@ -39,6 +39,10 @@ class Coordinator:
         actions = (Action("submit", user.name, now, request.job.id),)
         job = replace(request.job, state="running", run=1, submit_s=submit_s, submitted_at=now, actions=actions)
         return await self._metadata.create_job(job, request.pin_sets, request.deletion_revision, acknowledgements)
+
+    async def extend_job(self, request: ExtendJob) -> bool:
+        acknowledgements = await self._blobs.replicate_submission(request.job, request.blobs)
+        return await self._metadata.extend_job(request, acknowledgements)
 
     async def restore_job(self, request: RestoreJob, user: User) -> JobRecord | None:
         acknowledgements = await self._blobs.replicate_submission(request.image.assignment.job, request.blobs)

@@ -1,5 +1,6 @@
 """The reads and writes of jobs, logs and incarnations that the rest of a store uses."""
 
+import time
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping
@@ -12,7 +13,16 @@ from msgspec.structs import replace
 from forerun.errors import InvalidInputError
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.job_ids import check_job_id
-from forerun.sink.protocol import AppendBatch, FindPreviousJob, JobImage, JobProgress, LogEntry, RestoreJob, Segment
+from forerun.sink.protocol import (
+    AppendBatch,
+    ExtendJob,
+    FindPreviousJob,
+    JobImage,
+    JobProgress,
+    LogEntry,
+    RestoreJob,
+    Segment,
+)
 from forerun.sink.records import Action, Assignment, JobRecord, Ownership, PartitionSummary, PinSet
 from forerun.sink.retained import BlobLoader
 from forerun.store import commands, tables
@@ -101,15 +111,21 @@ class JobReader:
 
     async def read_logs(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[LogEntry]]:
         """See Catalog.read_logs."""
-        return (await self.read_log_page(job, start_indices))[0]
+        return (await self.read_log_page(job, start_indices, reads_all=True))[0]
 
     async def read_log_page(
-        self, job: JobRecord, start_indices: Mapping[int, int], max_count: int = MAX_PAGE_ENTRIES
+        self,
+        job: JobRecord,
+        start_indices: Mapping[int, int],
+        max_count: int = MAX_PAGE_ENTRIES,
+        reads_all: bool = False,
     ) -> tuple[dict[int, list[LogEntry]], dict[int, int]]:
         """Return at most max_count entries from start_indices on, and the lengths of those logs."""
         records = await self._read_records()
         if (current := tables.get_assignment(records, job.key)) is None:
             raise UnknownJobError(f"job {job.id!r} was deleted")
+        if reads_all:
+            start_indices = dict.fromkeys(range(current.job.partition_count), 0) | dict(start_indices)
         lengths, parts, remaining_count = {}, {}, max_count
         for partition, start_index in start_indices.items():
             commands.check_partition(current.job, partition)
@@ -150,7 +166,7 @@ class Metadata(JobReader):
             Assignment(job, [Ownership()] * count), [PartitionSummary()] * count, [0] * count, pin_sets=pin_sets
         )
         command = commands.CreateJob(image, [[]] * count, deletion_revision, dict(acknowledgements), None, *job.actions)
-        return await self._run_creation(command)
+        return await self._run_large_command(job.id, command)
 
     async def restore_job(
         self, request: RestoreJob, acknowledgements: Acknowledgements, action: Action
@@ -161,15 +177,26 @@ class Metadata(JobReader):
         command = commands.CreateJob(
             image, request.segments, request.deletion_revision, dict(acknowledgements), request.replaced, action
         )
-        return await self._run_creation(command)
+        return await self._run_large_command(image.assignment.job.id, command)
 
-    async def _run_creation(self, command: commands.CreateJob) -> JobRecord | None:
+    async def prepare_append(self) -> tuple[int, float]:
+        return tables.get_counter(await self._records.read_records(), tables.JOB_DELETION_REVISION), time.time()
+
+    async def extend_job(self, request: ExtendJob, acknowledgements: Acknowledgements) -> bool:
+        command = commands.ExtendJob(
+            request.job, request.previous_digest, request.deletion_revision, dict(acknowledgements), request.pin_sets
+        )
+        return await self._run_large_command(request.job.id, command) is not None
+
+    async def _run_large_command(
+        self, job_id: str, command: commands.CreateJob | commands.ExtendJob
+    ) -> JobRecord | None:
         if len(data := msgpack.encode(command)) <= MAX_VALUE_BYTES:
             return await self._records.run_command(command)
         job, offsets = None, range(0, len(data), _FRAGMENT_BYTES)
         for index, offset in enumerate(offsets):
             digest = sha256(data).digest() if offset == offsets[-1] else b""
-            job_id, fragment = command.image.assignment.job.id, data[offset : offset + _FRAGMENT_BYTES]
+            fragment = data[offset : offset + _FRAGMENT_BYTES]
             job = await self._records.run_command(commands.AddJobFragment(job_id, index, fragment, digest))
         return job
 

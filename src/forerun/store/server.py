@@ -47,7 +47,7 @@ from forerun.store.upgrade.reader import load_legacy_copy
 
 RequestT = TypeVar("RequestT", bound=Struct)
 
-_JobChange = protocol.CancelJob | protocol.RetryJob | protocol.DeleteJob
+_JobChange = protocol.CancelJob | protocol.RetryJob | protocol.DeleteJob | protocol.CloseJob
 
 _SCHEDULERS = {Role.SCHEDULER}
 _SINK_USERS = {*READERS, *_SCHEDULERS}
@@ -181,16 +181,25 @@ class _Store:
         register(protocol.PrepareSubmission, lambda request: metadata.prepare_submission(**asdict(request)), READERS)
         register(protocol.ListActions, partial(list_actions, self._records), READERS)
         register_with_user(protocol.SubmitJob, self._coordinator.submit_job, SUBMITTERS)
+        register(protocol.PrepareAppend, lambda _: metadata.prepare_append(), SUBMITTERS)
+        register_with_user(protocol.ExtendJob, self._extend_job, SUBMITTERS)
+        register_with_user(protocol.CloseJob, self._change_job, SUBMITTERS)
         register_with_user(protocol.RestoreJob, self._coordinator.restore_job, ADMINS)
         register_with_user(protocol.CancelJob, self._change_job, SUBMITTERS)
         register_with_user(protocol.RetryJob, self._change_job, SUBMITTERS)
         register_with_user(protocol.DeleteJob, self._change_job, SUBMITTERS)
+
+    async def _extend_job(self, request: protocol.ExtendJob, user: User) -> bool:
+        await check_job_owner(self._records, user, request.job)
+        return await self._coordinator.extend_job(request)
 
     async def _change_job(self, request: _JobChange, user: User) -> JobRecord | None:
         await check_job_owner(self._records, user, request.job)
         match request:
             case protocol.CancelJob(job):
                 command = commands.ChangeJob(commands.CancelJob(job), create_action("cancel", user))
+            case protocol.CloseJob(job):
+                command = commands.ChangeJob(commands.CloseJob(job), create_action("close", user))
             case protocol.RetryJob():
                 command = commands.ChangeJob(commands.RetryJob(**asdict(request)), create_action("retry", user))
             case protocol.DeleteJob(job, files_only):

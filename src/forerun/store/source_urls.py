@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
@@ -15,7 +15,9 @@ from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.s3.errors import S3Error
 from forerun.s3.locations import PresignedRequest, parse_location
+from forerun.sink.manifests import list_manifest_digests
 from forerun.sink.objects.names import get_root
+from forerun.sink.records import JobRecord
 from forerun.store import tables
 from forerun.store.ordering.table import RecordReader
 
@@ -23,6 +25,12 @@ if TYPE_CHECKING:
     from forerun.s3.client import S3Client
 
 MAX_CACHED_URL_COUNT = 1_000_000
+
+
+class _NamedUrls(NamedTuple):
+    appends_digest: bytes
+    manifest_digests: list[bytes]
+    urls: frozenset[str]
 
 
 class SourceSigner:
@@ -38,7 +46,7 @@ class SourceSigner:
         self._get_records = get_records
         self._read_blobs = read_blobs
         self._client: S3Client | None = None
-        self._urls = LruCache[bytes, frozenset[str]](MAX_CACHED_URL_COUNT, len)  # By the digest of a job's manifest.
+        self._urls = LruCache[bytes, _NamedUrls](MAX_CACHED_URL_COUNT, lambda each: len(each.urls))
         # Every slot's first request arrives at once, and each would otherwise repeat 100 ms of work.
         self._client_lock, self._urls_lock = asyncio.Lock(), asyncio.Lock()
 
@@ -47,10 +55,12 @@ class SourceSigner:
         server.register(CheckSources, self._check_sources, SUBMITTERS)
 
     async def _sign_sources(self, request: SignSources) -> list[PresignedRequest]:
-        urls = await self._load_urls(request.job_key)
+        if (assignment := tables.get_assignment(self._get_records(), request.job_key)) is None:
+            raise ClusterUnavailableError("the store does not know the job")
+        urls = await self._load_urls(job := assignment.job)
         for url, _, _ in request.objects:
-            if not is_named(url, urls):
-                raise InvalidInputError(f"the job does not name {url!r}")
+            if not is_named(url, urls):  # This store may not have seen the latest append of an open job.
+                raise (ClusterUnavailableError if job.is_open else InvalidInputError)(f"the job does not name {url!r}")
             if self._own_prefix and url.startswith(self._own_prefix):
                 raise InvalidInputError(f"{url!r} is one of the cluster's own blobs, and cannot be an input")
         try:
@@ -73,17 +83,22 @@ class SourceSigner:
             )
             raise InvalidInputError(f"files: {reason}") from error
 
-    async def _load_urls(self, job_key: int) -> frozenset[str]:
-        if (assignment := tables.get_assignment(self._get_records(), job_key)) is None:
-            raise ClusterUnavailableError("the store does not know the job")
-        if (urls := self._urls.get(digest := assignment.job.manifest_digest)) is not None:
-            return urls
+    async def _load_urls(self, job: JobRecord) -> frozenset[str]:
+        """Read only the manifests that are new since the previous call."""
+        key = job.manifest_digest + job.id.encode()
+        if (known := self._urls.get(key)) and known.appends_digest == job.appends_digest:
+            return known.urls
         async with self._urls_lock:
-            if (urls := self._urls.get(digest)) is None:
-                urls_digest = MANIFEST_FORMAT.decode((await self._read_blobs([digest]))[0]).source_urls_digest
-                blobs = await self._read_blobs([urls_digest]) if urls_digest else []
-                urls = self._urls[digest] = frozenset(url for blob in blobs for url in SOURCE_URLS_FORMAT.decode(blob))
-        return urls
+            if (known := self._urls.get(key)) and known.appends_digest == job.appends_digest:
+                return known.urls
+            digests = await list_manifest_digests(job, self._read_blobs)
+            if not known or digests[: len(known.manifest_digests)] != known.manifest_digests:
+                known = _NamedUrls(b"", [], frozenset())
+            manifests = map(MANIFEST_FORMAT.decode, await self._read_blobs(digests[len(known.manifest_digests) :]))
+            blobs = await self._read_blobs([each.source_urls_digest for each in manifests if each.source_urls_digest])
+            urls = known.urls.union(*map(SOURCE_URLS_FORMAT.decode, blobs))
+            self._urls[key] = _NamedUrls(job.appends_digest, digests, urls)
+            return urls
 
     async def _open_client(self) -> "S3Client":
         from forerun.s3.client import open_client  # A store that never signs does not import botocore.

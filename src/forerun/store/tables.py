@@ -29,10 +29,11 @@ LOG_STATES = Table("log-states", LogState)
 SEGMENTS = Table("segments", list[Segment])
 SEALABLE_LOGS = Table("sealable-logs", bool)
 LOG_ENTRIES = Table("log-entries", LogEntry)  # By format_entry_key.
-JOB_FRAGMENTS = Table("job-fragments", list[bytes])  # By job id: the start of an encoded CreateJob.
+JOB_FRAGMENTS = Table("job-fragments", list[bytes])  # By job id: the start of an encoded command.
 INCARNATIONS = Table("incarnations", int)  # By store name.
 WORKER_RECORDS = Table("worker-records", tuple[int, bytes])  # By worker name: the revision of the write, and the value.
 CLOSED_UPLOADS = Table("closed-uploads", bool)  # By SubmittedObjects.owner.
+APPEND_UPLOADS = Table("append-uploads", int)  # Likewise, for those that an append has replaced: the job's key.
 ACTIONS = Table("actions", Action)  # By format_job_key of the revision. Like tombstones, they are permanent.
 RECOVERIES = Table("recoveries", bool)  # By OverrideStart.request_id.
 # By the names below.

@@ -22,7 +22,8 @@ def test_concurrent_first_requests_share_one_client_and_one_list_of_urls(s3_buck
         return opened
 
     async def sign_concurrently():
-        records = SimpleNamespace(get_record=lambda *_: SimpleNamespace(job=SimpleNamespace(manifest_digest=b"job")))
+        job = SimpleNamespace(id="job", manifest_digest=b"job", appends_digest=b"")
+        records = SimpleNamespace(get_record=lambda *_: SimpleNamespace(job=job))
         signer = source_urls.SourceSigner("store-0", SimpleNamespace(bucket=None), lambda: records, read_blobs)
         return await asyncio.gather(*(signer._sign_sources(SignSources(1, [(url, '"a"', None)])) for _ in range(8)))
 

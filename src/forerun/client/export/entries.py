@@ -10,13 +10,15 @@ from forerun.client.export.ledger import LEDGER_VERSION, VERSION_WITHOUT_DOMAINS
 from forerun.client.reading.catalog import JobCatalog, JobNames, PartitionInputs
 from forerun.job.format.graph import COMMAND_FLAG, PUBLISH_FLAG
 from forerun.outputs import DIGEST_BYTES, SYNTHETIC_FILE_NAME, FileSet, OutputFile
-from forerun.sink.records import CommitBatch, join_tool_sets
+from forerun.sink.records import CommitBatch, JobRecord, join_tool_sets
 
 
 def create_entries(
-    catalog: JobCatalog, names: JobNames, partition: PartitionInputs, batch: CommitBatch
+    catalog: JobCatalog, names: JobNames, partition: PartitionInputs, batch: CommitBatch, job: JobRecord | None = None
 ) -> tuple[list[LedgerEntry], dict[str, list[OutputFile]]]:
-    """Return the entry of each row, and the published files by task id."""
+    """Return the entry of each row, and the published files by task id. job supplies final_task_count."""
+    submission = catalog.find_submission(partition.first_task)
+    manifest = catalog.manifests[submission]
     tasks = np.array(batch.tasks, np.int64)
     is_skipped = np.isin(tasks, batch.list_skipped_tasks())
     flags = partition.flags[tasks - partition.first_task] * ~is_skipped  # A skip has no command and no files.
@@ -38,12 +40,13 @@ def create_entries(
             map(input_ids.__getitem__, map(slice, [0, *input_ends], input_ends)),
             batch.input_digests.hex(" ", DIGEST_BYTES).split(" "),
             repeat(catalog.job.id),
-            repeat(catalog.job.task_count),
+            repeat(manifest.task_count),
             repeat(LEDGER_VERSION if batch.domains else VERSION_WITHOUT_DOMAINS),
             names.groups[tasks].tolist(),
             map(batch.domains.get, batch.workers),
             map(batch.domains.get, batch.auditors),
             steps,
+            repeat(submission if manifest.is_open else None),
         )
     )
     for row in np.flatnonzero(is_skipped).tolist():
@@ -65,6 +68,9 @@ def create_entries(
         for entry in entries:
             if entry.has_provenance:
                 entry.record_digest = compute_record_digest(entry)
+    if job and manifest.is_open and not job.is_open:
+        for entry in entries:
+            entry.final_task_count = job.task_count
     return entries, published_files
 
 

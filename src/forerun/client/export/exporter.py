@@ -1,6 +1,7 @@
 """Exports a job's ledger and published files: as one snapshot, or continuously with crash-safe resumption."""
 
 import json
+import re
 from collections import defaultdict
 from collections.abc import AsyncGenerator
 from contextlib import AsyncExitStack, suppress
@@ -20,6 +21,8 @@ from forerun.sink.client import SinkClient
 from forerun.sink.records import JobRecord
 
 MAX_BUFFERED_BYTES = 32 << 20
+
+_FINAL_TASK_COUNT = re.compile(rb',"final_task_count":[0-9]+}$')
 
 
 class ExportProgress(NamedTuple):
@@ -111,13 +114,13 @@ async def _recover_ledger(sink: SinkClient, job: JobRecord, ledger: LedgerAppend
     torn_line = b""
     for line in ledger.read_lines():
         if line.endswith(b"\n"):
-            line_hashes.add(sha256(line).digest())
+            line_hashes.add(_hash_line(line))
         else:
             torn_line = line
     foreign_hashes = line_hashes.copy()
     with suppress(ValueError):
         json.loads(torn_line)  # A complete object may be the only line of another file, such as a job file.
-        foreign_hashes.add(sha256(torn_line + b"\n").digest())
+        foreign_hashes.add(_hash_line(torn_line + b"\n"))
     if foreign_hashes:
         async for commits in iterate_commits(sink, job):
             foreign_hashes.difference_update(map(_hash_entry, commits.entries))
@@ -144,4 +147,9 @@ def _select_new_entries(commits: Commits, existing_lines: set[bytes]) -> list[Le
 
 
 def _hash_entry(entry: LedgerEntry) -> bytes:
-    return sha256(encode_entries([entry])).digest()
+    return _hash_line(encode_entries([entry]))
+
+
+def _hash_line(line: bytes) -> bytes:
+    """A line that was written while the job was open lacks its last field."""
+    return sha256(_FINAL_TASK_COUNT.sub(b"}", line)).digest()

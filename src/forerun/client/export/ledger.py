@@ -59,7 +59,7 @@ class Scope(Struct, frozen=True, forbid_unknown_fields=True, gc=False):
 
 
 class LedgerEntry(Struct, omit_defaults=True, forbid_unknown_fields=True, gc=False):
-    """One commit record. Digests are hexadecimal. Every export of a record produces the same line."""
+    """One commit record. Digests are hexadecimal. Every export gives the same line, up to final_task_count."""
 
     id: str
     attempt: int
@@ -77,6 +77,7 @@ class LedgerEntry(Struct, omit_defaults=True, forbid_unknown_fields=True, gc=Fal
     worker_domain: str | None = None
     auditor_domain: str | None = None
     step: str | None = None  # None for a job that was stored without steps, whose lines must not change.
+    submission: int | None = None  # In an open job: 0, or the number of the append up to which task_count counts.
     published: bool = False
     skipped: bool = False  # It did not run, and has no files.
     files: dict[str, str] | None = None  # Path -> digest, for a command task.
@@ -95,6 +96,7 @@ class LedgerEntry(Struct, omit_defaults=True, forbid_unknown_fields=True, gc=Fal
     command_digest: str | None = None  # SHA-256 of a redacted command.
     record_digest: str | None = None
     scope: Scope | None = None
+    final_task_count: int | None = None  # Of an open job that was closed before this line was exported.
 
     @property
     def has_provenance(self) -> bool:
@@ -134,9 +136,9 @@ def encode_entries(entries: list[LedgerEntry]) -> bytes:
 
 
 def compute_record_digest(entry: LedgerEntry) -> str:
-    """Return the SHA-256 of the line as it is exported, without its last two fields, record_digest and scope."""
-    if entry.record_digest is not None or entry.scope:
-        entry = replace(entry, record_digest=None, scope=None)
+    """Return the SHA-256 of the line as it is exported, without record_digest and the fields after it."""
+    if entry.record_digest is not None or entry.scope or entry.final_task_count:
+        entry = replace(entry, record_digest=None, scope=None, final_task_count=None)
     return sha256(_SORTING_ENCODER.encode(entry)).hexdigest()
 
 

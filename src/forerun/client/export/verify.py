@@ -41,6 +41,7 @@ class Verification:
     file_count: int = 0  # Files whose content was compared with the ledger.
     unknown_domain_count: int = 0  # Records of format_version 1, which name no failure domains.
     group: str | None = None  # Set for the ledger of one group.
+    was_open: bool = False  # Every line was exported before the job was closed, so later appends may be absent.
     reused_count: int = 0
     skipped_count: int = 0
     omitting_count: int = 0  # Records of tasks that ran without a failed input.
@@ -90,6 +91,8 @@ class _LedgerChecker:
         self.verification = Verification()
         self.published_files: dict[str, ListedFile] = {}  # By path in the output directory.
         self._first_entry: LedgerEntry | None = None
+        self._task_counts: dict[int | None, int] = {}  # By LedgerEntry.submission.
+        self._final_task_count: int | None = None
         self._digests: dict[str, bytes] = {}  # By task id.
         self._deferred: list[LedgerEntry] = []  # Entries that precede one of their inputs.
         self._omissions: dict[str, str] = {}  # Omitted input -> a task that ran without it.
@@ -127,7 +130,8 @@ class _LedgerChecker:
             return
         scope = self._first_entry.scope
         self.verification.group = scope.group if scope else None
-        task_count = (scope or self._first_entry).task_count
+        task_count = scope.task_count if scope else max(self._final_task_count or 0, *self._task_counts.values())
+        self.verification.was_open = not (scope or None in self._task_counts or self._final_task_count)
         subject = f"group {scope.group!r} with its ancestry" if scope else "the job"
         detail = f"the ledger has {len(self._digests):,} tasks and {subject} has {task_count:,}"
         if len(self._digests) > task_count:
@@ -139,7 +143,13 @@ class _LedgerChecker:
         add_difference = self.verification.add_difference
         self.verification.record_count += 1
         first = self._first_entry = self._first_entry or entry
-        if entry.job_id != first.job_id or entry.task_count != first.task_count or entry.scope != first.scope:
+        self._final_task_count = self._final_task_count or entry.final_task_count
+        has_other_count = (
+            self._task_counts.setdefault(entry.submission, entry.task_count) != entry.task_count
+            or (entry.submission is None) != (first.submission is None)
+            or entry.final_task_count not in (None, self._final_task_count)
+        )
+        if entry.job_id != first.job_id or has_other_count or entry.scope != first.scope:
             add_difference(
                 "different job", f"job_id, task_count or scope differs between {first.id!r} and {entry.id!r}"
             )

@@ -25,12 +25,15 @@ class GroupLedger:
     entries: list[LedgerEntry]  # Inputs precede consumers.
     published_files: dict[str, list[OutputFile]]  # Of the group's own tasks, by task id.
     uncommitted_count: int  # Of the group's own tasks.
+    is_open: bool = False  # The group may get further tasks.
 
 
 async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
     """Return the committed part of a group's ledger at one revision of the sink."""
-    name_table = await index.catalog.load_group_name_table()
+    job = (await index.catalog.read_progress())[0] if index.catalog.job.is_open else index.catalog.job
+    is_open = group in index.catalog.list_open_groups(job)
     members = await index.catalog.find_group(group)
+    name_table = await index.catalog.load_group_name_table()
     other_names = OtherNames([group], name_table)
     inputs = await _collect_ancestry(index, members, other_names)
     committed = await index.find_committed(set(inputs).union(*inputs.values()))
@@ -41,7 +44,7 @@ async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
 
     # A group may be named like a step, as "qc" is beside "s1/qc". The group's own ids are exported anyway.
     unrelated_names = OtherNames([group, *names.ids[members]], name_table)
-    scope = Scope(group, len(inputs))
+    scope = Scope(group, len(inputs) + is_open)  # `verify` finds the ledger of an open group incomplete.
     entries, published_files = [], {}
     mixed_tasks: set[int] = set()  # Those that descend from another group.
     paired_groups: dict[int, set[str]] = {}  # By own task: the groups that it, or an own ancestor, reads directly.
@@ -74,7 +77,7 @@ async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
         if entry.group == group and entry.published:
             published_files[entry.id] = files
         entries.append(_record_redactions(shown, entry, scope))
-    return GroupLedger(group, entries, published_files, len(set(members) - committed))
+    return GroupLedger(group, entries, published_files, len(set(members) - committed), is_open)
 
 
 async def _collect_ancestry(index: JobIndex, members: list[int], other_names: OtherNames) -> dict[int, list[int]]:

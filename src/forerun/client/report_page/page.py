@@ -66,7 +66,14 @@ async def render_page(monitor: ClusterMonitor, job_id: str) -> str:
 async def _read_release_times(catalog: JobCatalog, measurements: Measurements) -> dict[str, float]:
     """Return the time of each group's last commit, which is infinite unless it is released."""
     numbers = defaultdict[str | None, int](count().__next__)
-    groups = np.array(list(map(numbers.__getitem__, (await catalog.load_all_names()).groups.tolist())))
+    groups = np.array(
+        list(
+            map(
+                numbers.__getitem__,
+                (await catalog.load_partition_names(range(catalog.job.partition_count))).groups.tolist(),
+            )
+        )
+    )
     committed_at, times = measurements.tasks["committed_at"], np.zeros(len(numbers))
     np.maximum.at(times, groups, np.where(committed_at > 0, committed_at, np.inf))
     return {name: time for name, time in zip(numbers, times.tolist(), strict=True) if name is not None}

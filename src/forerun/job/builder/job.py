@@ -15,6 +15,7 @@ from forerun.errors import InvalidInputError
 from forerun.job.builder.script import RenderingState, Script, render_plain_command
 from forerun.job.builder.template import Template, parse_template
 from forerun.job.builder.values import File, Task, TaskPath, Value, create_source, format_image, list_items
+from forerun.job.compile.appends import JobTail
 from forerun.job.compile.compiler import CompiledJob, Listeners, compile_blocks
 from forerun.job.format.paths import INPUTS_DIRECTORY, normalize_output
 from forerun.job.format.reader import split_blocks
@@ -85,6 +86,7 @@ class TaskGroup:
         run_if: ConditionArgument | None = None,
         optional_inputs: bool = False,
         normalize: "Value | UnsetType" = UNSET,
+        keep: "bool | Value | UnsetType" = UNSET,
         **values: Value,
     ) -> Task:
         """Add a task that runs a bash script.
@@ -94,7 +96,7 @@ class TaskGroup:
         the command does not name. {name:raw} inserts a value without quotes, and {name:file} inserts the path of a
         file that lists it, one item per line. An output is a name, {"pattern": "*.vcf"}, or
         {"path": "cnv.txt", "optional": True}. image, entrypoint, mounts and environment are like those of Job, for this
-        task, and step, network and after are the job file's fields, unless command has a placeholder of that name.
+        task, and step, network, keep and after are the job file's fields, unless command has such a placeholder.
         Likewise resources, and normalize, which is the name of a filter or a list of them.
         run_if is an output of another task, such as qc["passed"], without which this one is skipped.
         """
@@ -123,6 +125,10 @@ class TaskGroup:
                 values["resources"], resources = resources, UNSET
             if not (resources is UNSET or resources is None or isinstance(resources, Mapping)):
                 raise ValueError(f"resources: expected a mapping of names to counts; found {quote_value(resources)}")
+            if keep is not UNSET and "keep" in template.names:
+                values["keep"], keep = keep, UNSET
+            if not isinstance(keep, (bool, UnsetType)):
+                raise ValueError(f"keep: expected True or False; found {quote_value(keep)}")
             if "cpus" in template.names:
                 values["cpus"] = cpus
             may_omit_inputs = bool(max_failed_inputs or optional_inputs)
@@ -151,7 +157,7 @@ class TaskGroup:
             max_failed_inputs,
         )
         line.normalize = filter_names
-        line.step, line.network = step, network is True
+        line.step, line.network, line.keep = step, network is True, keep is True
         if after or run_if is not None or optional_inputs:
             _set_input_rules(line, after or (), run_if, optional_inputs)
         if isinstance(resources, Mapping):
@@ -181,6 +187,7 @@ class TaskGroup:
         run_if: ConditionArgument | None = None,
         optional_inputs: bool = False,
         resources: Mapping[str, int] | None = None,
+        keep: bool = False,
     ) -> Task:
         """Add a task whose output is a hash of its id and its inputs."""
         line = TaskLine(
@@ -196,6 +203,7 @@ class TaskGroup:
             max_failed_inputs=max_failed_inputs,
             step=step,
             resources=dict(resources) if resources else None,
+            keep=keep,
         )
         if after or run_if is not None or optional_inputs:
             _set_input_rules(line, after, run_if, optional_inputs)
@@ -230,6 +238,8 @@ class Job(TaskGroup):
         order: Order | None = None,
         normalize: str | Sequence[str] | None = None,
         limits: Mapping[str, int] | None = None,
+        open_groups: Sequence[str] = (),
+        complete_groups: Sequence[str] = (),
     ) -> None:
         header = Header(
             name=name,
@@ -242,6 +252,8 @@ class Job(TaskGroup):
             order=UNSET if order is None else order,
             normalize=_list_filter_names(normalize) or UNSET,
             limits=dict(limits) if limits else UNSET,
+            open_groups=_list_names(open_groups),
+            complete_groups=_list_names(complete_groups),
         )
         super().__init__(_JobState(header), None)
 
@@ -260,10 +272,14 @@ class Job(TaskGroup):
             file.write(gzip.compress(lines, 1, mtime=0) if has_gzip_name(path) else lines)
 
     def compile(
-        self, scheduler_count: int = 1, listeners: Listeners | None = None, order: Order | None = None
+        self,
+        scheduler_count: int = 1,
+        listeners: Listeners | None = None,
+        order: Order | None = None,
+        tail: JobTail | None = None,
     ) -> CompiledJob:
         """Validate and compile the job. The line numbers in an InvalidInputError are those that write produces."""
-        return compile_blocks(split_blocks(self._state.lines), Path(), scheduler_count, listeners, order)
+        return compile_blocks(split_blocks(self._state.lines), Path(), scheduler_count, listeners, order, tail)
 
 
 def _separate_tools(values: dict[str, Value], template: Template, **keywords: Any) -> dict[str, Any]:
@@ -305,6 +321,11 @@ def _list_filter_names(names: Any) -> Any:
 def _convert_mounts(mounts: Sequence[str | os.PathLike[str]]) -> list[str]:
     paths = [mounts] if isinstance(mounts, (str, os.PathLike)) else mounts
     return [os.path.abspath(parse_local_path("mounts", path)) for path in paths]
+
+
+def _list_names(names: Iterable[str]) -> list[str]:
+    """A set has another order in each process, and an append is recognized by its content."""
+    return [names] if isinstance(names, str) else sorted(names)
 
 
 def _convert_outputs(outputs: OutputArgument | Sequence[OutputArgument]) -> _Outputs:

@@ -45,7 +45,8 @@ _SOURCE_KEY_BYTES = 16
 class FileResolver:
     """Lists each distinct path of one job once, and hashes the stored files."""
 
-    def __init__(self, table: TaskTable, object_listings: Mapping[str, ObjectListing]) -> None:
+    def __init__(self, table: TaskTable, object_listings: Mapping[str, ObjectListing], is_open: bool = False) -> None:
+        self._is_open = is_open  # Another submission may then name any source again.
         self.paths: dict[bytes, Path] = {}  # By SHA-256, for the stores.
         self.manifests: dict[bytes, bytes] = {}  # Likewise.
         self._table = table
@@ -232,7 +233,7 @@ class FileResolver:
 
     def _build_source(self, name: str, source: FileSource) -> Source:
         key = self._keys[source.path]
-        is_shared = self._use_counts[key] > 1
+        is_shared = self._is_open or self._use_counts[key] > 1
         if directory := self._directories.get(source):
             versions = directory.versions if len(directory.files) <= MAX_INLINE_ENTRY_COUNT else []
             return Source(name, key, versions, False, is_shared)

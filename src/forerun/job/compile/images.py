@@ -1,5 +1,6 @@
 """Fetches and checks the images of a job, and hashes their archives."""
 
+from collections.abc import Mapping
 from pathlib import Path
 
 import numpy as np
@@ -23,7 +24,9 @@ _IMAGE_KINDS = (
 class ImagePinner:
     """Reads each distinct archive of one job once."""
 
-    def __init__(self, header: ParsedHeader, base_directory: Path) -> None:
+    def __init__(self, header: ParsedHeader, base_directory: Path, references: Mapping[str, str]) -> None:
+        """references has NAME@DIGEST for each NAME that the job has resolved before."""
+        self._references = references
         self.paths: dict[bytes, Path] = {}  # By SHA-256, for the stores.
         self.summaries: dict[bytes, ImageSummary] = {}
         self._header = header
@@ -75,7 +78,7 @@ class ImagePinner:
 
         if declared not in self._images:
             try:
-                path, tag, is_sif = _fetch_archive(declared, self._base_directory)
+                path, tag, is_sif = _fetch_archive(declared, self._base_directory, self._references)
                 content = hash_file(str(path))
                 summary = inspect_archive(path, content.digest)
             except (ForerunError, OSError, RuntimeError, ValueError) as error:
@@ -89,13 +92,14 @@ class ImagePinner:
         return self._images[declared]
 
 
-def _fetch_archive(declared: str, base_directory: Path) -> tuple[Path, str, bool]:
+def _fetch_archive(declared: str, base_directory: Path, references: Mapping[str, str]) -> tuple[Path, str, bool]:
     """Return the path of an image's archive, the tag that replaces the archive's, and whether it was a SIF file."""
     from forerun.images.registry import pin_reference, pull_image
     from forerun.images.sif import convert_sif_file, is_sif_file
 
     if declared.startswith(REGISTRY_PREFIX):
-        reference = pin_reference(declared.removeprefix(REGISTRY_PREFIX))
+        name = declared.removeprefix(REGISTRY_PREFIX)
+        reference = pin_reference(references.get(name, name))
         return pull_image(reference), reference, False
     path = (base_directory / parse_local_path("path", declared)).resolve(strict=True)
     if not path.is_file():

@@ -101,6 +101,8 @@ def _parse_header(line: bytes, line_number: int) -> ParsedHeader:
     header = decode_line(line, line_number, HeaderLine).job
     if not header.confined:
         raise LineError(line_number, UNCONFINED_REMEDY)
+    if names := sorted(set(header.open_groups).intersection(header.complete_groups)):
+        raise LineError(line_number, f"group {names[0]!r} is in both `open_groups` and `complete_groups`")
     try:
         validate_mounts_and_environment(header.mounts, header.environment)
         resolve_filters(header.normalize or ())

@@ -1,7 +1,7 @@
 """Collects what the job's partitions know of the steps that have undecided tasks.
 
-A *round* asks every partition, and ends with the last answer. An outdated answer can only make a task fail before it
-has used its retries. No answer makes a failure omissible.
+A *round* asks every partition of the submission and a few before it, and ends with the last answer. An outdated
+answer can only make a task fail before it has used its retries. No answer makes a failure omissible.
 """
 
 import numpy as np
@@ -14,11 +14,14 @@ from forerun.partition.interfaces import Instructions
 from forerun.sink.records import Ownership
 
 ROUND_INTERVAL_S = 0.25
+MAX_EARLIER_PARTITION_COUNT = 16  # If each of 1,000 appends asked all others, a typo would stop the schedulers.
 
 
 class StepSurvey:
-    def __init__(self, partition: int, parts: Components, instructions: Instructions) -> None:
+    def __init__(self, partition: int, submitted: range, parts: Components, instructions: Instructions) -> None:
+        """submitted are the partitions of the same submission."""
         self._partition = partition
+        self._surveyed = range(max(submitted.start - MAX_EARLIER_PARTITION_COUNT, 0), submitted.stop)
         self._parts = parts
         self._instructions = instructions
         self._owners: dict[int, Ownership] = {}  # Of the other partitions.
@@ -28,7 +31,7 @@ class StepSurvey:
         self._next_round_at = 0.0
 
     def set_owners(self, owners: list[Ownership]) -> None:
-        self._owners = {index: owner for index, owner in enumerate(owners) if index != self._partition}
+        self._owners = {index: owners[index] for index in self._surveyed if index != self._partition}
 
     def run_tick(self, now: float) -> None:
         parts = self._parts

@@ -64,7 +64,7 @@ class StepTable:
         self.suspected: dict[int, Step] = {}  # Those of by_index that have an unexplained_count.
         self._indices = self.indices.data
         self._first_task = graph.first_task
-        for step in self.by_index.values() if manifest.partition_count == 1 else ():
+        for step in self.by_index.values() if manifest.partitions == range(1) else ():
             step.job_task_count = step.own_task_count
         for batch in batches:
             self._record_commits(batch)

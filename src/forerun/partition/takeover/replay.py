@@ -167,5 +167,6 @@ def collect_omitted_tasks(batches: list[CommitBatch]) -> frozenset[int]:
 
 def find_published_inputs(graph: PartitionGraph) -> NDArray[np.bool_]:
     """Return which own tasks are published and have consumers. Recovery reads those from the sink."""
-    is_published_input: NDArray[np.bool_] = (graph.flags & PUBLISH_FLAG > 0) & (graph.heights > 0)
+    has_consumers = (graph.heights > 0) | (np.diff(graph.export_offsets) > 0)
+    is_published_input: NDArray[np.bool_] = (graph.flags & PUBLISH_FLAG > 0) & has_consumers
     return is_published_input

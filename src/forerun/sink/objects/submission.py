@@ -47,11 +47,13 @@ class ObjectUpload:
     def has_objects(self) -> bool:
         return bool(self._uploaded_names)
 
-    def encode_names(self, names: Mapping[bytes, str]) -> tuple[SubmittedObjects, dict[bytes, bytes]]:
-        """Return the value for JobRecord.objects, and the blob that it refers to."""
+    def encode_names(
+        self, names: Mapping[bytes, str], earlier_names: Collection[str] = ()
+    ) -> tuple[SubmittedObjects, dict[bytes, bytes]]:
+        """Return the value for JobRecord.objects, and the blob that it refers to. An append keeps earlier_names."""
         if any(parse_name(name).digest != digest for digest, name in names.items()):
             raise InvalidInputError("the name of an object was damaged in this process")
-        digest = sha256(data := OBJECT_LIST_FORMAT.encode(sorted(names.values()))).digest()
+        digest = sha256(data := OBJECT_LIST_FORMAT.encode(sorted({*names.values(), *earlier_names}))).digest()
         return SubmittedObjects(self.owner, digest), {digest: data}
 
     async def confirm_job(self, job: JobRecord) -> None:

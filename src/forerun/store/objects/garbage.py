@@ -84,10 +84,13 @@ class GarbageSelector:
     async def _select_uploaded(self, owner: str, names: Set[str], is_closed: bool) -> tuple[set[str], set[str]]:
         """The jobs are read after is_closed, so no later submission can name the upload."""
         jobs = await self._catalog.list_jobs()
-        own_jobs = [job for job in jobs if _has_upload(job, owner)]
+        job_key = self._records.get_records().get_record(tables.APPEND_UPLOADS, owner)
+        own_jobs = [job for job in jobs if _has_upload(job, owner) or job.key == job_key]
         own_names = {name for job in own_jobs for name in await read_submitted_names(job, self._read_blobs)}
         garbage = set(names - own_names) if is_closed else set()
-        if garbage and not (own_jobs or any(_has_upload(job, owner) for job in await self._catalog.list_tombstones())):
+        if garbage and not (
+            own_jobs or job_key or any(_has_upload(job, owner) for job in await self._catalog.list_tombstones())
+        ):
             garbage = set() if await self._bucket.has_receipt(owner) else garbage  # Another history has the job.
         has_own_list = any(not job.has_expired_files for job in own_jobs)  # Other jobs then share only what it names.
         needed_names = await self._list_submitted_names(owner, own_jobs if has_own_list and not garbage else jobs)

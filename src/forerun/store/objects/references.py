@@ -7,7 +7,7 @@ from forerun.errors import BlobUnavailableError
 from forerun.sink.formats import PublishedList
 from forerun.sink.objects.names import parse_name
 from forerun.sink.objects.protocol import OBJECT_LIST_FORMAT
-from forerun.sink.records import JobRecord
+from forerun.sink.records import JobRecord, SubmittedObjects
 from forerun.sink.retained import BlobLoader, LogLoader, RetainedBlobFollower
 from forerun.store.catalog import MAX_PAGE_ENTRIES
 
@@ -24,14 +24,16 @@ class ObjectFollower(RetainedBlobFollower):
         self.added_names: set[str] = set()
         self.freed_names: set[str] = set()  # No entry lists one of them again.
         self._job_key = job_key
-        self._has_read_submission = False
+        self._submitted: SubmittedObjects | None = None  # An append replaces it with a longer list.
+        self._submitted_names: set[str] = set()
         self._cut_names: defaultdict[tuple[int, bytes], set[str]] = defaultdict(set)  # By partition and digest.
 
     async def read_changes(self, job: JobRecord) -> None:
         """Advance to the end of the logs, which may be newer than job."""
-        if not self._has_read_submission:
-            self.added_names.update(await read_submitted_names(job, self._read_blobs))
-            self._has_read_submission = True
+        if self._submitted != job.objects:
+            names = set(await read_submitted_names(job, self._read_blobs))
+            self.added_names |= names - self._submitted_names
+            self._submitted, self._submitted_names = job.objects, names if job.is_open else set()
         if not await self.apply_new_entries(job):
             raise BlobUnavailableError(f"cannot read the lists of the objects of job {job.id!r}")
         if job.state == "succeeded":

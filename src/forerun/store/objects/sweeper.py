@@ -206,4 +206,6 @@ def _describe_owners(records: RecordReader, owners: Collection[str]) -> dict[str
         states[get_job_owner(state.job.key)] = state
         if state.job.objects:
             states[state.job.objects.owner] = state
+    for owner, job_key in records.read_table(tables.APPEND_UPLOADS).items():
+        states[owner] = states[get_job_owner(job_key)]
     return {owner: states.get(owner, _OwnerState()) for owner in owners}

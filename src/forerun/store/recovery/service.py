@@ -69,7 +69,7 @@ def _describe_content(snapshot: Snapshot) -> str:
     last_job = records.require_record(tables.JOBS, job_keys[-1]).job
     summaries = [log.summary for log in records.read_table(tables.LOG_STATES).values()]
     results = format_quantity(sum(summary.committed_count for summary in summaries), "result")
-    written_at = datetime.fromtimestamp(max(last_job.submitted_at, *(each.committed_at for each in summaries)), UTC)
+    written_at = datetime.fromtimestamp(max([last_job.submitted_at, *(each.committed_at for each in summaries)]), UTC)
     return (
         f"{format_quantity(len(job_keys), 'job')} up to {last_job.id!r}, with {results}, "
         f"last written at {written_at:%Y-%m-%d %H:%M:%S} UTC"
