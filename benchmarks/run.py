@@ -35,6 +35,7 @@ from typing import Any
 
 import msgspec
 import psutil
+from appends import append_files, split_job_file
 from bucket_night import measure_export, upload_sources
 from byte_meter import ByteMeter
 from fleet import Turnover, WorkerSeries, add_turnover_arguments, run_fleet
@@ -85,6 +86,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--fault-at", type=float, default=30, help="seconds after the acknowledgement; default 30")
     parser.add_argument("--fault-duration", type=float, help="resume or restart the nodes after this many seconds")
     parser.add_argument("--nights", type=int, default=1, help="first run this many jobs less one, with later seeds")
+    parser.add_argument("--appends", type=int, help="submit an open job, send the tasks in this many appends, close it")
+    parser.add_argument("--append-with", choices=["python", "command"], default="python")
     add_turnover_arguments(parser)
     arguments = parser.parse_args()
     if arguments.cluster and (arguments.fault or arguments.turnover):
@@ -292,10 +295,17 @@ def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tupl
         run_earlier_nights(arguments, client)
         if bucket := arguments.bucket and load_cluster_config(cluster.directory).bucket:
             job_file = upload_sources(job_file, f"{bucket}sources", ledger.parent)
+        if arguments.appends:
+            job_file, *append_paths = split_job_file(job_file, arguments.appends, ledger.parent)
         byte_meter = ByteMeter(cluster) if cluster else None
         meter = ResourceMeter(cluster) if cluster else None
         timeline = Timeline(cluster.directory if cluster else job_file)
-        job_id = client.submit(job_file, speculation=arguments.speculation == "on", order=arguments.order)
+        speculation, is_open = arguments.speculation == "on", bool(arguments.appends)
+        job_id = client.submit(job_file, speculation=speculation, order=arguments.order, open=is_open)
+        if is_open:
+            location = arguments.cluster or cluster.directory
+            metrics["appends_s"] = round(append_files(client, location, job_id, append_paths, arguments.append_with), 2)
+            client.close_job(job_id)
         injector = FaultInjector(arguments, cluster, client, meter) if arguments.fault else None
         if injector:
             injector.start()
