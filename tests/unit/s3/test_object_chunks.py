@@ -47,7 +47,8 @@ async def test_throttled_chunks_are_sent_again_and_reads_resume(s3_proxy, s3_buc
         await chunks.write_chunks(await bucket.sign_writes(name), len(CONTENT), read_content)
         faults.append(s3_proxy.add_fault("drop_response", "GET", key=r"\.2$", count=3))
 
-        assert await chunks.hash_chunks(await bucket.sign_reads(name), len(CONTENT)) == sha256(CONTENT).digest()
+        await chunks.read_chunks(await bucket.sign_reads(name), len(CONTENT), (hasher := sha256()).update, 2.0)
+        assert hasher.digest() == sha256(CONTENT).digest()
     assert [fault.hit_count for fault in faults] == [3, 3]
 
 
