@@ -8,9 +8,12 @@ import time
 
 import pytest
 
-from forerun import InvalidInputError, Job, check_job
+from forerun import File, InvalidInputError, Job, check_job
 from forerun.check.joins import remove_input_words
 from forerun.check.variation import format_shifted_zone
+from tests.harness.support import wait_until
+from tests.images import create_base_layer, create_image
+from tests.unit.executor.harness import count_processes, create_sleep_command
 
 VCF = r"printf '##fileformat=VCFv4.2\n%s\n#CHROM\n' "
 # By step: the script, and the filters that fix it, or None if it is reproducible.
@@ -177,6 +180,35 @@ def test_failures_skips_and_the_network_leave_other_steps_checked(tmp_path):
         "steps of the whole job: 1 not reproducible, 1 failed, 7 reproducible, 3 not checked\n"
     )
     assert run_check(tmp_path, "job.jsonl", "--normalize", "bam").returncode == 2
+
+
+def test_objects_in_place_files_and_images_need_no_cluster(tmp_path, s3_server, s3_bucket):
+    s3_server.write_object(s3_bucket, "reads", b"object\n")
+    (tmp_path / "local").write_text("local\n")
+    (tmp_path / "image.tar").write_bytes(create_image([create_base_layer()]))
+    files = {"a": f"s3://{s3_bucket}/reads", "b": File(tmp_path / "local", in_place=True)}
+    job = Job(image=tmp_path / "image.tar")
+    job.add_command(
+        "read",
+        "[[ $(< a)$(< b) = objectlocal && ! -e /usr/share ]]; echo $EPOCHSECONDS > out",
+        files=files,
+        outputs="out",
+    )
+
+    assert get_states(check_job(job)) == {"read": "not reproducible"}
+
+
+def test_termination_ends_the_commands_and_deletes_the_files(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    (tmp_path / "job.jsonl").write_text(json.dumps({"id": "a", "command": (command := create_sleep_command())}))
+    with subprocess.Popen([sys.executable, "-m", "forerun", "check", tmp_path / "job.jsonl"]) as process:
+        try:
+            wait_until(lambda: count_processes(command), timeout_s=300)
+        finally:
+            process.terminate()
+
+    assert (process.returncode, count_processes(command)) == (130, 0)
+    assert [each.name for each in tmp_path.iterdir()] == ["job.jsonl"]
 
 
 @pytest.mark.parametrize(

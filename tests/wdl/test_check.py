@@ -76,6 +76,33 @@ def test_check_selects_a_sample_that_is_no_item_of_an_input(workflow):
         check_wdl(workflow, groups="c")
 
 
+def test_check_reduces_a_sheet_but_no_array_that_the_sample_needs_whole(tmp_path):
+    (workflow := tmp_path / "sheet.wdl").write_text("""
+    version 1.1
+    task align {
+      input { File reads  Array[File] index }
+      command <<< cat ~{reads} ~{index[2]} > out >>>
+      output { File out = "out" }
+    }
+    task join { input { Array[File] parts } command <<< xargs cat < ~{write_lines(parts)} | grep -x b >>> }
+    workflow night {
+      input { File sheet  Array[File] index }
+      scatter (row in read_tsv(sheet)) { call align { input: reads = row[0], index } }
+      call join { input: parts = align.out }
+    }
+    """)
+    for name in "abcxyz":
+        (tmp_path / name).write_text(f"{name}\n")
+    (tmp_path / "sheet").write_text("".join(f"{tmp_path / name}\n" for name in "abc"))
+    inputs = {"night.sheet": str(tmp_path / "sheet"), "night.index": [str(tmp_path / name) for name in "xyz"]}
+    verdicts = []
+
+    report = check_wdl(workflow, inputs, str(tmp_path / "b"), on_verdict=verdicts.append)
+
+    assert sorted((each.step, each.state) for each in verdicts) == [("align", "reproducible"), ("join", "reproducible")]
+    assert (report.groups, report.passed) == ([str(tmp_path / "b")], True)
+
+
 def test_option_and_runtime_key_select_the_filters(workflow, client, tmp_path):
     inputs = {"cohort.names": ["a", "b"], "cohort.sizes": [1, 1]}
 

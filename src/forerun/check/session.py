@@ -97,10 +97,13 @@ class Session:
         tasks = samples.select_tasks(groups)
         self._compile_tasks(samples.header, tasks, base_directory)
         self._loop.run(self._run_tasks(tasks, base_directory))
-        if len(groups) == 1 and any(each.has_failed_as_join for each in self._checks.values()):
+        if len(groups) == 1 and any(each.has_failed and each.task.omitted_inputs for each in self._checks.values()):
             second_group = next(each for each in samples.rank_groups() if each not in groups)
             return self.run_samples(samples, [*groups, second_group], base_directory)
         return groups
+
+    def has_failed_join(self) -> bool:
+        return any(each.has_failed and each.inputs and not each.name.group for each in self._checks.values())
 
     def list_outputs(self) -> dict[str, FileSet | None]:
         """Return the output of each selected task that is not skipped, or None if it has none."""

@@ -48,7 +48,7 @@ class TaskCheck:
         self.name = TaskName(task.line.id, task.step, task.line.group)
         self.output: FileSet | None = None  # This and the next two fields are final once has_run is set.
         self.is_skipped = False
-        self.has_failed_as_join = False
+        self.has_failed = False  # Every way to run it has been tried.
         self.has_run = asyncio.Event()
         self.is_confirmed = False  # It and its ancestors have had their real inputs, and equal outputs.
         self._machine, self._request, self._base_directory = machine, request, base_directory
@@ -81,7 +81,7 @@ class TaskCheck:
                 continue
             self.is_confirmed = not differences and await self._has_confirmed_inputs()
             return self._create_verdict("not reproducible" if differences else "reproducible", message, differences)
-        self.has_failed_as_join = bool(omitted_inputs)
+        self.has_failed = True
         remedy = ["if it needs more samples, name each with --group"] * bool(omitted_inputs)
         return self._create_verdict("failed", "\n".join(errors[:1] + remedy))
 

@@ -9,6 +9,7 @@ from functools import cache
 from graphlib import TopologicalSorter
 
 from forerun.normalize.compression import GZIP_MAGIC, compress_bgzf, compress_gzip, is_bgzf
+from forerun.normalize.cram import CRAM_MAGICS
 from forerun.normalize.edits import NormalizationError, iterate_chunks
 from forerun.normalize.indexes import INDEX_FORMATS, IndexFormat
 from forerun.normalize.relocation import Relocation
@@ -37,32 +38,33 @@ _REMEDY = "create it in a later task, or set `normalize` to [] for this one"
 def update_indexes(workspace: Workspace, relocations: dict[str, Relocation]) -> None:
     # The filter `gzip` moves nothing.
     moved_paths = {path for path, names in workspace.filter_names.items() if names != {"gzip"}}
-    unindexed_paths, unmatched_indexes = set(relocations), {}
     for path in list(workspace.files) if moved_paths else ():
         stem, suffix = posixpath.splitext(path)
         if suffix in _OTHER_INDEX_SUFFIXES and stem in moved_paths:
             raise _build_error(workspace, path, stem, "the format of this index is not supported")
-        if not (index_format := _identify_index(workspace, path)):
+        recognized_format = _recognize_index(workspace, path)
+        if not (index_format := INDEX_FORMATS.get(suffix, recognized_format)):
             continue
-        candidates = (stem + each for each in ("", *index_format.data_suffixes))
-        if (data_path := next((each for each in candidates if each in workspace.files), path)) == path:
-            unmatched_indexes[path] = index_format
-        elif data_path in moved_paths:
-            _relocate_index(workspace, path, index_format, data_path, relocations.get(data_path))
-            unindexed_paths.discard(data_path)
-    for path, index_format in unmatched_indexes.items():
-        for data_path in sorted(unindexed_paths):
-            if relocations[data_path].kind in index_format.kinds:
-                raise _build_error(workspace, path, data_path, "this index may belong to it, under another name")
+        names = (stem + each for each in ("", *index_format.data_suffixes))
+        candidates = [each for each in names if each != path and each in workspace.files]
+        data_path = next((each for each in candidates if _get_kind(workspace, each) in index_format.kinds), None)
+        if data_path in moved_paths or (not data_path and suffix and stem in moved_paths):
+            _relocate_index(workspace, path, index_format, data_path or stem, relocations.get(data_path or stem))
+        elif not data_path and (recognized_format or not index_format.magic):
+            for other_path in (each for each in relocations if relocations[each].kind in index_format.kinds):
+                raise _build_error(workspace, path, other_path, "this index may belong to it, under another name")
 
 
-def _identify_index(workspace: Workspace, path: str) -> IndexFormat | None:
-    if index_format := INDEX_FORMATS.get(posixpath.splitext(path)[1]):
-        return index_format
+def _recognize_index(workspace: Workspace, path: str) -> IndexFormat | None:
     with suppress(*FORMAT_ERRORS), workspace.open_file(workspace.files[path]) as file:
         magic = open_content(file).read(4)
         return next((each for each in INDEX_FORMATS.values() if each.magic == magic), None)
     return None
+
+
+def _get_kind(workspace: Workspace, path: str) -> str:
+    """Return what Relocation.kind would be."""
+    return "bgzf" if is_bgzf(head := workspace.read_head(path)) else "cram" if head.startswith(CRAM_MAGICS) else "plain"
 
 
 def _relocate_index(
@@ -129,6 +131,7 @@ def _list_described_paths(workspace: Workspace, path: str) -> set[str]:
     if suffix not in _SIGNATURE_SUFFIXES and not _CHECKSUM_NAME.search(name):
         return set()
     words = re.findall(r"[^\s*()]+", _read_text(workspace, path).decode(errors="replace"))
+    words.append(posixpath.basename(stem).removeprefix("."))  # As in Hadoop's `.x.bam.crc`.
     return {stem, *(posixpath.normpath(posixpath.join(directory, word)) for word in words)}
 
 

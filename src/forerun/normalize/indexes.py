@@ -125,5 +125,5 @@ INDEX_FORMATS = {
     ".tbi": IndexFormat(_relocate_binning_index, b"TBI\1", ("bgzf",), (".gz", ".vcf.gz")),
     ".crai": IndexFormat(_relocate_crai, None, ("cram",), (".cram",)),
     ".gzi": IndexFormat(_relocate_gzi, None, ("bgzf",), (".gz",)),
-    ".idx": IndexFormat(relocate_tribble, TRIBBLE_MAGIC, ("plain",), (".vcf", ".bcf")),
+    ".idx": IndexFormat(relocate_tribble, TRIBBLE_MAGIC, ("plain",), ()),
 }

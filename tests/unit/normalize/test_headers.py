@@ -212,11 +212,21 @@ def indexed_files(tmp_path_factory):
         ("x.vcf.gz.gzi", "is invalid"),
         ("x.vcf.gz.sig", "no MD5"),
         ("x.vcf.gz.md5", "no MD5"),
+        (".x.vcf.gz.crc", "no MD5"),
     ],
 )
 def test_companion_that_cannot_be_updated_is_an_error(indexed_files, name, message):
+    content = b"?" if message == "no MD5" else indexed_files["x.vcf.gz.tbi"]
     with pytest.raises(NormalizationError, match=f"'x.vcf.gz'.*'{name}'.*{message}"):
-        filter_files({"x.vcf.gz": indexed_files["x.vcf.gz"], name: indexed_files["x.vcf.gz.tbi"]})
+        filter_files({"x.vcf.gz": indexed_files["x.vcf.gz"], name: content})
+
+
+def test_index_follows_the_file_of_its_format_and_a_stray_copy_is_an_error(indexed_files):
+    index, expected = indexed_files["x.vcf.gz.tbi"], filter_files(indexed_files)["x.vcf.gz.tbi"]
+
+    assert filter_files(indexed_files | {"x": b"a log", "x.tbi": index, "other.idx": b"?"})["x.tbi"] == expected
+    with pytest.raises(NormalizationError, match="under another name"):
+        filter_files(indexed_files | {"copy.tbi": index})
 
 
 def test_index_of_another_file_or_a_truncated_one_is_an_error(tmp_path, indexed_files):
