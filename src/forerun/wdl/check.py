@@ -3,6 +3,7 @@
 import os
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from functools import partial
 from typing import Any
 
 from msgspec import json
@@ -15,6 +16,7 @@ from forerun.job.format.reader import split_blocks
 from forerun.machine import get_core_count, get_task_memory_mb
 from forerun.paths import parse_local_path
 from forerun.wdl.calls import CallOptions, TaskLine
+from forerun.wdl.check_inputs import reduce_inputs
 from forerun.wdl.document import Invocation
 from forerun.wdl.expansion import Expansion
 from forerun.wdl.files import JobResults, RunFiles
@@ -61,23 +63,18 @@ def check_wdl(
         if (samples := expander.read_samples()) and samples.groups:
             groups = groups or samples.rank_groups()[:1]
             peers = samples.list_peer_groups(groups[0])
-            if set(groups) <= set(peers) and (reduced := _reduce_arrays(inputs, peers, groups)) != inputs:
-                expander = create_expander(reduced)
-                expander.run_calls(None)
-                if len(groups) == 1 and expander.has_failure():  # A join may need two samples.
+            reduce_to_groups = partial(
+                reduce_inputs, inputs, expander.expansion.lines, peers, directory=session.directory
+            )
+            if set(groups) < set(peers) and (reduced := create_expander(reduce_to_groups(groups))).has_only_groups(
+                groups, peers
+            ):
+                reduced.run_calls(None)
+                if len(groups) == 1 and session.has_failed_join():  # It may need two samples.
                     groups = [*groups, next(each for each in peers if each not in groups)]
-                    (expander := create_expander(_reduce_arrays(inputs, peers, groups))).run_calls(None)
-                return expander.create_report(groups)
+                    (reduced := create_expander(reduce_to_groups(groups))).run_calls(None)
+                return reduced.create_report(groups)
         return expander.create_report(expander.run_calls(groups))
-
-
-def _reduce_arrays(inputs: Mapping[str, Any], peers: list[str], groups: list[str]) -> dict[str, Any]:
-    """Keep only the items of groups in each array that has one for each of peers, so that the joins get only those."""
-    indices = list(map(peers.index, groups))
-    return {
-        name: [value[index] for index in indices] if isinstance(value, list) and len(value) == len(peers) else value
-        for name, value in inputs.items()
-    }
 
 
 class _Expander:
@@ -105,8 +102,10 @@ class _Expander:
             self._expand_workflow(JobResults(file_sets, publisher_ids, self._session.read_file, failed_ids))
         return groups or []
 
-    def has_failure(self) -> bool:
-        return None in self._session.list_outputs().values()
+    def has_only_groups(self, groups: list[str], peers: list[str]) -> bool:
+        """Return whether reduce_inputs has removed the other peers. A group may be named after its new index."""
+        remaining = {line.get("group") for line in self.expansion.lines}.intersection(peers)
+        return len(remaining) <= len(groups) and not self.expansion.errors
 
     def create_report(self, groups: list[str]) -> CheckReport:
         checks = [StepCheck(_WORKFLOW_STEP, "failed", message=error) for error in self.expansion.errors]
