@@ -4,6 +4,7 @@ python -m experiments.slot_trace.orders level fan:1 shift:24 groups:60 --indepen
 
 level: by longest remaining path. shift:N: the last sample of each batch starts N levels behind the first. fan:K: the
 paths of its first sample count 1 + K times. groups:N: the file's last sample is N levels behind its first.
+model: as level, but a wide join counts as one level. The audits that fail are those that a cluster's would.
 """
 
 import argparse
@@ -11,6 +12,7 @@ import heapq
 import random
 from concurrent.futures import ProcessPoolExecutor
 from functools import cache, partial
+from hashlib import sha256
 
 import numpy as np
 
@@ -38,11 +40,12 @@ def build_graph(seed, sample_count, is_independent):
 def compute_ranks(graph, order, sample_count):
     tasks, inputs, consumers = graph
     kind, _, amount = order.partition(":")
+    join_levels = 0 if kind == "model" else JOIN_LEVELS
 
     @cache
     def get_path(index):
         return 1 + max(
-            (get_path(each) + JOIN_LEVELS * (len(inputs[each]) >= 32) for each in consumers[index]), default=0
+            (get_path(each) + join_levels * (len(inputs[each]) >= 32) for each in consumers[index]), default=0
         )
 
     @cache
@@ -59,10 +62,16 @@ def compute_ranks(graph, order, sample_count):
     return list(map(get_rank, range(len(tasks))))
 
 
+def is_corrupt(task, attempt_number, seed):
+    """The draw of FaultInjector."""
+    draw = sha256(f"{seed}\0{task['id']}\0{attempt_number}".encode()).digest()
+    return attempt_number <= task.get("corrupt_attempts", 0) or int.from_bytes(draw) < 0.005 * 2**256
+
+
 def simulate_night(arguments, order, seed):
     tasks, inputs, consumers = graph = build_graph(seed, arguments.samples, arguments.independent)
-    ranks, rng, count = compute_ranks(graph, order, arguments.samples), random.Random(seed), len(tasks)
-    durations_s = [task["synthetic"]["sleep_ms"] / 1000 for task in tasks]
+    ranks, count = compute_ranks(graph, order, arguments.samples), len(tasks)
+    durations_s = [(task["synthetic"]["sleep_ms"] + arguments.extra_ms) / 1000 for task in tasks]
     sizes = [task["synthetic"]["output_bytes"] for task in tasks]
     missing, unverified, readers = list(map(len, inputs)), list(map(len, inputs)), list(map(len, consumers))
     generations, launch_counts = [0] * count, [0] * count
@@ -105,7 +114,7 @@ def simulate_night(arguments, order, seed):
                 enqueue_task(each)
         elif kind == AUDIT_END:
             heapq.heappush(events, (now + tasks[index]["audit_delay_ms"] / 1000, VERDICT, index, generation))
-        elif launch_counts[index] <= tasks[index].get("corrupt_attempts", 0) or rng.random() < 0.005:
+        elif is_corrupt(tasks[index], launch_counts[index], seed):
             launched[index], superseded = 0, [index]
             for current in superseded:
                 generations[current] += 1
@@ -138,14 +147,19 @@ def simulate_night(arguments, order, seed):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("orders", nargs="+")
-    for name, default in {"samples": 400, "slots": 96, "seeds": 16}.items():
+    for name, default in {"samples": 400, "slots": 96, "seeds": 16, "first-seed": 1, "extra-ms": 0}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--independent", action="store_true", help="without the joins of several samples")
     arguments = parser.parse_args()
     print("order: night_s p10_s p50_s extra_percent peak_held_gb peak_written_mb_per_s peak_published_mb_per_s")
     with ProcessPoolExecutor(8) as pool:
         for order in arguments.orders:
-            rows = list(pool.map(partial(simulate_night, arguments, order), range(1, arguments.seeds + 1)))
+            rows = list(
+                pool.map(
+                    partial(simulate_night, arguments, order),
+                    range(arguments.first_seed, arguments.first_seed + arguments.seeds),
+                )
+            )
             print(f"{order}:", *(f"{value:.1f}" for value in np.mean(rows, axis=0)), flush=True)
 
 
