@@ -27,7 +27,7 @@ from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output, OutputFile, combine_input_digests, compute_output_digest
 from forerun.sandbox.directory import create_scratch_root
 from forerun.sink.records import CommandRecord
-from forerun.worker.cache.blobs import MAX_PACKED_FILE_BYTES, MAX_PACKED_TOTAL_BYTES, BlobCache
+from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError, OversizedExecutionError
 from forerun.worker.cache.hold_log import HoldKey, HoldLog
 from forerun.worker.cache.holds import HoldTable
@@ -46,6 +46,9 @@ from forerun.worker.trees.walk import CACHE_MARKER
 
 MAX_RESUMABLE_DISK_USAGE = 0.6  # Below the usage at which schedulers stop dispatching to a worker.
 
+# A command's packed inputs travel to its supervisor in one message.
+_MAX_PACKED_INPUT_BYTES = 64 << 10
+_MAX_PACKED_TOTAL_BYTES = 32 << 20
 _WORKER_ERRORS = (OSError, DiskFullError, BlobUnavailableError)
 
 
@@ -121,7 +124,7 @@ class Executor:
         files = [file for file in (*spec.files, settings.image) if file and not file.is_directory]
         files += chain.from_iterable(each.sources for each in layouts)
         plan = await self._hold_inputs(request.partition_key, request.input_tasks, request.inputs, files, spare_digests)
-        plan.allow_packs(MAX_PACKED_FILE_BYTES, MAX_PACKED_TOTAL_BYTES)
+        plan.allow_packs(_MAX_PACKED_INPUT_BYTES, _MAX_PACKED_TOTAL_BYTES)
         if not method.has_overlay:
             plan.require_copies()
         return await self._execute_task(request, plan, self._command_runner.run_task(request, layouts, method))

@@ -109,23 +109,6 @@ def test_command_reads_a_packed_output_and_nothing_is_left_after_the_release(har
     harness.wait_until(lambda: worker.list_files() == [])
 
 
-@pytest.mark.parametrize("is_disk_full", [False, True])
-def test_many_small_files_of_a_command_survive_a_kill(harness, worker, peer, monkeypatch, is_disk_full):
-    def refuse_packs(*_):
-        raise OSError(errno.ENOSPC, "no space")
-
-    if is_disk_full:
-        monkeypatch.setattr(packs.PackStore, "_write_packs", refuse_packs)
-    output = worker.run_command("mkdir out; seq 500000 | split -l 1000 - out/; seq 100000 > out/z", task_id="split")
-    killed = shutil.copytree(worker.data_dir, harness.directory / "killed", ignore=shutil.ignore_patterns("executions"))
-    monkeypatch.undo()
-    assert is_disk_full or len(find_paths(killed, "executor/blobs/" + "?" * 64)) == 1
-    command = "cat inputs/split/out/* | cmp - <(seq 500000; seq 100000); echo equal"
-    assert peer.read_stdout(command, inputs=[output]) == "equal\n"
-    restarted = harness.start_worker(killed)
-    assert restarted.read_stdout(command, inputs=[replace(output, sources=[])]) == "equal\n"
-
-
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_packed_outputs_survive_a_restart(harness, worker, is_killed):
     outputs, data_dir = produce_outputs(harness, worker, 100), worker.data_dir

@@ -1,11 +1,9 @@
 """A worker's blobs: how long each is kept, and when it is hashed. See journal/worker-cache.md."""
 
 import asyncio
-import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
-from itertools import accumulate
 from pathlib import Path
 
 from forerun.blobs.files import run_disk_io
@@ -14,13 +12,10 @@ from forerun.worker.cache.blob_files import BlobCopy, BlobFiles
 from forerun.worker.cache.disk import Disk, is_writeback_behind
 from forerun.worker.cache.eviction import EvictionQueue
 from forerun.worker.cache.local_blobs import LocalBlobs
-from forerun.worker.cache.packs import PACK_BYTES, PackStore
+from forerun.worker.cache.packs import PackStore
 
 MAX_FILES_ON_LOOP = 32  # Inspecting this many files takes about as long as the switch to a thread.
 CACHE_SCRUB_INTERVAL_S = 3600.0
-# For the files of one command. Its packed inputs travel to its supervisor in one message.
-MAX_PACKED_FILE_BYTES = 64 << 10
-MAX_PACKED_TOTAL_BYTES = 32 << 20
 
 _SCRUB_TIME_SHARE = 0.05  # Of one thread.
 _SCRUB_POLLS_PER_INTERVAL = 10
@@ -193,27 +188,6 @@ class BlobCache:
             packed, self.directory.select_missing, lambda own: run_disk_io(self.blobs.unpack_blobs, own)
         )
 
-    async def pack_blobs(self, paths: Mapping[bytes, Path], sizes: Mapping[bytes, int]) -> Mapping[bytes, Path]:
-        """If many of the held digests are small, copy their files to packs. Return those of paths that are left."""
-        small = self.directory.select_missing(digest for digest in paths if sizes[digest] <= MAX_PACKED_FILE_BYTES)
-        if len(small) <= MAX_FILES_ON_LOOP:
-            return paths
-        batches: dict[int, dict[bytes, Path]] = {}
-        for digest, total_bytes in zip(small, accumulate(map(sizes.__getitem__, small)), strict=True):
-            if total_bytes <= MAX_PACKED_TOTAL_BYTES:
-                batches.setdefault(total_bytes // PACK_BYTES, {})[digest] = paths[digest]
-        remaining_paths = dict(paths)
-        for batch in batches.values():
-            if self.packs.is_full:
-                break
-            for digest, data in (await run_blocking(_read_small_files, batch)).items():
-                self.packs.add_blob(digest, data)
-            if not await self.packs.write_changes():
-                break
-            for digest in batch:
-                del remaining_paths[digest]
-        return remaining_paths
-
     async def install_blobs(self, paths: Mapping[bytes, Path], finish: Callable[[], None]) -> None:
         """Move in the file of each held digest, which was just hashed, or delete it if an intact copy exists.
 
@@ -237,7 +211,7 @@ class BlobCache:
         self.suspect_blobs(paths)
         await self.hash_suspect_blobs(paths)
         await self._run_exclusively(paths, self.directory.select_missing, lambda own: run_disk_io(move_files, own))
-        if remaining_paths or not paths:
+        if remaining_paths:
             await run_blocking(delete_remaining_files)
 
     def suspect_blobs(self, digests: Iterable[bytes]) -> None:
@@ -325,14 +299,3 @@ class BlobCache:
             for digest in digests:
                 del self._deletions[digest]
             self._release_blobs(digests)  # One may have been added to a pack meanwhile.
-
-
-def _read_small_files(paths: Mapping[bytes, Path]) -> dict[bytes, bytes]:
-    contents = {}
-    for digest, path in paths.items():
-        fd = os.open(path, os.O_RDONLY)
-        try:
-            contents[digest] = os.read(fd, MAX_PACKED_FILE_BYTES)
-        finally:
-            os.close(fd)
-    return contents

@@ -68,7 +68,6 @@ class HoldTable:
             self._installing.append(entry)
             self._append_entry(entry)
             try:
-                blob_paths = await self._cache.pack_blobs(blob_paths, entry.blobs)
                 await self._cache.install_blobs(blob_paths, self._log.write_entries)
             except BaseException:
                 self._append_entry(self._find_hold(key) or HoldEntry(key, {}))

@@ -29,7 +29,7 @@ MAX_PACKED_BLOB_BYTES = 256 << 10
 MAX_UNWRITTEN_BYTES = 64 << 20
 WRITE_DELAY_S = 0.5
 
-PACK_BYTES = 2 << 20
+_PACK_BYTES = 2 << 20
 _MAX_PACK_BLOBS = 1000  # Below IOV_MAX.
 _MAX_OPEN_PACKS = 256
 _CHECK_VALIDITY_S = 5.0
@@ -123,7 +123,7 @@ class PackStore:
         self.unreadable_digests.discard(digest)
         self._unwritten_bytes += len(data)
         self._has_changes.set()
-        if self._unwritten_bytes >= PACK_BYTES:
+        if self._unwritten_bytes >= _PACK_BYTES:
             self._has_full_pack.set()
 
     def discard_blob(self, digest: bytes) -> None:
@@ -327,7 +327,7 @@ class PackStore:
             if data is not None:
                 batch[digest] = data
                 batch_bytes += len(data) + _ENTRY.size
-            if batch_bytes >= 2 * PACK_BYTES or len(batch) >= _MAX_PACK_BLOBS:
+            if batch_bytes >= 2 * _PACK_BYTES or len(batch) >= _MAX_PACK_BLOBS:
                 new_packs.append(self._write_pack(batch, replaces_packs))
                 batch, batch_bytes = {}, 0
         if batch:

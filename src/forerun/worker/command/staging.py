@@ -6,7 +6,7 @@ Whatever the method, the command sees private regular files with one link each, 
 import asyncio
 import os
 import stat
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 from contextlib import AsyncExitStack, ExitStack
 from enum import StrEnum
 from itertools import chain
@@ -215,7 +215,7 @@ class Stager:
     def _create_layer(self, tree: SharedTree, files: list[StagedFile]) -> None:
         """A large blob's own file moves into the first tree that needs it. Other trees get copies."""
         files = add_parents(files)
-        directories = self._list_entries([file for file in files if not file.is_large])
+        directories = self._list_entries(file for file in files if not file.is_large)
         create_tree(str(tree.path), [(TASK_DIRECTORY, DIRECTORY_MODE, b"", None), *directories], raise_if_cancelled)
         large_files = [file for file in files if file.is_large]
         large_entries = self._list_entries(large_files)
@@ -226,17 +226,21 @@ class Stager:
             os.chmod(path, stat.S_IMODE(mode))
         date_entries(str(tree.path), large_entries + directories)
 
-    def _list_entries(self, files: list[StagedFile]) -> list[Entry]:
+    def _list_entries(self, files: Iterable[StagedFile]) -> list[Entry]:
         """Blocks if a file is packed."""
-        digests = self._cache.directory.select_missing(file.digest for file in files if file.data is None)
-        packed = dict(zip(digests, self._cache.packs.read_blobs(digests), strict=True))
-        entries: list[Entry] = []
-        for file in files:
-            content = packed.get(file.digest, self._blob_prefix + file.digest.hex()) if file.data is None else file.data
-            if content is None:
-                raise ExecutionError(ErrorKind.WORKER_FAULT, f"the worker's copy of {file.name!r} is damaged")
-            entries.append((f"{WORKING_DIRECTORY}/{file.name}".removesuffix("/"), file.mode, content, file.mtime_ns))
-        return entries
+        return [
+            (f"{WORKING_DIRECTORY}/{file.name}".removesuffix("/"), file.mode, self._get_content(file), file.mtime_ns)
+            for file in files
+        ]
+
+    def _get_content(self, file: StagedFile) -> bytes | str:
+        if file.data is not None:
+            return file.data
+        if self._cache.directory.contains_blobs([file.digest]):
+            return self._blob_prefix + file.digest.hex()
+        if (data := self._cache.packs.read_blob(file.digest)) is None:
+            raise ExecutionError(ErrorKind.WORKER_FAULT, f"the worker's copy of {file.name!r} is damaged")
+        return data
 
 
 def _get_path(file: StagedFile) -> str:
