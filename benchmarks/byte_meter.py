@@ -1,8 +1,10 @@
 """Counts the bytes that a local cluster hashes, writes and sends during one job."""
 
+import glob
 import json
 import os
 import time
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -42,9 +44,9 @@ class ByteMeter:
         """Return what the nodes and their descendants have written to files, except on tmpfs."""
         byte_count = 0
         for node in filter(is_node_running, self._cluster.list_nodes(role)):
-            for process in [root := psutil.Process(node.pid), *root.children(recursive=True)]:
+            for pid in list_process_tree(node.pid):
                 with suppress(psutil.Error):
-                    byte_count += process.io_counters().write_bytes
+                    byte_count += psutil.Process(pid).io_counters().write_bytes
         return byte_count
 
     def _read_disk_bytes(self) -> int:
@@ -53,6 +55,15 @@ class ByteMeter:
             fields = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()
             return int(fields[6]) * SECTOR_BYTES
         return 0
+
+
+def list_process_tree(pid: int) -> Iterator[int]:
+    """Yield pid and its descendants. psutil would scan every process of the machine once for each node."""
+    yield pid
+    for path in glob.glob(f"/proc/{pid}/task/*/children"):
+        with suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
+            for child in Path(path).read_text().split():
+                yield from list_process_tree(int(child))
 
 
 def _read_hashed_bytes(log_file: Path) -> int:
