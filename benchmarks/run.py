@@ -14,7 +14,6 @@ Exits 1 if the job does not succeed or its ledger has a violation.
 
 import argparse
 import asyncio
-import glob
 import json
 import math
 import os
@@ -37,7 +36,7 @@ import msgspec
 import psutil
 from appends import append_files, split_job_file
 from bucket_night import measure_export, upload_sources
-from byte_meter import ByteMeter
+from byte_meter import ByteMeter, list_process_tree
 from fleet import Turnover, WorkerSeries, add_turnover_arguments, run_fleet
 from platformdirs import user_cache_path
 from timeline import Timeline
@@ -153,15 +152,6 @@ class ResourceMeter:
 def read_memory_bytes(node: NodeEntry, field: str) -> int:
     status = Path(f"/proc/{node.pid}/status").read_text()
     return int(status.partition(f"{field}:")[2].split()[0]) * 1024
-
-
-def list_process_tree(pid: int) -> Iterator[int]:
-    """Yield pid and its descendants. psutil would scan every process of the machine once for each node."""
-    yield pid
-    for path in glob.glob(f"/proc/{pid}/task/*/children"):
-        with suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
-            for child in Path(path).read_text().split():
-                yield from list_process_tree(int(child))
 
 
 class FaultInjector(threading.Thread):
