@@ -105,6 +105,26 @@ def test_roles_are_enforced_and_actions_are_recorded(start_cluster, tmp_path, mo
     assert json.loads(run_forerun("status", "b", "--json").stdout)["submitter"] == "bob"
 
 
+def test_only_its_submitter_appends_to_a_job_in_a_bucket_and_closes_it(start_cluster, s3_bucket, tmp_path):
+    directory = start_cluster(bucket=f"s3://{s3_bucket}").directory
+    roles = {"reader": UserRole.READER, "alice": UserRole.SUBMITTER, "bob": UserRole.SUBMITTER}
+    files = {name: users.add_user(directory, name, role) for name, role in roles.items()}
+    job_file, content = write_copy_job(tmp_path)
+    first_file = write_job_file(tmp_path / "first.jsonl", [{"id": "first", "synthetic": {}}])
+    with Client(files["reader"]) as reader, Client(files["alice"]) as alice, Client(files["bob"]) as bob:
+        alice.submit(first_file, job_id="job", open=True)
+        for client, message in (reader, "has the role reader"), (bob, "it belongs to 'alice'"):
+            with pytest.raises(AccessDeniedError, match=message):
+                client.submit(job_file, append="job")
+            with pytest.raises(AccessDeniedError, match=message):
+                client.close_job("job")
+        assert reader.get_task_count("job") == 1
+        alice.submit(job_file, append="job")
+        alice.close_job("job")
+        assert summarize_actions(reader.wait("job").actions) == ["alice submit job", "alice close job"]
+        assert [result.read_bytes() for result in reader.iterate_results("job") if result.id == "copy"] == [content]
+
+
 async def call_node(config, name, request, reply_type):
     with closing(RpcClient(config.get_member(name).address, config.credentials, Role(name.split("-")[0]))) as node:
         return await node.call(request, reply_type, TIMEOUT_S)

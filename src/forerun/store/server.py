@@ -164,11 +164,8 @@ class _Store:
         register(protocol.ReportStatus, self.histories.record_status, _SCHEDULERS)
 
     def _register_client_handlers(self) -> None:
-        register, register_with_user, metadata = (
-            self._register_sink_handler,
-            self._register_user_handler,
-            self._metadata,
-        )
+        register, register_with_user = self._register_sink_handler, self._register_user_handler
+        metadata = self._metadata
         register(protocol.ListJobs, lambda page: metadata.read_job_page(page.after_key, page.deleted), _SINK_USERS)
         register(protocol.GetJob, self._get_job, _SINK_USERS)
         register(protocol.ReadLogs, lambda page: metadata.read_log_page(page.job, page.start_indices), _SINK_USERS)
