@@ -36,10 +36,11 @@ def test_store_returns_with_a_damaged_disk(run_cluster, tmp_path, disk):
                 image.rename(data_dir)
         cluster.wait_until_ready()
         if disk == "corrupt":
-            wait_until(lambda: corrupted & referenced <= list_blobs(data_dir))
-            load.wait_for_jobs()  # Commits that were in flight at the kill refer to more of the corrupted blobs.
-            referenced |= list_referenced_blobs(cluster, tmp_path / "backup")
-            wait_until(lambda: corrupted & referenced <= list_blobs(data_dir))
+            # The jobs that ran at the kill have now freed their cuts, and refer to more of the corrupted blobs.
+            load.wait_for_jobs()
+            expected = corrupted & list_referenced_blobs(cluster, tmp_path / "later-backup")
+            assert expected
+            wait_until(lambda: expected <= list_blobs(data_dir))
         for other_name in sorted(set(cluster.stores) - {name}):  # In the end, no disk is an original one.
             with cluster.keep_killed(other_name):
                 load.wait_for_jobs()
