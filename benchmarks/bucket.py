@@ -68,8 +68,14 @@ def measure_plain_client(server, sizes, directory, process_count):
 
 
 def read_cpu_s(processes):
-    times = {role: [each.cpu_times() for each in group] for role, group in processes.items()}
-    return {role: sum(each.user + each.system for each in group) for role, group in times.items()}
+    """Includes the children: etcd, and the processes that receive objects."""
+    trees = {role: [each for root in group for each in (root, *root.children())] for role, group in processes.items()}
+    return {role: sum(sum(each.cpu_times()[:4]) for each in group) for role, group in trees.items()}
+
+
+def count_store_bytes(cluster):
+    paths = (path for node in cluster.list_nodes("store") for path in node.data_dir.rglob("*"))
+    return sum(path.stat().st_blocks * 512 for path in paths if "etcd" not in path.parts)
 
 
 def measure_cluster(server, sizes, directory, arguments):
@@ -85,10 +91,10 @@ def measure_cluster(server, sizes, directory, arguments):
         processes = {
             role: [psutil.Process(node.pid) for node in cluster.list_nodes(role)] for role in ("store", "worker")
         }
-        processes["server"] = [psutil.Process(server.process_id)]
+        processes["server"] = list(map(psutil.Process, server.process_ids))
         job_id = client.submit(write_job_file(directory / "job.jsonl", [gate, *tasks]))
         time.sleep(arguments.compute_s - 1 - IDLE_S)
-        idle_cpu_s = read_cpu_s(processes)
+        store_bytes, idle_cpu_s = count_store_bytes(cluster), read_cpu_s(processes)
         time.sleep(IDLE_S)
         cpu_s, report, started_at = read_cpu_s(processes), client.get_report(job_id), time.monotonic()
         assert report.running_count <= 1 and not report.committed_count, "raise --compute-s"
@@ -98,6 +104,7 @@ def measure_cluster(server, sizes, directory, arguments):
             role: value - cpu_s[role] - idle_share * (cpu_s[role] - idle_cpu_s[role])
             for role, value in read_cpu_s(processes).items()
         }
+        store_bytes = count_store_bytes(cluster) - store_bytes
         times = [result.record.committed_at for result in client.iterate_results(job_id)]
         started_at = time.monotonic()
         client.export_results(job_id, output_directory=directory / "export")
@@ -105,31 +112,41 @@ def measure_cluster(server, sizes, directory, arguments):
     for name in "cluster", "export":
         shutil.rmtree(directory / name)
     server.client.delete_bucket(Bucket=bucket)
-    return durations_s, cpu_s
+    return durations_s, cpu_s, store_bytes
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def create_parser(description):
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--total-mb", type=int, default=8000)
+    parser.add_argument("--file-mb", type=int, nargs=2, default=[MIN_MB, MAX_MB], metavar=("MIN", "MAX"))
     parser.add_argument("--workers", type=int, default=6)
     parser.add_argument("--processes", type=int, default=16, help="of the plain client")
     parser.add_argument("--compute-s", type=float, default=30, help="for computing the results before they are timed")
     parser.add_argument("--repeats", type=int, default=3)
+    return parser
+
+
+def run_measurements(server, directory, arguments):
+    for _ in range(arguments.repeats):
+        sizes = []
+        while sum(sizes) < arguments.total_mb * 10**6:
+            sizes.append(random.randint(*(each * 10**6 for each in arguments.file_mb)))
+        durations_s = measure_plain_client(server, sizes, directory / "plain", arguments.processes)
+        durations_s["PUT+GET"] = durations_s["PUT"] + durations_s["GET"]
+        cluster_durations_s, cpu_s, store_bytes = measure_cluster(server, sizes, directory, arguments)
+        rates = (f"{key} {sum(sizes) / each / 1e6:.0f}" for key, each in (durations_s | cluster_durations_s).items())
+        costs = (f"{role} {each / sum(sizes) * 1e9:.2f}" for role, each in cpu_s.items())
+        stores = f"{len(sizes)} files cost the stores {cpu_s['store']:.2f} CPU s and {store_bytes / 1e6:.1f} MB"
+        print(f"MB/s: {', '.join(rates)}; CPU s per published GB: {', '.join(costs)}; {stores}", flush=True)
+
+
+def main():
+    parser = create_parser(__doc__)
+    parser.add_argument("--tls", action="store_true", help="of the server")
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as name, run_s3_server(Path(name, "server")) as server:
+    with tempfile.TemporaryDirectory() as name, run_s3_server(Path(name, "server"), uses_tls=arguments.tls) as server:
         os.environ.update(server.environment)
-        for _ in range(arguments.repeats):
-            sizes = []
-            while sum(sizes) < arguments.total_mb * 10**6:
-                sizes.append(random.randint(MIN_MB * 10**6, MAX_MB * 10**6))
-            durations_s = measure_plain_client(server, sizes, Path(name, "plain"), arguments.processes)
-            durations_s["PUT+GET"] = durations_s["PUT"] + durations_s["GET"]
-            cluster_durations_s, cpu_s = measure_cluster(server, sizes, Path(name), arguments)
-            rates = (
-                f"{key} {sum(sizes) / each / 1e6:.0f}" for key, each in (durations_s | cluster_durations_s).items()
-            )
-            costs = (f"{role} {each / sum(sizes) * 1e9:.2f}" for role, each in cpu_s.items())
-            print(f"MB/s: {', '.join(rates)}; CPU s per published GB: {', '.join(costs)}", flush=True)
+        run_measurements(server, Path(name), arguments)
 
 
 if __name__ == "__main__":

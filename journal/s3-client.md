@@ -27,6 +27,20 @@ The first version used botocore's client for all but large bodies, on the guess 
 | `backup` | 34.0 | 12.8 |
 | `restore` | 68.5 | 9.6 |
 
+## TLS needs processes
+
+The first table's claim that `recv_into` releases the GIL is true, and was the trouble. Over TLS it returns one record of 16 KiB, so the threads pass the GIL on 61,000 times for each GB. All earlier figures
+were without TLS, which every real endpoint has. The first run with it exported 266 MB/s at 6.8 CPU s/GB, where botocore in 16 processes downloads 4,100 to 4,500. A worker's event loop shared that GIL.
+
+| Option | Verdict |
+| --- | --- |
+| Ranges through the [decryptors](segment-streams.md) | Not built. A decryptor blocks on one segment, so at 30 ms and 80 MB/s for a request, four would move 200 MB/s. |
+| A child hashes and writes too | Not built. Each of five callers resumes in its own way, and a hash's state cannot leave a process. |
+| A client library with native TLS | Not built. It would be a second HTTP client with its own errors, imported by every worker. |
+| **A child runs the same `read_range`, and writes the body to a socket** | Chosen (`s3/receivers.py`). No caller changed. |
+
+A receiver has a thread for each call, so no transfer waits for a process that a stalled one occupies. A call goes to an idle receiver, or a new one, up to one for each core and 16 in all. Bodies of up to 1 MiB stay in the thread.
+
 ## Assumptions
 
 "Reference" is the S3 API reference as botocore 1.45 ships it. Only SeaweedFS 4.18 was run; AWS, Ceph and MinIO were not.

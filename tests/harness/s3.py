@@ -32,23 +32,35 @@ def create_environment(endpoint_url, access_key, secret_key):
     }
 
 
+def create_certificate(directory):
+    """Return the paths of a self-signed certificate for loopback and of its key."""
+    certificate, key = directory / "certificate", directory / "key"
+    options = "-x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=s3 -addext"
+    command = ["openssl", "req", *options.split(), f"subjectAltName=IP:{LOOPBACK_HOST}"]
+    subprocess.run([*command, "-out", certificate, "-keyout", key], check=True, capture_output=True)
+    return certificate, key
+
+
 class S3Server:
     """client is a plain botocore client. environment configures a process for this server and no other."""
 
-    def __init__(self, port):
+    def __init__(self, port, certificate=None, host=LOOPBACK_HOST):
         import botocore.session
         from botocore.config import Config
 
         self.port = port
-        self.endpoint_url = f"http://{LOOPBACK_HOST}:{port}"
+        self.endpoint_url = f"{'https' if certificate else 'http'}://{host}:{port}"
+        self.process_ids = []
         self.access_key, self.secret_key = f"key{secrets.token_hex(8)}", f"secret{secrets.token_hex(16)}"
         self.environment = create_environment(self.endpoint_url, self.access_key, self.secret_key)
+        self.environment |= {"AWS_CA_BUNDLE": str(certificate)} if certificate else {}
         self.client = botocore.session.Session().create_client(
             "s3",
             region_name="us-east-1",
             endpoint_url=self.endpoint_url,
             aws_access_key_id=self.access_key,
             aws_secret_access_key=self.secret_key,
+            verify=certificate and str(certificate),
             config=Config(retries={"total_max_attempts": 1}, request_checksum_calculation="when_required", proxies={}),
         )
 
@@ -69,11 +81,12 @@ class S3Server:
 
 
 @contextmanager
-def run_s3_server(directory, volume_size_mb=1024):
+def run_s3_server(directory, volume_size_mb=1024, uses_tls=False):
     """Yield an S3Server that keeps its data and its log in directory."""
     directory.mkdir(parents=True, exist_ok=True)
     ports = reserve_ports(directory, len(_PORT_OPTIONS))
-    server = S3Server(ports[0])
+    certificate, key = create_certificate(directory) if uses_tls else (None, None)
+    server = S3Server(ports[0], certificate)
     credentials = [{"accessKey": server.access_key, "secretKey": server.secret_key}]
     identity = {"name": "test", "credentials": credentials, "actions": ["Admin", "Read", "Write", "List", "Tagging"]}
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
@@ -84,6 +97,7 @@ def run_s3_server(directory, volume_size_mb=1024):
         *(f"{option}={port}" for option, port in zip(_PORT_OPTIONS, ports, strict=True)),
         *("-master.telemetry=false", "-master.peers=none", "-s3.port.iceberg=0", "-s3.config=s3.json"),
         *("-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"),
+        *((f"-s3.cert.file={certificate}", f"-s3.key.file={key}") if uses_tls else ()),
         *(f"-master.volumeSizeLimitMB={volume_size_mb}", "-volume.max=10000", "-volume.minFreeSpace=100MiB"),
     ]
     environment = {"PATH": os.environ["PATH"], "HOME": str(directory)}
@@ -92,7 +106,7 @@ def run_s3_server(directory, volume_size_mb=1024):
         subprocess.Popen(command, cwd=directory, env=environment, stdout=log, stderr=log) as process,
     ):
         try:
-            server.process_id = process.pid
+            server.process_ids.append(process.pid)
             _wait_until_writable(server, process, directory / "log")
             yield server
         finally:

@@ -1,16 +1,16 @@
 """Moves the bodies of presigned requests, in one try and without credentials.
 
-Each transfer blocks one thread on its own connection, so that receiving, hashing and writing run outside the GIL.
+Each transfer blocks one thread on its own connection, so that sending, hashing and writing run outside the GIL.
 """
 
 import os
 import socket
 import ssl
 import struct
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import CancelledError
 from contextlib import closing, contextmanager, suppress
-from functools import cache
+from functools import cache, partial
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from pathlib import Path
 from typing import TypeVar
@@ -25,6 +25,7 @@ from forerun.s3.errors import (
     parse_response_error,
 )
 from forerun.s3.locations import PresignedRequest
+from forerun.s3.receivers import receive_chunks
 
 T = TypeVar("T")
 Chunk = bytes | bytearray | memoryview
@@ -42,8 +43,9 @@ async def download_range(
     """Call consume, in a thread, with each chunk of read_range. It is never called after this returns or raises."""
 
     def consume_chunks(transfer: _Transfer) -> None:
-        for chunk in transfer.read_range(offset, size):
-            consume(chunk)
+        with closing((transfer.read_in_process if size > CHUNK_BYTES else transfer.read_range)(offset, size)) as chunks:
+            for chunk in chunks:
+                consume(chunk)
 
     await _run_transfer(_Transfer(request, "read"), consume_chunks)
 
@@ -109,7 +111,16 @@ class _Transfer:
             if resource is not None:
                 resource.close()
 
-    def read_range(self, offset: int, size: int) -> Iterator[memoryview]:
+    def read_in_process(self, offset: int, size: int) -> Generator[memoryview, None, None]:
+        def set_socket(connection: socket.socket) -> None:
+            self._socket = connection
+            if self._is_cancelled:
+                raise CancelledError
+
+        with self._translate_errors():
+            yield from receive_chunks(partial(read_range, self._request, offset, size), size, set_socket)
+
+    def read_range(self, offset: int, size: int) -> Generator[memoryview, None, None]:
         connection = self._send_headers("GET", {"Range": f"bytes={offset}-{offset + size - 1}"} if size else {})
         response = self._receive_response(connection)
         etag = response.getheader("ETag", "").strip('"')

@@ -4,17 +4,18 @@ import asyncio
 import json
 import os
 import ssl
-import subprocess
 from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
+from forerun.s3 import receivers
 from forerun.s3.client import S3Client
 from forerun.s3.errors import PermanentS3Error, TransientS3Error
 from forerun.s3.locations import ObjectPart, S3Location
 from forerun.s3.transfer import create_tls_context, download_range, read_range, send_chunks
 from tests.harness.coroutines import run_async, wait_until
+from tests.harness.s3 import create_certificate
 from tests.harness.s3_proxy import S3Proxy
 
 run = asyncio.run
@@ -78,34 +79,62 @@ def test_flipped_bits_reach_the_caller_which_must_hash(client, location, s3_prox
 
 
 @run_async
-async def test_a_cancellation_interrupts_a_stalled_transfer(client, location, s3_proxy, monkeypatch):
+async def test_a_failed_receiver_delivers_what_has_arrived_and_is_replaced(client, location, s3_proxy, s3_server):
+    s3_server.write_object(location.bucket, "k", DATA)
+    request, received = await client.presign_get(location), bytearray()
+    s3_proxy.add_fault("drop_response", count=1)
+    with pytest.raises(TransientS3Error, match=f"{location} at {s3_proxy.endpoint_url}: "):
+        await download_range(request, 0, len(DATA), received.extend)
+
+    fault = s3_proxy.add_fault("delay")
+    task = asyncio.create_task(download_range(request, len(received), len(DATA) - len(received), received.extend))
+    await wait_until(lambda: fault.hit_count)
+    for each in receivers._receivers:
+        each.process.kill()
+        each.process.wait()
+    with pytest.raises(TransientS3Error, match="the process that receives it has ended"):
+        await task
+    fault.remove()
+
+    await download_range(request, len(received), len(DATA) - len(received), received.extend)
+    assert received == DATA
+
+
+@pytest.mark.parametrize("size", [1, len(DATA)])
+@run_async
+async def test_a_cancellation_interrupts_a_stalled_transfer(client, location, s3_proxy, monkeypatch, size):
     monkeypatch.setattr("forerun.s3.transfer.IDLE_TIMEOUT_S", 3600)
     request, fault = await client.presign_get(location), s3_proxy.add_fault("delay")
-    task = asyncio.create_task(download_range(request, 0, 1, bytes))
+    task = asyncio.create_task(download_range(request, 0, size, bytes))
     await wait_until(lambda: fault.hit_count)
     task.cancel()
     with pytest.raises(asyncio.CancelledError):
         await task
 
 
+def forget_certificates():
+    create_tls_context.cache_clear()
+    receivers.close_receivers()
+
+
 def test_https_needs_a_trusted_certificate(location, s3_server, tmp_path, monkeypatch):
-    certificate, key = tmp_path / "certificate", tmp_path / "key"
-    options = (
-        "-x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=s3 -addext subjectAltName=IP:127.0.0.1"
-    )
-    subprocess.run(["openssl", "req", *options.split(), "-out", certificate, "-keyout", key], check=True)
+    certificate, key = create_certificate(tmp_path)
     (context := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(certificate, key)
     monkeypatch.setattr("forerun.s3.client._RETRY_DELAYS_S", ())
     with S3Proxy(s3_server, context) as proxy, ExitStack() as stack:
-        stack.callback(create_tls_context.cache_clear)
-        create_tls_context.cache_clear()
+        stack.callback(forget_certificates)
+        forget_certificates()
         monkeypatch.setenv("AWS_CA_BUNDLE", str(certificate))
         client = S3Client(proxy.endpoint_url)
         run(client.put_object(location, DATA))
         request = run(client.presign_get(location))
         assert run(client.read_object(location)) == b"".join(map(bytes, read_range(request, 0, len(DATA)))) == DATA
-        create_tls_context.cache_clear()
+        run(download_range(request, 0, len(DATA), (received := bytearray()).extend))
+        assert received == DATA
+        forget_certificates()
         monkeypatch.delenv("AWS_CA_BUNDLE")
+        with pytest.raises(PermanentS3Error, match="AWS_CA_BUNDLE"):
+            run(download_range(request, 0, len(DATA), bytes))
         with pytest.raises(PermanentS3Error, match="AWS_CA_BUNDLE"):
             list(read_range(request, 0, 1))
         for untrusting_client in (client, S3Client(proxy.endpoint_url)):
