@@ -99,7 +99,7 @@ class Faults:
         directory = self._stack.enter_context(tempfile.TemporaryDirectory(dir=self._arguments.bucket))
         server = self._stack.enter_context(run_s3_server(Path(directory)))
         os.environ.update(server.environment)
-        self._bucket_pid = server.process_id
+        (self._bucket_pid,) = server.process_ids
         return f"s3://{server.create_bucket()}"
 
     def preempt_workers(self, workers: list[WorkerSeries], submitted_at: float) -> None:
