@@ -49,6 +49,14 @@ The moved store's old etcd member stays a voter until its successor is admitted,
 A worker dials only schedulers, and a client mostly stores, and all of either may have been replaced. So a worker without a scheduler connects to the stores, and a client without a store to the schedulers.
 A client's saved record is keyed by the path of its connection file, because a copy of a local cluster's directory has the same cluster id.
 
+## Measurements
+
+[The gaps between commits](../docs/performance.md#changes-of-membership) are 0.2 to 0.3 s for a move, and 1.2 to 1.4 s for the removal of a scheduler from a job of a million tasks.
+A removed scheduler's partitions are claimed at once, without the failure detector. On a machine with a load of 15 to 50, and 32 slots, the worst of two runs was 1.5 s, for a move of the leader.
+A move to an empty disk was not timed.
+
+One run of the benchmark showed gaps of 13 s without any change, and of 25 s during one: in the default order, a partition runs a whole level before any chain ends. The job now has the order `groups`.
+
 ## Tests
 
 `tests/faults/test_membership.py` records histories while every scheduler and store is replaced, while an isolated leader is moved, across an interrupted move that splits the stores two against two,
