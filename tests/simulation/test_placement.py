@@ -236,3 +236,11 @@ def test_worker_with_transfers_queues_about_what_it_can_prepare(monkeypatch, slo
     unfinished_count = len(executions) - slots * int(5 / 0.3)
 
     assert 0.6 * max_depth * slots <= unfinished_count <= max_depth * slots
+
+
+def test_next_command_is_queued_behind_a_long_one_without_any_transfer():
+    cluster = start_cluster(make_workers(2, slots=4))
+    cluster.submit_job([make_command(str(index), [], Program(duration_s=1)) for index in range(100)])
+    cluster.run_for(10.5)
+
+    assert all(worker.slots._queue.executions for worker in cluster.list_workers())

@@ -8,7 +8,7 @@ from forerun.placement.registry import Worker
 from forerun.resources import Resources
 
 MAX_HORIZON_S = 0.4  # The horizon grows to this while at least as much work remains to be launched.
-# While inputs are transferred, it spans the executions that a worker runs or prepares instead: two for each slot, and
+# With commands or transfers, it spans the executions that a worker runs or prepares instead: two for each slot, and
 # this many more. A longer queue would overlap nothing, and delay each level of a chain that lags.
 EXTRA_PREPARED_COUNT = 3
 MAX_TRANSFER_HORIZON_S = 10.0
@@ -56,6 +56,7 @@ class LoadTable:
         self.with_shortage: dict[WorkerLoad, None] = {}  # Those with has_disk_shortage.
         self._use_numbers = count(1)
         self.has_transfers = False
+        self.has_commands = False
         self.even_batch_size = 1  # Spreads the backlog over the workers in `spare`.
         self.backlog_s = 0.0  # Until the last waiting execution starts.
         self.horizon_s = MIN_HORIZON_S
@@ -138,7 +139,7 @@ class LoadTable:
     def record_backlog(self, execution_count: int, slot_count: float, slots_per_worker: float) -> None:
         """Set the horizon from the number of executions that wait for slot_count slots."""
         limit_s, self._max_depth = MAX_HORIZON_S, MAX_TOTAL_PREFETCH_COUNT / max(slot_count, 1)
-        if self.has_transfers:
+        if self.has_transfers or (self.has_commands and self.mean_duration_s > MIN_HORIZON_S):
             depth = 2 + EXTRA_PREPARED_COUNT / max(slots_per_worker, 1)
             limit_s = min(depth * self.mean_duration_s, MAX_TRANSFER_HORIZON_S)
         self.even_batch_size = execution_count // (len(self.spare) or 1) + 1
@@ -156,8 +157,12 @@ class LoadTable:
         min_duration_s = self.get_min_duration_s(load, self.horizon_s) if load else self.horizon_s
         return self.horizon_s * min(self.mean_duration_s / min_duration_s, 1)
 
-    def set_has_transfers(self, has_transfers: bool) -> None:
-        self.has_transfers = has_transfers
+    def record_preparations(self, has_transfers: bool, has_commands: bool) -> None:
+        self.has_transfers |= has_transfers
+        self.has_commands |= has_commands
+
+    def forget_preparations(self) -> None:
+        self.has_transfers = self.has_commands = False
 
     # Reports
 
