@@ -521,7 +521,8 @@ class Scheduler:
         if has_changed:
             tables.selector.set_positions({reactor.key: self._get_position(reactor.claim) for reactor in reactors})
             tables.demands.drop_ended()
-            tables.loads.set_has_transfers(tables.loads.has_transfers and bool(reactors))
+            if not reactors:
+                tables.loads.forget_preparations()
         return remaining_counts
 
     def _get_position(self, claim: Claim) -> float:

@@ -51,8 +51,8 @@ def apply_report(
             reactor.accept_error(worker.site, execution, failure)
     reactor.count_executions(report.started_count, stale_count, report.transferred_bytes)
     reactor.short_executions.record_executions(report.ended_count, report.busy_s, now)
-    if report.transferred_bytes:
-        tables.loads.set_has_transfers(True)
+    has_commands = bool(report.results and report.results[0].command)
+    tables.loads.record_preparations(report.transferred_bytes > 0, has_commands)
     return stale_count
 
 
