@@ -20,8 +20,7 @@ from forerun import start_local_cluster
 from forerun.wdl import run_wdl
 from forerun.wdl.calls import CallOptions
 from forerun.wdl.document import Invocation
-from forerun.wdl.jobs import JobSeries
-from forerun.wdl.run_directory import open_run_directory
+from forerun.wdl.planner import JobPlanner
 from forerun.workloads import generate, lab
 
 SOURCE = """version 1.1
@@ -118,18 +117,23 @@ def main() -> None:
         inputs = write_workflow(path := Path(directory, "lab.wdl"), tasks) | {"further": arguments.case == "further"}
         if arguments.case == "expand":
             started_at = time.monotonic()
-            with open_run_directory(Path(directory), "lab", None) as run:
-                expansion = JobSeries(Invocation(path, inputs), CallOptions(), run).expansion
-            assert len(expansion.lines) == len(tasks), expansion.errors
-            return print(f"call_count={len(tasks)} expand_s={time.monotonic() - started_at:.1f}")
+            planner = JobPlanner(Invocation(path, inputs), CallOptions(), Path(directory, "files"))
+            planner.record_append(planner.plan_append())
+            assert len(planner.lines) == len(tasks), planner.expansion.errors
+            repeated_at = time.monotonic()
+            planner.add_results({})
+            planner.plan_append()
+            times = f"expand_s={repeated_at - started_at:.1f} repeat_s={time.monotonic() - repeated_at:.1f}"
+            return print(f"call_count={len(tasks)} {times}")
         with start_local_cluster(workers=arguments.workers, slots=1) as client:
             result = run_wdl(path, inputs, directory, client=client)
-            first, *further = map(client.get_report, result.job_ids)
-        for report in further:
-            cost_s = report.submitted_at + report.makespan_s - first.submitted_at - first.makespan_s
-            return print(
-                f"call_count={report.task_count} reused_count={report.reused_count} further_job_s={cost_s:.2f}"
-            )
+            first = client.get_report(result.job_ids[0])
+            commit_times = {
+                each.id: each.record.committed_at for each in client.iterate_results(first.job_id, published_only=False)
+            }
+        if arguments.case == "further":
+            cost_s = commit_times.pop("last") - max(commit_times.values())
+            return print(f"call_count={first.task_count} makespan_s={first.makespan_s:.2f} last_call_s={cost_s:.2f}")
         lines = [lab.convert_to_command(task) | {"audit_delay_ms": 0, "corrupt_attempts": 0} for task in tasks]
         (job_file := Path(directory, "lab.jsonl")).write_bytes(json.Encoder().encode_lines(lines))
         with start_local_cluster(workers=arguments.workers, slots=1) as client:

@@ -1,5 +1,7 @@
 # WDL as a series of jobs
 
+[One open job](wdl-open-job.md) has replaced the series. The last section has the present rules.
+
 ## The problem
 
 A lab's validated pipelines are in WDL, and most public germline pipelines decide part of their graph at run time. A job file
@@ -153,30 +155,23 @@ took the same time for each call at 1,000 and 4,000 iterations.
 
 ## The rules in 0.5.0
 
-### WDL
-
-Each job of a run holds every call whose command is known, and reuses the results of the job before it. It commits each
-reused call again, and the stores retain the reused files that its new calls read. Outputs are written only when the last job's own
-results lead to exactly the commands that it ran. If a task was not reused and its value has changed, the workflow is
-expanded again. A fifth different value ends the run with an error.
-
 ### The run's directory
 
 | Path | Content |
 | --- | --- |
 | `outputs.json` | The outputs. Their files lie in `calls/`, unless no call returned them or they come from a `write_` function. |
-| `calls/`, `ledger.jsonl` | The last job's export. Check it with `forerun verify --ledger ledger.jsonl --output-dir calls`. |
+| `calls/`, `ledger.jsonl` | The job's export. Check it with `forerun verify --ledger ledger.jsonl --output-dir calls`. |
 | `values.json` | Each task from which an expression took a value, with its digest in that ledger. |
 | `images.json` | The digest that each image's name had when the run began, or was repeated after a failure. A name that a call's result decides is resolved when it is known. |
-| `previous/*/` | The `calls/` and `ledger.jsonl` of an earlier invocation, or of a job whose successor was cancelled or ran its calls again, if the current ones lack one of its results. |
-| `job.jsonl`, `files/` | The last job file, and the files that expressions read or wrote. |
+| `previous/*/` | The `calls/` and `ledger.jsonl` of an earlier invocation, if the current ones lack one of its results. |
+| `job.jsonl`, `appends/`, `files/` | The job's submissions, and the files that expressions read or wrote. |
 
 A call's name is its step, with dots between subworkflows. An iteration of the outermost scatter is a group. It is named
 after the item, if the items are distinct strings, files, or structs with a `sample`, `id` or `name`; otherwise after the
 variable and the index. So `NA12878/align-2` is the third call of `align` in a scatter within the sample `NA12878`.
 Two scatters share a group only for equal items, or for an item that holds that group's outputs. For a name such as `1`, `22`
 or `X`, which can also be a chromosome, both arrays must take their text from one declaration, one member of it, or one read. Otherwise the second
-name gets a suffix, as in `i-0+2`. Separate groups of equal items, such as `1` and `1+2`, are released by a further job, once all of them
+name gets a suffix, as in `i-0+2`. Separate groups of equal items, such as `1` and `1+2`, are released once all of them
 have succeeded. In task ids and paths, `_` replaces each character of a group's name other than ASCII letters, digits, `.` and `-`.
 If two names then look alike, the second gets a number, as in `H_ie_2`.
 
@@ -187,10 +182,10 @@ files and tools are unchanged. No repetition deletes a finished output.
 
 | Before the repetition | What happens |
 | --- | --- |
-| The run was interrupted | It continues with its jobs and image digests. An interruption does not cancel a job on a cluster. |
-| The run failed | It submits new jobs, and resolves the images' names again, which needs their registries. |
+| The run was interrupted | It continues with its job and image digests. An interruption does not cancel a job on a cluster. |
+| The run failed | It submits a new job, and resolves the images' names again, which needs their registries. |
 | The workflow or an object was edited, or an input file was touched | It cancels its interrupted job, and submits a new one. |
-| A file that is an input, that an expression reads or that a call stages has other content, such as a new sample sheet | A new run starts in a new directory, and reuses the earlier run's results. A file in an input directory, in place or above 64 MiB is compared by size and modification time. |
+| A file that is an input, that an expression reads or that a call stages has other content, such as a new sample sheet | A new run starts in a new directory, and reuses the earlier run's results. A file in an input directory, in place or above 64 MiB is compared by size and modification time. A stored file in a directory that has only grown at its end counts as touched. |
 
 A local cluster stays in the first run's directory, with its first size, until a repetition succeeds. The results of an
 interrupted local job that is not continued are exported to `previous/` of the run that submitted it.
@@ -205,10 +200,10 @@ interrupted local job that is not continued are exported to `previous/` of the r
 - The client pulls each image with [crane](https://github.com/google/go-containerregistry), from `PATH` or conda-forge, for its
   own architecture and with Docker's credentials. Archives stay in `~/.cache/forerun/images`.
 - Only the files that the output section can name are kept and audited. If the command itself prints their names, that is the
-  whole working directory. An output that the calling workflow never uses, such as a log or a date, is not audited: the call only checks that it has a value, and ignores such a `File?`. One that the call cannot check, such as a `read_json`, is audited.
+  whole working directory. An output that the calling workflow never uses, such as a log or a date, is not audited: the call only checks that it has a value, and ignores such a `File?`. Of a `read_json` or a table it checks only that the file is text. Any other that it cannot check is audited.
 - An input that the output section returns, reads or measures is the original. The call fails if its command changes that input's
   content. Change a copy instead. The call compares it with `cksum`, or more slowly with a copy if its image has none.
-- If the result names a file that was neither kept nor checked, such as a printed path of an input or beside one, a further job executes the call again.
+- If the result names a file that was neither kept nor checked, such as a printed path of an input or beside one, a task with the suffix `+rerun1` executes the call again. The call fails if the two disagree on a file.
 - In the workflow's outputs, strings and the files of `write_` functions name a call's files by their paths in `calls/`, and
   those files are published, also through a manifest of manifests. A file that a command wrote is never changed, nor is a line
   read from it that holds more than a path. So let it list names instead of absolute paths.
@@ -216,13 +211,13 @@ interrupted local job that is not continued are exported to `previous/` of the r
   A call that is given both that string and the file sees its own path in the string.
 - Only the workflow's outputs and the files that expressions read are published. If a call has other outputs too, a task
   with the suffix `+publish` selects them. If a call's result decides which of several files is an output, as in
-  `if size("a") > 0 then "a" else "b"`, a further job publishes the chosen one.
+  `if size("a") > 0 then "a" else "b"`, such a task is appended for the chosen one.
 
 ### Order of calls
 
 A call depends on the calls that its inputs, its `after` clauses and its enclosing `scatter` and `if` reference, directly or through
 declarations. It commits only after them, and not if one fails. It does not matter whether the task uses the input, or which branch
-of an expression is chosen. A call sees the files of those in `after` under `/forerun/work/inputs`.
+of an expression is chosen.
 
 Samples stay independent through these exceptions:
 
@@ -234,36 +229,26 @@ Samples stay independent through these exceptions:
 | A gathered array that is given to a subworkflow which takes items from it | For each call there, the items that it references |
 | An output of a subworkflow that contains an outermost scatter, if it has files or one item is taken from it | What that output references. Any other output depends on the whole subworkflow. |
 
-### When a workflow takes several jobs
+### Calls that need a value
 
-Every call whose command is known goes into one job, which speculates as usual. A required `File` output is known in advance.
+The first submission has every call whose command is known. A required `File` output is known in advance.
 These are known only once their task is committed: the results of `read_` functions, `glob` and `size`, whether a `File?`
-exists, and any other output that holds no file of the task. If a command, a scatter, a condition, `cpu` or `memory` needs one of them, the calls behind it go into a further job.
-So does a call that comes `after` a call with such an output, and one that otherwise depends on a call from
-which none of its files descends, such as a check in a subworkflow. So may a scattered call that references all samples.
+exists, and any other output that holds no file of the task. If a command, a scatter, a condition, `cpu` or `memory` needs one of them, the calls behind it are appended then.
+So is a call that comes `after` one with an expression that can still fail, and a scattered call that references all samples.
 A scatter that follows one with named groups waits until its items are known, if they can be names.
-That job reuses the earlier results, so the last job holds every call.
 
-To stay in one job, pass `File`s instead of reading values, and give `memory` as a constant. That is
-faster, because a further job starts only when the one before has ended, with all its audits, and
-hashes the stored inputs again.
-
-In a job that may lack one of a sample's calls or published files, its group is named like `NA12878/incomplete`, as is that of a
-sample whose calls are all skipped or that a scatter without calls filters out. So `NA12878` is released only when it is complete, and a reader of `--print-groups` should skip the other names. If a failure leaves one of its calls unexpanded, the last job fails its group with a task named
-`unexpanded+calls`. An unexpanded scatter whose items can be names counts as such a call for every named group.
+A group stays open while it may lack a call or a published file. An unexpanded scatter whose items can be names counts as such a call for every named group.
+The name of a sample whose calls are all skipped, or that a scatter without calls filters out, is a group without tasks.
 
 A task's output section is evaluated after its commit. The call itself therefore checks that each file which it returns, reads,
 measures or takes from `glob` by a constant index exists, that a `File` is no directory and a `Directory` no file, that text is
-UTF-8, and that a number or a Boolean parses. If a sample has or depends on another expression
-that can fail, such as `read_json`, its group is released by a further job that only reuses results. So is every group
+UTF-8, and that a number or a Boolean parses. If a sample has or depends on any other operation
+that lacks an operand, such as `read_json` or `ceil(size(bam))`, its group stays open until that is evaluated. So does every group
 while an unknown output of the workflow may name a call's file, such as a `String` that is read from a call which is given one,
-or while the items' names are unknown in a scatter without calls whose declarations can fail.
-
-A job commits no other result for a call from which a value was taken, or for its ancestors. If one has to run again, as when workers have
-lost its file, and its output differs, that job fails the call. The next one runs it without its values.
+or while the items' names are unknown in a scatter without calls.
 
 If a failed sample leaves the result of `select_all`, `flatten` or `as_map` without a value, a scatter over it, or over its `as_pairs`,
-`keys` or `values`, still runs for the other samples' items, in a further job. So does a lookup of their keys. Its length and the positions
+`keys` or `values`, still runs for the other samples' items, once nothing else can run. So does a lookup of their keys. Its length and the positions
 of its items stay unknown, which blocks `length`, an index and `zip`.
 
 If a failure leaves an item of a scatter unknown, and that scatter continues another one's groups, those among them without an item are not released.
@@ -272,10 +257,6 @@ If its items hold strings and none is known, no named group is released.
 
 If a failure leaves an output without a value, the other samples' files from which it is built are still published. Those among
 which the failed call would have chosen are not.
-
-A call that has failed is not executed again in a further job: it fails there at once, and names the job that ran it.
-A further job's submission waits until a worker answers. If the workers' tools have changed, that job runs the affected calls again,
-and only the next one releases groups. That one keeps those results even if the tools have changed again.
 
 ### Files of the client's host
 
@@ -286,7 +267,7 @@ A command can print any path, so a string becomes a `File` only if you named tha
 - or by a directory above it: an input, `--allow-path`, or that of a source file in WDL 1.2 or later.
 
 Expressions see each file as the invocation first saw it, so a sample sheet may be replaced during
-the run. A further job stages the calls' files anew. If one is missing, or if a job or an expression would get other content than an
+the run. An append stages its calls' files anew. If one is missing, or if a call or an expression would get other content than an
 earlier one did, the run exports its finished outputs and fails.
 
 The default of a task's `File` input is staged like a given one. An absolute default is a path of the sandbox instead if the task has an

@@ -159,7 +159,9 @@ MUTATIONS = {
         "client/reuse/identity", "add_reason(has_other_resources, Reason.RESOURCES)", "pass"
     ),
     "reuse-ignores-host-programs": edit_source(
-        "client/reuse/trees", "{SYSTEM} if ignores_system else set()", "{SYSTEM}"
+        "client/reuse/trees",
+        "for name in names:\n            trees =",
+        "for name in names - {SYSTEM}:\n            trees =",
     ),
     "reuse-ignores-pinned-mounts": edit_source(
         "partition/reuse/handler", "each.reuse_digest not in expected[name] for", "False for"

@@ -15,6 +15,7 @@ other results but exports them again.
 
 **Test.** `test_other_sheet_that_the_workflow_names_starts_a_new_run` and `test_other_staged_file_with_a_computed_path_starts_a_new_run` in `tests/wdl/test_continuation.py`.
 
-**Open: a staged directory with a growing log** starts a new run at each invocation, and an interrupted job on a cluster runs on to its end. A model-run check suspected this. The log cannot be told from a new sheet,
-and cancelling the previous night's job is worse than a redundant job, so the rule stays. `test_growing_log_in_a_staged_directory_leaves_one_job_running` is the expected failure.
+**A staged directory with a growing log** started a new run at each invocation, and an interrupted job on a cluster ran on to its end. By size and time, the log cannot be told from a new sheet,
+and cancelling the previous night's job is worse than a redundant job. The state (version 5) now has each staged file's size and SHA-256, from the submission, and a file whose first bytes still have that digest continues the run.
+A rotated log, a new file, and a file in place or above 64 MiB still start a new one. The tests are `test_growing_log_in_a_staged_directory_leaves_one_job_running` and `test_longer_sheet_in_a_staged_directory_starts_a_new_run`.
 An attempt to omit the runs' own files, for a directory that contains `--dir`, was dropped: such a directory changes during the submission, which is refused, or whose job fails at once with `--in-place`.

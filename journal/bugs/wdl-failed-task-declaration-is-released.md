@@ -16,4 +16,4 @@ inside an expression whose value is already known, such as `length([read_int(f)]
 **Cost.** One job that only reuses results. Not measured.
 
 **Tests.** `test_sample_whose_unused_task_declaration_fails_is_never_released`,
-`test_sample_with_a_failing_part_of_an_expression_is_never_released` and `test_disk_size_costs_no_job` in `tests/wdl/test_groups.py`.
+`test_sample_with_a_failing_part_of_an_expression_is_never_released` and `test_disk_size_costs_no_appended_task` in `tests/wdl/test_groups.py`.

@@ -13,4 +13,4 @@ samples as failed; no group at all in such a job, which delays the complete samp
 
 **Cost.** `--print-groups` lists these groups too, and an export of such a job omits a command with the word "incomplete".
 
-**Test.** `test_export_omits_a_sample_that_a_further_job_completes` in `tests/wdl/test_groups.py`.
+**Test.** `test_export_omits_a_sample_that_an_append_completes` in `tests/wdl/test_groups.py`.

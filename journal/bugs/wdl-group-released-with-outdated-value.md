@@ -19,4 +19,6 @@ A second check reproduced what the first fix had left: the mixed report was expo
 The series of jobs then treats those calls as not yet run. Ancestors count because a command can hold `measure`'s value and read `trim`'s file without descending from `measure`.
 The extra job and the deferral of groups are deleted.
 
-**Test.** `test_no_job_commits_a_value_beside_the_replacement_of_its_source` deletes the file from both workers between two jobs, and reads every job's export.
+**Later.** A run is [one open job](../wdl-open-job.md), which keeps such a call's files and never replaces a commit. The required digests are deleted.
+
+**Test.** `test_value_is_not_committed_beside_a_replacement_of_its_source` deletes the file from both workers before the append.

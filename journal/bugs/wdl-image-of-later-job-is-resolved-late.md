@@ -9,4 +9,4 @@ Now a second pass visits every call, also inside pending scatters and conditiona
 
 **Cost.** One partial expansion at the start of a run with pending values. Not measured.
 
-**Test.** `test_image_of_a_further_job_is_resolved_at_the_start` in `tests/wdl/test_command.py`.
+**Test.** `test_image_of_an_appended_call_is_resolved_at_the_start` in `tests/wdl/test_command.py`.

@@ -12,4 +12,4 @@ stores answer.
 **Cost.** Not measured.
 
 **Test.** `test_outage_during_a_read_is_no_error_of_the_expression` in `tests/wdl/test_task_outputs.py`;
-`test_further_job_waits_until_a_worker_answers` in `tests/wdl/test_continuation.py`.
+`test_append_with_reuse_waits_until_a_worker_answers` in `tests/wdl/test_continuation.py`.

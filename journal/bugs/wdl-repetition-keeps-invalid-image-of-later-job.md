@@ -10,4 +10,4 @@ submission recorded none, so the run counted as interrupted.
 
 **Cost.** None.
 
-**Test.** `test_repetition_resolves_the_image_of_a_refused_further_job` in `tests/wdl/test_command.py`.
+**Test.** `test_repetition_resolves_the_image_of_a_refused_append` in `tests/wdl/test_command.py`.

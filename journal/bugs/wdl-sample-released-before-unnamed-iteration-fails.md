@@ -11,4 +11,4 @@ A model-run check of the clients divided by `row.right` in a scatter without cal
 **Test.** The cases `OUTER` of `test_sample_is_not_released_before_a_pending_division_fails` in `tests/wdl/test_groups.py`.
 
 **The fix deferred too much.** A model-run check found that `stem + ".png"` counted as an expression that can fail, so no group was released early. A concatenation no longer does. Any function that is not known to be
-total, such as `sub`, still costs a further job. The test is `test_concatenation_in_a_pending_scatter_without_calls_costs_no_job`.
+total, such as `sub`, still costs a further job. The test is `test_concatenation_in_a_pending_scatter_without_calls_costs_no_appended_task`.

@@ -16,8 +16,8 @@ has withdrawn.
 
 **Cost.** A copy in `files/` of each file that an expression reads. Not measured.
 
-**Tests.** `test_file_that_changes_during_the_only_job_changes_no_output` and
-`test_outputs_are_kept_if_a_staged_file_changes_before_a_further_job` in `tests/wdl/test_continuation.py`.
+**Tests.** `test_file_that_changes_after_the_only_submission_changes_no_output` and
+`test_outputs_are_kept_if_a_call_changes_before_an_append` in `tests/wdl/test_continuation.py`.
 
 ## Two variants that this fix missed
 

@@ -17,5 +17,5 @@ Rejected on paper: inverting the flag, which again needs a list of functions, no
 position, so one failed sample blocked every cell. Such a scatter now has the depth of the gathered array that it iterates over. Counting it as a level of its own was rejected on paper: a scatter over
 columns would then look like one over samples. The same check saw that an inner scatter with calls over a gathered array joins its cells. That stays, because its items may be the samples; in that check it only cost a further job.
 
-**Open.** If the inner scatter without calls iterates over a range or a constant, its cells are still joined, so one failed sample blocks the others. That is new with this fix, which stays because a bypassed check is
-worse. By its form, such a copy cannot be told from one whose rows are columns; the dependencies would have to carry each cell's sample. No fix was built. The case `transposed_copies` is the expected failure.
+**Later.** If the inner scatter without calls iterated over a range or a constant, its cells were still joined, so one failed sample blocked the others. An iteration without calls over one sample's item now counts as that
+sample's, as one with calls does. The case `transposed_copies` covers it.

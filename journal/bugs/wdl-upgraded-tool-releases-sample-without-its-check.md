@@ -17,5 +17,4 @@ and deferring only if the workers' fingerprints have changed, which misses a rol
 
 **Cost.** One more job after an upgrade. Not measured.
 
-**Test.** `test_job_that_runs_committed_calls_with_other_tools_releases_no_sample` and `test_second_upgrade_releases_no_sample_while_its_check_runs` in
-`tests/wdl/test_groups.py`, which replace the workers' fingerprints.
+**Later.** A run is [one open job](../wdl-open-job.md), which pins its tools and executes no committed call again. The fix and its two tests are deleted.

@@ -13,3 +13,5 @@ That is safe here, because its whole ancestry has passed audit, and a series of 
 Files that an expression reads are published, and so always committed.
 
 **Tests.** `tests/cluster/test_verified_tasks.py` covers the listing. The whole scenario needs stores of 1.2 GB and a BAM of 700 MB, and was run once as a script.
+
+**Later.** A run is [one open job](../wdl-open-job.md), which takes values only from commits. A call that a pending one references is kept, which is the first option.

@@ -51,7 +51,7 @@ def test_local_cluster_runs_a_lone_task_without_its_image(tmp_path):
     ],
     ids=["call", "scatter"],
 )
-def test_image_of_a_further_job_is_resolved_at_the_start(client, tmp_path, push_image, calls):
+def test_image_of_an_appended_call_is_resolved_at_the_start(client, tmp_path, push_image, calls):
     text = f"""
         task count {{ command <<< echo 1 >>> output {{ File file = stdout() String text = read_string(file) }} }}
         task show {{
@@ -80,7 +80,7 @@ def test_repetition_of_a_failed_run_uses_the_repaired_image(client, tmp_path, pu
     assert [run_wdl(path, inputs, tmp_path / "runs", client=client).directory] == list(tmp_path.glob("runs/*-show"))
 
 
-def test_repetition_resolves_the_image_of_a_refused_further_job(client, tmp_path, push_image):
+def test_repetition_resolves_the_image_of_a_refused_append(client, tmp_path, push_image):
     text = """task name { input { String s } command <<< echo ~{s} >>> output { String image = read_string(stdout()) } }
         workflow main { input { String image }
           call name { input: s = image } call show { input: image = name.image } }"""
@@ -201,5 +201,4 @@ def test_skipped_sample_needs_no_host_program_in_a_run_with_images(client, tmp_p
 
     result = run_wdl(write_wdl(tmp_path, f"{IMAGE_TASK} {text}"), {"image": push_image(b"1")}, tmp_path, client=client)
 
-    _, call, placeholder = map(json.loads, (result.directory / "job.jsonl").read_text().splitlines())
-    assert (placeholder["group"], placeholder.get("image")) == ("bobby/incomplete", call["image"])
+    assert [bool(line["tools"]["image"]) for line in read_ledger(result.directory).values()] == [True]

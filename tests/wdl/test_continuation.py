@@ -152,13 +152,13 @@ def test_local_run_continues_on_a_larger_machine(run_source, monkeypatch):
     assert run_source(text, client=None).outputs == {"t.count": 1}
 
 
-@pytest.mark.filterwarnings("always:the submission of job")
-def test_further_job_waits_until_a_worker_answers(run_source, start_cluster, monkeypatch):
+@pytest.mark.filterwarnings("always:a request for job")
+def test_append_with_reuse_waits_until_a_worker_answers(run_source, start_cluster, monkeypatch):
     cluster, messages = start_cluster(workers=2, schedulers=1), []
-    text = 'workflow w { call echo { s = "1" } call echo as next { s = read_string(echo.f) } }'
+    text = ECHO + 'workflow w { call echo { s = "1" } call echo as next { s = read_string(echo.f) } }'
 
     def kill_workers(report):
-        if report.state == "succeeded" and not messages:
+        if report.is_idle and not messages:
             for name in "worker-0", "worker-1":
                 cluster.kill_node(name)
 
@@ -167,11 +167,12 @@ def test_further_job_waits_until_a_worker_answers(run_source, start_cluster, mon
         for name in "worker-0", "worker-1":
             cluster.start_node(name)
 
-    monkeypatch.setattr(warnings, "showwarning", start_workers)
     with Client(cluster.directory) as client:
-        result = run_source(ECHO + text, client=client, on_progress=kill_workers)
+        job_ids = run_source(text, client=client).job_ids
+        monkeypatch.setattr(warnings, "showwarning", start_workers)
+        run_source(text.replace('"1"', '"2"'), client=client, reuse=job_ids, on_progress=kill_workers)
 
-    assert len(result.job_ids) == 2 and any("no worker answers" in message for message in messages)
+    assert any("no worker answers" in message for message in messages)
 
 
 COPIES = """task copy { input { File f Int n } command <<< cat ~{f} > report # ~{n} >>> output { File g = "report" } }
@@ -182,7 +183,7 @@ COPIES = """task copy { input { File f Int n } command <<< cat ~{f} > report # ~
 
 @pytest.mark.parametrize("is_deleted", [False, True])
 @pytest.mark.parametrize("name", ["sheet", "alice"])
-def test_file_that_changes_during_the_only_job_changes_no_output(run_night, tmp_path, name, is_deleted):
+def test_file_that_changes_after_the_only_submission_changes_no_output(run_night, tmp_path, name, is_deleted):
     (reads := tmp_path / "alice").write_text("monday")
 
     def change_file(report):
@@ -194,17 +195,17 @@ def test_file_that_changes_during_the_only_job_changes_no_output(run_night, tmp_
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
-def test_outputs_are_kept_if_a_call_changes_before_a_further_job(run_night, tmp_path, is_deleted):
+def test_outputs_are_kept_if_a_call_changes_before_an_append(run_night, tmp_path, is_deleted):
     scripts = {"copy": ":"}
     (reads := tmp_path / "alice").write_text("monday")
-    text = COPIES.replace("FURTHER_CALL", "call copy as last { f, n = ceil(size(copy.g)) }")
+    text = COPIES.replace("FURTHER_CALL", "call copy as last { f = read_lines(f)[0], n = ceil(size(copy.g)) }")
 
     def change_file(report):
         reads.unlink(missing_ok=True) if is_deleted else scripts.update(copy="printf tuesday > report")
 
-    with pytest.raises(ForerunError, match="was refused") if is_deleted else nullcontext():
+    with pytest.raises(ForerunError, match="were refused") if is_deleted else nullcontext():
         result = run_night(str(reads), text, postprocess=scripts, on_progress=change_file)
-        assert Path(result.outputs["w.reports"][0]).read_text() == "tuesday"
+        assert Path(result.outputs["w.reports"][0]).read_text() == "monday"
 
     assert "monday" in [path.read_text() for path in tmp_path.rglob("report")]
 
@@ -314,7 +315,6 @@ def test_repetition_sees_the_new_size_of_a_file_that_is_only_measured(run_source
     assert run_workflow().outputs == {"w.measured": 4}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log could be a new sample sheet")
 def test_growing_log_in_a_staged_directory_leaves_one_job_running(run_source, client, tmp_path):
     (root := tmp_path / "data").mkdir()
     text = """task t { input { Directory d } command <<< sleep 3600 >>> }
@@ -330,3 +330,13 @@ def test_growing_log_in_a_staged_directory_leaves_one_job_running(run_source, cl
         client.cancel(report.job_id)
 
     assert states == ["cancelled", "running"]
+
+
+def test_longer_sheet_in_a_staged_directory_starts_a_new_run(run_source, tmp_path):
+    (root := tmp_path / "data").mkdir()
+    for content in "alice\n", "bob\ncarol\n":
+        (root / "sheet").write_text(content)
+        with pytest.raises(ForerunError, match="exit status: 1"):
+            run_source("task t { input { Directory d } command <<< false >>> }", {"d": str(root)})
+
+    assert len(list(tmp_path.glob("runs/*/job.jsonl"))) == 2

@@ -9,7 +9,7 @@ from forerun.wdl import run_wdl
 from forerun.wdl.files import JobResults, RunFiles
 from forerun.wdl.host_paths import HostPaths
 from tests.wdl.reference import read_paths, run_reference
-from tests.wdl.test_workflows import write_wdl
+from tests.wdl.test_workflows import list_appended_ids, write_wdl
 
 ECHO_TASK = """
 task echo {
@@ -23,7 +23,7 @@ CASES = {
     "one_of_two_outputs": (
         """task make { command <<< echo 1 > a; echo 2 > b >>> output { File a = "a" File b = "b" } }
         workflow main { call make output { File a = make.a } }""",
-        1,
+        False,
         {"a"},
     ),
     "unused_log_is_not_audited": (
@@ -32,7 +32,7 @@ CASES = {
           output { File a = "a" File log = "run's log" File printed = stdout() }
         }
         workflow main { scatter (index in [0]) { call make } output { Array[File] a = make.a } }""",
-        1,
+        False,
         {"a"},
     ),
     "call_sees_only_the_outputs_that_it_is_given": (
@@ -48,14 +48,14 @@ CASES = {
           call list { input: files = [make.files[0], make.files[1]] }
           output { String names = list.names }
         }""",
-        1,
+        False,
         {"stdout.txt"},
     ),
     "file_with_the_name_of_its_pattern": (
         """task make { command <<< touch '*.x' a.x >>> output { Array[File] files = glob("*.x") } }
         task list { input { File file } command <<< ls "$(dirname '~{file}')" >>> output { File names = stdout() } }
         workflow main { call make call list { input: file = make.files[0] } output { File names = list.names } }""",
-        2,
+        True,
         {"stdout.txt"},
     ),
     "given_index_replaces_that_of_the_producer": (
@@ -68,7 +68,7 @@ CASES = {
           call show { input: bam = make.files[0][0], index = make.files[1][1] }
           output { File text = show.text }
         }""",
-        1,
+        False,
         {"stdout.txt"},
     ),
     "glob_matches_only_files": (
@@ -77,7 +77,7 @@ CASES = {
           output { Array[File] files = glob("*") File b = "sub dir/b" }
         }
         workflow main { call make output { Array[File] files = make.files } }""",
-        1,
+        False,
         {"a"},
     ),
     "one_match_of_a_glob": (
@@ -86,7 +86,7 @@ CASES = {
           output { File x = glob("*.x")[0] Array[File] ys = glob("*.y") }
         }
         workflow main { call make output { Array[File] files = [make.x, make.ys[1]] } }""",
-        1,
+        False,
         {"B.x", "d.y"},
     ),
     "read_in_a_branch_that_is_not_taken": (
@@ -94,7 +94,7 @@ CASES = {
           command <<< seq 100000 > large >>>
           output { String text = if size("large") < 100 then read_string("large") else "" }
         }""",
-        1,
+        False,
         set(),
     ),
     "output_that_the_result_chooses": (
@@ -109,25 +109,25 @@ CASES = {
           }
         }
         workflow main { call make output { Array[File] files = [make.branch, make.chosen, make.item] } }""",
-        2,
+        True,
         {"number", "small", "second"},
     ),
     "first_candidate_that_exists": (
         """task make { command <<< touch a b >>> output { File? a = "a" File? b = "b" } }
         workflow main { call make output { File file = select_first([make.a, make.b]) } }""",
-        1,
+        False,
         {"a"},
     ),
     "glob_with_literal_braces_and_parentheses": (
         """task make { command <<< touch a b '{a,b}1' '+(a)' >>> output {
           Array[File] files = flatten([glob("{a,b}*"), glob("+(a)"), glob("[{]**")])
         } }""",
-        1,
+        False,
         {"{a,b}1", "+(a)"},
     ),
     "broken_link_as_an_optional_output": (
         """task make { command <<< ln -s absent link >>> output { File? file = "link" } }""",
-        1,
+        False,
         set(),
     ),
     "special_files_beside_an_output_that_the_command_names": (
@@ -135,7 +135,7 @@ CASES = {
           command <<< mkdir .sub; ln -s absent .sub/link; mkfifo pipe; touch a; echo a >>>
           output { File file = read_string(stdout()) }
         }""",
-        2,
+        True,
         {"a", "stdout.txt"},
     ),
     "map_with_a_key_that_is_read": (
@@ -144,7 +144,7 @@ CASES = {
           runtime { returnCodes: ["0"] }
           output { Map[String, File] files = {read_string(stdout()): "a"} }
         }""",
-        1,
+        False,
         {"a", "stdout.txt"},
     ),
     "output_beside_an_input": (
@@ -158,7 +158,7 @@ CASES = {
           call index { input: bam = echo.file }
           output { File? bai = index.bai File? csi = index.csi }
         }""",
-        1,
+        False,
         {"a.bam.bai"},
     ),
     "indexes_of_many_shards": (
@@ -175,7 +175,7 @@ CASES = {
           call merge { input: shards = echo.file, indexes = tabix.file }
           output { File merged = merge.merged }
         }""",
-        1,
+        False,
         {"stdout.txt"},
     ),
     "known_parts_of_unknown_values": (
@@ -189,27 +189,27 @@ CASES = {
           }
           output { Array[File] files = again.file }
         }""",
-        1,
+        False,
         {"ab"},
     ),
 }
-# Without the file, no edge orders the second call after the first.
+# Without the file, an `after` edge orders the second call after the first.
 CASES["name_of_another_call's_file"] = (
     CASES["known_parts_of_unknown_values"][0].replace(", previous = file", ""),
-    2,
+    False,
     {"ab"},
 )
 
 
-@pytest.mark.parametrize(("text", "job_count", "published_names"), CASES.values(), ids=CASES)
-def test_outputs_equal_those_of_miniwdl(client, tmp_path, text, job_count, published_names):
+@pytest.mark.parametrize(("text", "may_append", "published_names"), CASES.values(), ids=CASES)
+def test_outputs_equal_those_of_miniwdl(client, tmp_path, text, may_append, published_names):
     path = write_wdl(tmp_path, text + ECHO_TASK * ("call echo" in text))
     expected = run_reference(path, {}, tmp_path / "reference")
 
     result = run_wdl(path, {}, tmp_path, client=client, images=False)
 
     assert read_paths(result.outputs) == read_paths(expected)
-    assert len(result.job_ids) == job_count
+    assert may_append or not list_appended_ids(result.directory)
     assert {path.name for path in (result.directory / "calls").rglob("*") if path.is_file()} == published_names
     assert verify_ledger(result.directory / "ledger.jsonl", result.directory / "calls").passed
 

@@ -1,7 +1,6 @@
-"""A group holds one sample, and no job of a run releases it without one of its calls or outputs."""
+"""A group holds one sample, and is not released without one of its calls or outputs."""
 
 import json
-import math
 import re
 from unittest.mock import Mock
 
@@ -9,11 +8,8 @@ import pytest
 from WDL import Value
 
 from forerun import ForerunError
-from forerun.client.reuse import submission
-from forerun.sink.records import TreePin
-from forerun.trees.versions import SYSTEM, TreeId
 from forerun.wdl import evaluation
-from tests.wdl.test_workflows import read_ledger
+from tests.wdl.test_workflows import list_appended_ids, read_ledger
 
 ECHO = """task echo {
   input { String s }
@@ -24,23 +20,24 @@ ECHO = """task echo {
 
 
 @pytest.fixture
-def list_releases(run_source, client):
-    """A function that runs a workflow and returns, for each job, the published tasks of each released sample."""
+def list_releases(run_source, client, tmp_path):
+    """A function that runs a workflow and returns the published tasks of each released sample. A release is final."""
 
     def run_workflow(text):
-        job_ids = {}
+        reports = []
         try:
-            run_source(ECHO + text, on_progress=lambda report: job_ids.setdefault(report.job_id))
+            run_source(ECHO + text, on_progress=reports.append)
         except ForerunError as error:
-            assert "Repeat to continue" in str(error)
-        return [
-            {
-                group: {each.id for each in client.iterate_results(job_id) if each.group == group}
-                for group in client.iterate_released_groups(job_id)
-                if not group.endswith("/incomplete")
-            }
-            for job_id in job_ids
-        ]
+            assert "Repeat to continue" in str(error) and "no expression had named" not in str(error)
+            assert "were refused" not in str(error) and "was closed" not in str(error)
+        (job_id,) = {each.job_id for each in reports}
+        results = list(client.iterate_results(job_id, published_only=False))
+        late_ids = [each.id for each in results if "/" in each.id and not each.group]
+        assert not late_ids, "their groups were complete without them"
+        return {
+            group: {each.id for each in results if each.group == group and each.record.published}
+            for group in client.iterate_released_groups(job_id)
+        }
 
     return run_workflow
 
@@ -104,16 +101,15 @@ def test_unused_length_of_a_gathered_array_is_analyzed_once_and_adds_no_edges(ru
 
 
 def test_group_without_its_last_call_is_not_released(list_releases):
-    *earlier, last = list_releases("""workflow w {
+    releases = list_releases("""workflow w {
       scatter (s in ["1", "NA"]) { call echo { s } call echo as last { s = "~{read_int(echo.f)}" } }
       output { Array[File] files = last.f } }""")
 
-    assert set(last) == {"1"} and "1/last" in last["1"]
-    assert all(each in ({}, last) for each in earlier)
+    assert set(releases) == {"1"} and "1/last" in releases["1"]
 
 
 @pytest.mark.parametrize("condition", ["true", 's == "alice"'], ids=["with_calls", "without_calls"])
-def test_export_omits_a_sample_that_a_further_job_completes(run_source, client, tmp_path, condition):
+def test_export_omits_a_sample_that_an_append_completes(run_source, client, tmp_path, condition):
     text = """task join { input { Array[File] files String names } command <<< echo ~{names} > all >>>
         output { File f = "all" } }
       task copy { input { File f } command <<< cp ~{f} report >>> output { File report = "report" } }
@@ -135,15 +131,15 @@ def test_export_omits_a_sample_that_a_further_job_completes(run_source, client, 
 
 
 def test_group_waits_for_a_second_scatter_over_its_sample(list_releases):
-    first, second = list_releases("""workflow w {
+    releases = list_releases("""workflow w {
       scatter (s in ["alice"]) { call echo { s } }
       scatter (s in read_lines(echo.f[0])) { call echo as last { s } } }""")
 
-    assert first == {} and "alice/last" in second["alice"]
+    assert "alice/last" in releases["alice"]
 
 
 def test_group_does_not_wait_for_a_scatter_over_numbers(list_releases):
-    (releases,) = list_releases("""workflow w {
+    releases = list_releases("""workflow w {
       scatter (s in ["1", "bad"]) { call echo { s } }
       scatter (i in range(read_int(echo.f[1]))) { call echo as last { s = "a" } } }""")
 
@@ -151,7 +147,7 @@ def test_group_does_not_wait_for_a_scatter_over_numbers(list_releases):
 
 
 def test_group_is_released_with_the_output_that_a_result_chooses(list_releases):
-    *earlier, last = list_releases("""workflow w {
+    releases = list_releases("""workflow w {
       scatter (s in ["a"]) {
         call echo { s }
         call echo as other { s = "b" }
@@ -159,7 +155,7 @@ def test_group_is_released_with_the_output_that_a_result_chooses(list_releases):
       }
       output { Array[File] files = chosen } }""")
 
-    assert (earlier, last) == ([{}], {"a": {"a/other"}})
+    assert releases == {"a": {"a/other+publish"}}
 
 
 @pytest.mark.parametrize(
@@ -181,7 +177,7 @@ def test_sample_whose_output_fails_is_never_released(list_releases, outputs, dec
         output {{ File report = "a.x" {outputs} }} }}
       workflow w {{ scatter (s in ["good", "bad"]) {{ call t {{ s }} {declaration} }} }}""")
 
-    assert set(releases[-1]) == {"good"} and not any("bad" in each for each in releases)
+    assert set(releases) == {"good"}
 
 
 @pytest.mark.parametrize(
@@ -214,7 +210,7 @@ def test_sample_whose_output_has_the_wrong_encoding_or_type_is_never_released(li
       task pick {{ input {{ Directory d }} command <<< >>> output {{ File f = "~{{d}}/file" }} }}
       workflow w {{ scatter (s in ["good", "bad"]) {{ call t {{ s }} {body} }} {"output {}" if body else ""} }}""")
 
-    assert set(releases[-1]) == {"good"} and not any("bad" in each for each in releases)
+    assert set(releases) == {"good"}
 
 
 @pytest.mark.parametrize(
@@ -241,17 +237,17 @@ def test_group_is_released_with_each_file_that_a_later_value_names(list_releases
       workflow w {{ scatter (s in ["a"]) {{ call t Array[String] row = [s, "~{{t.bam}},~{{t.n}}"] }}
         {body} output {{ {output} }} }}""")
 
-    assert releases[-1]["a"] and all(each in ({}, releases[-1]) for each in releases)
+    assert releases["a"]
 
 
-def test_text_that_can_name_no_file_costs_no_job(list_releases):
+def test_text_that_can_name_no_file_costs_no_appended_task(list_releases, tmp_path):
     releases = list_releases("""
       task t { input { String s } command <<< touch a.bam; echo 1 >>>
         output { File bam = "~{s}.bam" Int n = read_int(stdout()) String version = read_string(stdout()) } }
       workflow w { scatter (s in ["a"]) { call t { s } String row = "~{s} ~{basename(t.bam)} ~{t.n} ~{t.version}" }
         output { Array[String] rows = row } }""")
 
-    assert list(map(set, releases)) == [{"a"}]
+    assert set(releases) == {"a"} and not list_appended_ids(tmp_path)
 
 
 @pytest.mark.parametrize("member", ["vcf", "pair.left"])
@@ -261,10 +257,10 @@ def test_group_is_released_with_the_output_that_a_pair_refers_to(list_releases, 
           Pair[File, File] result = ("report", {member}) }} }}
       workflow w {{ scatter (s in ["a"]) {{ call t }} output {{ Array[Pair[File, File]] results = t.result }} }}""")
 
-    assert "a" in releases[-1] and all(each in ({}, releases[-1]) for each in releases)
+    assert "a" in releases
 
 
-def test_outputs_that_are_known_in_advance_cost_no_job(list_releases):
+def test_outputs_that_are_known_in_advance_cost_no_appended_task(list_releases, tmp_path):
     releases = list_releases("""
       task t { command <<< touch a.x >>>
         output { Array[File] all = glob("*.x") File first = glob("*.x")[0] File? y = "y" Float n = size("a.x") } }
@@ -272,11 +268,11 @@ def test_outputs_that_are_known_in_advance_cost_no_job(list_releases):
         output { Array[File] all = flatten(t.all) Array[File] firsts = t.first Array[File] ys = select_all(t.y)
           Array[Float] sizes = t.n } }""")
 
-    assert list(map(set, releases)) == [{"a"}]
+    assert set(releases) == {"a"} and not list_appended_ids(tmp_path)
 
 
 def test_failed_call_does_not_run_again_when_it_is_published_later(run_source):
-    reports = {}
+    reports = []
     text = """workflow w {
       call echo { s = "1" }
       call echo as next { s = "~{read_int(echo.f)}" }
@@ -284,10 +280,9 @@ def test_failed_call_does_not_run_again_when_it_is_published_later(run_source):
       output { File? file = if read_int(echo.f) == 1 then failing.f else None } }"""
 
     with pytest.raises(ForerunError):
-        run_source(ECHO + text, on_progress=lambda report: reports.update({report.job_id: report}))
+        run_source(ECHO + text, on_progress=reports.append)
 
-    first, second = reports.values()
-    assert first.job_id in second.failures[0].message
+    assert [each.id for each in reports[-1].failures] == ["failing"] and len({each.job_id for each in reports}) == 1
 
 
 def test_oversized_variable_fails_only_its_call(run_source, tmp_path):
@@ -344,7 +339,7 @@ def test_sample_that_references_a_failed_expression_is_never_released(list_relea
       task report {{ input {{ File? f Boolean? ready }} command <<< >>> }}
       workflow w {{ call check {declaration} scatter (s in ["a"]) {{ call report {{ {inputs} }} }} }}""")
 
-    assert releases and not any(releases)
+    assert not releases
 
 
 @pytest.mark.parametrize(
@@ -362,16 +357,16 @@ def test_sample_whose_unused_task_declaration_fails_is_never_released(list_relea
       workflow w {{ scatter (s in ["good", "bad"]) {{
         call check {{ s }} call t {{ f = check.f, ratio = check.ratio }} }} }}""")
 
-    assert set(releases[-1]) == {"good"} and not any("bad" in each for each in releases)
+    assert set(releases) == {"good"}
 
 
-def test_disk_size_costs_no_job(list_releases):
+def test_disk_size_costs_no_appended_task(list_releases, tmp_path):
     releases = list_releases("""task t { input { File f Int extra Float factor = 2.5 }
         Float gigabytes = size(f, "GB") Int disk = ceil(gigabytes * factor / 2) + extra
         command <<< >>> runtime { disks: disk } }
       workflow w { scatter (s in ["a"]) { call echo { s } call t { f = echo.f, extra = ceil(size(echo.f)) + 1 } } }""")
 
-    assert list(map(set, releases)) == [{"a"}]
+    assert set(releases) == {"a"} and not list_appended_ids(tmp_path)
 
 
 @pytest.mark.parametrize("array", ["flatten([[header], t.parts[0]])", "t.all[0]"])
@@ -390,7 +385,7 @@ def test_condition_or_known_member_of_a_failed_call_releases_no_sample(list_rele
     releases = list_releases(f"""task t {{ command <<< exit 1 >>> output {{ Pair[String, File] pair = ("a", "f") }} }}
       workflow w {{ call t scatter (s in ["a"]) {{ {body} }} }}""")
 
-    assert releases and not any(releases)
+    assert not releases
 
 
 @pytest.mark.parametrize(
@@ -411,8 +406,7 @@ def test_good_sample_is_released_with_its_part_of_an_output_that_has_no_value(li
       workflow w {{ Array[String] samples = ["good", "bad"] scatter (s in samples) {{ call t {{ s }} }}
         output {{ {output} }} }}""")
 
-    assert {each.partition("+")[0] for each in releases[-1]["good"]} == expected_ids
-    assert all(each in ({}, releases[-1]) for each in releases)
+    assert {each.partition("+")[0] for each in releases["good"]} == expected_ids
 
 
 @pytest.mark.parametrize(
@@ -434,44 +428,7 @@ def test_sample_with_a_failing_part_of_an_expression_is_never_released(list_rele
         command <<< >>> runtime {{ maxRetries: retries }} }}
       workflow w {{ scatter (s in ["1", "NA"]) {{ call check {{ s }} {body} }} output {{}} }}""")
 
-    assert set(releases[-1]) == {"1"} and not any("NA" in each for each in releases)
-
-
-@pytest.fixture
-def list_releases_after_upgrades(list_releases, client, monkeypatch):
-    """A function for whose first upgrade_count further jobs the workers report other programs.
-
-    It returns, for each job, the released samples and whether the call `echo` was executed.
-    """
-    query_donors, upgraded = submission.query_donors, TreeId(b"upgraded", b"upgraded", b"upgraded")
-    monkeypatch.setattr(client, "wait", wait := Mock(wraps=client.wait))
-
-    def run_workflow(upgrade_count, last_input="read_string(echo.f)"):
-        async def query_upgraded_donors(*arguments):
-            donors = await query_donors(*arguments)
-            if 1 <= wait.call_count <= upgrade_count:
-                donors.pins[SYSTEM] = TreePin((upgraded, upgraded), ("a", "b"))
-            return donors
-
-        monkeypatch.setattr(submission, "query_donors", query_upgraded_donors)
-        releases = list_releases(f"""workflow w {{ call echo {{ s = "1" }}
-          scatter (s in ["a", "b"]) {{ call echo as last {{ s = {last_input} }} }} }}""")
-        explanations = [client.explain_task(each.args[0], "echo") for each in wait.call_args_list]
-        return [(set(groups), not each.reused_from) for groups, each in zip(releases, explanations, strict=True)]
-
-    return run_workflow
-
-
-def test_job_that_runs_committed_calls_with_other_tools_releases_no_sample(list_releases_after_upgrades):
-    assert list_releases_after_upgrades(1) == [(set(), True), (set(), True), ({"a", "b"}, False)]
-
-
-@pytest.mark.parametrize(("text", "expected_groups"), [("b", {"a", "b"}), ("bad", {"a"})])
-def test_second_upgrade_releases_no_sample_while_its_check_runs(list_releases_after_upgrades, text, expected_groups):
-    jobs = list_releases_after_upgrades(math.inf, f'if s == "a" then read_string(echo.f) else "{text}"')
-
-    assert jobs[-1][0] == expected_groups
-    assert not any(groups and is_executed for groups, is_executed in jobs)
+    assert set(releases) == {"1"}
 
 
 @pytest.mark.parametrize("condition", ["true", 'pair.left == "alice"'])
@@ -484,7 +441,7 @@ def test_export_names_no_sample_after_a_scatter_without_calls(run_source, client
     client.export_group(result.job_ids[-1], "alice", ledger=tmp_path / "ledger")
 
     text = (tmp_path / "ledger").read_text()
-    assert len(result.job_ids) == 1 and "pedigree" in text and "bobby" not in text
+    assert not list_appended_ids(result.directory) and "pedigree" in text and "bobby" not in text
 
 
 def test_failed_sample_does_not_block_a_scatter_over_select_all_of_read_values(list_releases):
@@ -493,7 +450,7 @@ def test_failed_sample_does_not_block_a_scatter_over_select_all_of_read_values(l
         scatter (s in ["1", "bad"]) { call echo { s } Result? result = Result { name: s, n: read_int(echo.f) } }
         scatter (item in select_all(result)) { call echo as report { s = item.name } } }""")
 
-    assert any("report" in task_id for task_ids in releases[-1].values() for task_id in task_ids)
+    assert any("report" in task_id for task_ids in releases.values() for task_id in task_ids)
 
 
 @pytest.mark.parametrize("names", ['["good", "bad"]', '["good", "bad", "failed"]'])
@@ -504,8 +461,7 @@ def test_scatter_over_globbed_files_continues_their_groups(list_releases, names)
         scatter (f in t.f) {{ call echo {{ s = basename(f, ".bam") }} }}
         scatter (i in range(length(echo.f))) {{ call echo as last {{ s = read_string(echo.f[i]) }} }} }}""")
 
-    assert releases[-1] == {"good": {"good/t+publish", "good/echo"}, "i-0": {"i-0/last"}}
-    assert not any("bad" in each for each in releases)
+    assert releases == {"good": {"good/t+publish", "good/echo"}, "i-0": {"i-0/last"}}
 
 
 @pytest.mark.parametrize(
@@ -591,7 +547,7 @@ def test_unknown_item_withholds_no_group_of_an_unrelated_scatter(list_releases, 
         call t as merge {{ s = "bad", panel = normal.log }}
         scatter (f in {array}) {{ call echo {{ s = basename(f, ".bam") }} }} }}""")
 
-    assert set().union(*releases) == expected_groups
+    assert set(releases) == expected_groups
 
 
 @pytest.mark.parametrize("result", ["good", "bad"])
@@ -607,8 +563,7 @@ def test_groups_of_equal_items_wait_for_each_other(list_releases, tmp_path, body
       workflow w {{ Array[String] samples = ["1", "2"] Array[String] checked = ["1"] String result = "{result}"
         scatter (s in samples) {{ call echo {{ s }} }} {body} }}""")
 
-    assert set(releases[0]) == {"2"}
-    assert set().union(*releases) == ({"1", "1+2", "2"} if result == "good" else {"2"})
+    assert set(releases) == ({"1", "1+2", "2"} if result == "good" else {"2"})
 
 
 @pytest.mark.parametrize("header", ["(s in names) {", "(i in range(length(names))) { String s = names[i]"])
@@ -624,7 +579,7 @@ def test_export_names_no_sample_that_a_scatter_without_calls_filters_out(run_sou
     client.export_group(result.job_ids[-1], "alice", ledger=tmp_path / "ledger")
 
     text = (tmp_path / "ledger").read_text()
-    assert len(result.job_ids) == 1 and "pedigree" in text and "bobby" not in text
+    assert not list_appended_ids(result.directory) and "pedigree" in text and "bobby" not in text
 
 
 @pytest.mark.parametrize("name", ["alice", "Ольга"])
@@ -666,7 +621,7 @@ def test_unknown_string_withholds_each_group_that_it_could_name(list_releases, d
       scatter (s in ["T1", "bad"]) {{ call echo as tumor {{ s }} {declaration} }}
       scatter (s in {array}) {{ call echo as check {{ s }} }} }}""")
 
-    assert set().union(*releases) == expected_groups
+    assert set(releases) == expected_groups
 
 
 def test_scatter_without_a_known_string_withholds_every_named_group(list_releases):
@@ -674,7 +629,7 @@ def test_scatter_without_a_known_string_withholds_every_named_group(list_release
       scatter (s in ["bad"]) { call echo as tumor { s } String names = read_string(tumor.f) }
       scatter (s in names) { call echo as check { s } } }""")
 
-    assert releases and not any(releases)
+    assert not releases
 
 
 @pytest.mark.parametrize(
@@ -691,10 +646,9 @@ def test_unknown_item_withholds_the_group_that_it_could_equal(list_releases, tmp
         scatter (i in [0, 1]) {{ call echo as identify {{ s = if i == 0 then "{prefix}1" else "bad" }}
           String names = read_string(identify.f) }} {body} }}""")
 
-    assert set().union(*releases) == {f"{prefix}1", f"{prefix}1+2", "i-0"}
+    assert set(releases) == {f"{prefix}1", f"{prefix}1+2", "i-0"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="exports redact only the names of groups with a task")
 def test_filtered_samples_add_no_task_each(run_source):
     result = run_source(f"""{ECHO} workflow w {{
       scatter (name in prefix("NA", range(10))) {{ if (name == "NA0") {{ String kept = name }} }}
@@ -725,17 +679,17 @@ COUNTS = """
 def test_sample_is_not_released_before_a_pending_division_fails(list_releases, position, text):
     releases = list_releases(re.sub("INNER|OUTER|OUTPUT", lambda match: text * (match[0] == position), COUNTS))
 
-    assert set(releases[-1]) == {"ann"} and not any("bob" in each for each in releases)
+    assert set(releases) == {"ann"}
 
 
-def test_safe_operands_and_scatters_without_calls_cost_no_job(list_releases):
+def test_safe_operands_and_scatters_without_calls_cost_no_appended_task(list_releases, tmp_path):
     releases = list_releases(
         COUNTS.replace("OUTPUT", "Int scale = select_first([5, n])")
         .replace("INNER", "Int scale = if true then select_first([given, count.n + 1]) else [10 / count.n][0]")
         .replace("OUTER", "scatter (name in select_all(count.name)) { String copy = name }")
     )
 
-    assert list(map(set, releases)) == [{"ann", "bob"}]
+    assert set(releases) == {"ann", "bob"} and not list_appended_ids(tmp_path)
 
 
 @pytest.mark.parametrize(
@@ -753,24 +707,23 @@ def test_read_value_of_a_chosen_map_depends_on_its_key_in_each_map(list_releases
       Map[String, String] texts = if false then as_map(zip(key, other_text)) else as_map(zip(names, text))
       scatter (s in names) {{ call echo as report {{ s = texts[s] }} }} }}""")
 
-    assert set(releases[-1]) - {"i-1"} == expected_groups
+    assert set(releases) - {"i-1"} == expected_groups
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="select_first drops the partial items")
 def test_read_value_of_a_selected_map_is_not_blocked_by_another_sample(list_releases):
     releases = list_releases("""workflow w { Array[String] names = ["ann", "bad"] Map[String, String]? given = None
       scatter (s in names) { call echo { s } String text = read_string(echo.f) }
       Map[String, String] texts = select_first([given, as_map(zip(names, text))])
       scatter (s in names) { call echo as report { s = texts[s] } } }""")
 
-    assert set(releases[-1]) == {"ann"}
+    assert set(releases) == {"ann"}
 
 
-def test_concatenation_in_a_pending_scatter_without_calls_costs_no_job(list_releases):
+def test_concatenation_in_a_pending_scatter_without_calls_costs_no_appended_task(list_releases, tmp_path):
     outer = 'scatter (name in select_all(count.name)) { String plot = name + ".png" }'
     releases = list_releases(re.sub("INNER|OUTPUT", "", COUNTS).replace("OUTER", outer))
 
-    assert list(map(set, releases)) == [{"ann", "bob"}]
+    assert set(releases) == {"ann", "bob"} and not list_appended_ids(tmp_path)
 
 
 def test_failed_declarations_of_names_with_equal_id_segments_withhold_no_other_sample(list_releases):
@@ -779,7 +732,7 @@ def test_failed_declarations_of_names_with_equal_id_segments_withhold_no_other_s
       scatter (s in samples) { Int depth = depths[s] }
       scatter (row in zip(samples, depth)) { call echo { s = "~{row.right}" } Int n = read_json(echo.f) } }""")
 
-    assert len(releases[-1]) == 1
+    assert len(releases) == 1
 
 
 def test_names_with_equal_id_segments_keep_their_groups(run_source, client, tmp_path):
@@ -796,7 +749,7 @@ def test_names_with_equal_id_segments_keep_their_groups(run_source, client, tmp_
 
 
 @pytest.mark.parametrize("byte_count", [10, 100_000])
-def test_job_that_reads_the_source_of_a_value_releases_its_group(list_releases, byte_count):
+def test_call_that_reads_the_source_of_a_value_releases_its_group(list_releases, byte_count):
     releases = list_releases(f"""task align {{ command <<< head -c {byte_count} /dev/zero > bam; echo 7 > count >>>
         output {{ File bam = "bam"  Int count = read_int("count") }} }}
       task report {{ input {{ File bam  Int count }} command <<< wc -c < ~{{bam}}; echo ~{{count}} >>>
@@ -804,4 +757,4 @@ def test_job_that_reads_the_source_of_a_value_releases_its_group(list_releases, 
       workflow w {{ scatter (s in ["s1"]) {{ call align  call report {{ bam = align.bam, count = align.count }} }}
         output {{ Array[File] reports = report.out }} }}""")
 
-    assert list(map(set, releases)) == [set(), {"s1"}]
+    assert set(releases) == {"s1"}

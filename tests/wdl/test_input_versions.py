@@ -1,4 +1,4 @@
-"""An invocation uses one version of each file of the client's host, and exports what a later job lacks."""
+"""An invocation uses one version of each file of the client's host, and exports what has committed."""
 
 import pytest
 
@@ -26,7 +26,7 @@ def run_with_change(run_source, tmp_path):
         return run_source(
             text.replace("TYPE", "Directory" if source.is_dir() else "File"),
             {"source": str(source), "other": str(tmp_path / "other")},
-            on_progress=lambda report: (tmp_path / changed_name).write_text(content),
+            on_progress=lambda report: report.append_count or (tmp_path / changed_name).write_text(content),
         )
 
     return run_workflow
@@ -44,22 +44,17 @@ def test_second_version_ends_the_run_with_its_outputs(run_with_change, tmp_path,
 
 
 def test_file_that_is_rewritten_with_equal_content_is_one_version(run_with_change):
-    assert len(run_with_change(WORKFLOWS["staged_twice"], "data/sheet", "data/sheet", "monday").job_ids) == 2
+    assert run_with_change(WORKFLOWS["staged_twice"], "data/sheet", "data/sheet", "monday").outputs["w.f"]
 
 
-def test_outputs_are_kept_if_a_further_job_is_cancelled_before_reusing_them(run_source, client, tmp_path, monkeypatch):
-    submit_job = client.submit
+def test_outputs_are_kept_if_the_job_is_cancelled_before_an_append(run_source, client, tmp_path):
+    def cancel_job(report):
+        if report.is_idle:
+            client.cancel(report.job_id)
 
-    def cancel_further_job(job, *, job_id, priority, reuse, on_preview):
-        if not reuse:
-            return submit_job(job, job_id=job_id)
-        (job_file := tmp_path / "idle.jsonl").write_text('{"id": "idle", "command": "sleep 600"}\n')
-        return client.cancel(submit_job(job_file, job_id=job_id))
-
-    monkeypatch.setattr(client, "submit", cancel_further_job)
     (sheet := tmp_path / "sheet").write_text("monday")
     text = f"{SHOW} workflow w {{ input {{ File source }} {WORKFLOWS['staged_twice']} }}"
     with pytest.raises(ForerunError, match="cancelled"):
-        run_source(text.replace("TYPE", "File"), {"source": str(sheet)})
+        run_source(text.replace("TYPE", "File"), {"source": str(sheet)}, on_progress=cancel_job)
 
     assert [path.read_text() for path in tmp_path.rglob("stdout.txt")] == ["monday\n"]

@@ -1,4 +1,4 @@
-"""`order` reaches the jobs of a workflow."""
+"""`order` reaches the job of a workflow."""
 
 from forerun.job.format.codec import decode_graph
 

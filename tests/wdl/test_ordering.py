@@ -14,9 +14,7 @@ from forerun import ForerunError
 from forerun.wdl import dependencies, ordering
 from forerun.wdl.calls import CallOptions
 from forerun.wdl.document import Invocation
-from forerun.wdl.expansion import Expansion
-from forerun.wdl.files import JobResults, RunFiles
-from forerun.wdl.labels import LabelTable
+from forerun.wdl.planner import PLACEHOLDER_STEP, JobPlanner
 from tests.wdl.test_workflows import read_ledger
 
 LIBRARY = """version 1.2
@@ -160,24 +158,33 @@ def list_tags(commands):
     return {re.search(r"tag=(\S+)", command)[1] for command in commands} - {"inner"}
 
 
-def simulate_jobs(path):
-    """Return the tags of the calls that each job commits."""
-    invocation, labels, results, jobs, lines = Invocation(path, {}), LabelTable(), JobResults(), [], []
-    file_set = SimpleNamespace(files=[SimpleNamespace(path="_work/out", size=1)])
+def simulate_appends(path, random=None):
+    """Return the tags of the calls that have committed after each append. random lets only some commit meanwhile."""
+    planner, rounds = JobPlanner(Invocation(path, {}), CallOptions(), path.parent / "files"), []
+    file_set, committed_ids = SimpleNamespace(files=[SimpleNamespace(path="_work/out", size=1)]), {}
+    append = planner.plan_append()
     while True:
-        files = RunFiles(path.parent / "files", invocation.host_paths, results)
-        expansion = Expansion(invocation.target, invocation.inputs, files, CallOptions(), labels)
-        assert not expansion.errors
-        if expansion.lines == lines:
-            assert expansion.is_complete or results.failed_ids
-            return jobs
-        assert all(line in expansion.lines for line in lines), "a changed line would not be reused"
-        lines, file_sets = expansion.lines, {}
-        for line in lines:
-            if "fails in" not in line["command"] and file_sets.keys() >= set(line["inputs"]):
-                file_sets[line["id"]] = file_set
-        results = JobResults(file_sets, failed_ids=expansion.commands.keys() - file_sets.keys())
-        jobs.append(list_tags(expansion.commands[task_id] for task_id in file_sets))
+        assert not planner.expansion.errors
+        assert not any(line["command"].startswith("echo 'The call needs") for line in append.lines), "not kept"
+        assert all("group" in line for line in append.lines if "/" in line["id"]), "its group was complete"
+        planner.record_append(append)
+        is_idle = True
+        for line in planner.lines.values():
+            is_ready = committed_ids.keys() >= {*line.get("inputs", ()), *line.get("after", ())}
+            if is_ready and line["id"] not in committed_ids and not re.search("fails in|^echo", line["command"]):
+                if random and not append.is_last and random.random() < 0.5:
+                    is_idle = False
+                else:
+                    committed_ids[line["id"]] = None
+        if any(line["step"] != PLACEHOLDER_STEP for line in append.lines) or random:
+            rounds.append(
+                list_tags(task.command for key, task in planner.history.tasks.items() if key in committed_ids)
+            )
+        planner.add_results(dict.fromkeys(committed_ids, file_set), is_idle)
+        if append.is_last:
+            assert not planner.plan_append().lines and (planner.expansion.is_complete or planner.results.failed_ids)
+            return rounds
+        append = planner.plan_append(is_idle)
 
 
 @pytest.mark.parametrize("seed", range(60))
@@ -185,9 +192,8 @@ def test_generated_workflow_commits_the_calls_of_the_reference(write_workflow, s
     body, failed_tags = generate_body(Random(seed))
     path = write_workflow(body)
 
-    jobs = simulate_jobs(path)
-
-    assert jobs[-1] == set().union(*jobs) == list_expected_tags(path, failed_tags), body
+    for random in None, Random(seed):
+        assert simulate_appends(path, random)[-1] == list_expected_tags(path, failed_tags), body
 
 
 @pytest.mark.parametrize("seed", range(60, 63))
@@ -233,7 +239,7 @@ REPORT = "call library.t { tag = ids[i], %s }"
     ],
 )
 def test_failed_sample_blocks_only_its_own_report(write_workflow, body):
-    assert simulate_jobs(write_workflow(ALIGN + body.replace("@", "align")))[-1] == {"a", "c"}
+    assert simulate_appends(write_workflow(ALIGN + body.replace("@", "align")))[-1] == {"a", "c"}
 
 
 @pytest.mark.parametrize(
@@ -250,7 +256,7 @@ def test_item_of_a_map_with_coerced_keys_depends_on_its_sample(write_workflow, m
     body = f"""{ALIGN} {map_type} files = {expression}
       scatter (i in range(3)) {{ call library.t {{ tag = ids[i], ready = defined({item}) }} }}"""
 
-    assert simulate_jobs(write_workflow(body))[-1] == {"a", "c"}
+    assert simulate_appends(write_workflow(body))[-1] == {"a", "c"}
 
 
 @pytest.mark.parametrize("choice", ["if false then other else own", "select_first([own, other])"])
@@ -261,7 +267,7 @@ def test_item_of_a_chosen_map_depends_on_its_key_in_each_map(write_workflow, cho
       Map[String, File] files = {choice}
       scatter (i in range(3)) {{ call library.t {{ tag = ids[i], ready = defined(files[ids[i]]) }} }}"""
 
-    assert simulate_jobs(write_workflow(body))[-1] == expected
+    assert simulate_appends(write_workflow(body))[-1] == expected
 
 
 @pytest.mark.parametrize("key_type", ["String", "Float"])
@@ -271,10 +277,9 @@ def test_item_of_a_chosen_map_with_coerced_keys_depends_on_its_sample(write_work
       Map[{key_type}, String] paths = select_first([given, as_map(zip([7, 8, 9], prefix("", align.f))), defaults])
       scatter (i in range(3)) {{ call library.t {{ tag = ids[i], ready = defined(paths[i + 7]) }} }}"""
 
-    assert simulate_jobs(write_workflow(body))[-1] == {"a", "c"}
+    assert simulate_appends(write_workflow(body))[-1] == {"a", "c"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parts are matched by position")
 @pytest.mark.parametrize(
     ("declarations", "file"),
     [
@@ -294,7 +299,7 @@ def test_rearranged_item_is_not_blocked_by_another_sample(write_workflow, declar
     body = f"""{ALIGN} {declarations}
       scatter (i in range(3)) {{ call library.t {{ tag = ids[i], ready = defined({file}) }} }}"""
 
-    assert simulate_jobs(write_workflow(body))[-1] == {"a", "c"}
+    assert simulate_appends(write_workflow(body))[-1] == {"a", "c"}
 
 
 @pytest.mark.parametrize(
@@ -315,7 +320,7 @@ def test_transposed_row_depends_on_each_cell_of_its_sample(write_workflow, decla
     body = f"""{ALIGN} Array[Array[String]] columns = [ids, prefix("", align.f)] {declarations}
       scatter (row in transpose({columns})) {{ call library.t {{ tag = row[0] }} }}"""
 
-    assert simulate_jobs(write_workflow(body))[-1] == {"a", "c"}
+    assert simulate_appends(write_workflow(body))[-1] == {"a", "c"}
 
 
 @pytest.mark.parametrize(
@@ -334,7 +339,7 @@ def test_transposed_samples_stay_independent(write_workflow, declarations, rows)
         scatter (j in range(2)) {{ call library.t as shard {{ tag }} }} scatter (f in shard.f) {{ File copy = f }} }}
       {declarations} scatter (i in range(3)) {{ call library.t {{ tag = ids[i], file = transpose({rows})[0][i] }} }}"""
 
-    assert simulate_jobs(write_workflow(body))[-1] == {"a", "c"}
+    assert simulate_appends(write_workflow(body))[-1] == {"a", "c"}
 
 
 @pytest.mark.parametrize(
@@ -349,10 +354,10 @@ def test_transposed_samples_stay_independent(write_workflow, declarations, rows)
     ],
 )
 def test_failed_sample_blocks_a_reference_to_all_samples(write_workflow, body):
-    assert not any(simulate_jobs(write_workflow(f'{ALIGN} call library.t as index {{ tag = "inner" }} {body}')))
+    assert not any(simulate_appends(write_workflow(f'{ALIGN} call library.t as index {{ tag = "inner" }} {body}')))
 
 
-def test_reference_to_an_ancestor_costs_no_job(write_workflow):
+def test_reference_to_an_ancestor_costs_no_append(write_workflow):
     body = """call library.t as index { tag = "index" }
       scatter (tag in ids) {
         call library.t as align { tag, file = index.f }
@@ -363,17 +368,17 @@ def test_reference_to_an_ancestor_costs_no_job(write_workflow):
       call library.t as joint { tag = "joint", files = bam }
       scatter (f in align.f) { call library.t as report { tag = "report", file = joint.f } }"""
 
-    assert simulate_jobs(write_workflow(body)) == [{"index", "a", "b", "c", "joint", "report"}]
+    assert simulate_appends(write_workflow(body)) == [{"index", "a", "b", "c", "joint", "report"}]
 
 
 def test_reference_of_each_sample_to_all_samples_takes_linear_time(write_workflow, monkeypatch):
-    visit, iterate_task_ids = Mock(side_effect=str), ordering._iterate_task_ids
-    monkeypatch.setattr(ordering, "_iterate_task_ids", lambda each: map(visit, iterate_task_ids(each)))
+    visit, iterate_task_ids = Mock(side_effect=str), ordering.iterate_task_ids
+    monkeypatch.setattr(ordering, "iterate_task_ids", lambda each: map(visit, iterate_task_ids(each)))
     body = """scatter (i in range(100)) { call library.t as align { tag = "inner" } }
       call library.t as joint { tag = "inner", files = align.f }
       scatter (i in range(100)) { call library.t { tag = "~{i}", file = joint.f, disk = length(align.f) } }"""
 
-    assert len(simulate_jobs(write_workflow(body))[-1]) == 100
+    assert len(simulate_appends(write_workflow(body))[-1]) == 100
     assert visit.call_count < 1000
 
 
@@ -383,7 +388,7 @@ def test_pending_collection_is_indexed_once_for_all_lookups(write_workflow, monk
       Map[Int, Int] numbers = as_map(zip(range(20), align.n))
       scatter (i in range(20)) { call library.t { tag = "~{i}-~{numbers[i]}" } }"""
 
-    assert len(simulate_jobs(write_workflow(body))[-1]) == 20
+    assert len(simulate_appends(write_workflow(body))[-1]) == 20
     assert iterate_sources.call_count == 1
 
 
@@ -391,7 +396,7 @@ def test_scatter_over_the_keys_of_a_struct_with_a_gathered_output(write_workflow
     body = """scatter (i in range(2)) { call library.t as align { tag = "inner" } }
       Holder holder = Holder { n: 1, files: align.f } scatter (tag in keys(holder)) { call library.t { tag } }"""
 
-    assert simulate_jobs(write_workflow(body))[-1] == {"f", "n", "files"}
+    assert simulate_appends(write_workflow(body))[-1] == {"f", "n", "files"}
 
 
 def test_keys_of_chosen_maps_are_encoded_once_for_all_lookups(write_workflow, monkeypatch):
@@ -400,5 +405,5 @@ def test_keys_of_chosen_maps_are_encoded_once_for_all_lookups(write_workflow, mo
       Map[Int, File] first = as_map(zip(range(50), align.f)) Map[Int, File] second = as_map(zip(range(50), align.f))
       scatter (i in range(50)) { call library.t { tag = "a", file = (if i < 9 then first else second)[i] } }"""
 
-    assert simulate_jobs(write_workflow(body))[-1] == {"a"}
+    assert simulate_appends(write_workflow(body))[-1] == {"a"}
     assert encode_key.call_count < 50 * 50

@@ -83,10 +83,9 @@ def test_map_with_a_repeated_key_has_no_items(list_reports):
 def test_sample_is_released_only_with_its_iteration(list_releases):
     body = "scatter (x in select_all(passed)) { call echo as report { s = read_string(x) } }"
 
-    *earlier, last = list_releases(WORKFLOW.replace("BODY", body))
+    releases = list_releases(WORKFLOW.replace("BODY", body))
 
-    assert last == {"1": {"1/echo", "1/report"}, "2": {"2/echo", "2/report"}}
-    assert all(each in ({}, last) for each in earlier)
+    assert releases == {"1": {"1/echo", "1/report"}, "2": {"2/echo", "2/report"}}
 
 
 def test_sample_whose_item_depends_on_another_sample_is_not_released(list_releases):
@@ -95,10 +94,10 @@ def test_sample_whose_item_depends_on_another_sample_is_not_released(list_releas
 
     releases = list_releases(WORKFLOW.replace("BODY", body))
 
-    assert releases[-1] == {"1": {"1/echo", "1/report"}} and not any("2" in each for each in releases)
+    assert releases == {"1": {"1/echo", "1/report"}}
 
 
-def test_item_that_needs_a_further_job_is_awaited(list_reports):
+def test_item_that_needs_a_further_append_is_awaited(list_reports):
     reports = list_reports("""call echo as late { s = "~{n[0] + 6}" }
       scatter (i in range(3)) { Array[Int] row = if i == 0 then range(read_int(late.f) - 5) else [n[i]] }
       scatter (x in flatten(row)) { call echo as report { s = "~{x}" } }""")

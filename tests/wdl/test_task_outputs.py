@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 
 from forerun import ClusterUnavailableError, ForerunError, InvalidInputError
-from forerun.wdl import run_wdl
+from forerun.wdl import jobs, run_wdl
+from tests.wdl.test_workflows import list_appended_ids
 
 TEXT = "String text = read_string(stdout())"
 INPUT = 'File f = write_lines(["no"])'
@@ -18,68 +19,68 @@ CASES = {
         "",
         "mkdir a.d; echo ok > a.d/v; ln -s a.d/v a.vcf",
         'String text = read_string(glob("a.*")[0])',
-        1,
+        False,
     ),
     "link_beside_an_input_into_a_matched_directory": (
         INPUT,
         "mkdir a.d; echo ok > a.d/v; ln -s $PWD/a.d/v ~{f}.i",
         f'Array[File] all = glob("*") File g = "~{{f}}.i" {READ_G}',
-        1,
+        False,
     ),
     "broken_link_beside_a_deeper_glob": (
         "",
         "mkdir d; echo ok > d/a; ln -s absent link; mkfifo pipe",
         'Array[File] top = glob("*") String text = read_string(glob("*/*")[0])',
-        1,
+        False,
     ),
-    "env_status": ('env String status = "ok"', "echo $status", f'{TEXT} File? log = "log"', 1),
-    "equal_writes": ("", 'rm ~{write_lines(["ok"])}; cat ~{write_lines(["ok"])}', TEXT, 1),
-    "touched_input": ('File f = write_lines(["ok"])', "touch ~{f}", f"File g = f {READ_G}", 1),
+    "env_status": ('env String status = "ok"', "echo $status", f'{TEXT} File? log = "log"', False),
+    "equal_writes": ("", 'rm ~{write_lines(["ok"])}; cat ~{write_lines(["ok"])}', TEXT, False),
+    "touched_input": ('File f = write_lines(["ok"])', "touch ~{f}", f"File g = f {READ_G}", False),
     "input_with_printed_path": (
         'File f = write_lines(["ok"])',
         "echo ~{f}",
         f"File g = read_string(stdout()) {READ_G}",
-        2,
+        True,
     ),
-    "edited_input_that_no_output_names": (INPUT, "sed -i s/no/ok/ ~{f}; cat ~{f}", TEXT, 1),
+    "edited_input_that_no_output_names": (INPUT, "sed -i s/no/ok/ ~{f}; cat ~{f}", TEXT, False),
     "optional_file_beside_an_input_with_printed_path": (
         INPUT,
         "echo ok > ~{f}.csi; echo ~{f}.csi",
         "File? g = read_string(stdout()) String text = read_string(select_first([g]))",
-        3,
+        True,
     ),
     "printed_pattern_beside_an_input": (
         INPUT,
         "echo ok > ~{f}.csi; echo '~{f}.*'",
         f"File g = glob(read_string(stdout()))[0] {READ_G}",
-        3,
+        True,
     ),
-    "suffix_of_a_match": ("", DATED_BAM, f'File bam = glob("*.bam")[0] File g = bam + ".bai" {READ_G}', 2),
-    "substitution_in_a_match": ("", DATED_BAM, f'File g = sub(glob("*.bam")[0], "bam$", "bai") {READ_G}', 2),
+    "suffix_of_a_match": ("", DATED_BAM, f'File bam = glob("*.bam")[0] File g = bam + ".bai" {READ_G}', True),
+    "substitution_in_a_match": ("", DATED_BAM, f'File g = sub(glob("*.bam")[0], "bam$", "bai") {READ_G}', True),
     "directory_named_after_a_match": (
         "",
         "mkdir a_qc; echo ok > a_qc/text; touch a_qc.zip; date +%N > log",
         'Directory? d = basename(glob("*_qc.zip")[0], ".zip") String text = if size(d) == 3.0 then "ok" else "no"',
-        2,
+        True,
     ),
     "directory_that_a_glob_matches": (
         "",
         "mkdir a_qc; echo ok > a_qc/text; touch a_qc.zip",
         'Directory? d = sub(glob("a*")[0], ".zip$", "") String text = if defined(d) then "ok" else "no"',
-        2,
+        True,
     ),
-    "name_that_no_pattern_predicts": ("", DATED_BAM, f'File g = sub(glob("*m")[0], "bam$", "bai") {READ_G}', 3),
-    "comparison_with_a_missing_file": (INPUT, 'echo ~{if contains([f], "absent") then "no" else "ok"}', TEXT, 1),
+    "name_that_no_pattern_predicts": ("", DATED_BAM, f'File g = sub(glob("*m")[0], "bam$", "bai") {READ_G}', True),
+    "comparison_with_a_missing_file": (INPUT, 'echo ~{if contains([f], "absent") then "no" else "ok"}', TEXT, False),
 }
 
 
-@pytest.mark.parametrize(("declarations", "command", "outputs", "job_count"), CASES.values(), ids=CASES)
-def test_task_output(run_source, declarations, command, outputs, job_count):
+@pytest.mark.parametrize(("declarations", "command", "outputs", "may_append"), CASES.values(), ids=CASES)
+def test_task_output(run_source, declarations, command, outputs, may_append):
     result = run_source(f"task t {{ {declarations} command <<< {command} >>> output {{ {outputs} }} }}")
 
     assert result.outputs["t.text"] == "ok"
     assert "t.g" not in result.outputs or Path(result.outputs["t.g"]).read_text() == "ok\n"
-    assert len(result.job_ids) <= job_count
+    assert may_append or not list_appended_ids(result.directory)
 
 
 @pytest.mark.parametrize(
@@ -227,6 +228,7 @@ def test_outage_during_a_read_is_no_error_of_the_expression(run_source, client, 
         workflow w { call t output { Int number = length([read_int(t.out)]) + 1 } }"""
     with monkeypatch.context() as patch, pytest.raises(ClusterUnavailableError):
         patch.setattr(client, "read_file", raise_outage)
+        patch.setattr(jobs, "MAX_OUTAGE_S", 0)
         run_source(text)
 
     assert run_source(text).outputs == {"w.number": 2}
@@ -351,6 +353,7 @@ def test_name_in_an_output_section_does_not_permit_the_clients_file(client, tmp_
         'Array[String] lines = read_lines(stdout())  Int time = read_int("date")  Float s = read_float(stderr())',
         'File log = "date"  String started = read_string(log)  Float bytes = size(log)',
         'Array[File] logs = glob("d*")  Pair[Int, File] pair = (1, "date")',
+        'Int time = read_json("date")  Array[Array[String]] rows = read_tsv(stdout())',
     ],
 )
 def test_unused_output_of_any_type_is_not_audited(run_source, outputs):

@@ -1,4 +1,4 @@
-"""Outputs equal those of miniwdl's runner, in as few jobs as the workflow's values allow."""
+"""Outputs equal those of miniwdl's runner, and a call is appended only if it needs a value."""
 
 import json
 from pathlib import Path
@@ -9,8 +9,7 @@ from forerun import ForerunError, InvalidInputError, verify_ledger
 from forerun.wdl import run_wdl
 from forerun.wdl.calls import CallOptions
 from forerun.wdl.document import Invocation
-from forerun.wdl.jobs import JobSeries
-from forerun.wdl.run_directory import open_run_directory
+from forerun.wdl.planner import JobPlanner
 from tests.harness.blob_files import list_blobs
 from tests.harness.support import wait_until
 from tests.wdl.reference import read_paths, run_reference
@@ -38,15 +37,21 @@ def read_ledger(directory):
     return {line["id"]: line for line in map(json.loads, (directory / "ledger.jsonl").read_text().splitlines())}
 
 
-@pytest.mark.parametrize(("name", "job_count"), [("static", 1), ("outputs", 1), ("dynamic", 4), ("recent", 1)])
-def test_outputs_equal_those_of_miniwdl(client, tmp_path, samples, name, job_count):
+def list_appended_ids(directory):
+    """Return the tasks that the first submissions of the runs at or below directory lack."""
+    paths = directory.glob("**/appends/*.jsonl")
+    return [json.loads(line)["id"] for path in paths for line in path.read_text().splitlines()[1:]]
+
+
+@pytest.mark.parametrize("name", ["static", "outputs", "dynamic", "recent"])
+def test_outputs_equal_those_of_miniwdl(client, tmp_path, samples, name):
     inputs = {"static.samples": samples} if name == "static" else {}
     expected = run_reference(WORKFLOWS / f"{name}.wdl", inputs, tmp_path / "reference")
 
     result = run_wdl(WORKFLOWS / f"{name}.wdl", inputs, tmp_path / "runs", client=client)
 
     assert read_paths(result.outputs) == read_paths(expected)
-    assert len(result.job_ids) == job_count
+    assert bool(list_appended_ids(result.directory)) == (name == "dynamic")
     assert verify_ledger(result.directory / "ledger.jsonl", result.directory / "calls").passed
     ledger, sources = read_ledger(result.directory), json.loads((result.directory / "values.json").read_text())
     assert sources == {task_id: ledger[task_id]["digest"] for task_id in sources}
@@ -90,7 +95,7 @@ def test_failed_sample_does_not_stop_the_expansion_of_the_others(client, tmp_pat
     assert read_ledger(directory)["index-0/again"]["reused_from"] not in result.job_ids
 
 
-def test_failed_call_does_not_run_again_in_a_further_job(client, tmp_path):
+def test_failed_call_is_counted_once_beside_an_appended_one(client, tmp_path):
     text = """
         task invert { input { Int number } command <<< expr 60 / ~{number} >>> output { File out = stdout() } }
         task count { input { File file Int number } command <<< wc ~{file} >>> }
@@ -109,9 +114,8 @@ def test_failed_call_does_not_run_again_in_a_further_job(client, tmp_path):
     with pytest.raises(ForerunError, match=r"(?s)number-1/invert: .*division by zero"):
         run_wdl(write_wdl(tmp_path, text), {}, tmp_path, client=client, on_progress=record_report)
 
-    first, second = reports.values()
-    assert (second.failed_count, second.blocked_count, second.released_group_count) == (1, 1, 1)
-    assert first.job_id in second.failures[0].message and "expr" not in second.failures[0].message
+    (report,) = reports.values()
+    assert (report.state, report.failed_count, report.released_group_count) == ("failed", 1, 1)
 
 
 @pytest.mark.parametrize("invalid_text", [r"a\u0000", r"a\ud800"])
@@ -155,13 +159,12 @@ def test_long_chain_of_calls_expands_without_deep_recursion(tmp_path):
           scatter (index in [0]) {{ {" ".join(calls)} call copy as copy0 }}
         }}"""
 
-    with open_run_directory(tmp_path, "main", None) as run:
-        expansion = JobSeries(Invocation(write_wdl(tmp_path, text), {}), CallOptions(), run).expansion
+    expansion = JobPlanner(Invocation(write_wdl(tmp_path, text), {}), CallOptions(), tmp_path / "files").expansion
 
     assert (len(expansion.lines), expansion.lines[-1]["inputs"]) == (302, ["index-0/copy300"])
 
 
-def test_value_that_changes_in_a_further_job_is_expanded_again(client, tmp_path):
+def test_call_that_changes_after_its_submission_keeps_its_value(client, tmp_path):
     scripts = {"read": "echo old > text"}
     text = """
         task read { command <<< >>> output { String text = read_string("text") } }
@@ -178,22 +181,22 @@ def test_value_that_changes_in_a_further_job_is_expanded_again(client, tmp_path)
     path = write_wdl(tmp_path, text)
     result = run_wdl(path, {}, tmp_path, client=client, postprocess=scripts, on_progress=edit_script)
 
-    assert (result.outputs, len(result.job_ids)) == ({"main.texts": ["new", "new"]}, 4)
+    assert result.outputs == {"main.texts": ["old", "old"]}
 
 
-def test_interrupted_run_continues_with_the_jobs_that_it_submitted(client, tmp_path):
+def test_interrupted_run_continues_with_the_job_that_it_submitted(client, tmp_path):
     job_ids = {}
 
-    def interrupt_second_job(report):
+    def interrupt_after_append(report):
         job_ids[report.job_id] = None
-        if len(job_ids) == 2:
+        if report.append_count:
             raise KeyboardInterrupt
 
     with pytest.raises(KeyboardInterrupt):
-        run_wdl(WORKFLOWS / "dynamic.wdl", {}, tmp_path, client=client, on_progress=interrupt_second_job)
+        run_wdl(WORKFLOWS / "dynamic.wdl", {}, tmp_path, client=client, on_progress=interrupt_after_append)
 
     result = run_wdl(WORKFLOWS / "dynamic.wdl", {}, tmp_path, client=client)
-    assert result.job_ids[:2] == list(job_ids)
+    assert result.job_ids == list(job_ids)
     assert result.outputs["dynamic.values"] == [[303000, 1000], [303000, 2000], [303000, 3000]]
     repeated = run_wdl(WORKFLOWS / "dynamic.wdl", {}, tmp_path, client=client, reuse=result.job_ids[-1])
     assert repeated.directory != result.directory
@@ -245,7 +248,7 @@ def test_invalid_invocation_is_refused_before_a_cluster_starts(tmp_path, text, a
     assert not list(tmp_path.glob("*/cluster"))
 
 
-def test_further_job_reuses_a_bam_without_publishing_it(client, shared_cluster, tmp_path):
+def test_appended_call_reads_a_bam_without_publishing_it(client, shared_cluster, tmp_path):
     text = """
         task align { command <<< seq -f bam%g 40000 > a.bam; seq -f part%g 40000 > b.bam >>>
           output { File bam = "a.bam" Array[File] parts = glob("b*.bam") }
@@ -265,11 +268,9 @@ def test_further_job_reuses_a_bam_without_publishing_it(client, shared_cluster, 
 
     result = run_wdl(write_wdl(tmp_path, text), {}, tmp_path, client=client)
 
-    assert (result.outputs, len(result.job_ids)) == ({"main.lines": [40000, 40000]}, 2)
-    assert read_ledger(result.directory)["align"]["reused_from"] == result.job_ids[0]
-    for job_id in result.job_ids:
-        published = (each for each in client.iterate_results(job_id) if each.record.published)
-        assert {path for each in published for path in each.files} <= {"_streams/stdout.txt"}
+    assert result.outputs == {"main.lines": [40000, 40000]} and "count" in list_appended_ids(result.directory)
+    published = (each for each in client.iterate_results(result.job_ids[0]) if each.record.published)
+    assert {path for each in published for path in each.files} <= {"_streams/stdout.txt"}
     digests = {file.digest for file in client.list_outputs(result.job_ids[-1])["align"].files if file.data is None}
     assert len(digests) == 2
     wait_until(

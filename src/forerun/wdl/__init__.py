@@ -1,4 +1,4 @@
-"""Runs WDL workflows as a series of jobs. docs/wdl.md is the manual, and journal/wdl.md gives the reasons."""
+"""Runs WDL workflows as open jobs. docs/wdl.md is the manual, and journal/wdl.md gives the reasons."""
 
 from forerun.wdl.run import WdlResult, run_wdl
 

@@ -30,9 +30,9 @@ from forerun.wdl.paths import (
 from forerun.wdl.preconditions import (
     Precondition,
     UncheckableError,
-    can_fail,
     list_path_preconditions,
     list_preconditions,
+    list_unparsed_preconditions,
 )
 from forerun.wdl.references import can_return_reference
 from forerun.wdl.runtime import IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
@@ -80,8 +80,8 @@ class TaskCall:
     ) -> None:
         """unused_names are the outputs that the calling workflow never refers to. added_outputs are kept too."""
         self._evaluator, self._task, self._inputs = evaluator, task, inputs
-        self._has_image = options.fetch_image is not None and _can_have_image(evaluator, task, task_id, inputs)
-        self._scope = scope = TaskScope(evaluator, task, task_id, inputs, self._has_image)
+        has_image = options.fetch_image is not None and _can_have_image(evaluator, task, task_id, inputs)
+        self._scope = scope = TaskScope(evaluator, task, task_id, inputs, has_image)
         environment = self._evaluate_declarations()
         self._runtime = runtime = self._evaluate_runtime(inputs, options)
         self._set_task_value()
@@ -89,7 +89,8 @@ class TaskCall:
         input_paths, external_files = dict(scope.input_paths), dict(scope.external_files)
         scope.start_outputs()
         self._unknowns: dict[str, Unknown] = {}  # For each output whose value needs the result.
-        self._unchecked_names: set[str] = set()  # The outputs that can fail although the task has committed.
+        self._has_unchecked_outputs = False  # The script's checks do not cover one.
+        self._may_miss_file = False  # One of those may name a file that the task does not keep.
         with evaluator.files.hide_result(task_id):
             self._discarded = self._find_discarded_outputs(unused_names)
             scope.forget_outputs()
@@ -154,29 +155,20 @@ class TaskCall:
         return outputs
 
     @property
-    def has_unchecked_outputs(self) -> bool:
-        """Whether an output that is still unknown can fail although the task commits. Follows evaluate_outputs."""
-        scope = self._scope
-        return any(
-            isinstance(value := scope.get_value(each.name), Unknown)
-            or can_fail(self._evaluator, scope, each.expr, value, each.type)
-            for each in self._task.outputs
-            if each.expr and each.name in self._unchecked_names
-        )
+    def is_unchecked(self) -> bool:
+        """Whether an expression can still fail although the task commits. Follows evaluate_outputs."""
+        scope, names = self._scope, {each.name for each in self._task.outputs}
+        if not self._evaluator.files.is_committed(scope.task_id):
+            return self._has_unchecked_outputs or not scope.unchecked_names <= names
+        values = map(scope.get_value, names - self._discarded.keys())
+        return bool(scope.unchecked_names) or any(isinstance(each, Unknown) for each in values)
 
-    def has_unchecked_declarations(self) -> bool:
-        """Return whether a declaration that did not delay the call can still fail."""
-        declarations = (self._task.inputs or []) + self._task.postinputs
-        if not (
-            evaluated := [(each, each.expr) for each in declarations if each.expr and each.name not in self._inputs]
-        ):
-            return False
-        # A branch that is not chosen must not add an input to the call's own scope.
-        scope = TaskScope(self._evaluator, self._task, self._scope.task_id, self._inputs, self._has_image)
-        return any(
-            can_fail(self._evaluator, scope, expression, self._scope.get_value(each.name), each.type)
-            for each, expression in evaluated
-        )
+    def may_add_tasks(self) -> bool:
+        """Return whether a result may require a task that publishes a file, or that executes the call again."""
+        declarations = (*(self._task.inputs or ()), *self._task.postinputs, *self._task.outputs)
+        expressions = (each.expr for each in declarations if each.expr and each.name in self._scope.unchecked_names)
+        may_miss_file = self._may_miss_file and self.is_unchecked
+        return may_miss_file or any(self._evaluator.has_late_reads(each, self._scope) for each in expressions)
 
     def _format_source(self, path: str, options: CallOptions) -> str | dict[str, object]:
         if is_object_url(path):
@@ -206,7 +198,7 @@ class TaskCall:
                 raise PendingError
         try:
             validate_mounts_and_environment((), environment)
-        except ValueError as error:  # The whole job would be refused, with the other samples' calls.
+        except ValueError as error:  # The whole append would be refused, with the other samples' calls.
             raise Error.EvalError(self._task, str(error)) from None
         return environment
 
@@ -223,7 +215,7 @@ class TaskCall:
     def _set_task_value(self, **output_members: int) -> None:
         task, runtime = self._task, self._runtime
         if has_source_relative_paths(self._scope.wdl_version):
-            members = {"name": task.name, "id": self._scope.task_id, "container": runtime.image, "attempt": 0}
+            members = {"name": task.name, "id": self._scope.call_id, "container": runtime.image, "attempt": 0}
             sizes = {"cpu": float(runtime.cpus), "memory": runtime.memory_bytes or DEFAULT_TASK_MEMORY_BYTES}
             metadata = {name: Expr._meta_value_to_json(getattr(task, name)) for name in ("meta", "parameter_meta")}
             data = {**members, **sizes, **metadata, **output_members, "gpu": [], "fpga": [], "disks": {}, "ext": {}}
@@ -268,17 +260,18 @@ class TaskCall:
             output = None if scope.is_input_path(value.value) else scope.find_own_output(value.value)
             return [Precondition(output, is_directory=None)] if output else []
         preconditions, is_complete = self._list_output_preconditions(declaration)
-        if not is_complete:
-            raise UncheckableError
-        return preconditions
+        return preconditions if is_complete else list_unparsed_preconditions(self._evaluator, scope, declaration.expr)
 
     def _find_preconditions(self) -> list[Precondition]:
         preconditions = list(chain.from_iterable(self._discarded.values()))
         for declaration in self._iterate_outputs(self._discarded):
             added, is_complete = self._list_output_preconditions(declaration)
             preconditions += added
-            if not is_complete:
-                self._unchecked_names.add(declaration.name)
+            if not is_complete and declaration.expr:
+                arguments = (each for each, _ in list_inspected_arguments(declaration.expr))
+                values = (self._evaluator.evaluate_operand(each, self._scope) for each in arguments)
+                self._may_miss_file |= has_paths(declaration.type) or Unknown in map(type, values)
+                self._has_unchecked_outputs = True
         return preconditions
 
     def _list_output_preconditions(self, declaration: Tree.Decl) -> tuple[list[Precondition], bool]:
@@ -287,7 +280,7 @@ class TaskCall:
         assert declaration.expr
         if not isinstance(value := scope.get_value(declaration.name), Unknown):
             preconditions = list_path_preconditions(evaluator, scope, value, declaration.type)
-            return preconditions, not can_fail(evaluator, scope, declaration.expr, value, declaration.type)
+            return preconditions, declaration.name not in scope.unchecked_names
         try:
             return list_preconditions(evaluator, scope, declaration.expr, declaration.type), True
         except UncheckableError:

@@ -1,7 +1,6 @@
 """`forerun check` for a workflow: expands it with the outputs of the first executions, until no call is left."""
 
 import os
-from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import Any
@@ -18,11 +17,10 @@ from forerun.paths import parse_local_path
 from forerun.wdl.calls import CallOptions, TaskLine
 from forerun.wdl.check_inputs import reduce_inputs
 from forerun.wdl.document import Invocation
-from forerun.wdl.expansion import Expansion
+from forerun.wdl.expansion import Expansion, History
 from forerun.wdl.files import JobResults, RunFiles
 from forerun.wdl.images import ImageTable
-from forerun.wdl.labels import LabelTable
-from forerun.wdl.paths import CallOutput, is_object_url
+from forerun.wdl.paths import is_object_url
 from forerun.wdl.runtime import parse_filter_option
 
 _WORKFLOW_STEP = "(workflow)"
@@ -79,9 +77,10 @@ def check_wdl(
 
 class _Expander:
     def __init__(self, session: Session, invocation: Invocation, options: CallOptions) -> None:
-        self._session, self._invocation, self._options = session, invocation, options
-        self._labels, self._added_outputs = LabelTable(), defaultdict[str, set[CallOutput]](set)
-        self._expand_workflow(JobResults())
+        self._session, self._results = session, JobResults(read_file=session.read_file)
+        files = RunFiles(session.directory / "files", invocation.host_paths, self._results)
+        self._expand_workflow = partial(Expansion, invocation.target, invocation.inputs, files, options, History())
+        self.expansion = self._expand_workflow()
 
     def read_samples(self) -> JobSamples | None:
         text = json.Encoder().encode_lines([{"job": {"entrypoint": False}}, *self.expansion.lines])
@@ -96,10 +95,11 @@ class _Expander:
                 selected = groups or samples.rank_groups()[:1]
             selected = self._session.run_samples(samples, selected, self._session.directory)
             groups = selected or groups
-            outputs = self._session.list_outputs()
-            file_sets = {task_id: output for task_id, output in outputs.items() if output}
-            publisher_ids, failed_ids = {each: [each] for each in file_sets}, outputs.keys() - file_sets.keys()
-            self._expand_workflow(JobResults(file_sets, publisher_ids, self._session.read_file, failed_ids))
+            outputs, results = self._session.list_outputs(), self._results
+            results.file_sets = {task_id: output for task_id, output in outputs.items() if output}
+            results.publisher_ids = {each: [each] for each in results.file_sets}
+            results.failed_ids = outputs.keys() - results.file_sets.keys()
+            self.expansion = self._expand_workflow()
         return groups or []
 
     def has_only_groups(self, groups: list[str], peers: list[str]) -> bool:
@@ -114,16 +114,3 @@ class _Expander:
             checks.append(StepCheck(_WORKFLOW_STEP, "not checked", message=message))
         samples = self.read_samples()
         return self._session.create_report(groups, samples.list_steps() if samples else [], checks)
-
-    def _expand_workflow(self, results: JobResults) -> None:
-        """A task that did not keep a file which its outputs name gets another line, and so runs again."""
-        invocation = self._invocation
-        files = RunFiles(self._session.directory / "files", invocation.host_paths, results)
-        self.expansion = Expansion(
-            invocation.target, invocation.inputs, files, self._options, self._labels, self._added_outputs
-        )
-        for output in files.uncollected_outputs:
-            self._added_outputs[output.task_id].add(output)
-        if task_ids := {each.task_id for each in files.uncollected_outputs}:
-            file_sets = {task_id: each for task_id, each in results.file_sets.items() if task_id not in task_ids}
-            self._expand_workflow(JobResults(file_sets, results.publisher_ids, results.read_file, results.failed_ids))

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 from WDL import Error, Expr, Tree, Type, Value
 
-from forerun.wdl.evaluation import iterate_nodes, list_items
+from forerun.wdl.evaluation import get_member, iterate_nodes, list_items
 from forerun.wdl.ordering import BLOCKED, SATISFIED, Prerequisites, merge_prerequisites
 from forerun.wdl.partial_collections import (
     PARTIAL_FUNCTIONS,
@@ -22,7 +22,7 @@ from forerun.wdl.partial_collections import (
     has_partial_items,
     list_partial_items,
 )
-from forerun.wdl.values import PartialValue, PendingError, Unknown, cache_by_identity, require_value
+from forerun.wdl.values import PartialValue, PendingError, Unknown, cache_by_identity, has_type, require_value
 
 Evaluate = Callable[[Expr.Base], PartialValue]
 PartGetter = Callable[[Any], "Dependencies"]  # Takes an index or a member's name, since a coercion can change a key.
@@ -166,20 +166,42 @@ def list_itemized_names(workflow: Tree.Workflow) -> set[str]:
 def _merge_choices(
     expression: Expr.Base, choices: Sequence[Expr.Base], operands: Sequence[Dependencies], evaluate: Evaluate
 ) -> Dependencies:
-    """expression has the value of one of choices. An entry of a map depends on the entry with its key in each."""
-    merged = merge_dependencies(operands)
-    if not (isinstance(map_type := expression.type, Type.Map) and merged.get_part):
-        return merged
-
-    @cache
-    def list_values() -> list[PartialValue]:
-        return list(map(evaluate, choices))
+    """expression has the value of one of choices."""
+    list_values = cache(lambda: list(map(evaluate, choices)))
 
     @cache
     def find_chosen_position() -> int:
         if isinstance(expression, Expr.IfThenElse):
             return 0 if require_value(evaluate(expression.condition)).value else 1
         return next((position for position, each in enumerate(list_values()) if not isinstance(each, Value.Null)), 0)
+
+    return _merge_by_key(expression.type, operands, list_values, find_chosen_position)
+
+
+def _merge_by_key(
+    value_type: Type.Base,
+    operands: Sequence[Dependencies],
+    list_values: Callable[[], list[PartialValue]],
+    find_chosen_position: Callable[[], int],
+) -> Dependencies:
+    """An entry of a map depends on the entry with its key in each choice, also within a pair or a struct."""
+    merged = merge_dependencies(operands)
+
+    def get_member_part(name: Any) -> Dependencies:
+        _require_key_type(name, str)
+        members = getattr(value_type, "members", None) or dict(
+            zip(("left", "right"), value_type.parameters, strict=True)
+        )
+        list_members = cache(
+            lambda: [get_member(each, None if type(each) is Value.Null else name) for each in list_values()]
+        )
+        parts = [each.select_part(name) for each in operands]
+        return _merge_by_key(members[name], parts, list_members, find_chosen_position)
+
+    if merged.get_part and isinstance(value_type, Type.Pair | Type.StructInstance):
+        return merged._replace(get_part=get_member_part) if has_type(value_type, (Type.Map,)) else merged
+    if not (isinstance(map_type := value_type, Type.Map) and merged.get_part):
+        return merged
 
     def get_part(index: object) -> Dependencies:
         if not isinstance(index, int):

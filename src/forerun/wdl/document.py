@@ -34,6 +34,7 @@ class Invocation:
         self.target = _select_target(document, task_name)
         documents = list(_iterate_documents(document))
         self.task_names = {task.name for each in documents for task in each.tasks}
+        self.source_texts = [each.source_text for each in documents]
         self.host_paths = HostPaths()
         for each in documents:
             if has_source_relative_paths(each.effective_wdl_version) and not is_uri(each.pos.abspath):

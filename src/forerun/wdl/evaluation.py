@@ -31,6 +31,7 @@ from forerun.wdl.values import (
     create_array,
     has_paths,
     has_text,
+    is_safe_coercion,
     iterate_outputs,
     iterate_paths,
     iterate_required_paths,
@@ -38,6 +39,7 @@ from forerun.wdl.values import (
 )
 
 _MapIndex = dict[tuple[type, object], tuple[int, Value.Base]]  # The index and the item of each entry, by key.
+_TOTAL_FUNCTIONS = {"defined", "flatten", "length", "select_all"}  # Evaluator itself evaluates their operands.
 
 
 class Scope(Env.Bindings[Value.Base], ABC):
@@ -46,6 +48,13 @@ class Scope(Env.Bindings[Value.Base], ABC):
     wdl_version: str
     task_id: str  # Of a workflow's scope, the corresponding prefix.
     directory: str  # Where relative paths start.
+    # Replaces the paths at which this scope sees files of the client's host. RunFiles keeps it, but must not the scope.
+    resolve_external_paths: Callable[[str], str] = str
+
+    @property
+    def call_id(self) -> str:
+        """task_id without the suffix of a repeated execution."""
+        return self.task_id.partition("+")[0]
 
     @abstractmethod
     def get_value(self, name: str) -> PartialValue: ...
@@ -61,10 +70,6 @@ class Scope(Env.Bindings[Value.Base], ABC):
     def resolve_content(self, content: bytes) -> bytes:
         """Translate the paths in a file that a `write_` function creates, if only other scopes will read it."""
         return content
-
-    def resolve_external_paths(self, text: str) -> str:
-        """Replace the paths at which this scope sees files of the client's host."""
-        return text
 
     def call_output_function(self, name: str, argument: str = "") -> Value.Base:
         """Evaluate glob, stdout or stderr. miniwdl's type check confines them to a task's outputs."""
@@ -84,7 +89,7 @@ class _Name(Expr.Get):
         return require_value(self.get_value(cast(Scope, env)))
 
     def get_value(self, scope: Scope) -> PartialValue:
-        return reduce(_get_member, self.members, scope.get_value(self.name))
+        return reduce(get_member, self.members, scope.get_value(self.name))
 
 
 class _Template(Expr.String):
@@ -143,7 +148,7 @@ class _Library(StdLib.Base):
                 setattr(self, name, _Function(partial(self._call_write_function, function)))
 
     def _call_write_function(self, function: StdLib.Function, expression: Expr.Apply, scope: Scope) -> Value.Base:
-        self._call_sites.append(f"{scope.task_id} {vars(expression)['write_index']}")
+        self._call_sites.append(f"{scope.call_id} {vars(expression)['write_index']}")
         try:
             return function(expression, scope, self)
         finally:
@@ -184,25 +189,22 @@ def iterate_nodes(node: Error.SourceNode) -> Iterator[Error.SourceNode]:
 
 
 @cache_by_identity
-def list_unconditional_reads(expression: Expr.Base) -> list[Expr.Apply]:
-    children = _list_children(expression)
+def _list_reads(expression: Expr.Base) -> list[tuple[Expr.Base, bool]]:
+    """Return the argument of each read function, and whether a condition decides on the read."""
     name = expression.function_name if isinstance(expression, Expr.Apply) else ""
-    if isinstance(expression, Expr.IfThenElse) or name in ("_land", "_lor"):
-        children = children[:1]
-    reads = [read for child in children for read in list_unconditional_reads(child)]
-    return [expression, *reads] if isinstance(expression, Expr.Apply) and name.startswith("read_") else reads
+    is_choice, children = (
+        isinstance(expression, Expr.IfThenElse) or name in ("_land", "_lor"),
+        _list_children(expression),
+    )
+    return ([(children[0], False)] if name.startswith("read_") else []) + [
+        (argument, is_conditional or (is_choice and index > 0))
+        for index, child in enumerate(children)
+        for argument, is_conditional in _list_reads(child)
+    ]
 
 
 def _list_children(expression: Expr.Base) -> list[Expr.Base]:
     return [child for child in expression.children if isinstance(child, Expr.Base)]
-
-
-@cache_by_identity
-def _can_skip_operand(expression: Expr.Base) -> bool:
-    """Return whether Evaluator may know the value of expression before that of a part which is not a name."""
-    children = [each for each in _list_children(expression) if not isinstance(each, _Name | Expr.Ident)]
-    is_selection = getattr(expression, "function_name", "") in ("_at", "defined", "length", "select_first")
-    return bool(children) if is_selection or isinstance(expression, Expr.Get) else any(map(_can_skip_operand, children))
 
 
 @cache_by_identity
@@ -230,6 +232,7 @@ class Evaluator:
 
     def __init__(self, files: RunFiles, partial_uses: PartialUses) -> None:
         self.files, self.partial_uses = files, partial_uses
+        self._deferral_count = 0  # The operations that lacked an operand, except those that cannot fail.
         self._scopes: list[Scope] = []
         self._libraries: dict[str, _Library] = {}
         self._map_indexes: dict[int, tuple[PartialValue, _MapIndex]] = {}  # By id, which the reference keeps unique.
@@ -243,7 +246,7 @@ class Evaluator:
         if type(expression) is Expr.Ident:
             return scope.get_value(expression.name)
         if type(expression) is Expr.Get:
-            return _get_member(self.evaluate(expression.expr, scope), expression.member)
+            return get_member(self.evaluate(expression.expr, scope), expression.member)
         if first := _find_first_candidate(expression):
             value = self.evaluate(first, scope)
             if value.is_defined if isinstance(value, Unknown) else value.value is not None:
@@ -258,10 +261,10 @@ class Evaluator:
                 raise
         finally:
             self._scopes.pop()
-        # The evaluation stopped at the first file. One job should publish all of them.
-        for application in list_unconditional_reads(expression):
+        # The evaluation stopped at the first file. All of them must be published along with their task.
+        for argument in (argument for argument, is_conditional in _list_reads(expression) if not is_conditional):
             with suppress(Error.RuntimeError):
-                for path in iterate_paths(coerce_to_paths(self._require(application.arguments[0], scope))):
+                for path in iterate_paths(coerce_to_paths(self._require(argument, scope))):
                     self.files.fetch_file(scope.resolve_path(path.value))
         value = self._describe_unknown(expression, scope)
         if not isinstance(value, Unknown) or value.is_defined or has_paths(expression.type):
@@ -273,29 +276,25 @@ class Evaluator:
         is_listed = not can_embed_path(expression, is_source)
         return Unknown(is_listed=is_listed, list_operands=lambda: [value], list_partial_items=value.list_partial_items)
 
+    def evaluate_checked(self, expression: Expr.Base, scope: Scope, target: Type.Base) -> tuple[PartialValue, bool]:
+        """Also return whether a later evaluation as a target can fail, as for the known `length([read_int(file)])`."""
+        count = self._deferral_count
+        value = self.evaluate(expression, scope)
+        can_coercion_fail = isinstance(value, Unknown) and not is_safe_coercion(expression.type, target)
+        return value, can_coercion_fail or self._deferral_count > count
+
     def evaluate_operand(self, expression: Expr.Base, scope: Scope) -> PartialValue:
         """Evaluate an expression that may never be reached. It publishes nothing, and a failure is Unknown."""
         with self.files.discard_reads(), suppress(Error.RuntimeError, FileNotFoundError):
             return self.evaluate(expression, scope)
         return Unknown()
 
-    def iterate_pending_operands(self, expression: Expr.Base, scope: Scope) -> Iterator[Expr.Base]:
-        """Yield the Unknown parts of an expression with a known value that a later expansion will evaluate."""
-        if not _can_skip_operand(expression):
-            return
-        children, name = _list_children(expression), getattr(expression, "function_name", "")
-        first = _find_first_candidate(expression)
-        if first and not isinstance(self.evaluate_operand(first, scope), Value.Null):
-            return
-        if isinstance(expression, Expr.IfThenElse) or name in ("_land", "_lor"):
-            is_true = bool(getattr(self.evaluate_operand(children[0], scope), "value", False))
-            is_second_used = is_true != (name == "_lor")
-            children = children[:2] if is_second_used else children[::2]
-        for child in children:
-            if isinstance(self.evaluate_operand(child, scope), Unknown):
-                yield child
-            else:
-                yield from self.iterate_pending_operands(child, scope)
+    def has_late_reads(self, expression: Expr.Base, scope: Scope) -> bool:
+        """Return whether a pending expression may read a file that evaluate cannot have published yet."""
+        reads = _list_reads(expression)
+        return any(
+            is_conditional or type(self.evaluate_operand(each, scope)) is Unknown for each, is_conditional in reads
+        )
 
     def find_entry_index(self, scope: Scope, expression: Expr.Base, key: Value.Base) -> int | None:
         """Return the index of key among the entries or partial items of the map expression, if it is known."""
@@ -345,6 +344,7 @@ class Evaluator:
         if isinstance(expression, Expr.IfThenElse):
             condition = self.evaluate(expression.condition, scope)
             if isinstance(condition, Unknown):
+                self._deferral_count += 1
                 return Unknown()
             return self.evaluate(expression.consequent if condition.value else expression.alternative, scope)
         name = expression.function_name if isinstance(expression, Expr.Apply) else ""
@@ -352,6 +352,8 @@ class Evaluator:
             return self._get_item(expression, scope)
         item_lister = cache(partial(self._derive_items, name, expression, scope)) if name in PARTIAL_FUNCTIONS else None
         is_literal = isinstance(expression, Expr.Array | Expr.Pair | Expr.Map | Expr.Struct)
+        is_total = isinstance(expression, Expr.Array | Expr.Pair) or name in _TOTAL_FUNCTIONS
+        self._deferral_count += not (is_total or name == "zip")
         if not is_literal and name not in ("flatten", "select_all", "select_first", "zip"):
             list_operands = partial(self._list_embedded_operands, expression, scope)
             return Unknown(list_operands=list_operands, list_partial_items=item_lister)
@@ -365,11 +367,14 @@ class Evaluator:
             return Unknown(members=dict(zip(expression.members, parts, strict=True)))
         if name == "select_first":
             first = next((item for item in first_items or () if not isinstance(item, Value.Null)), Unknown())
-            return Unknown(iterate_outputs(first)) if isinstance(first, Unknown) else first
+            if not isinstance(first, Unknown):
+                return first
+            return Unknown(iterate_outputs(first), list_partial_items=first.list_partial_items)
         if name == "flatten" and first_items is not None and None not in (rows := list(map(list_items, first_items))):
             return Unknown(items=[item for row in rows for item in row or ()])
         if name == "zip" and first_items is not None and last_items is not None and len(first_items) == len(last_items):
             return Unknown(items=list(map(_create_pair, first_items, last_items)))
+        self._deferral_count += name == "zip"
         is_listed = all(
             are_outputs_listed(part) and not any(iterate_referenced_outputs(part, self.files)) for part in parts
         )
@@ -380,7 +385,7 @@ class Evaluator:
         operand = self.evaluate_operand(_list_children(expression)[0], scope)
         items = [each.value for each in derive_items(function_name, operand)]
         if function_name == "as_map":
-            keys = [_get_index_key(key) for item in items if not isinstance(key := _get_member(item, "left"), Unknown)]
+            keys = [_get_index_key(key) for item in items if not isinstance(key := get_member(item, "left"), Unknown)]
             if len(set(keys)) < len(keys):
                 return [Unknown()]  # The function fails whatever the other items are.
         return items
@@ -394,6 +399,7 @@ class Evaluator:
 
     def _get_item(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
         container, key = (self.evaluate(argument, scope) for argument in expression.arguments)
+        self._deferral_count += isinstance(key, Unknown) or (isinstance(container, Unknown) and container.items is None)
         if isinstance(key, Unknown):
             return Unknown()
         if type(container) is Value.Array and type(key) is Value.Int and 0 <= key.value < len(container.value):
@@ -485,7 +491,7 @@ def _get_index_key(key: Value.Base) -> tuple[type, object]:
     return type(key), key.value if isinstance(key, Value.Float) else str(key)
 
 
-def _get_member(value: PartialValue, member: str | None) -> PartialValue:
+def get_member(value: PartialValue, member: str | None) -> PartialValue:
     if member is None:
         return value
     if isinstance(value, Unknown):

@@ -1,11 +1,13 @@
-"""Expands a workflow into the calls whose commands are known, given the results of one job."""
+"""Expands a workflow into the calls whose commands are known, given the results that have committed so far."""
 
 import math
 import os
 import re
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Set
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence, Set
+from dataclasses import dataclass, field
 from functools import partial
 from graphlib import TopologicalSorter
+from itertools import chain
 from typing import NamedTuple, TypeVar
 
 from WDL import Error, Expr, Tree, Type, Value
@@ -24,11 +26,19 @@ from forerun.wdl.document import describe_error
 from forerun.wdl.evaluation import Evaluator, Scope, iterate_nodes, list_items
 from forerun.wdl.files import RunFiles
 from forerun.wdl.labels import LabelTable, can_name_group, find_names, list_item_names
-from forerun.wdl.ordering import BLOCKED, SATISFIED, UNVERIFIED, Prerequisites, TaskGraph, merge_prerequisites
+from forerun.wdl.manifests import iterate_referenced_outputs
+from forerun.wdl.ordering import (
+    BLOCKED,
+    SATISFIED,
+    UNVERIFIED,
+    Prerequisites,
+    TaskGraph,
+    iterate_task_ids,
+    merge_prerequisites,
+)
 from forerun.wdl.origins import Origins, find_item_origins
 from forerun.wdl.partial_collections import PartialUses, create_partial_array, has_partial_items, list_partial_items
 from forerun.wdl.paths import CallOutput, resolve_host_path
-from forerun.wdl.preconditions import can_fail, is_fallible
 from forerun.wdl.references import can_embed_path, can_return_reference
 from forerun.wdl.task_scope import has_source_relative_paths
 from forerun.wdl.values import (
@@ -60,7 +70,6 @@ class Position(NamedTuple):
     group: str | None = None
     segment: str = ""  # The group's form in task ids.
     indices: tuple[int, ...] = ()  # In the scatters inside the outermost one.
-    predecessor_ids: tuple[str, ...] = ()  # The tasks that `after` clauses name.
     prerequisites: Prerequisites = SATISFIED  # Of the enclosing sections and calls.
     scatter_depth: int = 0  # The number of enclosing scatters that have calls.
 
@@ -81,6 +90,25 @@ class ExpandedCall(NamedTuple):
     outputs: Values
     dependencies: Dependencies  # Of a reference to the call, or to an output that output_dependencies lacks.
     output_dependencies: Mapping[str, Dependencies] = {}
+
+
+class ExpandedTask(NamedTuple):
+    line: TaskLine
+    command: str  # Without the script around it.
+    outputs: Values
+    is_committed: bool
+    is_unchecked: bool  # One of its expressions can fail although it commits.
+    may_add_tasks: bool
+
+
+@dataclass
+class History:
+    """What the expansions for one job share. The job gets the line of each of tasks, which then never changes."""
+
+    labels: LabelTable = field(default_factory=LabelTable)
+    graph: TaskGraph = field(default_factory=TaskGraph)
+    tasks: dict[str, ExpandedTask] = field(default_factory=dict)  # By id.
+    partial_use_keys: set[Hashable] = field(default_factory=set)
 
 
 class ScatterGroups(NamedTuple):
@@ -104,24 +132,15 @@ class Expansion:
     visits_pending_nodes = False  # Ignores `after`, and gives a pending scatter or conditional one iteration.
 
     def __init__(
-        self,
-        target: Tree.Workflow | Tree.Task,
-        inputs: Values,
-        files: RunFiles,
-        options: CallOptions,
-        labels: LabelTable,
-        added_outputs: Mapping[str, Set[CallOutput]] | None = None,
-        partial_use_keys: Set[Hashable] = frozenset(),
+        self, target: Tree.Workflow | Tree.Task, inputs: Values, files: RunFiles, options: CallOptions, history: History
     ) -> None:
-        """added_outputs are the paths that each task keeps besides those which its output section is known to name."""
-        self._added_outputs = added_outputs or {}
-        self.evaluator = Evaluator(files, PartialUses(partial_use_keys))
-        self.labels = labels
+        self.evaluator = Evaluator(files, PartialUses(history.partial_use_keys))
+        self.labels, self._history, self._options = history.labels, history, options
         self.lines: list[TaskLine] = []
-        self.commands: dict[str, str] = {}  # By task id, without the script around each.
         self.errors: list[str] = []
         self.is_complete = True  # Every call has a line.
-        self.gap_count = 0  # The evaluations that failed or are pending.
+        # For each node that may yet add a task, a function that returns what it references.
+        self.open_nodes: list[Callable[[], Prerequisites]] = []
         self.has_unexpanded_scatter = False  # An outermost one that may add calls to any named group.
         self.has_unnamed_failures = False  # A pending iteration of a scatter without calls may fail any named group.
         self.scatters: list[ScatterGroups] = []
@@ -130,11 +149,15 @@ class Expansion:
         self.unverified_groups: set[str] = set()  # With an unknown value whose evaluation can fail.
         self.named_groups: set[str] = set()  # Those that have the name of their item.
         self._incomplete_groups: set[str] = set()
-        self._options = options
-        self._graph = TaskGraph(files.failed_ids)
+        self._new_ids: set[str] = set()  # Of the tasks that no earlier expansion had.
         self._task_prerequisites: dict[str, Prerequisites] = {}  # Of a reference to each task.
         position = Position((target.name,) if isinstance(target, Tree.Task) else ())
-        self.outputs = self.expand_call(target, inputs, {}, position).outputs
+        call = self.expand_call(target, inputs, {}, position)
+        self.outputs = call.outputs
+        undecided_names = [name for name, each in call.outputs.items() if not are_outputs_listed(each)]
+        self.has_undecided_outputs = bool(undecided_names)  # A result may yet make another file an output.
+        for name in undecided_names:
+            self.add_open_node(call.output_dependencies.get(name, call.dependencies).total)
 
     def expand_call(
         self,
@@ -194,10 +217,17 @@ class Expansion:
         """Return the named groups, and the names that a scatter without calls has filtered out from among them."""
         return self.named_groups.union(*(each for each in self.name_lists if not self.named_groups.isdisjoint(each)))
 
-    @property
-    def has_undecided_outputs(self) -> bool:
-        """Whether a result may yet make another file of an expanded call an output of the workflow."""
-        return not all(map(are_outputs_listed, self.outputs.values()))
+    def list_kept_ids(self) -> set[str]:
+        """Return the uncommitted tasks that a later one can name: as a prerequisite, or for a file in their outputs."""
+        if self._history.partial_use_keys:  # The prerequisites of a partial array name no task.
+            return set(self._history.tasks)
+        kept_ids = added_ids = set(iterate_task_ids(get_prerequisites() for get_prerequisites in self.open_nodes))
+        while added_ids := set(chain.from_iterable(map(self._list_forwarded_ids, added_ids))) - kept_ids:
+            kept_ids = kept_ids | added_ids
+        return kept_ids
+
+    def add_open_node(self, prerequisites: Prerequisites) -> None:
+        self.open_nodes.append(lambda: prerequisites)
 
     def catch_errors(self, position: Position, evaluate: Callable[[], T]) -> T | None:
         try:
@@ -210,28 +240,74 @@ class Expansion:
         return None
 
     def record_gap(self, position: Position) -> None:
-        self.gap_count += 1
+        self.add_open_node(position.prerequisites)
         if position.group:
             self._incomplete_groups.add(position.group)
 
-    def _expand_task(self, task: Tree.Task, inputs: Values, position: Position, unused_names: Set[str]) -> Values:
-        added_outputs = self._added_outputs.get(position.task_id, ())
-        call = TaskCall(self.evaluator, self._options, task, position.task_id, inputs, unused_names, added_outputs)
-        task_id, prerequisites = position.task_id, position.prerequisites
-        input_ids = [*call.line["inputs"], *position.predecessor_ids]
-        call.line["inputs"] = self._graph.add_task(task_id, input_ids, prerequisites, position.group is not None)
-        self.lines.append(call.line | {"step": position.step} | ({"group": position.group} if position.group else {}))
-        self.commands[position.task_id] = call.command
-        outputs = call.evaluate_outputs()
-        is_unchecked = call.has_unchecked_outputs or call.has_unchecked_declarations()
-        is_unverified = prerequisites.is_unverified or is_unchecked
+    def _expand_task(
+        self,
+        task: Tree.Task,
+        inputs: Values,
+        position: Position,
+        unused_names: Set[str],
+        added_outputs: Sequence[Set[CallOutput]] = (),
+    ) -> Values:
+        """added_outputs has, for each earlier execution of the call, the outputs that it did not keep."""
+        files, prerequisites = self.evaluator.files, position.prerequisites
+        task_id = position.task_id + f"+rerun{len(added_outputs)}" * bool(added_outputs)
+        if prerequisites.is_blocked:
+            raise PendingError
+        is_committed, expanded = files.is_committed(task_id), self._history.tasks.get(task_id)
+        if is_committed and added_outputs and not files.has_same_files(position.task_id, task_id):
+            raise Error.InputError("the call was executed again to keep further outputs, and wrote other content")
+        if expanded is None or (is_committed and (expanded.is_unchecked or not expanded.is_committed)):
+            outputs = [each._replace(task_id=task_id) for each in chain(*added_outputs)]
+            call = TaskCall(self.evaluator, self._options, task, task_id, inputs, unused_names, outputs)
+            line = expanded.line if expanded else self._complete_line(call.line, position)
+            self.lines.append(line)
+            values = call.evaluate_outputs()
+            expanded = ExpandedTask(line, call.command, values, is_committed, call.is_unchecked, call.may_add_tasks())
+            self._history.tasks[task_id] = expanded
+        else:
+            self.lines.append(expanded.line)
+        if uncollected := files.uncollected_outputs.get(task_id):
+            known = {name: each for name, each in expanded.outputs.items() if not isinstance(each, Unknown)}
+            return {**self._expand_task(task, inputs, position, unused_names, [*added_outputs, uncollected]), **known}
+        is_unchecked, is_unverified = expanded.is_unchecked, expanded.is_unchecked or prerequisites.is_unverified
         if position.group and is_unverified:
             self.unverified_groups.add(position.group)
-        if self.evaluator.files.is_committed(task_id) and not is_unchecked:
-            self._task_prerequisites[task_id] = UNVERIFIED if is_unverified else SATISFIED
+        if is_committed and not is_unchecked:
+            own = UNVERIFIED if is_unverified else SATISFIED
         else:
-            self._task_prerequisites[task_id] = Prerequisites(task_id, is_unverified=is_unverified)
-        return outputs
+            own = Prerequisites(task_id, is_unverified=is_unverified, is_unchecked=is_unchecked)
+        if expanded.may_add_tasks:
+            self.open_nodes += [lambda: own, lambda: prerequisites]
+        self._task_prerequisites[position.task_id] = own
+        return expanded.outputs
+
+    def _complete_line(self, line: TaskLine, position: Position) -> TaskLine:
+        """Raises PendingError while the task could commit before one of its prerequisites."""
+
+        def can_follow(task_id: str) -> bool:
+            # Behind a failed task, the call's paths stay known, so that `select_all` of them yields the other samples.
+            is_failed = task_id in self.evaluator.files.results.failed_ids
+            return is_failed or (task_id in self._new_ids and not self._history.tasks[task_id].is_unchecked)
+
+        if position.group and position.prerequisites.sample_count > len(line["inputs"]):
+            raise PendingError  # The edges, or the searches for a path, would be one for each pair of samples.
+        after_ids = self._history.graph.add_task(line["id"], line["inputs"], position.prerequisites, can_follow)
+        self._new_ids.add(line["id"])
+        fields = {"step": position.step, "group": position.group, "after": after_ids}
+        return line | {name: value for name, value in fields.items() if value}
+
+    def _list_forwarded_ids(self, task_id: str) -> list[str]:
+        """Return the task's inputs, if its outputs can name one of their files."""
+        task, files = self._history.tasks[task_id], self.evaluator.files
+        for value in task.outputs.values():
+            outputs = chain(iterate_outputs(value), iterate_referenced_outputs(value, files))
+            if not are_outputs_listed(value) or any(each.task_id != task_id for each in outputs):
+                return list(task.line["inputs"])
+        return []
 
 
 def _describe_pending_outputs(task: Tree.Task, referring_inputs: Set[str]) -> Values:
@@ -288,10 +364,21 @@ def _has_named_scatter(node: Error.SourceNode) -> bool:
 def _can_fail_named_group(node: Error.SourceNode) -> bool:
     """Return whether node is or contains an outermost scatter without calls that can fail the group of an item."""
     if isinstance(node, Tree.Scatter):
-        return not _has_call(node) and can_name_group(*node.expr.type.parameters) and any(map(is_fallible, node.body))
+        return not _has_call(node) and can_name_group(*node.expr.type.parameters)
     if isinstance(node, Tree.Call):
         return isinstance(node.callee, Tree.Workflow) and _can_fail_named_group(node.callee)
     return isinstance(node, Tree.Workflow | Tree.Conditional) and any(map(_can_fail_named_group, node.body))
+
+
+@cache_by_identity
+def _list_free_names(node: Tree.WorkflowNode) -> set[str]:
+    """Return the values and calls outside node that it references."""
+    parts = list(iterate_nodes(node))
+    local_names = {each.name for each in parts if isinstance(each, Tree.Decl | Tree.Call)}
+    local_names |= {each.variable for each in parts if isinstance(each, Tree.Scatter)}
+    names = {each.name for each in parts if isinstance(each, Expr.Ident)}
+    names.update(*(each.after for each in parts if isinstance(each, Tree.Call)))
+    return {name for name in names if name.partition(".")[0] not in local_names}
 
 
 @cache_by_identity
@@ -392,7 +479,6 @@ class _WorkflowScope(Scope):
         self._given_dependencies = given_dependencies
         self._dependencies = {name: given_dependencies[name] for name in self._values}
         self._calls: dict[str, ExpandedCall] = {}
-        self._task_ids: dict[str, list[str]] = {}  # Of each call that is completely expanded.
         self._iterations: dict[int, list[_WorkflowScope] | None] = {}
         self._pending_sections: set[int] = set()  # Whose one iteration only stands for the unknown ones.
         self._partial_scatters: dict[int, list[int]] = {}  # The indices of the partial items that have iterations.
@@ -433,7 +519,8 @@ class _WorkflowScope(Scope):
     def collect_outputs(self) -> ExpandedCall:
         """Each output of a workflow depends on all of its nodes, unless that would let one sample block the others."""
         workflow, inherited = self._workflow, self._position.prerequisites
-        total = merge_prerequisites([inherited, *(self.get_dependencies(name).total for name in self._producers)])
+        names = self._producers if self._position.calls else ()  # No node depends on the outermost workflow.
+        total = merge_prerequisites([inherited, *(self.get_dependencies(name).total for name in names)])
         has_samples = self._position.group is None and _has_scatter(workflow)
         completion = Dependencies(total, inherited if has_samples else total)
         if workflow.outputs is None:
@@ -459,14 +546,9 @@ class _WorkflowScope(Scope):
             outputs = self._get_call_outputs(node)
             return outputs[output_name] if output_name in outputs else _index_pending_outputs(node).get(name, Unknown())
         if isinstance(node, Tree.Decl):
-            value = self._expansion.catch_errors(self._position, lambda: self._evaluate_declaration(node))
-            given = self._given_dependencies.get(name, Dependencies())
-            if value is None:
-                given = create_dependencies(BLOCKED)
-            elif node.expr:
-                given = merge_dependencies([given, self._find_value_dependencies(node.expr, value, node.type)])
-            self._dependencies[name] = given
-            return Unknown() if value is None else value
+            result = self._expand_safely(node, self._position, lambda: self._evaluate_declaration(node))
+            value, self._dependencies[name] = result or (Unknown(), create_dependencies(BLOCKED))
+            return value
         assert isinstance(node, Tree.WorkflowSection)
         if (iterations := self._get_iterations(node)) is None:
             if isinstance(node, Tree.Scatter) and not _has_call(node):  # It only rearranges the items of its array.
@@ -479,21 +561,26 @@ class _WorkflowScope(Scope):
             return create_partial_array(dict(zip(indices, items, strict=True)))
         return create_array(items) if isinstance(node, Tree.Scatter) else next(iter(items), Value.Null())
 
-    def _evaluate_declaration(self, declaration: Tree.Decl) -> PartialValue:
-        if declaration.name in self._inputs:
-            return self._inputs[declaration.name]
-        if declaration.expr is None:
-            return Value.Null()
-        return self._convert_value(self._expansion.evaluator.evaluate(declaration.expr, self), declaration.type)
+    def _evaluate_declaration(self, declaration: Tree.Decl) -> tuple[PartialValue, Dependencies]:
+        if declaration.name in self._inputs or declaration.expr is None:
+            operands = [self._given_dependencies.get(declaration.name, Dependencies())]
+            operands += [self._find_dependencies(declaration.expr)] if declaration.expr else []
+            return self._inputs.get(declaration.name, Value.Null()), merge_dependencies(operands)
+        value, dependencies = self._evaluate_expression(declaration.expr, declaration.type)
+        given = self._given_dependencies.get(declaration.name, Dependencies())
+        return self._convert_value(value, declaration.type), merge_dependencies([given, dependencies])
 
-    def _find_value_dependencies(self, expression: Expr.Base, value: PartialValue, target: Type.Base) -> Dependencies:
-        """If expression, whose value of the type target is value, can still fail, its group is unverified too."""
+    def _evaluate_expression(self, expression: Expr.Base, target: Type.Base) -> tuple[PartialValue, Dependencies]:
+        """While expression, or its coercion to target, can still fail, its group is unverified too."""
+        value, can_fail = self._expansion.evaluator.evaluate_checked(expression, self, target)
         dependencies = self._find_dependencies(expression)
-        if not can_fail(self._expansion.evaluator, self, expression, value, target):
-            return dependencies
+        if not can_fail:
+            return value, dependencies
         if self._position.group:
             self._expansion.unverified_groups.add(self._position.group)
-        return dependencies.add_prerequisites(UNVERIFIED)
+        if self._expansion.evaluator.has_late_reads(expression, self):
+            self._expansion.add_open_node(dependencies.total)
+        return value, dependencies.add_prerequisites(UNVERIFIED)
 
     def _find_dependencies(self, expression: Expr.Base) -> Dependencies:
         evaluate = partial(self._expansion.evaluator.evaluate_operand, scope=self)
@@ -533,10 +620,8 @@ class _WorkflowScope(Scope):
     def _get_call_outputs(self, call: Tree.Call) -> Values:
         if call.name not in self._calls:
             position = self._position._replace(calls=(*self._position.calls, call.name))
-            expanded = self._expansion.catch_errors(position, lambda: self._expand_call(call, position))
+            expanded = self._expand_safely(call, position, lambda: self._expand_call(call, position))
             self._calls[call.name] = expanded or ExpandedCall({}, create_dependencies(BLOCKED))
-            if expanded is None:
-                self._record_unexpanded_node(call)
         return self._calls[call.name].outputs
 
     def _expand_call(self, call: Tree.Call, position: Position) -> ExpandedCall:
@@ -544,62 +629,43 @@ class _WorkflowScope(Scope):
             raise Error.EvalError(call, "a call that may fail (`try`) is not supported")
         assert call.callee
         input_types = _index_input_types(call.callee)
-        inputs = {
-            name: self._convert_value(self._expansion.evaluator.evaluate(expression, self), input_types[name])
-            for name, expression in call.inputs.items()
-        }
-        dependencies = {
-            name: self._find_value_dependencies(expression, inputs[name], input_types[name])
-            for name, expression in call.inputs.items()
-        }
+        inputs, dependencies = {}, {}
+        for name, expression in call.inputs.items():
+            value, dependencies[name] = self._evaluate_expression(expression, input_types[name])
+            inputs[name] = self._convert_value(value, input_types[name])
         prefix = f"{call.name}."
         inputs |= {name.removeprefix(prefix): value for name, value in self._inputs.items() if name.startswith(prefix)}
-        predecessor_names = () if self._expansion.visits_pending_nodes else call.after
-        predecessor_ids = [task_id for name in predecessor_names for task_id in self._list_task_ids(name)]
-        position = position.add_prerequisites(*(self.get_dependencies(name).total for name in predecessor_names))
-        position = position._replace(predecessor_ids=(*position.predecessor_ids, *predecessor_ids))
-        expansion = self._expansion
-        line_count, gap_count = len(expansion.lines), expansion.gap_count
-        unused_names = _index_unused_outputs(self._workflow)[call.name]
-        expanded = expansion.expand_call(call.callee, inputs, dependencies, position, unused_names)
-        if expansion.gap_count == gap_count:
-            self._task_ids[call.name] = [line["id"] for line in expansion.lines[line_count:]]
-        return expanded
-
-    def _list_task_ids(self, call_name: str) -> list[str]:
-        """Return the tasks of a call in all iterations. Raises PendingError unless their success implies the call's."""
-        node = self._producers.get(call_name)
-        if node is None:
-            assert self._parent is not None, call_name
-            return self._parent._list_task_ids(call_name)
-        if isinstance(node, Tree.Call):
-            outputs = self._get_call_outputs(node)  # The expression of an Unknown can still fail.
-            if call_name not in self._task_ids or any(isinstance(each, Unknown) for each in outputs.values()):
-                raise PendingError
-            return self._task_ids[call_name]
-        assert isinstance(node, Tree.WorkflowSection)
-        if (iterations := self._get_iterations(node)) is None or id(node) in self._partial_scatters:
+        predecessors = [self.get_dependencies(name).total for name in call.after]
+        if (
+            any(each.is_unchecked or each.is_blocked for each in predecessors)
+            and not self._expansion.visits_pending_nodes
+        ):
             raise PendingError
-        return [task_id for iteration in iterations for task_id in iteration._list_task_ids(call_name)]
+        unused_names = _index_unused_outputs(self._workflow)[call.name]
+        position = position.add_prerequisites(*predecessors)
+        return self._expansion.expand_call(call.callee, inputs, dependencies, position, unused_names)
 
-    def _record_unexpanded_node(self, node: Tree.WorkflowNode) -> None:
-        if self._position.group is None and _has_named_scatter(node):
-            self._expansion.has_unexpanded_scatter = True
-        if self._position.group is None and _can_fail_named_group(node):
-            self._expansion.has_unnamed_failures = True
+    def _expand_safely(self, node: Tree.WorkflowNode, position: Position, expand: Callable[[], T]) -> T | None:
+        """Return None if node is pending or has failed."""
+        expansion = self._expansion
+        if (result := expansion.catch_errors(position, expand)) is None:
+            names = _list_free_names(node)  # Some may not be evaluated yet.
+            expansion.open_nodes.append(
+                lambda: merge_prerequisites(self.get_dependencies(each).total for each in names)
+            )
+            expansion.has_unexpanded_scatter |= position.group is None and _has_named_scatter(node)
+            expansion.has_unnamed_failures |= position.group is None and _can_fail_named_group(node)
+        return result
 
     def _get_iterations(self, section: Tree.WorkflowSection) -> "list[_WorkflowScope] | None":
         if id(section) not in self._iterations:
-            iterations = self._expansion.catch_errors(self._position, lambda: self._create_iterations(section))
-            self._iterations[id(section)] = iterations
-            if iterations is None:
-                self._record_unexpanded_node(section)
+            create_iterations = partial(self._create_iterations, section)
+            self._iterations[id(section)] = self._expand_safely(section, self._position, create_iterations)
         return self._iterations[id(section)]
 
     def _create_iterations(self, section: Tree.WorkflowSection) -> "list[_WorkflowScope]":
         assert isinstance(section, Tree.Scatter | Tree.Conditional)
-        value, position = self._expansion.evaluator.evaluate(section.expr, self), self._position
-        dependencies = self._find_value_dependencies(section.expr, value, section.expr.type)
+        (value, dependencies), position = self._evaluate_expression(section.expr, section.expr.type), self._position
 
         def create_scope(position: Position, index: int, item: PartialValue) -> _WorkflowScope:
             variables, given, prerequisites = {}, {}, dependencies.total
@@ -608,6 +674,8 @@ class _WorkflowScope(Scope):
                 variables[section.variable] = item
                 is_nested = any(has_type(each, (Type.Array, Type.Map)) for each in section.expr.type.parameters)
                 prerequisites = part.common if is_nested else part.total
+                if not _has_call(section) and part.scatter_depth > dependencies.scatter_depth:  # An item is a sample.
+                    position = position._replace(scatter_depth=position.scatter_depth + 1)
             position = position.add_prerequisites(prerequisites)
             return _WorkflowScope(
                 self._expansion, self._workflow, section, self._inputs, given, position, self, variables

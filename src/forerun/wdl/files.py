@@ -1,8 +1,9 @@
-"""The files that a workflow's expressions can see: its inputs, what it writes, and one job's committed outputs."""
+"""The files that a workflow's expressions can see: its inputs, what it writes, and its job's committed outputs."""
 
 import os
 import re
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence, Set
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -21,24 +22,25 @@ from forerun.wdl.values import PendingError
 WRITTEN_FILE_TIME = 1_600_000_000
 
 
-@dataclass(frozen=True)
+@dataclass
 class JobResults:
-    file_sets: Mapping[str, FileSet] = field(default_factory=dict)  # By task id.
-    publisher_ids: Mapping[str, Sequence[str]] = field(default_factory=dict)  # By the id of the call's task.
+    """It only grows."""
+
+    file_sets: dict[str, FileSet] = field(default_factory=dict)  # Of the committed tasks, by id.
+    publisher_ids: dict[str, list[str]] = field(default_factory=dict)  # By the id of the call's task.
     read_file: Callable[[OutputFile], bytes] | None = None
-    failed_ids: Set[str] = frozenset()  # The tasks that failed or were blocked.
+    failed_ids: set[str] = field(default_factory=set)  # The tasks that were uncommitted when the job was last idle.
 
 
 class RunFiles:
-    """Serves one expansion. A question about an uncommitted output raises PendingError."""
+    """Serves all expansions for one job. A question about an uncommitted output raises PendingError."""
 
     def __init__(self, directory: Path, host_paths: HostPaths, results: JobResults) -> None:
         self._directory = directory
         self.host_paths = host_paths
         host_paths.add_path(str(directory))
         self.resolved_paths: set[str] = set()  # Host paths that replaced sandbox paths in tasks' String outputs.
-        self._results = results
-        self.failed_ids = results.failed_ids
+        self.results = results
         self._listings: dict[str, dict[str, list[OutputFile]]] = {}
         self._expected_outputs: set[tuple[CallOutput, bool]] = set()  # Each with whether it is a directory.
         self._kept_outputs: dict[str, Collection[CallOutput]] = {}  # By task id.
@@ -52,11 +54,12 @@ class RunFiles:
         self._printed_lines: set[bytes] = set()
         self._unscanned_paths: set[str] = set()  # Fetched outputs whose lines are not in _printed_lines yet.
         self._evaluated_task_id: str | None = None
-        self.uncollected_outputs: set[CallOutput] = set()  # Named by the output section of their committed task.
+        # By task id: the paths that the output section of a committed task names, but that it did not keep.
+        self.uncollected_outputs: defaultdict[str, set[CallOutput]] = defaultdict(set)
 
     def list_source_digests(self) -> dict[str, str]:
         """Return the output digest of each task from which a value was taken."""
-        return {task_id: compute_output_digest(self._results.file_sets[task_id]).hex() for task_id in self._source_ids}
+        return {task_id: compute_output_digest(self.results.file_sets[task_id]).hex() for task_id in self._source_ids}
 
     @property
     def unavailable_outputs(self) -> list[CallOutput]:
@@ -71,13 +74,13 @@ class RunFiles:
     def find_publisher_id(self, output: CallOutput) -> str | None:
         """Return the id of a published task that has every file of output."""
         entry_count = len(self._get_listing(output.task_id)[output.path])
-        for task_id in self._results.publisher_ids.get(output.task_id, ()):
-            if len(self._get_listing(task_id).get(output.path, ())) == entry_count:
+        for task_id in self.results.publisher_ids.get(output.task_id, ()):
+            if self.is_committed(task_id) and len(self._get_listing(task_id).get(output.path, ())) == entry_count:
                 return task_id
         return None
 
     def is_committed(self, task_id: str) -> bool:
-        return task_id in self._results.file_sets and task_id != self._hidden_task_id
+        return task_id in self.results.file_sets and task_id != self._hidden_task_id
 
     @contextmanager
     def hide_result(self, task_id: str) -> Iterator[None]:
@@ -93,8 +96,9 @@ class RunFiles:
         self._expected_outputs.add((output, is_directory))
 
     def declare_outputs(self, task_id: str, outputs: Collection[CallOutput], inputs: Collection[CallOutput]) -> None:
-        """inputs are those whose change fails the task."""
-        self._kept_outputs[task_id], self._verified_inputs[task_id] = outputs, inputs
+        """inputs are those whose change fails the task. A committed task has those of the line that was appended."""
+        if not (self.is_committed(task_id) and task_id in self._kept_outputs):
+            self._kept_outputs[task_id], self._verified_inputs[task_id] = outputs, inputs
 
     @contextmanager
     def record_uncollected_outputs(self, task_id: str) -> Iterator[None]:
@@ -123,7 +127,7 @@ class RunFiles:
             and self.is_committed(each.task_id)
             and not self._is_collected(each, is_directory)
         ]:
-            self.uncollected_outputs.update(uncollected)
+            self.uncollected_outputs[uncollected[0].task_id].update(uncollected)
             raise PendingError
 
     def require_verified(self, staged_input: CallOutput) -> None:
@@ -131,7 +135,7 @@ class RunFiles:
         task_id = staged_input.task_id
         is_evaluated = task_id == self._evaluated_task_id and self.is_committed(task_id)
         if is_evaluated and staged_input not in self._verified_inputs[task_id]:
-            self.uncollected_outputs.add(staged_input)
+            self.uncollected_outputs[task_id].add(staged_input)
             raise PendingError
 
     def _is_collected(self, output: CallOutput, is_directory: bool = False) -> bool:
@@ -151,6 +155,13 @@ class RunFiles:
             return is_declared
         entries = self._get_listing(output.task_id).get(output.path)
         return entries is not None and (is_declared or entries[0].path == output.path)
+
+    def has_same_files(self, task_id: str, other_id: str) -> bool:
+        """Return whether two committed tasks agree on each path that both have."""
+        digests = {file.path: file.digest for file in self.results.file_sets[task_id].files}
+        return all(
+            digests.get(file.path, file.digest) == file.digest for file in self.results.file_sets[other_id].files
+        )
 
     def is_written(self, path: str) -> bool:
         return path in self._written_paths
@@ -217,8 +228,8 @@ class RunFiles:
         if files[0].data is None and not self.is_published(output):
             raise PendingError
         del self._missed_reads[output]
-        assert self._results.read_file
-        path = self._store_content(files[0].digest.hex(), files[0].digest, partial(self._results.read_file, files[0]))
+        assert self.results.read_file
+        path = self._store_content(files[0].digest.hex(), files[0].digest, partial(self.results.read_file, files[0]))
         self._unscanned_paths.add(path)
         return path
 
@@ -263,7 +274,7 @@ class RunFiles:
     def _get_listing(self, task_id: str) -> dict[str, list[OutputFile]]:
         if task_id not in self._listings:
             listing = self._listings[task_id] = {}
-            for file in self._results.file_sets[task_id].files:
+            for file in self.results.file_sets[task_id].files:
                 for path in list_ancestors(file.path.rstrip("/")):
                     listing.setdefault(path, []).append(file)
         return self._listings[task_id]

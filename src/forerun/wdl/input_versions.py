@@ -1,32 +1,65 @@
-"""Lets the expressions and jobs of an invocation use only one version of each file of the client's host."""
+"""Lets the expressions and calls of a job use only one version of each file of the client's host."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import NamedTuple
 
 from forerun.errors import InvalidInputError
+from forerun.job.compile.external_files import DigestLookup
+from forerun.wdl.calls import TaskLine
 from forerun.wdl.host_paths import HostPaths
+from forerun.wdl.paths import is_object_url
+
+
+class StagedSource(NamedTuple):
+    """The files at or below one staged path."""
+
+    digests: dict[str, str]  # The SHA-256 of each, or its mtime or ETag if workers read it.
+    versions: dict[str, tuple[int, int]]  # The size and mtime of each, unless they are objects.
 
 
 class InputVersions:
     def __init__(self, host_paths: HostPaths) -> None:
         self._host_paths = host_paths
         self._snapshot_paths = host_paths.snapshot_paths  # A copy's name is its SHA-256.
-        self._source_files: dict[str, set[str]] = {}  # The paths at or below each staged path.
-        self._digests: dict[str, bytes | str] = {}  # Of each staged file; its mtime or ETag if workers read it.
+        self._digests: dict[str, str] = {}  # Those of all sources.
+        self.sources: dict[str, StagedSource] = {}
 
-    def add_source(self, source_path: str, digests: Mapping[str, bytes | str]) -> None:
-        """Record the files that a job stages. Raises InvalidInputError if another version was seen."""
-        changed_paths = self._source_files.setdefault(source_path, set(digests)) ^ digests.keys()
-        for path, digest in digests.items():
-            if self._digests.setdefault(path, digest) != digest or self._differs_from_snapshot(path):
-                changed_paths.add(path)
-        changed_paths.update(filter(self._host_paths.has_changed_size, {source_path, *digests}))
-        changed_paths.update(self._host_paths.objects.select_changed(digests))
-        if changed_paths:
-            raise _create_change_error(max(changed_paths))  # A file sorts after its directory.
+    def add_sources(self, lines: Iterable[TaskLine], get_digests: DigestLookup) -> None:
+        """Record the files that an append stages. Raises InvalidInputError if another version was seen."""
+        for source_path in _list_source_paths(lines):
+            digests = {
+                path: each if isinstance(each, str) else each.hex() for path, each in get_digests(source_path).items()
+            }
+            if not digests:  # An invalid line stages nothing.
+                continue
+            source = self.sources.setdefault(source_path, StagedSource(digests, read_file_versions(source_path)))
+            changed_paths = source.digests.keys() ^ digests.keys()
+            for path, digest in digests.items():
+                if self._digests.setdefault(path, digest) != digest or self._differs_from_snapshot(path):
+                    changed_paths.add(path)
+            changed_paths.update(filter(self._host_paths.has_changed_size, {source_path, *digests}))
+            changed_paths.update(self._host_paths.objects.select_changed(digests))
+            if changed_paths:
+                raise _create_change_error(max(changed_paths))  # A file sorts after its directory.
+
+    def adopt_sources(self, sources: Mapping[str, StagedSource], lines: Iterable[TaskLine]) -> bool:
+        """Take the sources of lines, which another process has appended, unless one has changed or was touched."""
+        paths, objects = _list_source_paths(lines), self._host_paths.objects
+        if not all(
+            path in sources
+            and sources[path].versions == read_file_versions(path)
+            and not (is_object_url(path) and sources[path].digests != objects.list_etags(path))
+            for path in paths
+        ):
+            return False
+        self.sources = {path: sources[path] for path in paths}
+        self._digests = {path: digest for each in self.sources.values() for path, digest in each.digests.items()}
+        return True
 
     def check_snapshots(self) -> None:
-        """Raise InvalidInputError if an expression has read another version of a file than a job has staged."""
+        """Raise InvalidInputError if an expression has read another version of a file than the job has staged."""
         for path in filter(self._differs_from_snapshot, self._snapshot_paths.keys() & self._digests.keys()):
             raise _create_change_error(path)
 
@@ -35,11 +68,23 @@ class InputVersions:
         return {path: os.path.basename(copy_path) for path, copy_path in self._snapshot_paths.items()}
 
     def _differs_from_snapshot(self, path: str) -> bool:
-        if (snapshot_path := self._snapshot_paths.get(path)) is None:
-            return False
-        if isinstance(digest := self._digests[path], str):
-            return digest != self._host_paths.snapshot_versions[path]
-        return os.path.basename(snapshot_path) != digest.hex()
+        copy_path, versions = self._snapshot_paths.get(path), self._host_paths.snapshot_versions
+        return copy_path is not None and self._digests[path] not in (os.path.basename(copy_path), versions[path])
+
+
+def read_file_versions(root: str) -> dict[str, tuple[int, int]]:
+    """Return the size and mtime of each file at or below root. A missing or unreadable one has none."""
+    try:
+        paths = map(str, Path(root).rglob("*")) if os.path.isdir(root) else [root] * (not is_object_url(root))
+        statuses = {path: os.stat(path) for path in filter(os.path.isfile, paths)}
+    except OSError:
+        return {}
+    return {path: (status.st_size, status.st_mtime_ns) for path, status in statuses.items()}
+
+
+def _list_source_paths(lines: Iterable[TaskLine]) -> list[str]:
+    sources = (source for line in lines for source in line.get("files", {}).values())
+    return sorted({each if isinstance(each, str) else each["path"] for each in sources})
 
 
 def _create_change_error(path: str) -> InvalidInputError:

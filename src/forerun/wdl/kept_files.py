@@ -87,7 +87,7 @@ def list_literal_parts(expression: Expr.Base, value_type: Type.Base) -> list[Typ
 def _predict_outputs(
     evaluator: Evaluator, scope: TaskScope, expression: Expr.Base, value_type: Type.Base
 ) -> list[CallOutput]:
-    """Predict names that depend on the result. For a missed file, a further job executes the call again."""
+    """Predict names that depend on the result. For a missed file, the call is executed again."""
     try:
         with evaluator.files.discard_reads():
             value = evaluator.evaluate(expression, scope.substitute_patterns())

@@ -59,13 +59,6 @@ class LabelTable:
         """Return labels and the labels of the separate groups whose items equal theirs."""
         return {each for label in labels for each in (label, *self.equal_groups.get(label, ()))}
 
-    def get_incomplete_label(self, label: str) -> str:
-        """Return the group of a sample that a further job completes. Exports redact each segment of a group's name."""
-        label = f"{label}/incomplete"
-        while label in self._owners:
-            label += "+"
-        return label
-
     def _claim_label(self, name: str, step: str, scatter_id: str, item: PartialValue | None) -> str:
         """Another scatter's label is shared only for an equal item in one workflow, or for that group's outputs."""
         label, number, equal_labels = name, 1, set[str]()

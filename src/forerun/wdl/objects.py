@@ -47,7 +47,12 @@ class ObjectTable:
         entry = self._list_entries(url)[0]
         return _convert_errors(lambda: self._lister.read_object(entry)), parse_object_version(entry.version)[0]
 
-    def select_changed(self, etags: Mapping[str, bytes | str]) -> Iterator[str]:
+    def list_etags(self, url: str) -> dict[str, str]:
+        """url is that of an object, or of a prefix with its final slash."""
+        entries = (each for each in self._list_entries(url) if not each.suffix.endswith("/"))
+        return {url.removesuffix("/") + each.suffix: parse_object_version(each.version)[0] for each in entries}
+
+    def select_changed(self, etags: Mapping[str, str]) -> Iterator[str]:
         return (url for url, etag in etags.items() if self._etags.get(url, etag) != etag)
 
     @cached_property

@@ -1,11 +1,11 @@
 """Makes a call commit only after its prerequisites.
 
-A prerequisite that is an ancestor of the call in the job needs nothing more. For any other, the call waits for a
-further job: an edge would stage the prerequisite's files, and edges between two scatters would be quadratic.
+One that is no ancestor of the call gets an `after` edge if both are appended together. Otherwise the call waits for its
+commit, so that a repeated run has the same edges whatever has committed by then, and reuses the call.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass
 
 from forerun.wdl.values import PendingError
@@ -19,6 +19,7 @@ class Prerequisites:
     subsets: Sequence["Prerequisites"] = ()
     is_blocked: bool = False  # It has a failed expression, or a call or section that is not expanded.
     is_unverified: bool = False  # It has an expression that can fail although all of its tasks commit.
+    is_unchecked: bool = False  # That expression is one of a task's own.
     sample_count: int = 0  # The most iterations that it has of one outermost scatter.
 
 
@@ -35,37 +36,31 @@ def merge_prerequisites(operands: Iterable[Prerequisites], are_samples: bool = F
         subsets=subsets,
         is_blocked=any(each.is_blocked for each in subsets),
         is_unverified=any(each.is_unverified for each in subsets),
+        is_unchecked=any(each.is_unchecked for each in subsets),
         sample_count=max(len(subsets) * are_samples, *(each.sample_count for each in subsets)),
     )
 
 
 class TaskGraph:
-    """The edges between the tasks of one expansion."""
-
-    def __init__(self, failed_ids: Set[str]) -> None:
-        """failed_ids are the tasks that failed or were blocked in the latest job."""
-        self._failed_ids = failed_ids
+    def __init__(self) -> None:
         self._parents: dict[str, list[str]] = defaultdict(list)
         self._children: dict[str, list[str]] = defaultdict(list)
 
     def add_task(
-        self, task_id: str, input_ids: Iterable[str], prerequisites: Prerequisites, is_scattered: bool
+        self, task_id: str, input_ids: Iterable[str], prerequisites: Prerequisites, can_follow: Callable[[str], bool]
     ) -> list[str]:
-        """Return the task's inputs. Raises PendingError if it could commit before one of prerequisites."""
-        parents = dict.fromkeys(input_ids)
-        # The second condition avoids a search for each pair of samples.
-        if prerequisites.is_blocked or (is_scattered and prerequisites.sample_count > len(parents)):
-            raise PendingError
-        for prerequisite_id in _iterate_task_ids(prerequisites):
+        """Return the task's `after`. Raises PendingError if it needs an edge from a task that fails can_follow."""
+        parents, after_ids = dict.fromkeys(input_ids), []
+        for prerequisite_id in iterate_task_ids([prerequisites]):
             if prerequisite_id not in parents and not self._has_path(prerequisite_id, parents.keys()):
-                if prerequisite_id not in self._failed_ids:
+                if not can_follow(prerequisite_id):
                     raise PendingError
-                # The task's paths stay known, so that `select_all` of them still yields the other samples.
                 parents[prerequisite_id] = None
+                after_ids.append(prerequisite_id)
         self._parents[task_id] = list(parents)
         for parent_id in parents:
             self._children[parent_id].append(task_id)
-        return self._parents[task_id]
+        return after_ids
 
     def _has_path(self, source_id: str, target_ids: Set[str]) -> bool:
         """Search from both ends, always at the one with fewer edges, to avoid those of a reference or a cohort task."""
@@ -82,8 +77,8 @@ class TaskGraph:
         return False
 
 
-def _iterate_task_ids(prerequisites: Prerequisites) -> Iterator[str]:
-    stack, visited = [prerequisites], set()
+def iterate_task_ids(prerequisites: Iterable[Prerequisites]) -> Iterator[str]:
+    stack, visited = list(prerequisites), set()
     while stack:
         if (subset := stack.pop()) not in visited:
             visited.add(subset)

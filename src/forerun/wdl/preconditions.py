@@ -1,23 +1,22 @@
 """Finds what a task's files must satisfy for an output to have a value, so that the task fails before it commits.
 
-An output section is evaluated only after the commit, which may release the task's group.
+An output section is evaluated only after the commit, which lets the task's consumers commit.
 """
 
-import math
-from collections.abc import Callable
+from contextlib import suppress
 from typing import NamedTuple
 
-from WDL import Error, Expr, Tree, Type, Value
+from WDL import Error, Expr, Type, Value
 
-from forerun.wdl.evaluation import Evaluator, Scope, iterate_nodes, list_items
+from forerun.wdl.evaluation import Evaluator, Scope
 from forerun.wdl.kept_files import list_literal_parts
 from forerun.wdl.paths import WORK_DIRECTORY, CallOutput, select_match
 from forerun.wdl.task_scope import TaskScope
 from forerun.wdl.values import (
-    PartialValue,
     PathValue,
     Unknown,
     has_paths,
+    is_safe_coercion,
     iterate_paths,
     iterate_required_paths,
     require_value,
@@ -32,8 +31,7 @@ CONTENT_SYNTAX = {
 }
 _FILE_FUNCTIONS = {*CONTENT_SYNTAX, "read_string", "read_lines", "size"}
 _TOTAL_FUNCTIONS = {"defined", "flatten", "length", "select_all", "basename"}
-_TOTAL_OPERATORS = {"_interpolation_add", "_eqeq", "_neq", "_lt", "_lte", "_gt", "_gte", "_land", "_lor", "_negate"}
-_ARITHMETIC_FUNCTIONS = {"_add", "_sub", "_mul", "_div", "min", "max", "ceil", "floor", "round"}
+_PARSING_FUNCTIONS = {"read_json", "read_map", "read_object", "read_objects", "read_tsv"}
 
 
 class Precondition(NamedTuple):
@@ -53,8 +51,9 @@ def list_preconditions(
 ) -> list[Precondition]:
     """Return the conditions under which expression has a value of value_type, or raise UncheckableError."""
     try:
-        if not isinstance(value := evaluator.evaluate(expression, scope), Unknown):
-            if _can_operand_fail(evaluator, scope, expression):
+        value, can_fail = evaluator.evaluate_checked(expression, scope, value_type)
+        if not isinstance(value, Unknown):
+            if can_fail:
                 raise UncheckableError
             return list_path_preconditions(evaluator, scope, value.coerce(value_type), value_type)
         if _can_repeat_key(evaluator, scope, expression):
@@ -67,10 +66,18 @@ def list_preconditions(
             ):
                 function_name = "read_int" if isinstance(item_type, Type.Int) else "read_float"
                 return [Precondition(_find_file(evaluator, scope, file), function_name, is_line_wise=True)]
-        if _is_safe_coercion(expression.type, value_type):
+        if is_safe_coercion(expression.type, value_type):
             return _list_operand_preconditions(evaluator, scope, expression)
     except Error.RuntimeError:
         pass
+    raise UncheckableError
+
+
+def list_unparsed_preconditions(evaluator: Evaluator, scope: TaskScope, expression: Expr.Base) -> list[Precondition]:
+    """Return the conditions on the file of a function whose syntax bash cannot check, or raise UncheckableError."""
+    if isinstance(expression, Expr.Apply) and expression.function_name in _PARSING_FUNCTIONS:
+        with suppress(Error.RuntimeError):
+            return [Precondition(_find_file(evaluator, scope, expression.arguments[0]), expression.function_name)]
     raise UncheckableError
 
 
@@ -88,97 +95,11 @@ def list_path_preconditions(
     return preconditions
 
 
-def can_fail(
-    evaluator: Evaluator, scope: Scope, expression: Expr.Base, value: PartialValue, value_type: Type.Base
-) -> bool:
-    """Return whether an expression outside a task's outputs can fail once each name in it has a value.
-
-    value is its current one, which may be known before an operand is, as in `length([read_int(file)])`.
-    """
-    if isinstance(value, Unknown):
-        return _can_part_fail(evaluator, scope, expression, value_type)
-    return _can_operand_fail(evaluator, scope, expression)
-
-
-def is_fallible(node: Error.SourceNode) -> bool:
-    """Return whether a node without calls may fail for some values of its names."""
-    return any(
-        (isinstance(each, Expr.Apply) and not _is_total_for_all_values(each))
-        or isinstance(each, Expr.Map | Expr.Struct)
-        or (isinstance(each, Tree.Decl) and each.expr is not None and not _is_safe_coercion(each.expr.type, each.type))
-        for each in iterate_nodes(node)
-    )
-
-
-def _is_total_for_all_values(expression: Expr.Apply) -> bool:
-    is_concatenation = expression.function_name == "_add" and isinstance(expression.type, Type.String)
-    return is_concatenation or expression.function_name in _TOTAL_FUNCTIONS | _TOTAL_OPERATORS
-
-
-def _can_operand_fail(evaluator: Evaluator, scope: Scope, expression: Expr.Base) -> bool:
-    """Like can_fail, for an expression whose value is known."""
-    operands = evaluator.iterate_pending_operands(expression, scope)
-    return any(_can_part_fail(evaluator, scope, each, each.type) for each in operands)
-
-
 def _can_repeat_key(evaluator: Evaluator, scope: Scope, expression: Expr.Base) -> bool:
     if not isinstance(expression, Expr.Map) or len(expression.items) < 2:
         return False
     keys = [evaluator.evaluate_operand(key, scope) for key, _ in expression.items]
     return len({str(key) for key in keys if not isinstance(key, Unknown)}) < len(keys)
-
-
-def _can_part_fail(evaluator: Evaluator, scope: Scope, expression: Expr.Base, value_type: Type.Base) -> bool:
-    def evaluate(part: Expr.Base) -> PartialValue:
-        with evaluator.files.discard_reads():
-            return evaluator.evaluate(part, scope)
-
-    try:
-        if not isinstance(evaluate(expression), Unknown):
-            return _can_operand_fail(evaluator, scope, expression)
-        if _can_repeat_key(evaluator, scope, expression):
-            return True
-        parts = list_literal_parts(expression, value_type)
-        if not (parts or (_is_safe_coercion(expression.type, value_type) and _is_total(expression, evaluate))):
-            return True
-    except Error.RuntimeError:  # In a branch that a result may choose.
-        return True
-    parts = parts or [(each, each.type) for each in expression.children if isinstance(each, Expr.Base)]
-    return any(_can_part_fail(evaluator, scope, *part) for part in parts if not isinstance(part[0], Expr.Ident))
-
-
-def _is_total(expression: Expr.Base, evaluate: Callable[[Expr.Base], PartialValue]) -> bool:
-    """Return whether the outermost operation of a pending expression accepts every value of its operands."""
-    match expression:
-        case Expr.Apply(function_name="_at", arguments=[array, index]):
-            return list_items(evaluate(array)) is not None and not isinstance(evaluate(index), Unknown)
-        case Expr.Apply(function_name="zip"):
-            return list_items(evaluate(expression)) is not None
-        case Expr.Apply(function_name="select_first", arguments=[Expr.Array(items=items), *_]):
-            return not all(item.type.optional for item in items)
-        case Expr.Apply(function_name="size", arguments=[file, *units]):
-            return has_paths(file.type) and all(each.literal for each in units)
-        case Expr.Apply(function_name="_div", arguments=[_, divisor]) if not getattr(evaluate(divisor), "value", 0):
-            return False
-        case Expr.Apply(function_name=name, arguments=operands) if name in _ARITHMETIC_FUNCTIONS:
-            return all(_is_finite(each, evaluate) for each in operands)
-        case Expr.Apply(function_name=name):
-            return name in _TOTAL_FUNCTIONS
-    return True
-
-
-def _is_finite(expression: Expr.Base, evaluate: Callable[[Expr.Base], PartialValue]) -> bool:
-    """Return whether expression is a finite number unless it fails. A Float that a command prints may be NaN."""
-    if not isinstance(value := evaluate(expression), Unknown):
-        return isinstance(value, Value.Int | Value.Float) and math.isfinite(value.value)
-    match expression:
-        case Expr.Base(type=Type.Int(optional=False)) | Expr.Apply(function_name="size"):
-            return True
-        case Expr.Get(expr=Expr.Ident(referee=Tree.Decl(expr=Expr.Base() as definition)), member=None):
-            return isinstance(evaluate(definition), Unknown) and _is_finite(definition, evaluate)
-        case Expr.Apply(function_name=name) if name in _ARITHMETIC_FUNCTIONS:
-            return _is_total(expression, evaluate)
-    return False
 
 
 def _list_operand_preconditions(evaluator: Evaluator, scope: TaskScope, expression: Expr.Base) -> list[Precondition]:
@@ -215,9 +136,3 @@ def _find_file(evaluator: Evaluator, scope: TaskScope, expression: Expr.Base) ->
     if not (outputs and outputs[0]):
         raise UncheckableError
     return outputs[0]
-
-
-def _is_safe_coercion(source: Type.Base, target: Type.Base) -> bool:
-    if isinstance(source, Type.Array) and isinstance(target, Type.Array) and target.optional >= source.optional:
-        return source.nonempty >= target.nonempty and _is_safe_coercion(source.item_type, target.item_type)
-    return source in (target, target.copy(optional=False))

@@ -1,6 +1,6 @@
 """Decides whether a value that is still unknown may come to name an output of a call, also within a string.
 
-A further job would publish that output, so no group may be released before the value is known.
+A later append would publish that output, so no group may be released before the value is known.
 """
 
 from collections.abc import Callable, Set
@@ -38,4 +38,4 @@ def can_return_reference(task: Tree.Task, output: Tree.Decl, referring_inputs: S
             return part.function_name.startswith(("write_", "read_") if referring_inputs else "write_")
         return isinstance(part, Expr.Ident) and is_referring(part.name)
 
-    return is_referring(output.name)
+    return (has_text(output.type) or has_paths(output.type)) and is_referring(output.name)

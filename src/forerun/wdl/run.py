@@ -23,13 +23,17 @@ from forerun.wdl.calls import CallOptions
 from forerun.wdl.document import Invocation, describe_error
 from forerun.wdl.expansion import Expansion
 from forerun.wdl.exports import archive_job, replace_export
+from forerun.wdl.files import JobResults, RunFiles
+from forerun.wdl.image_search import ImageSearch
 from forerun.wdl.images import ImageTable
-from forerun.wdl.jobs import FailedCall, JobSeries
+from forerun.wdl.jobs import WorkflowJob, list_readable_jobs
 from forerun.wdl.manifests import rewrite_references
 from forerun.wdl.paths import CallOutput, is_object_url, parse_output_path
+from forerun.wdl.planner import PLACEHOLDER_STEP, JobPlanner
 from forerun.wdl.run_directory import open_run_directory
 from forerun.wdl.runtime import parse_filter_option
 from forerun.wdl.values import PathValue, iterate_paths, require_value
+from forerun.worker.command.failure import format_failure
 
 LOCAL_WORKER_COUNT = 2  # The fewest that can audit, so that each is as large as possible.
 MAX_REPORTED_ERRORS = 10
@@ -45,7 +49,7 @@ _NETWORK_ERROR = re.compile(
 class WdlResult:
     outputs: dict[str, Any]  # As JSON, by qualified name. A file is an absolute path.
     directory: Path
-    job_ids: list[str]  # The last one has every call.
+    job_ids: list[str]  # One, unless the workflow has no call.
 
 
 def run_wdl(
@@ -89,7 +93,7 @@ def run_wdl(
     with open_run_directory(directory.resolve(), name, key, input_paths, in_place) as run, ExitStack() as stack:
         if (run.cluster_path / STATE_FILE_NAME).exists():  # An existing cluster keeps its size.
             local_size = read_state(run.cluster_path).size
-        image_table = ImageTable(run.path / "images.json", keeps_pins=bool(run.interrupted_job_ids))
+        image_table = ImageTable(run.path / "images.json", keeps_pins=bool(run.interrupted_job_id))
         options = CallOptions(
             fetch_image=image_table.fetch_image if images else None,
             postprocess=postprocess or {},
@@ -97,36 +101,41 @@ def run_wdl(
             max_size=None if client else (local_size.slots, local_size.memory_mb),
             in_place_paths=lambda file: in_place and not file.startswith(f"{run.path}/"),
         )
-        series = JobSeries(invocation, options, run, order)
-        if series.expansion.errors:
-            raise InvalidInputError(_format_errors(series.expansion.errors))
-        if images:
-            image_table.pin_images(series.list_pending_images())
-        report = None
-        if series.expansion.lines:
+        job = WorkflowJob(invocation, options, run, order)
+        if job.planner.expansion.errors:
+            raise InvalidInputError(_format_errors(job.planner.expansion.errors))
+        if images and not job.planner.expansion.is_complete:
+            files = RunFiles(run.path / "files", invocation.host_paths, JobResults())
+            image_table.pin_images(sorted(ImageSearch(invocation.target, invocation.inputs, files).references))
+        errors = []
+        if job.planner.expansion.lines:
             client = client or stack.enter_context(start_local_cluster(run.cluster_path, workers=LOCAL_WORKER_COUNT))
-            report = series.run_jobs(client, reuse, priority, on_progress)
-            replace_export(client, series.job_ids[-1], run.path)
-            archived_ids = series.list_unexported_jobs(client) if is_local else []
-            for job_id in archived_ids:
+            report = job.run_job(client, reuse, priority, on_progress)
+            errors = job.errors + _list_failures(report, job.planner)
+            replace_export(client, job.job_id, run.path)
+            other_ids = [each for each in run.unexported_job_ids if is_local and each != job.job_id]
+            for job_id in (archived_ids := list_readable_jobs(client, other_ids)):
                 archive_job(client, job_id, run.locate_job(job_id))
-            run.record_exports(series.job_ids + archived_ids)
-        if errors := _list_failures(report, series.failures) + series.expansion.errors:
+            run.record_exports([job.job_id, *archived_ids])
+        expansion, job_ids = job.planner.expansion, [job.job_id] * bool(job.job_id)
+        if not (errors := errors + expansion.errors) and (not expansion.is_complete or job.planner.plan_append().lines):
+            errors = [f"the job {job.job_id!r} was closed before it had every call"]
+        if errors:
             run.record_failure()
             raise ForerunError(
                 f"{_format_errors(errors)}\nThe finished outputs are in {str(run.path)!r}. Repeat to continue."
             )
         try:
-            outputs = _export_outputs(series.expansion, name, run.path)
+            outputs = _export_outputs(expansion, name, run.path)
         except Error.RuntimeError as error:
             run.record_failure()
             raise ForerunError(f"{describe_error(error)}\nThe finished outputs are in {str(run.path)!r}.") from None
-        for file_name, data in ("values", series.expansion.evaluator.files.list_source_digests()), ("outputs", outputs):
+        for file_name, data in ("values", expansion.evaluator.files.list_source_digests()), ("outputs", outputs):
             with open_atomically(run.path / f"{file_name}.json") as file:
                 file.write(json.dumps(data, indent=2).encode())
         stack.close()
-        run.end_run(deletes_cluster=is_local and bool(series.job_ids))
-    return WdlResult(outputs, run.path, series.job_ids)
+        run.end_run(deletes_cluster=is_local and bool(job_ids))
+    return WdlResult(outputs, run.path, job_ids)
 
 
 def _export_outputs(expansion: Expansion, namespace: str, directory: Path) -> dict[str, Any]:
@@ -142,7 +151,6 @@ def _export_outputs(expansion: Expansion, namespace: str, directory: Path) -> di
             return f"{locate_directory(output)}/{output.path}"
         return str(path.value)
 
-    assert expansion.is_complete
     values = {
         name: rewrite_references(require_value(each), files, locate_directory)
         for name, each in expansion.outputs.items()
@@ -150,16 +158,22 @@ def _export_outputs(expansion: Expansion, namespace: str, directory: Path) -> di
     return {f"{namespace}.{name}": Value.rewrite_paths(value, locate_file).json for name, value in values.items()}
 
 
-def _list_failures(report: Report | None, failures: Mapping[str, FailedCall]) -> list[str]:
-    if report is None or report.state == "succeeded":
+def _list_failures(report: Report, planner: JobPlanner) -> list[str]:
+    """A message shows a call's command instead of the script around it."""
+    if report.state == "succeeded":
         return []
-    hint = "\nCommands have no network. Download the file beforehand and make it an input."
-    return [
+    errors = [
         f"the job {report.job_id!r} has the state {report.state!r}, and {report.failed_count:,} of its calls failed"
-    ] + [
-        f"{task_id}: {failure.message}{hint if _NETWORK_ERROR.search(failure.message) else ''}"
-        for task_id, failure in failures.items()
     ]
+    for failure in (each for each in report.failures if not each.id.startswith(PLACEHOLDER_STEP)):
+        message = failure.message
+        if task := planner.history.tasks.get(failure.id):
+            script, command = (format_failure("", each, None) for each in (task.line["command"], task.command))
+            message = message.replace(script, command, 1)
+        if _NETWORK_ERROR.search(message):
+            message += "\nCommands have no network. Download the file beforehand and make it an input."
+        errors.append(f"{failure.id}: {message}")
+    return errors
 
 
 def _format_errors(errors: list[str]) -> str:

@@ -3,11 +3,9 @@
 import json
 import os
 import shutil
-import stat
-from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from hashlib import sha256
-from itertools import filterfalse
 from pathlib import Path
 
 import msgspec
@@ -19,33 +17,33 @@ from forerun.client.export.destinations import create_output_directory, has_dige
 from forerun.errors import InvalidInputError
 from forerun.locks import hold_lock_file
 from forerun.wdl.host_paths import MAX_SAMPLE_SHEET_BYTES
-from forerun.wdl.paths import is_object_url
+from forerun.wdl.input_versions import InputVersions, StagedSource, read_file_versions
 
-STATE_VERSION = 4
+STATE_VERSION = 5
 
 
 class RunState(Struct):
     run_id: str
     version: int = 1  # Version 1 has only run_id and job_ids.
-    job_ids: list[str] = []  # The last two of each invocation, newest first, of this run and the one before.
-    interrupted_job_ids: list[str] = []  # Those of the latest invocation, in order, unless it has failed.
+    job_ids: list[str] = []  # Newest first, of this run and the one before.
+    interrupted_job_id: str = ""  # That of the latest invocation, unless it has failed. Since version 5.
     unexported_job_ids: list[str] = []  # Those of job_ids whose results may be only in the sink.
     job_count: int = 0
     input_digest: str = ""
     cluster_run_id: str = ""  # Of the run whose directory holds the local cluster, if that is an earlier one.
     sheet_digests: dict[str, str] = {}  # Of each file that an expression has read. Since version 3.
-    source_digests: dict[str, str] = {}  # Like input_digest, for each staged path. Since version 4.
+    sources: dict[str, StagedSource] = {}  # By staged path. Since version 5.
 
 
 class RunDirectory:
     """Other input content starts a new run, which takes over the local cluster and reuses the earlier run's jobs."""
 
-    def __init__(self, state_file: Path, name: str, input_digest: str, in_place: bool = False) -> None:
-        self._state_file, self._name, self._in_place = state_file, name, in_place
+    def __init__(self, state_file: Path, name: str, input_digest: str) -> None:
+        self._state_file, self._name = state_file, name
         state = _read_state(state_file)
         if not state or (self._locate_run(state.run_id) / "outputs.json").exists():
             state = RunState(generate_job_id())
-        elif state.input_digest not in ("", input_digest) or _has_changed_file(state, in_place):
+        elif state.input_digest not in ("", input_digest) or _has_changed_file(state, self._locate_run(state.run_id)):
             own_ids = [each for each in state.job_ids if each.startswith(state.run_id)]
             state = RunState(
                 generate_job_id(),
@@ -58,9 +56,9 @@ class RunDirectory:
         state.version, state.input_digest = STATE_VERSION, input_digest
         self._state, self.run_id, self.path = state, state.run_id, self._locate_run(state.run_id)
         self.cluster_path = self._locate_run(state.cluster_run_id or state.run_id) / "cluster"
-        # These three describe the earlier invocations.
-        self.earlier_job_ids, self.interrupted_job_ids = state.job_ids, state.interrupted_job_ids
-        self.unexported_job_ids = state.unexported_job_ids
+        # These four describe the earlier invocations.
+        self.earlier_job_ids, self.interrupted_job_id = state.job_ids, state.interrupted_job_id
+        self.unexported_job_ids, self.sources = state.unexported_job_ids, dict(state.sources)
         self.path.mkdir(exist_ok=True)
         self._write_state()
 
@@ -72,16 +70,18 @@ class RunDirectory:
         """Return the directory of the run that submitted a job."""
         return self._locate_run(job_id.rsplit("-", 2)[0])
 
-    def record_jobs(self, job_ids: list[str], sheet_digests: Mapping[str, str], source_paths: Iterable[str]) -> None:
-        """job_ids are those of this invocation. The last one may not be submitted yet."""
-        self._state.sheet_digests |= sheet_digests
-        for path in set(source_paths) - self._state.source_digests.keys():
-            if not path.startswith(f"{self.path}/") and (digest := _compute_source_digest(path, self._in_place)):
-                self._state.source_digests[path] = digest
-        self._state.interrupted_job_ids = list(job_ids)
-        latest_ids = job_ids[:-3:-1]  # The last may end before it has committed what it reuses from the one before.
-        self._state.job_ids = list(dict.fromkeys([*latest_ids, *self.earlier_job_ids]))
-        self._state.unexported_job_ids = list(dict.fromkeys([*latest_ids, *self.unexported_job_ids]))
+    def locate_job_file(self, index: int) -> Path:
+        """index is 0 for the job's first submission."""
+        return self.path / (f"appends/{index}.jsonl" if index else "job.jsonl")
+
+    def record_job(self, job_id: str, input_versions: InputVersions) -> None:
+        """The job may not be submitted yet."""
+        state = self._state
+        state.sheet_digests |= input_versions.list_sheet_digests()
+        state.sources |= input_versions.sources
+        state.interrupted_job_id = job_id
+        state.job_ids = list(dict.fromkeys([job_id, *state.job_ids]))
+        state.unexported_job_ids = list(dict.fromkeys([job_id, *state.unexported_job_ids]))
         self._write_state()
 
     def record_exports(self, job_ids: list[str]) -> None:
@@ -89,8 +89,8 @@ class RunDirectory:
         self._write_state()
 
     def record_failure(self) -> None:
-        """Make the next invocation submit new jobs, because only a submission compares the tools."""
-        self._state.interrupted_job_ids = []
+        """Make the next invocation submit a new job, because only a submission compares the tools."""
+        self._state.interrupted_job_id = ""
         self._write_state()
 
     def end_run(self, deletes_cluster: bool) -> None:
@@ -108,19 +108,26 @@ class RunDirectory:
             file.write(msgspec.json.encode(self._state))
 
 
-def _has_changed_file(state: RunState, in_place: bool) -> bool:
-    sheets, sources = state.sheet_digests.items(), state.source_digests.items()
+def _has_changed_file(state: RunState, run_path: Path) -> bool:
+    sheets, sources = state.sheet_digests.items(), state.sources.items()
     return any(Path(path).is_file() and not has_digest(Path(path), digest) for path, digest in sheets) or any(
-        _compute_source_digest(path, in_place) not in (None, digest) for path, digest in sources
+        _has_changed_source(path, source) for path, source in sources if not path.startswith(f"{run_path}/")
     )
 
 
-def _compute_source_digest(path: str, in_place: bool) -> str | None:
-    """Returns None for a missing or unreadable path, which fails only the calls that stage it."""
-    try:
-        return _compute_input_digest([path], in_place) if os.path.exists(path) else None
-    except OSError:
-        return None
+def _has_changed_source(root: str, source: StagedSource) -> bool:
+    """A missing one only fails the calls that stage it. A file in a directory may grow, as a log does."""
+
+    def is_unchanged(path: str) -> bool:
+        size, digest = source.versions[path][0], source.digests.get(path, "")
+        is_hashed = len(digest) == 2 * sha256().digest_size and size <= MAX_SAMPLE_SHEET_BYTES
+        if is_hashed and (versions[path][0] == size if path == root else versions[path][0] > size):
+            with suppress(OSError), open(path, "rb") as file:
+                return sha256(file.read(size)).hexdigest() == digest
+        return versions[path] == source.versions[path]
+
+    versions = read_file_versions(root)
+    return bool(versions) and not (versions.keys() == source.versions.keys() and all(map(is_unchanged, versions)))
 
 
 def _read_state(state_file: Path) -> RunState | None:
@@ -138,25 +145,12 @@ def _read_state(state_file: Path) -> RunState | None:
     return state
 
 
-def iterate_file_versions(paths: Iterable[str]) -> Iterator[tuple[str, int, int]]:
-    """Yield the path, size and mtime of each file at or below paths."""
-    for root in sorted(filterfalse(is_object_url, set(paths))):
-        try:
-            status = os.stat(root)
-        except (FileNotFoundError, NotADirectoryError):
-            continue
-        if stat.S_ISREG(status.st_mode):
-            yield root, status.st_size, status.st_mtime_ns
-        elif stat.S_ISDIR(status.st_mode):
-            for path in filter(Path.is_file, sorted(Path(root).rglob("*"))):
-                yield str(path), (status := path.stat()).st_size, status.st_mtime_ns
-
-
 def _compute_input_digest(paths: Iterable[str], in_place: bool) -> str:
     """Covers the content of each stored file that can be a sample sheet, and the size and mtime of the other files."""
-    digest, roots = sha256(), set(paths)
-    for path, size, mtime_ns in iterate_file_versions(roots):
-        is_hashed = not in_place and path in roots and size <= MAX_SAMPLE_SHEET_BYTES
+    digest = sha256()
+    for path in filter(os.path.isfile, sorted(set(paths))):
+        size, mtime_ns = read_file_versions(path)[path]
+        is_hashed = not in_place and size <= MAX_SAMPLE_SHEET_BYTES
         version = sha256(Path(path).read_bytes()).hexdigest() if is_hashed else mtime_ns
         digest.update(json.dumps([path, size, version]).encode())
     return digest.hexdigest()
@@ -171,4 +165,4 @@ def open_run_directory(
     state_file = parent / f".forerun-{sha256(json.dumps(invocation_key, sort_keys=True).encode()).hexdigest()[:16]}"
     conflict_message = f"another process runs {name!r} with the same inputs in {str(parent)!r}"
     with hold_lock_file(state_file.with_suffix(".lock"), conflict_message):
-        yield RunDirectory(state_file, name, _compute_input_digest(input_paths, in_place), in_place)
+        yield RunDirectory(state_file, name, _compute_input_digest(input_paths, in_place))

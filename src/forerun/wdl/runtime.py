@@ -16,7 +16,7 @@ T = TypeVar("T")
 ANY_VALUE = "*"
 IMAGE_KEYS = {"docker", "container"}
 UNSUPPORTED_KEYS = ("fpga", "inlineDockerfile")
-# Other keys are never evaluated, so a `disks` that depends on the size of an input costs no further job.
+# Other keys are never evaluated, so a `disks` that depends on the size of an input delays no call.
 USED_KEYS = {
     "cpu",
     "memory",

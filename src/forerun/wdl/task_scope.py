@@ -5,6 +5,7 @@ import posixpath
 import re
 from collections.abc import Mapping
 from copy import copy
+from functools import partial
 
 from WDL import Error, Expr, Tree, Type, Value
 
@@ -50,6 +51,11 @@ def _matches_only_directories(pattern: str) -> bool:
     return posixpath.basename(pattern) in ("", ".", "..") and bool(pattern)
 
 
+def _resolve_external_paths(directory_indices: Mapping[str, int], text: str) -> str:
+    directories = {str(index): os.path.join(path, "") for path, index in directory_indices.items()}
+    return re.sub(rf"{_FILE_PREFIX}(\d+)/", lambda match: directories.get(match[1], match[0]), text)
+
+
 class TaskScope(Scope):
     """Paths are those that the command sees. get_value raises miniwdl's RuntimeError if a declaration fails."""
 
@@ -70,11 +76,13 @@ class TaskScope(Scope):
         self.external_files: dict[str, str] = {}  # The job file's `files`.
         # The output section gets the originals of these, so the command must not change them.
         self.named_inputs: dict[CallOutput, None] = {}
+        self.unchecked_names: set[str] = set()  # The declarations whose expressions can still fail.
         self._evaluator, self._task, self._inputs = evaluator, task, inputs
         self._declarations = {each.name: each for each in (task.inputs or []) + task.postinputs}
         self._outputs = {each.name: each for each in task.outputs}
         self._values: dict[str, PartialValue] = {}
         self._host_directories: dict[str, int] = {}
+        self.resolve_external_paths = partial(_resolve_external_paths, self._host_directories)
         self._is_after_command = False
         self._command_paths: set[str] = set()  # input_paths when the command starts.
         self._listed_host_paths: set[str] = set()  # In the files that the output section has written.
@@ -190,14 +198,10 @@ class TaskScope(Scope):
             string.value = pattern.sub(localize_match, string.value)
         return value
 
-    def resolve_external_paths(self, text: str) -> str:
-        directories = {str(index): os.path.join(path, "") for path, index in self._host_directories.items()}
-        return re.sub(rf"{_FILE_PREFIX}(\d+)/", lambda match: directories.get(match[1], match[0]), text)
-
     def substitute_patterns(self) -> "TaskScope":
         """Return a scope in which the only match of a glob is its pattern, so that derived names are patterns too."""
         scope = copy(self)
-        scope._values, scope._substitutes_patterns = dict(self._values), True
+        scope._values, scope.unchecked_names, scope._substitutes_patterns = dict(self._values), set(), True
         scope.forget_outputs()
         return scope
 
@@ -267,12 +271,12 @@ class TaskScope(Scope):
         if isinstance(value, Unknown) or not has_paths(declaration.type) or self._substitutes_patterns:
             return value
         outputs = []
-        for path in iterate_paths(value):
-            if output := self.find_own_output(path.value):
-                outputs.append(output)
-                if not has_optional_paths(declaration.type):
-                    self._evaluator.files.expect_output(output, isinstance(path, Value.Directory))
         try:
+            for path in iterate_paths(value):
+                if output := self.find_own_output(path.value):
+                    outputs.append(output)
+                    if not has_optional_paths(declaration.type):
+                        self._evaluator.files.expect_output(output, isinstance(path, Value.Directory))
             self._evaluator.files.require_collected(outputs)
             return self._evaluator.check_paths(value, declaration.type, self)
         except PendingError:
@@ -281,8 +285,12 @@ class TaskScope(Scope):
     def _evaluate_expression(self, declaration: Tree.Decl) -> PartialValue:
         if declaration.expr is None:
             return Value.Null()
-        return coerce_value(self._evaluator.evaluate(declaration.expr, self), declaration.type)
+        value, can_fail = self._evaluator.evaluate_checked(declaration.expr, self, declaration.type)
+        if can_fail:
+            self.unchecked_names.add(declaration.name)
+        return coerce_value(value, declaration.type)
 
     def forget_outputs(self) -> None:
         for name in self._outputs:
             self._values.pop(name, None)
+            self.unchecked_names.discard(name)

@@ -42,7 +42,7 @@ class Unknown:
         list_operands: "Callable[[], Iterable[PartialValue]]" = tuple,
         list_partial_items: "PartialItemLister | None" = None,
     ) -> None:
-        self.outputs = list(outputs)  # It contains each that exists. An omission only costs a further job.
+        self.outputs = list(outputs)  # It contains each that exists. An omitted one is published later.
         self.items = items  # Of an array whose length is known.
         self.members = members or {}  # Of a struct or a pair.
         self.is_listed = is_listed  # Of the calls that are expanded so far, it can name no other output.
@@ -165,6 +165,12 @@ def has_paths(value_type: Type.Base) -> bool:
 @cache_by_identity
 def has_text(value_type: Type.Base) -> bool:
     return has_type(value_type, (Type.String, Type.Any, Type.Object))
+
+
+def is_safe_coercion(source: Type.Base, target: Type.Base) -> bool:
+    if isinstance(source, Type.Array) and isinstance(target, Type.Array) and target.optional >= source.optional:
+        return source.nonempty >= target.nonempty and is_safe_coercion(source.item_type, target.item_type)
+    return source in (target, target.copy(optional=False))
 
 
 def has_optional_paths(value_type: Type.Base) -> bool:

@@ -1,6 +1,5 @@
 """Decides which sources of reused tasks the workers must hash again, and what they must find. Performs no I/O."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -24,16 +23,9 @@ class SourceChecks:
 
 
 def plan_source_checks(
-    job: JobGraph,
-    earlier_jobs: list[SourceJob],
-    rows: Array,
-    earlier_keys: list[dict[int, list[bytes]]],
-    is_continued: Sequence[bool],
+    job: JobGraph, earlier_jobs: list[SourceJob], rows: Array, earlier_keys: list[dict[int, list[bytes]]]
 ) -> SourceChecks:
-    """rows is as in Selection, and earlier_keys has Comparison.earlier_keys of each earlier job.
-
-    is_continued says of each whether it and job are one run, which hashes each version of a source only once.
-    """
+    """rows is as in Selection, and earlier_keys has Comparison.earlier_keys of each earlier job."""
     checks = SourceChecks(np.zeros(rows.shape, np.bool_), np.zeros(len(job), np.bool_))
     has_sources = np.zeros_like(checks.is_excluded)
     for index, earlier in enumerate(earlier_jobs):
@@ -51,7 +43,7 @@ def plan_source_checks(
         for index, (source, key, digest) in enumerate(
             zip(spec.sources, preferred_keys, digests[preferred], strict=True)
         ):
-            is_known = key == source.key and (source.is_immutable or is_continued[preferred])
+            is_known = key == source.key and source.is_immutable
             if not is_known or (source.is_shared and not _add_pin(checks, source.pin_name, digest)):
                 checks.digests.setdefault(task, {})[index] = digest
     return checks

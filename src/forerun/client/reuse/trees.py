@@ -19,12 +19,11 @@ from forerun.trees.versions import SYSTEM, TreeId
 class TreeComparison:
     """Judges the results of all earlier jobs, and collects the pins that the accepted ones require of the new job."""
 
-    def __init__(self, donors: Donors, ignores_system: bool = False) -> None:
+    def __init__(self, donors: Donors) -> None:
         self.donors = donors
         self.reuse_digests: dict[str, set[bytes]] = {}  # As in ReusePlan.
         self.file_pins: dict[bytes, bytes] = {}  # Of large mounted files, by compute_pin_key.
         self.outdated_trees: defaultdict[str, set[TreeId]] = defaultdict(set)  # Those of the refused results, by name.
-        self._ignored_names = {SYSTEM} if ignores_system else set()
 
     def compare_results(self, job: JobGraph, tasks: Array, source: SourceJob, rows: Array) -> list[Reason]:
         """Return the reason for each of the commands tasks, whose results are at rows."""
@@ -51,7 +50,7 @@ class TreeComparison:
         if record is None or record.sandbox_version != SANDBOX_VERSION:
             return Reason.SANDBOX
         tool_set, valid_digests, reason = decode_tool_set(record.tool_set), {}, Reason.NONE
-        for name in names - self._ignored_names:
+        for name in names:
             trees = {each[name] for each in (tool_set.trees, tool_set.audit_trees) if name in each}
             valid_digests[name] = self._list_valid_digests(name, trees)
             expected_digests = {tree.reuse_digest for tree in self.list_expected_trees(name)}

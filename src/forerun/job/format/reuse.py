@@ -47,12 +47,8 @@ class ReusePlan(Struct):
     # By tree: the values of TreeId.reuse_digest on which every candidate is valid. Any other pin voids the plan.
     reuse_digests: dict[str, list[bytes]] = {}
     mount_fingerprints: dict[str, bytes] = {}  # Up to version 5, instead of reuse_digests.
-    required_digests: dict[int, bytes] = {}  # By own vertex. The task fails if it is verified with another output.
     # By vertex: the digest that each of its sources must have, by index. Workers hash those again. Since version 6.
     source_digests: dict[int, dict[int, bytes]] = {}
 
 
-REPLACED_RESULT_MESSAGE = (
-    "The task ran again with another output, but other commands of the job rest on the earlier one."
-)
 REUSE_PLAN_FORMAT = StoredFormat("reuse-plan", 6, ReusePlan, oldest_version=1)

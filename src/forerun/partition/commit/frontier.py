@@ -2,7 +2,6 @@
 
 import logging
 
-from forerun.job.format.reuse import REPLACED_RESULT_MESSAGE
 from forerun.lineage.tasks import TaskTable
 from forerun.outputs import DIGEST_BYTES, combine_input_digests
 from forerun.partition.commit.planner import CommitPlanner
@@ -32,7 +31,6 @@ class Frontier:
         recovery: Recovery,
         statistics: Statistics,
         replicas: Replicas,
-        required_digests: dict[int, bytes],
     ) -> None:
         self._job_id = job_id
         self._steps = steps
@@ -45,9 +43,7 @@ class Frontier:
         self._statistics = statistics
         self._recovery = recovery
         self._replicas = replicas
-        self._required_digests = required_digests
         self._rejected: list[Attempt] = []
-        self._replaced: list[Attempt] = []  # They lack their required digests.
         self._withheld: list[Attempt] = []  # Their outputs have left with drained workers.
 
     def release_attempts(self, candidates: list[int]) -> None:
@@ -62,9 +58,6 @@ class Frontier:
             self._statistics.add_counts(input_mismatch_count=1)
             if attempt.phase != CLOSED:
                 self._rollbacks.supersede_attempt(attempt)
-        while self._replaced:
-            if (attempt := self._replaced.pop()).phase != CLOSED:
-                self._failures.fail_attempt(attempt, REPLACED_RESULT_MESSAGE)
 
     def release_withheld(self) -> None:
         """Verify the withheld attempts whose output is back. Recovery supersedes the others."""
@@ -85,7 +78,7 @@ class Frontier:
         edges, offsets = self._tasks.inputs, self._tasks.input_offsets
         digests, has_seen_drain = self._outputs.digests, self._outputs.has_blobs and self._replicas.has_seen_drain
         released, released_digests = [], []
-        previous_digests, input_digest, required_digests = None, b"", self._required_digests
+        previous_digests, input_digest = None, b""
         for vertex in vertices:
             attempt, input_digests = live[vertex], []
             # Independent of the tags: both executions must have read exactly the inputs' verified bytes.
@@ -96,9 +89,6 @@ class Frontier:
                 previous_digests, input_digest = input_digests, combine_input_digests(input_digests)
             if input_digest != attempt.input_digest:
                 self._rejected.append(attempt)
-                continue
-            if required_digests and required_digests.get(vertex, attempt.digest) != attempt.digest:
-                self._replaced.append(attempt)
                 continue
             assert attempt.worker and attempt.auditor and attempt.worker.domain != attempt.auditor.domain
             if has_seen_drain and self._withhold_if_drained(attempt):

@@ -46,7 +46,6 @@ class ResultReuse:
         is_exported = np.frombuffer(parts.exports.is_exported, np.bool_, parts.tasks.task_count)
         # On irrevocable inputs, these need no live attempt: they need no copy, and no other partition reads them.
         self._is_simple = (candidates.row_counts == 1) & ~is_exported & (candidates.has_short_output | ~may_be_needed)
-        self._is_simple[list(plan.required_digests)] = False  # The frontier compares those.
         self._is_undecoded = bytearray(len(parts.outputs.values))  # Verified in bulk, and without a value so far.
         self._are_trees_pinned = False
         self._unmatched: list[int] = []  # Entries are validated when they are taken.
