@@ -129,6 +129,7 @@ places where the manual promised less than the README.
 - [Where the builder stages external files](builder-files.md)
 - [Reading sample sheets](sample-sheets.md)
 - [WDL as a series of jobs](wdl.md)
+- [WDL as one open job](wdl-open-job.md)
 - [Reusing the results of earlier jobs](reuse.md)
 - [Provenance in the ledger, and the export of one sample](provenance.md)
 - [Exporting results: ledger format, order, resumption and speed](result-export.md)

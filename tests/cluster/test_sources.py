@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 from collections import Counter
 from contextlib import closing
 from hashlib import sha256
@@ -463,18 +464,20 @@ def run_workflow(client, storage, tmp_path):
 def test_workflow_reads_sources_that_a_sheet_names(run_workflow, storage):
     result = run_workflow()
     assert result.outputs == {"w.text": "5 a genome,6 bb genome a", "w.original": storage.locate_file("run/bb").path}
-    assert len(result.job_ids) > 1
-    if isinstance(storage, Bucket):  # A further job of the run does not hash them again.
+    assert (result.directory / "appends").exists()
+    if isinstance(storage, Bucket):  # An append does not hash them again.
         assert (storage.count_reads()["run/bb"], storage.count_reads()["sheet"]) == (2, 2)
 
 
 def test_workflow_never_mixes_two_versions_of_a_source(run_workflow, storage):
     def change_file(report):
-        if report.state == "succeeded":
+        if report.committed_count:  # Before the call `report` is appended.
             storage.write_file("run/a", b"X")
 
-    with pytest.raises(ForerunError, match=r"run/a' (has changed|changed after submission)"):
-        run_workflow(on_progress=change_file)
+    try:  # The workers may still have the first version of an object.
+        assert run_workflow(on_progress=change_file).outputs["w.text"] == "5 a genome,6 bb genome a"
+    except ForerunError as error:
+        assert re.search(r"run/a' (has changed|changed after submission)", str(error))
     assert run_workflow().outputs["w.text"] == "5 X genome,6 bb genome X"
 
 

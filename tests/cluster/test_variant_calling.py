@@ -96,7 +96,7 @@ def test_wdl_version_finds_the_true_variants(client, tmp_path):
 
     expected = sorted((data / "truth.tsv").read_text().splitlines())
     assert list_variants(result.outputs["variant_calling.cohort_vcf"]) == expected
-    assert set(client.iterate_released_groups(result.job_ids[1])) == {"007", "NA 12878", "child"}
+    assert set(client.iterate_released_groups(result.job_ids[0])) == {"007", "NA 12878", "child"}
 
 
 def test_second_night_runs_only_the_repaired_lane_the_late_sample_and_their_descendants(client, tmp_path):

@@ -23,7 +23,7 @@ from forerun.client.loop_thread import LoopThread, call_outside_loop
 from forerun.client.reading.catalog import JobCatalog
 from forerun.client.reading.commits import iterate_commits
 from forerun.client.reading.index import JobIndex
-from forerun.client.reading.listings import read_file_sets
+from forerun.client.reading.listings import follow_file_sets, read_file_sets
 from forerun.client.reuse.preview import ReusePreview
 from forerun.client.status.cluster import ClusterStatus
 from forerun.client.status.explain import Explanation, explain_task
@@ -67,10 +67,6 @@ class PreparedJob:
 
     compiled: "CompiledJob"
     compile_s: float  # Counts toward submit_s.
-    keeps_programs: bool = False  # It reuses results even if the workers' programs have changed.
-    # By task id, for a submission with reuse: the output digests from which the text of other tasks derives.
-    required_digests: dict[str, bytes] = field(default_factory=dict)
-    continued_job_id: str = ""  # A reused job of the same run. The sources that it has read are not hashed again.
 
 
 def prepare_job(
@@ -342,16 +338,7 @@ class Client:
     ) -> tuple["CompiledJob", ReusePreview]:
         from forerun.client.reuse.submission import plan_reuse
 
-        return plan_reuse(
-            self._loop,
-            self._monitor,
-            job.compiled,
-            sources,
-            job.keeps_programs,
-            job.required_digests,
-            job.continued_job_id,
-            tail.manifests if tail else [],
-        )
+        return plan_reuse(self._loop, self._monitor, job.compiled, sources, tail.manifests if tail else [])
 
     def wait(
         self, job_id: str, *, timeout_s: float | None = None, on_progress: Callable[[Report], object] | None = None
@@ -437,6 +424,10 @@ class Client:
         include_verified adds the verified commands, which may yet run again with another output.
         """
         return self._loop.run(read_file_sets(self._sink, self._get_job(job_id), include_verified))
+
+    def follow_outputs(self, job_id: str) -> Iterator[tuple[Report, dict[str, FileSet]]]:
+        """Yield a report several times a second until the job has ended, with what list_outputs has gained by then."""
+        return self._loop.iterate(follow_file_sets(self._monitor, job_id))
 
     def read_file(self, file: OutputFile) -> bytes:
         """Return the checked content of one of a Result's files."""

@@ -154,7 +154,6 @@ class Components:
             self.recovery,
             statistics,
             replicas,
-            stored.reuse_plan.required_digests if stored.reuse_plan else {},
         )
         self.restoration = Restoration(claim, log.verified_rows, tasks, attempts, outputs, rollbacks, self.frontier)
         definition = DefinePartition(

@@ -29,26 +29,17 @@ MAX_ENCODER_COUNT = 2  # Each needs temporary copies of one plan.
 
 
 def attach_plans(
-    compiled: CompiledJob,
-    job: JobGraph,
-    sources: list[SourceJob],
-    trees: TreeComparison,
-    selection: Selection,
-    required_digests: dict[str, bytes] | None = None,
+    compiled: CompiledJob, job: JobGraph, sources: list[SourceJob], trees: TreeComparison, selection: Selection
 ) -> CompiledJob:
-    """Return compiled with one ReusePlan per partition, or unchanged if every task will run and may have any output."""
-    if selection.preview.run_count == selection.preview.task_count and not required_digests:
+    """Return compiled with one ReusePlan per partition, or unchanged if every task will run."""
+    if selection.preview.run_count == selection.preview.task_count:
         return compiled
     compiled = replace_fields(
         compiled, pin_sets={"": PinSet(pack_pins(trees.file_pins | selection.source_checks.pins))}
     )
 
     def encode_plan(partition: int) -> tuple[bytes, bytes]:
-        plan = _build_plan(job, partition, sources, trees, selection)
-        if required_digests:
-            ids = enumerate(map(job.read_task_id, job.list_tasks([partition]).tolist()))
-            plan.required_digests = {vertex: required_digests[each] for vertex, each in ids if each in required_digests}
-        blob = REUSE_PLAN_FORMAT.encode(plan)
+        blob = REUSE_PLAN_FORMAT.encode(_build_plan(job, partition, sources, trees, selection))
         return sha256(blob).digest(), blob
 
     with ThreadPoolExecutor(MAX_ENCODER_COUNT) as executor:

@@ -1,6 +1,5 @@
 """Selects the candidates of each task, and finds the results whose bytes no task can need. Performs no I/O."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -30,13 +29,8 @@ class Selection:
     source_checks: SourceChecks
 
 
-def select_candidates(
-    job: JobGraph, sources: list[SourceJob], trees: TreeComparison, is_continued: Sequence[bool] = ()
-) -> Selection:
-    """Of several candidates that read the same inputs, that of the first source is taken.
-
-    is_continued is as in plan_source_checks.
-    """
+def select_candidates(job: JobGraph, sources: list[SourceJob], trees: TreeComparison) -> Selection:
+    """Of several candidates that read the same inputs, that of the first source is taken."""
     earlier_keys = []
     shape = len(sources), len(job)
     rows, reasons, locations = np.empty(shape, np.int32), np.empty(shape, np.uint8), np.zeros(shape, np.uint8)
@@ -57,7 +51,7 @@ def select_candidates(
     # A recomputation of a command's input gives a file, whose size only a kept output can confirm.
     exclude_candidates(is_gone & (is_published | job.has_command_consumer), Reason.OUTPUT_GONE)
     candidate_rows = np.where(reasons == Reason.NONE, rows, -1)
-    checks = plan_source_checks(job, sources, candidate_rows, earlier_keys, is_continued or [False] * len(sources))
+    checks = plan_source_checks(job, sources, candidate_rows, earlier_keys)
     exclude_candidates(checks.is_excluded, Reason.FILES)
     if len(sources) > 1:
         exclude_candidates(_find_outranked(job, sources, rows, reasons == Reason.NONE), Reason.INPUT_CONTENT)

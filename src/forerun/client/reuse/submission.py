@@ -31,9 +31,6 @@ def plan_reuse(
     monitor: ClusterMonitor,
     compiled: CompiledJob,
     records: list[JobRecord],
-    keeps_programs: bool,
-    required_digests: dict[str, bytes],
-    continued_job_id: str,
     earlier_manifests: list[JobManifest],
 ) -> tuple[CompiledJob, ReusePreview]:
     """Add the results of the jobs with records to compiled. Read during the compilation, they would add to its peak.
@@ -49,10 +46,10 @@ def plan_reuse(
     job = JobGraph(
         merge_manifests([*earlier_manifests, compiled.manifest]), blobs, compiled.manifest.partition_starts[0]
     )
-    trees = TreeComparison(loop.run(query_donors(monitor, job, sources)), ignores_system=keeps_programs)
-    selection = select_candidates(job, sources, trees, [each.id == continued_job_id for each in records])
+    trees = TreeComparison(loop.run(query_donors(monitor, job, sources)))
+    selection = select_candidates(job, sources, trees)
     preview = loop.run(explain_changes(monitor, trees, selection.preview))
-    return attach_plans(compiled, job, sources, trees, selection, required_digests), preview
+    return attach_plans(compiled, job, sources, trees, selection), preview
 
 
 async def _load_source(sink: SinkClient, record: JobRecord) -> SourceJob:

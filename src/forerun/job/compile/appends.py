@@ -187,6 +187,9 @@ class JobTail:
 
     # Groups
 
+    def list_open_groups(self) -> list[str]:
+        return list(self._open_groups)
+
     def mark_shared_groups(self, header: ParsedHeader, table: TaskTable) -> Array:
         """Return which of the table's groups other submissions can have tasks of. Refuses a complete group."""
         names = unpack_strings(table.group_names.values.tobytes())

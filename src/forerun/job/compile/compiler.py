@@ -34,7 +34,7 @@ from forerun.job.compile.images import ImagePinner
 from forerun.job.compile.parser import PUBLISH_UNSET, ToolDeclaration
 from forerun.job.compile.parser_pool import parse_chunks
 from forerun.job.compile.partitioning import Layout, choose_partition_count, create_layout, partition_tasks
-from forerun.job.compile.sources import ObjectListing
+from forerun.job.compile.sources import FileContent, ObjectListing
 from forerun.job.compile.table import TaskTable, build_table
 from forerun.job.format.codec import encode_group_names
 from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, NETWORK_FLAG, PUBLISH_FLAG
@@ -63,6 +63,7 @@ class Listeners(NamedTuple):
     on_file: FileListener | None = None
     on_sources: SourceListener | None = None
     object_listings: Mapping[str, ObjectListing] = {}  # By URL. These are not listed again.
+    file_contents: dict[str, FileContent] | None = None  # By real path. It grows, so no later append hashes them.
 
 
 @dataclass(frozen=True)
@@ -192,7 +193,8 @@ def _compile_table(
 ) -> CompiledJob:
     """partitions is either a partition count or the partition of each row."""
     _check_limits(header, table)
-    images = ImagePinner(header, base_directory, tail.image_references if tail else {})
+    contents = {} if listeners.file_contents is None else listeners.file_contents
+    images = ImagePinner(header, base_directory, contents, tail.image_references if tail else {})
     if tail:
         tail.check_inputs(table)
     image = images.resolve_images(table)
@@ -209,7 +211,7 @@ def _compile_table(
         if table.file_declarations:
             forward.result()  # Report a cycle before the files are read.
         resolver = FileResolver(table, listeners.object_listings, bool(tail))
-        specs = resolver.resolve_files(base_directory, executor, listeners.on_file)
+        specs = resolver.resolve_files(base_directory, executor, listeners.on_file, contents)
         files, directory_blobs = resolver.paths | images.paths, resolver.manifests
         compute_digest = partial(_compute_content_digest, header, settings, table, bool(tail))
         content_digest = executor.submit(compute_digest, lambda: [specs.values.data])

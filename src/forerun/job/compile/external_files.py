@@ -20,6 +20,7 @@ from forerun.job.compile.sources import (
     ObjectListing,
     SourceEntry,
     UnreadableFileError,
+    find_content,
     hash_files,
     list_source,
 )
@@ -64,15 +65,17 @@ class FileResolver:
         self._merge_orders = lru_cache(maxsize=64)(merge_orders)
         self._unresolved_specs = table.specs
 
-    def resolve_files(self, base_directory: Path, executor: Executor, listener: FileListener | None) -> RaggedArray:
-        """Write the external files into table.specs.
+    def resolve_files(
+        self, base_directory: Path, executor: Executor, listener: FileListener | None, contents: dict[str, FileContent]
+    ) -> RaggedArray:
+        """Write the external files into table.specs. contents are those hashed before, and gets the others.
 
         Return the specs that identify the job: without modification times and paths as submitted.
         """
         if not self._declarations:
             return self._table.specs
         # Every source is listed before any is hashed, so that a missing file is reported at once.
-        self._hash_sources(self._list_sources(base_directory), executor, listener)
+        self._hash_sources(self._list_sources(base_directory), executor, listener, contents)
         splicer = self._create_splicer()
         complete, identifying = [], []
         for index, (items, rows) in enumerate(self._declarations):
@@ -169,7 +172,11 @@ class FileResolver:
         self._use_counts[self._keys[path]] += len(rows)
 
     def _hash_sources(
-        self, first_rows: dict[FileSource, int], executor: Executor, listener: FileListener | None
+        self,
+        first_rows: dict[FileSource, int],
+        executor: Executor,
+        listener: FileListener | None,
+        contents: dict[str, FileContent],
     ) -> None:
         sizes: dict[str, int] = {}
         rows: dict[str, int] = {}
@@ -183,9 +190,11 @@ class FileResolver:
             return listener(content.digest, Path(path), content.size) if listener else None
 
         try:
-            self._contents = hash_files(sizes, executor, notify_listener)
+            new_sizes = {path: size for path, size in sizes.items() if not (contents and find_content(contents, path))}
+            contents |= hash_files(new_sizes, executor, notify_listener)
         except UnreadableFileError as error:
             raise self._create_read_error(rows[error.path], error.path, error) from error
+        self._contents = {path: contents[path] for path in sizes}
         for path in sizes:
             self.paths.setdefault(self._contents[path].digest, Path(path))
         for source in first_rows:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from forerun.errors import ForerunError
 from forerun.images.summary import REGISTRY_PREFIX, ImageSummary
-from forerun.job.compile.sources import hash_file
+from forerun.job.compile.sources import FileContent, find_content, hash_file
 from forerun.job.compile.table import TaskTable
 from forerun.job.format.schema import LineError, ParsedHeader, quote_value
 from forerun.job.format.spec import CommandSpec, ExternalFile, encode_command
@@ -24,12 +24,19 @@ _IMAGE_KINDS = (
 class ImagePinner:
     """Reads each distinct archive of one job once."""
 
-    def __init__(self, header: ParsedHeader, base_directory: Path, references: Mapping[str, str]) -> None:
+    def __init__(
+        self,
+        header: ParsedHeader,
+        base_directory: Path,
+        contents: dict[str, FileContent],
+        references: Mapping[str, str],
+    ) -> None:
         """references has NAME@DIGEST for each NAME that the job has resolved before."""
         self._references = references
         self.paths: dict[bytes, Path] = {}  # By SHA-256, for the stores.
         self.summaries: dict[bytes, ImageSummary] = {}
         self._header = header
+        self._contents = contents  # As in Listeners.
         self._base_directory = base_directory
         self._images: dict[str, ExternalFile] = {}
         self._names_with_choice: dict[bytes, str] = {}  # Of the images for which `entrypoint` has no default.
@@ -79,7 +86,8 @@ class ImagePinner:
         if declared not in self._images:
             try:
                 path, tag, is_sif = _fetch_archive(declared, self._base_directory, self._references)
-                content = hash_file(str(path))
+                content = find_content(self._contents, str(path)) or hash_file(str(path))
+                self._contents[str(path)] = content
                 summary = inspect_archive(path, content.digest)
             except (ForerunError, OSError, RuntimeError, ValueError) as error:
                 expected = "" if declared.startswith(REGISTRY_PREFIX) else f"; expected {_IMAGE_KINDS}"

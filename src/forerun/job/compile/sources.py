@@ -6,6 +6,7 @@ import stat
 import threading
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import CancelledError, Executor, Future, wait
+from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
@@ -114,6 +115,14 @@ def hash_files(
     finally:
         cancelled.set()  # After an error or Ctrl-C, no thread reads a large file to its end.
     return contents
+
+
+def find_content(contents: Mapping[str, FileContent], path: str) -> FileContent | None:
+    """Return the earlier result of hash_file among contents, unless the file's size, mode or time has changed."""
+    with suppress(KeyError, OSError):
+        content, entry = contents[path], _build_entry("", path, os.stat(path))
+        return content if content[1:] == (entry.size, entry.executable, entry.mtime_ns) else None
+    return None
 
 
 def hash_file(path: str, cancelled: threading.Event | None = None) -> FileContent:
