@@ -125,6 +125,7 @@ class Progress(Message):
     """For each partition that the sender owns, one more than the number of tasks that have no output yet."""
 
     remaining_counts: list[tuple[PartitionKey, int]]
+    weights: list[float]  # Likewise, see compute_weight.
 
 
 class Offer(Message):

@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Sequence
 from statistics import fmean
 
+from msgspec.structs import replace
+
 from forerun.messages.status import Forecast, SchedulerStatus
 from forerun.monitoring.history import select_live_partitions
 from forerun.sink.records import JobRecord, PartitionSummary
@@ -21,12 +23,26 @@ def estimate_time_left(
     if job.is_open and not unsettled:
         return 0, False
     forecasts = [status.forecast for status in unsettled if status and status.forecast]
-    if not forecasts or len(forecasts) < len(unsettled) or any(each.disagreeing_steps for each in live.values()):
+    is_partial = len(forecasts) < len(unsettled)
+    if not forecasts or (is_partial and not job.may_grow) or any(each.disagreeing_steps for each in live.values()):
         return None, False
+    if is_partial:  # An append has no forecast until one of its steps has run.
+        forecasts.append(_extrapolate_forecast(job, summaries, forecasts))
     failure_count = sum(status.counters.audit_failure_count for status in live.values())
     verdict_count = job.task_count - sum(each.unaudited_count for each in forecasts) + failure_count
     remaining_s = _combine_forecasts(forecasts, failure_count / (verdict_count + ETA_PRIOR_VERDICT_COUNT))
     return max(remaining_s - fmean(each.age_s for each in forecasts), 0), any(each.is_uncertain for each in forecasts)
+
+
+def _extrapolate_forecast(job: JobRecord, summaries: Sequence[PartitionSummary], known: list[Forecast]) -> Forecast:
+    """Return one for the tasks that known does not cover, which are assumed to take as long."""
+    ended_count = sum(
+        each.committed_count + each.verified_count + each.failed_count + each.blocked_count for each in summaries
+    )
+    known_count = sum(each.unaudited_count for each in known)
+    count = max(job.task_count - ended_count - known_count, 0)
+    work_s = sum(each.work_s for each in known) * count / max(known_count, 1)
+    return replace(known[0], work_s=work_s, scarce_work_s={}, unaudited_count=count, is_uncertain=True)
 
 
 def _combine_forecasts(forecasts: Sequence[Forecast], audit_failure_rate: float) -> float:
