@@ -29,6 +29,11 @@ MUTATIONS = {
     ),
     "tag-keeps-verified-hubs": edit_source("lineage/tasks", "self.hub_table.mark_verified(hubs)", "pass"),
     "export-omits-hubs": edit_source("partition/edges/exports", 'tasks.hubs.get(vertex, b"")', 'b""'),
+    "append-misses-supersessions": edit_source(
+        "partition/edges/exports",
+        "self._split_by_subscriber(attempt_ids).items()",
+        "self._split_by_subscriber(attempt_ids).items() if partition in self._vertices",
+    ),
     "unbounded-tag": edit_source("lineage/tags", "if len(unverified) > MAX_HUBS:", "if False:"),
     "alias-omits-a-hub": edit_source("lineage/tags", "sorted(unverified[MAX_HUBS - 1 :])", "unverified[MAX_HUBS:]"),
     "pass-every-audit": edit_source("partition/reactor", "attempt.digest == attempt.audit_digest and ", ""),

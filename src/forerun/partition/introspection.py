@@ -34,14 +34,14 @@ STATE_NAMES: dict[int, TaskState] = {
 def build_partition_status(
     reactor: PartitionReactor,
     long_running: set[Attempt],
+    short_count: int,
     placement_reasons: list[str],
     include_levels: bool,
     now: float,
 ) -> PartitionStatus:
-    """long_running has the partition's attempts of which a worker lists an execution."""
+    """long_running has the partition's attempts of which a worker lists an execution. short_count estimates others."""
     parts = reactor.parts
     long_count = sum(parts.tasks.states[attempt.vertex] == states.RUNNING for attempt in long_running)
-    short_count = round(reactor.short_executions.estimate_count(now) / EXECUTIONS_PER_TASK)
     running_count = min(long_count + short_count, parts.tasks.running_count)
     return PartitionStatus(
         job_key=reactor.key.job_key,

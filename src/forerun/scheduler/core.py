@@ -59,6 +59,7 @@ from forerun.placement.disk import DEPTH_FIRST_USAGE, DiskPressure
 from forerun.placement.dispatcher import Dispatcher
 from forerun.placement.early_start import EarlyStarter
 from forerun.placement.preemption import Preemptor
+from forerun.placement.progress import compute_weight
 from forerun.placement.registry import LIVENESS_INTERVAL_S, Worker
 from forerun.placement.replication import Replicator
 from forerun.placement.stragglers import Duplicator
@@ -273,8 +274,8 @@ class Scheduler:
             match message:
                 case Envelope():
                     self._deliver_envelope(scheduler, message)
-                case Progress(remaining_counts):
-                    self.tables.progress.set_counts(scheduler, dict(remaining_counts))
+                case Progress(remaining_counts, weights):
+                    self.tables.progress.set_counts(scheduler, dict(remaining_counts), weights)
                 case HubAliases(job_key, aliases):
                     for reactor, _ in self.partitions.mark_job_changed(job_key):
                         reactor.add_aliases(aliases)
@@ -500,9 +501,8 @@ class Scheduler:
             self._peers.queue_message(peers[next(self._peer_rotation) % len(peers)], request)
 
     def _exchange_progress(self, now: float) -> None:
-        remaining_counts = self._update_shares()
-        self._peers.broadcast_message(Progress(list(remaining_counts.items())))
-        self._handover.record_progress(remaining_counts, now)
+        self._peers.broadcast_message(progress := self._update_shares())
+        self._handover.record_progress(dict(progress.remaining_counts), now)
         if move := self._handover.plan_move(self.tables.progress.by_scheduler, now):
             self._peers.queue_message(move[0], Offer(move[1]))
 
@@ -512,18 +512,20 @@ class Scheduler:
         ).items():
             self.effects.put_worker_record(worker, record)
 
-    def _update_shares(self) -> dict[PartitionKey, int]:
-        """Returns Progress.remaining_counts."""
+    def _update_shares(self) -> Progress:
         tables, reactors = self.tables, [reactor for reactor, _ in self._active.values()]
         remaining_counts = {reactor.key: reactor.count_remaining() + 1 for reactor in reactors}
         has_changed = remaining_counts.keys() != tables.progress.shares.keys()
-        tables.progress.update_shares(remaining_counts, [each.job for each in self.partitions.assignments.jobs])
+        weights = [compute_weight(each.claim.job, remaining_counts[each.key] - 1, each.task_count) for each in reactors]
+        tables.progress.update_shares(
+            remaining_counts, weights, [each.job for each in self.partitions.assignments.jobs]
+        )
         if has_changed:
             tables.selector.set_positions({reactor.key: self._get_position(reactor.claim) for reactor in reactors})
             tables.demands.drop_ended()
             if not reactors:
                 tables.loads.forget_preparations()
-        return remaining_counts
+        return Progress(list(remaining_counts.items()), weights)
 
     def _get_position(self, claim: Claim) -> float:
         """Return an argument of order_workers. The golden ratio spaces any number of appended partitions evenly."""

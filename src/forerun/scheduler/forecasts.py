@@ -39,7 +39,9 @@ class ForecastCache:
                 progress_s[execution.attempt.partition_key][execution.attempt.vertex] = elapsed_s
         self._forecasts, self._built_at, self._expires_at = {}, now, now
         reactors = (partition.reactor for partition in self._partitions.values())
-        for reactor in nlargest(MAX_FORECAST_COUNT, reactors, key=lambda each: each.claim.job.task_count):
+        for reactor in nlargest(
+            MAX_FORECAST_COUNT, reactors, key=lambda each: (each.claim.job.task_count, each.count_remaining())
+        ):
             if sizes and (forecast := reactor.forecaster.build_forecast(sizes, progress_s[reactor.key], now)):
                 self._forecasts[reactor.key] = forecast
                 self._expires_at += MAX_AGE_PER_PARTITION_S + MAX_AGE_PER_TASK_S * reactor.task_count

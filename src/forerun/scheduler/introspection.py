@@ -49,6 +49,7 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
     for execution, _ in iterate_long_running(tables):
         long_running[execution.attempt.partition_key].add(execution.attempt)
     partitions = []
+    short_counts = defaultdict[int, float](float)  # By job key. A partition passes on what it does not report.
     for key, partition in scheduler.partitions.active.items():
         if request.job_key in (None, key.job_key):
             reasons = list(dict.fromkeys(_list_wait_reasons(tables, partition)))
@@ -56,7 +57,12 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
                 jobs = scheduler.partitions.assignments.jobs
                 if other_ids := [repr(each.job.id) for each in jobs if each.job.key != key.job_key]:
                     reasons.append(f"The stores' space is shared with these running jobs: {join_names(other_ids)}.")
-            status = build_partition_status(partition.reactor, long_running[key], reasons, request.include_levels, now)
+            short_counts[key.job_key] += partition.reactor.short_executions.estimate_count(now) / EXECUTIONS_PER_TASK
+            short_count = max(round(short_counts[key.job_key]), 0)
+            status = build_partition_status(
+                partition.reactor, long_running[key], short_count, reasons, request.include_levels, now
+            )
+            short_counts[key.job_key] -= max(status.running_count - len(long_running[key]), 0)
             forecast = scheduler.forecasts.get_forecast(key, now) if request.include_forecasts else None
             awaited_workers = _list_awaited_workers(tables, partition)
             partitions.append(replace(status, forecast=forecast, awaited_workers=awaited_workers))
