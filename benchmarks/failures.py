@@ -178,14 +178,16 @@ def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tupl
         report = client.wait(job_id, on_progress=create_timeline_printer() if arguments.timeline else None)
         faults.stop_requested.set()
         injection.result()
+        client.export_results(job_id, ledger=ledger)
         metrics: Metrics = {}
         if arguments.scenario == "rack":
             if faults.lost_at is None:
                 sys.exit(f"the job ended after {report.makespan_s:.1f} s, before --fault-at")
             logs = asyncio.run(read_commit_times(cluster.directory, job_id))
             gaps_s = [find_longest_gap_s([report.submitted_at, *times], faults.lost_at) for times in logs]
-            metrics["longest_commit_gap_s"] = [round(gap_s, 2) for gap_s in gaps_s]
-        client.export_results(job_id, ledger=ledger)
+            commit_times = sorted(record["committed_at"] for record in check_ledger.read_json_lines(ledger))
+            metrics["longest_commit_gap_s"] = round(find_longest_gap_s(commit_times, faults.lost_at), 2)
+            metrics["longest_log_gap_s_by_partition"] = [round(gap_s, 2) for gap_s in gaps_s]
     return report, metrics
 
 

@@ -33,3 +33,9 @@ A later `--exclude` replaces an earlier one in `sbatch`, so the user's own is pa
 
 ## Measurement
 
+`python -m benchmarks.slurm --autoscale --workers 4 --slots 2 --samples 40 --time-limit 10` on Slurm 22.05, whose two nodes were one loaded machine. One run each, with correct ledgers.
+
+| | Allocations | `lab`, from an empty queue | The queue is empty, with an idle timeout of 10 s |
+| --- | --- | --- | --- |
+| One bound | 19, of which one on the second node | 123 s | 10 s later |
+| **Now** | 4, two on each node, all submitted within 10 s | 76 s | 11 s later |

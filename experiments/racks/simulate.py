@@ -135,6 +135,7 @@ def run_night(arguments, scenario, seed):
             if arguments.verbose and len(busy_counts) % 8 == 0:
                 active = [each for node in cluster.list_schedulers() for each in node.core.partitions.active.values()]
                 print_progress(cluster, job, [each.reactor.parts for each in active])
+                print("  remaining:", sorted((each.reactor.key[1], each.reactor.count_remaining()) for each in active))
     model_tasks, slots = msgspec.convert(tasks, list[Task]), [arguments.slots] * arguments.workers
     outcomes = [Model(model_tasks, slots, FAILURE_RATE, each).run_night(losses) for each in range(MODEL_SEED_COUNT)]
     return {

@@ -98,3 +98,16 @@ def test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait(monke
     finish_job(cluster, job)
 
     assert sum(map(len, arrival_times.values())) <= 56  # Each partition reads two.
+
+
+def test_partitions_stay_in_step_after_losing_their_first_workers():
+    cluster = start_cluster(make_workers(6, slots=2), scheduler_count=8)
+    lines = [line for name in "abcdefgh" for line in make_panel(name, 100, 150)]
+    job = cluster.submit_job(lines, partition_count=8)
+    cluster.run_for(3)
+    for name in "worker-0", "worker-1":
+        cluster.kill_node(name)
+
+    cluster.run_until(lambda: cluster.counts["commits"] > 0.75 * len(lines))
+
+    assert min(summary.committed_count for summary in job.summaries) > 150 / 3

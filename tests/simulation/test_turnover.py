@@ -549,3 +549,72 @@ def test_late_drop_of_a_second_checkpoint_leaves_the_first():
     add_wide_workers(cluster)
     finish_job(cluster, job)
     assert list_recomputed(job) == []
+
+
+def start_racks(rack_count, **options):
+    """Each rack is a failure domain with two workers."""
+    return start_cluster([WorkerOptions(f"rack-{index // 2}") for index in range(2 * rack_count)], **options)
+
+
+def kill_rack(cluster, rack):
+    for worker in cluster.list_workers():
+        if worker.options.host == rack:
+            cluster.kill_node(worker.name)
+
+
+@pytest.mark.parametrize("racks", [("rack-0", "rack-1"), ("rack-1", "rack-3"), ("rack-2", "rack-0")])
+def test_racks_that_are_lost_in_turn_never_have_both_copies_of_an_output(racks):
+    cluster = start_racks(4, checkpoint_capacities=(0, 0, 0))
+    job = submit_waiting_join(cluster, count=24, duration_s=1)
+    for rack in racks:
+        kill_rack(cluster, rack)
+        cluster.run_for(5)
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    assert not list_recomputed(job)
+
+
+def test_consumer_reads_the_audit_output_of_a_lost_primary_before_the_verdict():
+    cluster = start_cluster()
+    job = cluster.submit_job([make_step("a", audit_delay_ms=60_000), make_step("b", ["a"], cpus=WIDE_CPUS)])
+    worker, _ = wait_for_dispatch(cluster, job["a"])
+    cluster.run_for(1)
+    cluster.kill_node(worker)
+    add_wide_workers(cluster)
+    cluster.run_for(5)
+    assert job["b"].attempts[-1].primary_digests
+    finish_job(cluster, job)
+    assert count_attempts(job) == {"a": 1, "b": 1}
+
+
+def test_audit_output_that_differs_from_a_lost_primary_is_rolled_back_only_by_the_verdict():
+    cluster = start_cluster()
+    lines = [make_step("a", audit_delay_ms=20_000, corrupt_attempts=1), make_step("b", ["a"], cpus=WIDE_CPUS)]
+    job = cluster.submit_job(lines)
+    worker, _ = wait_for_dispatch(cluster, job["a"])
+    cluster.run_for(1)
+    cluster.kill_node(worker)
+    add_wide_workers(cluster)
+    cluster.run_for(15)
+    assert len(job["a"].attempts) == 1 and not any(attempt.primary_digests for attempt in job["b"].attempts)
+    finish_job(cluster, job)
+
+
+def test_lost_outputs_are_redone_while_other_work_fills_the_slots():
+    """Their 96 slot-seconds take 12 s of all slots. The other tasks leave no slot idle for 100 s."""
+    cluster = start_cluster(make_workers(4), checkpoint_capacities=(0, 0, 0), tick_interval_s=0.1)
+    lines = [line | {"group": "all"} for line in make_chains(48, 2, duration_s=1)]
+    lines.append(make_step("join", [f"s{sample}/1" for sample in range(48)], duration_s=5, group="all"))
+    job = cluster.submit_job(
+        [*lines, *(make_step(f"other/{index}", (), 1 + index % 7 / 9, 32) for index in range(400))]
+    )
+    wait_for_dispatch(cluster, job["join"])
+    holders = list(cluster.worker_options)
+    for options in make_workers(4):
+        cluster.add_worker(options)
+    cluster.run_for(0.1)
+    for name in holders:
+        cluster.kill_node(name)
+    cluster.run_for(20)
+    assert cluster.counts["recomputations"]
+    finish_job(cluster, job)

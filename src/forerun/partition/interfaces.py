@@ -110,8 +110,6 @@ class Instructions(Protocol):
     def get_bucket_error(self) -> str:
         """Return why a copy of the partition waits for the bucket, or an empty string."""
 
-    def count_idle_slots(self) -> int: ...
-
 
 class Replicas(Protocol):
     """The workers' copies of the partition's outputs and inputs. placement.replicas.ReplicaIndex documents it."""

@@ -134,9 +134,11 @@ class ExecutionTable:
 
     # Reports
 
-    def delay_executions(self, worker: str, execution_ids: list[int], now: float) -> None:
-        for execution in filter(None, map(self.by_worker.get(worker, {}).get, execution_ids)):
+    def delay_executions(self, worker: str, execution_ids: list[int], now: float) -> list[Execution]:
+        executions = list(filter(None, map(self.by_worker.get(worker, {}).get, execution_ids)))
+        for execution in executions:
             execution.cpus, execution.changed_at = 0, now
+        return executions
 
     def end_executions(
         self, worker: str, key: PartitionKey, outcomes: list[Result] | list[Failure]

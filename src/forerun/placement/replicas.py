@@ -125,8 +125,9 @@ class ReplicaIndex:
         return [worker.name for worker in self._select_holders(task, digest, limit)]
 
     def count_remaining_holders(self, task: int, digest: bytes, releasing_worker: str) -> int:
+        """The holders in one failure domain count once."""
         holders = self._select_holders(task, digest, None)
-        return sum(worker.name != releasing_worker and not worker.is_draining for worker in holders)
+        return len({each.site.domain for each in holders if each.name != releasing_worker and not each.is_draining})
 
     def list_sources(self, task: int, digest: bytes) -> list[str]:
         """Return the blob addresses of list_holders, or else the relayed ones."""

@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Mapping
-from itertools import count
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -30,7 +29,7 @@ class _Request(NamedTuple):
 class Replicator:
     """A draining worker hands over what no other worker or store holds: to a worker that stays, or else to a store.
 
-    An absent worker's outputs get a second copy again if that is cheaper than their expected loss.
+    An absent worker's outputs get a copy in a second failure domain again if that is cheaper than their expected loss.
     """
 
     def __init__(self, tables: PlacementTables, partitions: Mapping[PartitionKey, Partition]) -> None:
@@ -40,7 +39,6 @@ class Replicator:
         self._requests: dict[str, _Request] = {}  # In flight, by target.
         self._failure_counts: Counter[str] = Counter()  # By departing worker.
         self._finished: set[str] = set()  # The departing workers for which the latest check found nothing to copy.
-        self._rotation = count()
 
     def reset_worker(self, name: str) -> None:
         """Call when the worker connects or disconnects."""
@@ -64,9 +62,9 @@ class Replicator:
             if (worker.is_draining and worker.is_responsive)
             or (now >= worker.absent_since + RECONNECTION_S and worker.name not in self._finished)
         ]
-        targets_by_job = {key.job_key: self._list_targets(key.job_key, now) for key in self._partitions if departing}
+        all_targets = {key: self._list_targets(key, now) for key in self._partitions if departing}
         for worker in departing:
-            name, is_incomplete = worker.name, self._send_requests(worker, targets_by_job, now)
+            name, is_incomplete = worker.name, self._send_requests(worker, all_targets, now)
             if worker.is_responsive and self._partitions:
                 is_incomplete |= self._tables.executions.is_busy(name) or self._registry.has_last_tree_copy(name)
                 # One more check lets the other owners see what the last commits here have verified.
@@ -74,16 +72,18 @@ class Replicator:
                 self._tables.outbox.queue_message(name, DrainProgress(keys))
             (self._finished.discard if is_incomplete else self._finished.add)(name)
 
-    def _list_targets(self, job_key: int, now: float) -> list[str]:
+    def _list_targets(self, key: PartitionKey, now: float) -> list[str]:
+        """In the partition's order of preference, because an output's consumers will fetch it there anyway."""
+        self._tables.selector.refresh_pools()
+        healthy, _ = self._tables.selector.get_pools(key, None)
         overdue = {name for name, request in self._requests.items() if now > request.deadline}
-        names = (worker.name for worker in self._registry.list_healthy(job_key))
-        return [name for name in names if not (name in overdue or self._tables.loads.by_name[name].is_disk_full)]
+        return [load.worker.name for load in healthy.loads if not (load.worker.name in overdue or load.is_disk_full)]
 
-    def _send_requests(self, departing: Worker, targets_by_job: dict[int, list[str]], now: float) -> bool:
+    def _send_requests(self, departing: Worker, all_targets: dict[PartitionKey, list[str]], now: float) -> bool:
         """Returns whether any of the worker's outputs still needs a copy that a worker or store could take."""
         is_incomplete = False
         for key, partition in self._partitions.items():
-            targets = targets_by_job[key.job_key] if self._failure_counts[departing.name] < MAX_FAILED_REQUESTS else []
+            targets = all_targets[key] if self._failure_counts[departing.name] < MAX_FAILED_REQUESTS else []
             if not targets:
                 if departing.is_responsive:
                     is_incomplete |= partition.reactor.holdings.copy_to_stores(
@@ -106,8 +106,7 @@ class Replicator:
                     break
                 if task in requested_tasks:
                     continue
-                start = next(self._rotation) % len(free)
-                target = next((name for name in free[start:] + free[:start] if name not in found[1]), None)
+                target = next((name for name in free if name not in found[1]), None)
                 if target is None:
                     continue
                 partition.replicas.add_hold(task, digest, target, is_complete=False)
@@ -126,16 +125,23 @@ class Replicator:
     def _find_underreplicated(
         self, partition: Partition, task: int, digest: bytes, departing: Worker
     ) -> tuple[FileSet, list[str]] | None:
-        """Return the output with its sources, and its holders, if it should be copied."""
+        """Return the output with its sources, and the workers that must not get it, if it should be copied."""
         holdings = partition.reactor.holdings
         blob = holdings.find_unique_output(task)
         if blob is None or blob.digest != digest or holdings.is_checkpointed(task):
             return None
+        workers = self._registry.workers
+        if not departing.is_responsive:
+            self._tables.presume_audit_copy(partition, task, digest)
         holders = partition.replicas.list_holders(task, digest, limit=None)
-        remaining_count = sum(not self._registry.workers[name].is_draining for name in holders)
         if departing.is_responsive:
-            needs_copy = departing.name in holders and not remaining_count
+            needs_copy = departing.name in holders and all(workers[name].is_draining for name in holders)
+            excluded = holders
         else:
-            needs_copy = remaining_count == 1 and blob.size / TRANSFER_BYTES_PER_S < holdings.estimate_loss_s(task)
-        sources = [self._registry.workers[name].hello.blob_address for name in holders[:MAX_LISTED_SOURCES]]
-        return (replace(blob.decode_files(), sources=sources), holders) if needs_copy else None
+            expected = filter(None, map(workers.get, self._tables.locate_output(partition, task, digest)))
+            domains = {each.site.domain for each in expected if each.is_responsive and not each.is_draining}
+            loss_s = holdings.estimate_loss_s(task) if holders and len(domains) == 1 else 0
+            needs_copy = blob.size / TRANSFER_BYTES_PER_S < loss_s
+            excluded = [name for name, each in workers.items() if each.site.domain in domains] if needs_copy else []
+        sources = [workers[name].hello.blob_address for name in holders[:MAX_LISTED_SOURCES]]
+        return (replace(blob.decode_files(), sources=sources), excluded) if needs_copy else None

@@ -143,9 +143,6 @@ class PartitionRouter:
     def get_bucket_error(self) -> str:
         return self._effects.get_bucket_error(self._claim)
 
-    def count_idle_slots(self) -> int:
-        return self._tables.loads.count_idle_slots()
-
 
 def _convert_to_worker_clock(cause: Cause, worker: Worker) -> Cause:
     return Cause(cause.root, worker.clock.convert_to_remote(cause.verdict_at), cause.revoked_hubs)

@@ -19,6 +19,7 @@ from forerun.worker.cache import eviction, hold_log, holds, page_cache
 from forerun.worker.cache.hold_log import HoldEntry, HoldKey, HoldLog
 from forerun.worker.request import ExecutionError
 from forerun.worker.synthetic import large as large_synthetic
+from forerun.worker.transfer.swarm import SwarmDownload
 from tests.harness.blob_files import make_reads_fail_temporarily
 from tests.unit.executor.harness import FIRST_INPUT_TASK, JOB_KEY, WAIT_FOR_TEST, create_command, create_request
 
@@ -403,3 +404,26 @@ def test_cancellation_at_any_step_holds_no_output(harness, worker):
     for step_count in range(0, 1000, 4):
         harness.runner.run(cancel_after_steps(step_count))
     harness.wait_until(lambda: worker.list_files() == [])
+
+
+def test_input_passes_the_outputs_that_wait_for_their_replication(harness, worker, peer, monkeypatch):
+    outputs = [peer.run_command(f"seq {400_000 + index} > out") for index in range(12)]
+    may_download, download_blob = asyncio.Event(), SwarmDownload.download_blob
+
+    async def delay_other_downloads(download, sources):
+        if download._digest != outputs[10].files[0].digest:
+            await may_download.wait()
+        return await download_blob(download, sources)
+
+    monkeypatch.setattr(SwarmDownload, "download_blob", delay_other_downloads)
+    request = create_request(SyntheticSpec("unused"), outputs)
+    replication = harness.runner.get_loop().create_task(
+        worker.executor.replicate_outputs(request.partition_key, request.input_tasks, outputs)
+    )
+    harness.wait_until(lambda: worker.executor._fetcher._downloads._tasks)
+
+    assert worker.read_stdout(CONSUMER, inputs=[outputs[10]]) == "400010\n"
+
+    may_download.set()
+    harness.wait_until(replication.done)
+    assert not replication.exception() and all(get_path(worker, each).exists() for each in outputs)

@@ -9,19 +9,20 @@ from forerun.lineage.tasks import TaskTable
 from forerun.partition.checkpoints.redo import RedoCost, RedoCosts
 from forerun.partition.checkpoints.table import LISTING_POLL_INTERVAL_S, CheckpointTable
 from forerun.partition.interfaces import Instructions, Replicas
-from forerun.partition.launch.policy import ReadyQueue
 from forerun.partition.state.outputs import OutputTable
 
 
 class AbsentOutputs:
-    """The awaited outputs leave the same slots idle, so their total cost is compared with the cost of waiting."""
+    """The job cannot end without the awaited outputs, so they are awaited only for as long as redoing them would take.
+
+    That holds although other work fills the slots. Once holders return, the rest get as long again as those took.
+    """
 
     def __init__(
         self,
         partition_count: int,
         tasks: TaskTable,
         outputs: OutputTable,
-        queue: ReadyQueue,
         checkpoints: CheckpointTable,
         redo_costs: RedoCosts,
         replicas: Replicas,
@@ -31,7 +32,6 @@ class AbsentOutputs:
         self._partition_count = partition_count
         self._tasks = tasks
         self._outputs = outputs
-        self._queue = queue
         self._checkpoints = checkpoints
         self._redo_costs = redo_costs
         self._replicas = replicas
@@ -54,7 +54,7 @@ class AbsentOutputs:
         self._add_costs(
             [each for each, since in absence_times.items() if since > -inf and each not in self.awaited], now
         )
-        idle_slot_count = self._count_idle_slots()
+        slot_count = self._replicas.measure_fleet().slot_count // self._partition_count
         lost, is_in_vain = [], False
         for vertex, since in absence_times.items():
             if self._requires_checkpoint(vertex):
@@ -63,7 +63,8 @@ class AbsentOutputs:
                 is_blocking = vertex in blocking or self._tasks.flags[vertex] & HUB_FLAG
                 is_pooled = since > self._lost_until and not is_blocking
                 work_s = self._return_chance * self._total_work_s * is_pooled
-                max_wait_s = compute_max_wait_s(work_s, self.awaited[vertex].path_s, idle_slot_count)
+                max_wait_s = compute_max_wait_s(work_s, self.awaited[vertex].path_s, slot_count)
+                max_wait_s = max(max_wait_s, min(self._returned_at - since, work_s))
                 if now <= max(since, self._returned_at) + max_wait_s:
                     continue
                 if is_pooled:
@@ -113,12 +114,6 @@ class AbsentOutputs:
 
     def _requires_checkpoint(self, vertex: int) -> bool:
         return vertex in self._unrecomputable and self._checkpoints.may_hold_output(vertex)
-
-    def _count_idle_slots(self) -> int:
-        """A partition with nothing to launch leaves its whole share unused, even if others fill that."""
-        is_busy = self._queue.ready_count > 0
-        slot_count = self._instructions.count_idle_slots() if is_busy else self._replicas.measure_fleet().slot_count
-        return slot_count // self._partition_count
 
     def _get_absent_since(self, vertex: int, now: float) -> float:
         if (blob := self._outputs.find_blob(vertex)) is None:
