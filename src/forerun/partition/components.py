@@ -104,9 +104,7 @@ class Components:
         )
         self.tools = ToolChecks(decode_settings(manifest.settings), graph, specs, attempts, rollbacks, instructions)
         self.adoption = Adoption(claim.job.run, batches, tasks, attempts, outputs, rollbacks, instructions)
-        absent = AbsentOutputs(
-            claim.job.partition_count, tasks, outputs, queue, table, redo_costs, replicas, instructions
-        )
+        absent = AbsentOutputs(claim.job.partition_count, tasks, outputs, table, redo_costs, replicas, instructions)
         self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, absent, replicas, instructions)
         self.publisher = publisher = Publisher(tasks, outputs, cuts, table, self.recovery, replicas, instructions)
         publisher.request_copies(log.uncopied_vertices)

@@ -213,9 +213,14 @@ class PartitionReactor:
             output = result.output
             if type(output) is FileSet and output.list_blob_digests():
                 self.add_replica(result.attempt_id & TASK_MASK, compute_output_digest(output), worker, True)
-            for blob in self.list_blob_inputs(execution.attempt) if execution and execution.role != HASH else ():
-                task, digest, _ = blob.unpack_fields()
-                self.parts.replicas.add_hold(task, digest, worker, is_complete=True)
+            if execution and execution.role != HASH:
+                self.add_input_holds(worker, execution.attempt)
+
+    def add_input_holds(self, worker: str, attempt: Attempt) -> None:
+        """An execution of attempt has ended on worker, although its result may not be due yet."""
+        for blob in self.list_blob_inputs(attempt):
+            task, digest, _ = blob.unpack_fields()
+            self.parts.replicas.add_hold(task, digest, worker, is_complete=True)
 
     def _name_output(self, attempt: Attempt, output: Output) -> Output:
         """Return output with every field that the audit does not compare taken from the job."""

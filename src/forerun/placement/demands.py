@@ -55,6 +55,7 @@ class DemandTable:
         self._backlogs: Backlogs = {}
         self._asked: dict[WorkerLoad, dict[DemandKey, int]] = {}  # With the slots that precede the worker in the pool.
         self._asked_loads: dict[DemandKey, set[WorkerLoad]] = {}  # The inverse.
+        self._asked_pools: dict[DemandKey, Pool] = {}  # The one that those slots were counted in.
         self._max_durations_s: dict[DemandKey, float] = {}
         self._sent: dict[WorkerLoad, list[Demand]] = {}
         self._reservations: dict[tuple[WorkerLoad, DemandKey], None] = {}
@@ -130,6 +131,7 @@ class DemandTable:
                 self._withdraw_demands(load, ended)
                 self._outdated[load] = None
         self._asked_loads = {key: loads for key, loads in self._asked_loads.items() if loads}
+        self._asked_pools = {key: pool for key, pool in self._asked_pools.items() if key in self._asked_loads}
 
     def _withdraw_demands(self, load: WorkerLoad, keys: list[DemandKey]) -> None:
         for key in keys:
@@ -142,6 +144,10 @@ class DemandTable:
         ordered = chain(preferred, filterfalse(preferred.__contains__, pool.loads))
         allowed = (each for each in ordered if each.worker.site.domain not in blocked) if any(blocked) else ordered
         loads, asked_loads = list(islice(allowed, backlog.asked_count)), self._asked_loads.setdefault(key, set())
+        if self._asked_pools.get(key) is not pool:  # A partition whose first workers have left must lead on the next.
+            self._asked_pools[key] = pool
+            for load in filter(asked_loads.__contains__, pool.loads):
+                self._asked[load][key], self._outdated[load] = pool.loads[load], None
         for load in filterfalse(asked_loads.__contains__, loads):
             # A grant that admits the demand has just been declined.
             if not (load.grant.can_admit_demand(key) and self._selector.can_fill(load, key)):

@@ -8,7 +8,7 @@ from typing import NamedTuple, TypeGuard
 from msgspec.structs import replace
 
 from forerun.blobs.protocol import CHUNK_BYTES
-from forerun.messages.worker import Dispatch, DispatchEntry, ToWorker
+from forerun.messages.worker import AUDIT, Dispatch, DispatchEntry, ToWorker
 from forerun.outputs import FileSet
 from forerun.partition.introspection import find_live_attempt
 from forerun.partition.reactor import PartitionReactor
@@ -92,6 +92,12 @@ class PlacementTables:
         producer = find_live_attempt(reactor, task)
         site = self.executions.find_site(producer, is_audit=True) if producer else None
         return site.worker if site else ""
+
+    def presume_audit_copy(self, partition: Partition, task: int, digest: bytes) -> None:
+        """Offer the output of an audit that has ended. If it differs, a fetch fails, and the verdict is awaited."""
+        producer = find_live_attempt(partition.reactor, task)
+        if producer and (audit := self.executions.find_latest(producer, AUDIT)) and not audit.cpus:
+            partition.replicas.add_holders(task, digest, [audit.site.worker])
 
     def locate_inputs(self, partition: Partition, attempt: Attempt) -> list[InputLocation]:
         """Return where the attempt's largest inputs are."""

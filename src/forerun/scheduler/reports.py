@@ -26,7 +26,9 @@ def apply_report(
     executions, reactor, name = tables.executions, partition.reactor, worker.name
     stale_count, load = 0, tables.loads.by_name[name]
     if report.delayed:
-        executions.delay_executions(name, report.delayed, now)
+        delayed = executions.delay_executions(name, report.delayed, now)
+        for audit in delayed if reactor.has_blobs else ():
+            reactor.add_input_holds(name, audit.attempt)
     if report.returned:
         executions.reissue_executions(name, report.returned)
     if report.results:

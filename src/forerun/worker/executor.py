@@ -16,7 +16,7 @@ from forerun.blobs.server import register_blob_handlers
 from forerun.blobs.streams.protocol import SEGMENT_MARKER
 from forerun.blobs.streams.server import SegmentServer
 from forerun.blocking import run_blocking
-from forerun.concurrency import TaskSet
+from forerun.concurrency import TaskSet, call_concurrently
 from forerun.config import ClusterConfig, NodeConfig, get_config_path
 from forerun.errors import BlobUnavailableError
 from forerun.job.format.spec import VARIABLES_FORMAT, CommandSpec, ExternalFile, get_task_settings
@@ -37,6 +37,7 @@ from forerun.worker.redaction import redact_environment
 from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionResult, ProducedOutput
 from forerun.worker.synthetic.large import SyntheticTaskRunner
 from forerun.worker.synthetic.small import SmallTaskRunner
+from forerun.worker.transfer.downloads import MIN_SWARM_BYTES
 from forerun.worker.transfer.inputs import InputFetcher, InputPlan, list_output_files, plan_inputs
 from forerun.worker.transfer.manifests import ManifestCache
 from forerun.worker.transfer.objects import ObjectTransfers
@@ -49,6 +50,7 @@ MAX_RESUMABLE_DISK_USAGE = 0.6  # Below the usage at which schedulers stop dispa
 # A command's packed inputs travel to its supervisor in one message.
 _MAX_PACKED_INPUT_BYTES = 64 << 10
 _MAX_PACKED_TOTAL_BYTES = 32 << 20
+_MAX_REPLICATING_COUNT = 3  # Large outputs. The worker's other downloads are left to executions.
 _WORKER_ERRORS = (OSError, DiskFullError, BlobUnavailableError)
 
 
@@ -60,6 +62,7 @@ class Executor:
         self._node = node
         self._root: Path = (node.data_dir / "executor").resolve()
         self._background_tasks = TaskSet()
+        self._replication_limit = asyncio.Semaphore(_MAX_REPLICATING_COUNT)
 
     async def start(self) -> str:
         """Restore the cache of a previous process, start serving blobs and return their address."""
@@ -190,8 +193,20 @@ class Executor:
         return VARIABLES_FORMAT.decode(blob)
 
     async def replicate_outputs(self, key: PartitionKey, tasks: list[int], outputs: Sequence[Output]) -> None:
-        """Fetch and hold the output of each of tasks, or raise ExecutionError."""
+        """Fetch and hold the output of each of tasks, or raise ExecutionError.
+
+        Downloads start in their order of arrival, so large outputs are requested a few at a time, and an execution's
+        inputs pass the rest.
+        """
+
+        async def prefetch_output(output: Output) -> None:
+            async with self._replication_limit, self._fetcher.hold_inputs(await plan_inputs(key, [output])):
+                pass
+
         plan = await self._hold_inputs(key, tasks, outputs, [])
+        large = [each for each in outputs if any(file.size >= MIN_SWARM_BYTES for file in list_output_files(each))]
+        with suppress(ExecutionError, *_WORKER_ERRORS):  # The whole plan fetches the rest, and names any failure.
+            await call_concurrently(prefetch_output, large[:-1], _MAX_REPLICATING_COUNT)
         async with self._convert_errors(), self._fetcher.hold_inputs(plan):
             await self.holds.save_replicas(plan.files)
 
