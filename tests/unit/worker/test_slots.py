@@ -9,6 +9,7 @@ from forerun.job.format.spec import CommandSpec, JobSettings, SyntheticSpec
 from forerun.lineage.tags import encode_hub, make_attempt_id
 from forerun.messages.worker import (
     AUDIT,
+    LONG_RUNNING_S,
     PRIMARY,
     Cancel,
     Cause,
@@ -365,3 +366,11 @@ def test_step_ends_once_hashing_has_taken_long():
         worker.dispatch_execution(execution_id, spec=SyntheticSpec("task", output_bytes=200_000))
     worker.now = 1
     assert worker.list_called("run_prepared") == [2]
+
+
+def test_rate_of_occupancy_messages_does_not_grow_with_the_rate_of_executions():
+    worker = WorkerHarness(slots=16)
+    for index in range(16):
+        worker.dispatch_execution(index + 1, spec=SyntheticSpec(f"task{index}", sleep_ms=300 + 50 * index))
+    assert len(worker.run_until(1.2)) == 16
+    assert 0 < sum(isinstance(message, Occupancy) for message in worker.sent) <= 1.2 / LONG_RUNNING_S
