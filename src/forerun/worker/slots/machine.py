@@ -57,7 +57,6 @@ from forerun.worker.slots.units import UnitTable
 
 LONG_TRANSFER_S = 5.0  # An execution that prepares or finishes this long counts as running, so it can be duplicated.
 MAX_QUEUED_HORIZONS = 5  # An execution that is overtaken for this long is returned.
-OCCUPANCY_DELAY_PER_EXECUTION_S = 0.001  # An Occupancy lists them all, so one per end would take quadratic time.
 OCCUPANCY_SLACK_S = 0.03  # Lets the check share a wake-up with the end of an execution.
 # Revoked results that wait out an audit delay use no slot. Finding them at once would delay the host's other workers.
 RESULT_SCAN_DELAY_S = 0.3
@@ -557,7 +556,6 @@ class WorkerSlots:
             self._grants.hold_capacity(execution.dispatch, now)
         if now - execution.started_at >= LONG_RUNNING_S:
             self._grants.record_long_execution(execution.dispatch, now - execution.started_at)
-            self._occupancy_at = min(self._occupancy_at, now + OCCUPANCY_DELAY_PER_EXECUTION_S * len(self._running))
 
     def _report_occupancy(self, now: float) -> None:
         waits = self._queue.list_transfer_waits(self._free_slots)
