@@ -125,6 +125,25 @@ downloads in progress on average, of 16. Receiving, hashing and writing cost 2.3
 
 The 47 fault tests of crashes, disks, clients, changed histories and lost or dated outputs also pass with `--with-bucket`, which makes the larger outputs of their load objects.
 
+## The night from a bucket to a bucket
+
+It had taken 203 s, once, against 169 s with local reads and three stores. After [one store's saturation](bugs/first-signing-requests-saturate-a-store.md) was repaired, we traced one run of each with
+`experiments/slot_trace/analyze.py panel --seed 5201 --workers 6 --slots 16`, on two dedicated machines and at commits half an hour apart. Both ledgers were correct, and neither run had an incident.
+No thread of a store waited for the disk for more than 2 s.
+
+| Seconds of every slot | Local reads and stores | `--bucket /dev/shm` |
+| --- | --- | --- |
+| Executions that were kept; rolled back | 121.7; 13.7 | 122.9; 12.7 |
+| Idle while inputs are fetched; staged | 1.1; 0.8 | 2.4; 1.7 |
+| Idle without work | 31.1 | 33.3 |
+| The night | 168.9 | 174.3 |
+| The partitions' last executions | 136 to 156 | 134 to 161 |
+| The median sample's release | 146 | 145 |
+| CPU seconds of the machine; of those, the stores'; withheld by the host | 2,217; 113; 4 | 2,422; 118; 109 |
+
+So the bucket costs about 3 s of each slot, on a machine that also runs its server. The rest of the difference is within the tail, whose standard deviation is 3 s. The other 29 s are gone, but one
+run cannot divide them between the store and the host.
+
 ## The rules in 0.5.0
 
 ### Uploads and reads

@@ -375,6 +375,8 @@ class S3Client:
 
     def _resolve_bucket(self, name: str) -> None:
         """botocore follows a redirect to the bucket's region in requests, but not in presigned URLs."""
+        if name in self._buckets:  # This call has waited for a thread, behind others for the same bucket.
+            return
         try:
             reply = self._default_client.head_bucket(Bucket=name)
         except botocore.exceptions.ClientError as error:

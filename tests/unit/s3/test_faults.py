@@ -10,7 +10,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 from forerun.s3 import receivers
-from forerun.s3.client import S3Client
+from forerun.s3.client import _MAX_THREAD_COUNT, S3Client
 from forerun.s3.errors import PermanentS3Error, TransientS3Error
 from forerun.s3.locations import ObjectPart, S3Location
 from forerun.s3.transfer import create_tls_context, download_range, read_range, send_chunks
@@ -57,6 +57,12 @@ def test_a_copy_is_retried_and_then_fails_transiently(client, location, s3_proxy
     s3_proxy.add_fault(kind, "COPY", count=2)
     run(client.copy_object(parts, location))
     assert s3_server.read_object(location.bucket, "k") == DATA
+
+
+@run_async
+async def test_a_burst_of_first_requests_looks_the_bucket_up_once_in_each_thread(client, location, s3_proxy):
+    await asyncio.gather(*(client.presign_get(location) for _ in range(10 * _MAX_THREAD_COUNT)))
+    assert len(s3_proxy.requests) <= _MAX_THREAD_COUNT
 
 
 def test_a_late_conditional_upload_replaces_nothing(client, location, s3_proxy, s3_server):
