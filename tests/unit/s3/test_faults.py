@@ -61,7 +61,11 @@ def test_a_copy_is_retried_and_then_fails_transiently(client, location, s3_proxy
 
 @run_async
 async def test_a_burst_of_first_requests_looks_the_bucket_up_once_in_each_thread(client, location, s3_proxy):
-    await asyncio.gather(*(client.presign_get(location) for _ in range(10 * _MAX_THREAD_COUNT)))
+    delay = s3_proxy.add_fault("delay")
+    calls = asyncio.gather(*(client.presign_get(location) for _ in range(10 * _MAX_THREAD_COUNT)))
+    await wait_until(lambda: delay.hit_count)
+    delay.remove()
+    await calls
     assert len(s3_proxy.requests) <= _MAX_THREAD_COUNT
 
 
