@@ -1,5 +1,7 @@
 """Reads the manifests of a job: that of its first submission, and one for each append."""
 
+from collections import ChainMap
+
 from msgspec.structs import replace
 
 from forerun.job.format.manifest import APPEND_LIST_FORMAT, MANIFEST_FORMAT, AppendList, JobManifest
@@ -34,7 +36,8 @@ def merge_manifests(manifests: list[JobManifest]) -> JobManifest:
     settings = replace(
         all_settings[0],
         task_mounts=sorted({path for each in all_settings for path in each.task_mounts}),
-        image_summaries={digest: summary for each in all_settings for digest, summary in each.image_summaries.items()},
+        # The first tag of an image wins, because an append must change no earlier ledger line.
+        image_summaries=dict(ChainMap(*(each.image_summaries for each in all_settings))),
     )
     return replace(
         manifests[0],

@@ -18,6 +18,7 @@ from forerun.client.status.report import Distribution, Report, StepSummary, merg
 from forerun.client.status.steps import compute_distribution, summarize_steps
 from forerun.job.arrays import Array
 from forerun.lineage.tags import TASK_BITS, TASK_MASK
+from forerun.sink.records import JobRecord
 
 MAX_LISTED_COUNT = 20
 _CONTENT_POLICY = "default-src 'none'; img-src data:; style-src 'unsafe-inline'"
@@ -28,7 +29,7 @@ class _TimeAxis:
 
     def __init__(self, report: Report, measurements: Measurements) -> None:
         self.start = report.submitted_at
-        end = max(measurements.tasks["committed_at"].max(), report.timeline[-1].time)
+        end = max(measurements.tasks["committed_at"].max(initial=0), report.timeline[-1].time)
         self.duration_s = max(float(end) - self.start, 0.001)
 
     def convert_to_bins(self, times: Array) -> Array:
@@ -53,7 +54,7 @@ async def render_page(monitor: ClusterMonitor, job_id: str) -> str:
         *_render_timelines(measurements, axis),
         *_render_steps(await summarize_steps(catalog, measurements)),
         *_render_rollbacks(report, rollbacks, axis),
-        *_render_releases(await _read_release_times(catalog, measurements), axis),
+        *_render_releases(await _read_release_times(catalog, job, measurements), axis),
     ]
     style = files(__package__).joinpath("style.css").read_text()
     return (
@@ -63,20 +64,19 @@ async def render_page(monitor: ClusterMonitor, job_id: str) -> str:
     )
 
 
-async def _read_release_times(catalog: JobCatalog, measurements: Measurements) -> dict[str, float]:
-    """Return the time of each group's last commit, which is infinite unless it is released."""
+async def _read_release_times(catalog: JobCatalog, job: JobRecord, measurements: Measurements) -> dict[str, float]:
+    """Return when each group was both committed and complete, which is infinite unless it is released."""
     numbers = defaultdict[str | None, int](count().__next__)
-    groups = np.array(
-        list(
-            map(
-                numbers.__getitem__,
-                (await catalog.load_partition_names(range(catalog.job.partition_count))).groups.tolist(),
-            )
-        )
-    )
+    names = await catalog.load_partition_names(range(job.partition_count))
+    groups = np.fromiter(map(numbers.__getitem__, names.groups.tolist()), np.intp)
     committed_at, times = measurements.tasks["committed_at"], np.zeros(len(numbers))
     np.maximum.at(times, groups, np.where(committed_at > 0, committed_at, np.inf))
-    return {name: time for name, time in zip(numbers, times.tolist(), strict=True) if name is not None}
+    closed_at = next((action.time for action in job.actions if action.kind == "close"), np.inf)
+    completed_at = {name: closed_at for each in catalog.manifests for name in each.open_groups}
+    for manifest in reversed(catalog.manifests):
+        completed_at |= dict.fromkeys(manifest.complete_groups, manifest.input_time)
+    pairs = zip(numbers, times.tolist(), strict=True)
+    return {name: max(time, completed_at.get(name, 0)) for name, time in pairs if name is not None}
 
 
 def _render_summary(report: Report, axis: _TimeAxis) -> Iterator[str]:

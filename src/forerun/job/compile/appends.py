@@ -43,6 +43,8 @@ class SubmissionIndex(Struct):
     outputs: list[Outputs]
     entrypoint: bool | None  # This and the next are as in the header.
     order: Order
+    image_references: dict[str, str] = {}  # This and the next are as in ImagePinner.
+    names_with_choice: dict[bytes, str] = {}
 
 
 INDEX_FORMAT = StoredFormat("submission-index", 1, SubmissionIndex)
@@ -75,7 +77,8 @@ class JobTail:
     def __init__(self, read_blobs: BlobReader = lambda digests: []) -> None:
         self.manifests: list[JobManifest] = []
         self.read_blobs = read_blobs
-        self.image_references: dict[str, str] = {}  # NAME -> NAME@DIGEST, for each docker://NAME.
+        self.image_references: dict[str, str] = {}  # This and the next are as in ImagePinner.
+        self.names_with_choice: dict[bytes, str] = {}
         self._indexes: list[SubmissionIndex] = []
         self._hashes: list[tuple[Array, Array]] = []  # Of each submission's ids and directories.
         self._kept: dict[str, tuple[int, int]] = {}  # Task id -> task index and level.
@@ -99,8 +102,8 @@ class JobTail:
             self._groups_with_tasks.update(_unpack_names(NAMES_FORMAT.decode(names_blob).group_names))
             self._complete_groups.update(manifest.complete_groups)
             self._open_groups |= manifest.open_groups
-            for summary in decode_settings(manifest.settings).image_summaries.values():
-                self.image_references.setdefault(summary.tag.rpartition("@")[0], summary.tag)
+            self.image_references |= index.image_references
+            self.names_with_choice |= index.names_with_choice
             for name in manifest.complete_groups:
                 self._open_groups.pop(name, None)
             self.manifests.append(manifest)
@@ -135,6 +138,11 @@ class JobTail:
     def inherit_image(self, header: ParsedHeader, image: ExternalFile | None) -> ExternalFile | None:
         _check_field(header, "image", not self.manifests or image in (None, self.settings.image))
         return image or self.settings.image
+
+    def check_images(self, references: dict[str, str]) -> None:
+        for name, reference in references.items():
+            if (pinned := self.image_references.get(name, reference)) != reference:
+                raise InvalidInputError(f"a concurrent append has pinned the image {pinned!r}; repeat this append")
 
     # Tasks
 
@@ -228,7 +236,14 @@ class JobTail:
         return JobGroups(group_count, zlib.compress(counts.data), open_groups, completed, shared_indices)
 
 
-def encode_index(header: ParsedHeader, table: TaskTable, task_indices: Array, levels: Array) -> bytes:
+def encode_index(
+    header: ParsedHeader,
+    table: TaskTable,
+    task_indices: Array,
+    levels: Array,
+    image_references: dict[str, str],
+    names_with_choice: dict[bytes, str],
+) -> bytes:
     """task_indices and levels are by row."""
     kept_rows, (id_hashes, directory_hashes) = np.flatnonzero(table.keep), _sort_hashes(table)
     outputs: dict[Outputs, int] = {}
@@ -243,6 +258,8 @@ def encode_index(header: ParsedHeader, table: TaskTable, task_indices: Array, le
         list(outputs),
         header.entrypoint,
         header.order or "makespan",
+        image_references,
+        names_with_choice,
     )
     return INDEX_FORMAT.encode(index)
 

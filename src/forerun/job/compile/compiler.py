@@ -194,12 +194,10 @@ def _compile_table(
     """partitions is either a partition count or the partition of each row."""
     _check_limits(header, table)
     contents = {} if listeners.file_contents is None else listeners.file_contents
-    images = ImagePinner(header, base_directory, contents, tail.image_references if tail else {})
+    images = ImagePinner(header, base_directory, contents, tail or JobTail())
     if tail:
         tail.check_inputs(table)
     image = images.resolve_images(table)
-    if tail and (image := tail.inherit_image(header, image)):
-        images.summaries.setdefault(image.digest, tail.settings.image_summary or images.summaries[image.digest])
     settings = _encode_settings(header, table.tool_declarations, image)
     is_threaded = len(table) >= MIN_THREADED_TASK_COUNT or table.file_declarations
     executor = ThreadPoolExecutor(min(get_core_count(), MAX_THREAD_COUNT)) if is_threaded else _InlineExecutor()
@@ -241,6 +239,7 @@ def _compile_table(
             linkage = Linkage(0, 0, no_values, no_values, table.steps.names, table.steps.indices)
             if tail:
                 linkage = tail.link_tasks(table, content_digest.result(), len(indices))
+                tail.check_images(images.references)
             encoder, is_open = (
                 PartitionEncoder(table, layout, linkage),
                 tail.mark_shared_groups(header, table) if tail else False,
@@ -253,7 +252,10 @@ def _compile_table(
             job_groups, index_blobs = JobGroups(groups.result().group_count, b"", {}, [], no_values), {}
             if tail:
                 job_groups = tail.link_groups(header, table, groups.result())
-                index_blobs = dict([_pair_with_digest(encode_index(header, table, encoder.task_indices, levels))])
+                index_blob = encode_index(
+                    header, table, encoder.task_indices, levels, images.references, images.names_with_choice
+                )
+                index_blobs = dict([_pair_with_digest(index_blob)])
             heights = backward.result().depths
             analysis = JobAnalysis(
                 levels, heights, flags.result(), groups.result(), list(inputs), positions, job_groups.indices

@@ -1,6 +1,5 @@
 """Fetches and checks the images of a job, and hashes their archives."""
 
-from collections.abc import Mapping
 from pathlib import Path
 
 import numpy as np
@@ -9,6 +8,7 @@ from msgspec.structs import replace
 
 from forerun.errors import ForerunError
 from forerun.images.summary import REGISTRY_PREFIX, ImageSummary
+from forerun.job.compile.appends import JobTail
 from forerun.job.compile.sources import FileContent, find_content, hash_file
 from forerun.job.compile.table import TaskTable
 from forerun.job.format.schema import LineError, ParsedHeader, quote_value
@@ -25,29 +25,27 @@ class ImagePinner:
     """Reads each distinct archive of one job once."""
 
     def __init__(
-        self,
-        header: ParsedHeader,
-        base_directory: Path,
-        contents: dict[str, FileContent],
-        references: Mapping[str, str],
+        self, header: ParsedHeader, base_directory: Path, contents: dict[str, FileContent], tail: JobTail
     ) -> None:
-        """references has NAME@DIGEST for each NAME that the job has resolved before."""
-        self._references = references
+        self.references: dict[str, str] = {}  # docker://NAME -> NAME@DIGEST
+        self.names_with_choice: dict[bytes, str] = {}  # Of the images for which `entrypoint` has no default.
+        self._tail = tail
         self.paths: dict[bytes, Path] = {}  # By SHA-256, for the stores.
         self.summaries: dict[bytes, ImageSummary] = {}
         self._header = header
         self._contents = contents  # As in Listeners.
         self._base_directory = base_directory
         self._images: dict[str, ExternalFile] = {}
-        self._names_with_choice: dict[bytes, str] = {}  # Of the images for which `entrypoint` has no default.
 
     def resolve_images(self, table: TaskTable) -> ExternalFile | None:
-        """Write the choices of single tasks into table.specs, and return the header's image."""
+        """Write the choices of single tasks into table.specs, and return the job's image."""
         header, specs = self._header, {}
         try:
             default_image = None if header.image is UNSET else self._resolve_image(header.image)
         except ValueError as error:
             raise LineError(header.line_number, f"header: {error}") from error
+        if (default_image := self._tail.inherit_image(header, default_image)) and self._tail.settings.image_summary:
+            self.summaries[default_image.digest] = self._tail.settings.image_summary
         follows_header = table.is_command.astype(np.bool_)
         for ((path, entrypoint), _), rows in table.tool_declarations.items():
             if path is None and entrypoint is None:
@@ -71,7 +69,7 @@ class ImagePinner:
 
     def _check_header_suffices(self, image: ExternalFile, table: TaskTable, row: int) -> None:
         """The task at row has no `entrypoint`. No default fits both an activation script and a tool."""
-        name = self._names_with_choice.get(image.digest)
+        name = self.names_with_choice.get(image.digest) or self._tail.names_with_choice.get(image.digest)
         if name and self._header.entrypoint is None and (entrypoint := self.summaries[image.digest].entrypoint):
             raise table.create_error(
                 row,
@@ -85,7 +83,7 @@ class ImagePinner:
 
         if declared not in self._images:
             try:
-                path, tag, is_sif = _fetch_archive(declared, self._base_directory, self._references)
+                path, tag, is_sif = _fetch_archive(declared, self._base_directory, self._tail.image_references)
                 content = find_content(self._contents, str(path)) or hash_file(str(path))
                 self._contents[str(path)] = content
                 summary = inspect_archive(path, content.digest)
@@ -95,19 +93,20 @@ class ImagePinner:
             self._images[declared] = ExternalFile(_IMAGE_NAME, content.digest, content.size)
             self.paths[content.digest] = path
             self.summaries[content.digest] = replace(summary, tag=tag or summary.tag)
+            if declared.startswith(REGISTRY_PREFIX):
+                self.references[declared] = tag
             if not is_sif:  # A SIF file runs as with `apptainer exec` by default.
-                self._names_with_choice[content.digest] = tag or str(path)
+                self.names_with_choice[content.digest] = tag or str(path)
         return self._images[declared]
 
 
-def _fetch_archive(declared: str, base_directory: Path, references: Mapping[str, str]) -> tuple[Path, str, bool]:
+def _fetch_archive(declared: str, base_directory: Path, references: dict[str, str]) -> tuple[Path, str, bool]:
     """Return the path of an image's archive, the tag that replaces the archive's, and whether it was a SIF file."""
     from forerun.images.registry import pin_reference, pull_image
     from forerun.images.sif import convert_sif_file, is_sif_file
 
     if declared.startswith(REGISTRY_PREFIX):
-        name = declared.removeprefix(REGISTRY_PREFIX)
-        reference = pin_reference(references.get(name, name))
+        reference = references.get(declared) or pin_reference(declared.removeprefix(REGISTRY_PREFIX))
         return pull_image(reference), reference, False
     path = (base_directory / parse_local_path("path", declared)).resolve(strict=True)
     if not path.is_file():
