@@ -23,6 +23,8 @@ from tests.cluster.dashboard_harness import (
     requires_chromium,
     serve_monitor,
 )
+from tests.cluster.test_open_jobs import OpenJob, create_sample
+from tests.faults.load import create_task
 from tests.harness.support import TIMEOUT_S, run_forerun, start_forerun, wait_until, write_job_file
 
 
@@ -83,6 +85,30 @@ def test_page_follows_jobs_on_a_real_cluster(shared_cluster, client, tmp_path):
         process.send_signal(signal.SIGINT)
         assert process.communicate(timeout=TIMEOUT_S) == ("", "")
         assert process.returncode == 0
+
+
+@requires_chromium
+def test_page_follows_the_appends_of_an_open_job(shared_cluster, client, tmp_path):
+    job = OpenJob(client, tmp_path, [])
+    with start_forerun("dashboard", "--cluster", shared_cluster.directory) as process:
+        with open_page(process.stdout.readline().strip()) as page:
+            page.locator("#jobs a", has_text=job.id).click()
+            expect(page.locator("#open")).to_have_text("open, 0 appends")
+            job.append([create_task("reference", keep=True)])
+            job.append(create_sample("s1"))
+            expect(page.locator("#levels-note")).to_have_text("4 levels")
+            expect(page.locator(".waits")).to_contain_text("The job waits for an append")
+            expect(locate_statistic(page, "Samples released")).to_have_text("1")
+            job.append(create_sample("s2"))
+            expect(locate_statistic(page, "Samples released")).to_have_text("2")
+            page.locator("#find").fill("s2")
+            page.keyboard.press("Enter")
+            expect(page.locator("#lookup")).to_contain_text("3 of 3 tasks committed")
+            job.finish()
+            expect(page.locator("#summary .badge")).to_have_text("succeeded")
+            expect(page.locator("#open")).to_have_count(0)
+        process.send_signal(signal.SIGINT)
+        assert process.communicate(timeout=TIMEOUT_S) == ("", "")
 
 
 @requires_chromium

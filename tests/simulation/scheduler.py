@@ -59,7 +59,7 @@ class SchedulerProcess(Process):
         self._watch_assignments()
 
     def get_status(self):
-        return build_status(self.core, GetStatus(include_workers=True, include_levels=True))
+        return build_status(self.core, GetStatus(include_workers=True, level_count=30))
 
     def start_sources(self, request):
         self.call_later(self._network.draw_delay(), self._deliver_event, self.core.start_sources, request)

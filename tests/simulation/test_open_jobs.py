@@ -30,7 +30,7 @@ def append_remaining(cluster, job):
 def test_failed_audit_rolls_back_the_descendants_in_later_appends(killed_owner):
     cluster = start_cluster(scheduler_count=3, tick_interval_s=0.1)
     lines = [
-        make_synthetic("reference", corrupt_attempts=1, audit_delay_ms=30_000),
+        make_synthetic("reference", sleep_ms=2000, corrupt_attempts=1, audit_delay_ms=30_000),
         make_synthetic("sample", ["reference"]),
         make_synthetic("unrelated"),
         make_synthetic("report", ["sample", "unrelated"]),
@@ -43,6 +43,9 @@ def test_failed_audit_rolls_back_the_descendants_in_later_appends(killed_owner):
     assert cluster.loop.now < 5
     if killed_owner:
         cluster.kill_node(get_owner_name(job, killed_owner))
+    cluster.run_until(lambda: len(job["reference"].attempts) == 2)
+    cluster.run_for(1)
+    assert read_report(cluster, job).unverified_count == 0  # The rollback has not waited for the next output.
     wait_for_commit(cluster, job["report"])
 
     assert count_attempts(job) == {"reference": 2, "sample": 2, "unrelated": 1, "report": 2}

@@ -65,7 +65,6 @@ class Components:
         log = replay_log(claim, stored.graph, batches)
         graph = log.graph
         self.replicas = replicas
-        self.level_count = manifest.level_count
         self.levels = narrow_integers(graph.levels)
         self.statistics = statistics = Statistics(counters)
         self.specs = specs = SpecTable(graph)

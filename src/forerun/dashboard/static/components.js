@@ -34,7 +34,7 @@ export function createNodeDisclosure(nodes, ...text) {
 export function createBar(countsByState, total) {
   let offset = 0;
   const segments = Object.entries(countsByState).map(([state, count]) => {
-    const percent = (100 * count) / total;
+    const percent = (100 * count) / (total || 1);
     const segment = createElement("rect", { class: state, x: `${offset}%`, width: `${percent}%`, height: "100%" });
     offset += percent;
     return segment;

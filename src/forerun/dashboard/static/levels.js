@@ -13,7 +13,7 @@ const CHARACTER_WIDTH = 6.5;
 const MIN_SEGMENT_WIDTH = 1.5; // Keeps one task among millions visible.
 
 export function renderLevels({ report, levels }) {
-  getElement("levels-card").hidden = report.state !== "running";
+  getElement("levels-card").hidden = report.state !== "running" || !report.task_count;
   if (!levels) {
     renderChildren("levels", createPlaceholder("No scheduler reports this job."));
     renderChildren("levels-note");

@@ -57,7 +57,8 @@ export function renderJobList(recentJobs, endedJobs, selectedId) {
 
 function createJobLink(report, isSelected) {
   const name = createTruncatedText(report.name || report.job_id, "b");
-  const stateText = report.state === "running" ? `${report.committed_percent}%` : report.state;
+  const progress = `${report.committed_percent}%${report.is_open ? ", open" : ""}`;
+  const stateText = report.state === "running" ? progress : report.state;
   const time = createElement("small", {}, formatTime(report.submitted_at, false));
   return createElement(
     "a",
