@@ -29,6 +29,7 @@ places where the manual promised less than the README.
 - [Telling a machine's fault from a task's](machine-faults.md)
 - [Omitting failed inputs](omissions.md)
 - [Skips](skips.md)
+- [Open jobs](open-jobs.md)
 - [Tools that write dates](unreproducible-steps.md)
 
 ## Schedulers and placement

@@ -101,6 +101,9 @@ class StubMonitor(ClusterMonitor):
     async def read_generation(self):
         return 1
 
+    async def list_actions(self, count):
+        return []
+
     async def list_jobs(self):
         return [self.job]
 

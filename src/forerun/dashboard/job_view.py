@@ -45,7 +45,8 @@ async def read_details(
 ) -> JobDetails:
     nodes = NodeStatuses([], [])
     if job.state == "running":
-        nodes = await monitor.query_nodes(GetStatus(job.key, include_levels=True))
+        level_count = max(manifest.level_count for manifest in index.catalog.manifests)
+        nodes = await monitor.query_nodes(GetStatus(job.key, level_count=level_count))
     live = select_live_partitions(job, nodes.schedulers)
     reaches = merge_rollbacks(select_counters(summaries, live))
     rollbacks = [

@@ -20,7 +20,7 @@ class GetStatus(Struct, tag=True):
 
     job_key: int | None = None  # None selects every job.
     include_workers: bool = False
-    include_levels: bool = False
+    level_count: int = 0  # The job's, to have its tasks counted by level. An append knows only its own.
     include_forecasts: bool = False
 
 

@@ -36,7 +36,7 @@ def build_partition_status(
     long_running: set[Attempt],
     short_count: int,
     placement_reasons: list[str],
-    include_levels: bool,
+    level_count: int,
     now: float,
 ) -> PartitionStatus:
     """long_running has the partition's attempts of which a worker lists an execution. short_count estimates others."""
@@ -55,21 +55,21 @@ def build_partition_status(
         verified_count=parts.commits.count_verified(),
         counters=parts.statistics.copy_counters(),
         wait_reasons=[*placement_reasons, *_list_wait_reasons(parts, now)],
-        levels=_count_levels(parts) if include_levels else None,
+        levels=_count_levels(parts, level_count) if level_count else None,
         disagreeing_steps=parts.attribution.list_disagreeing_steps(),
     )
 
 
-def _count_levels(parts: Components) -> LevelCounts:
+def _count_levels(parts: Components, level_count: int) -> LevelCounts:
     task_states = np.frombuffer(parts.tasks.states, np.uint8, parts.tasks.task_count)
     state_count = states.BLOCKED + 1
-    levels_per_bin = -(-parts.level_count // MAX_LEVEL_BINS)
-    bin_count = -(-parts.level_count // levels_per_bin)
-    bins = parts.levels.astype(np.int32) // levels_per_bin
+    levels_per_bin = -(-level_count // MAX_LEVEL_BINS)
+    bin_count = -(-level_count // levels_per_bin)
+    bins = parts.levels.astype(np.int32).clip(max=level_count - 1) // levels_per_bin
     counts = np.bincount(bins * state_count + task_states, minlength=bin_count * state_count)
     by_state = counts.reshape(-1, state_count).T
     return LevelCounts(
-        level_count=parts.level_count,
+        level_count=level_count,
         levels_per_bin=levels_per_bin,
         total=by_state.sum(axis=0).tolist(),
         launched=by_state[states.RUNNING].tolist(),

@@ -60,7 +60,7 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
             short_counts[key.job_key] += partition.reactor.short_executions.estimate_count(now) / EXECUTIONS_PER_TASK
             short_count = max(round(short_counts[key.job_key]), 0)
             status = build_partition_status(
-                partition.reactor, long_running[key], short_count, reasons, request.include_levels, now
+                partition.reactor, long_running[key], short_count, reasons, request.level_count, now
             )
             short_counts[key.job_key] -= max(status.running_count - len(long_running[key]), 0)
             forecast = scheduler.forecasts.get_forecast(key, now) if request.include_forecasts else None

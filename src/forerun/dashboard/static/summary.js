@@ -11,6 +11,7 @@ const PRECISE_END_S = 600;
 
 export function renderSummary(report) {
   const properties = `submitted ${formatTime(report.submitted_at)} · speculation ${report.speculation ? "on" : "off"}`;
+  const appends = formatQuantity(report.append_count, "append");
   renderChildren(
     "summary",
     createElement(
@@ -18,6 +19,7 @@ export function renderSummary(report) {
       { class: "heading" },
       createElement("h1", {}, report.name || report.job_id),
       createBadge(report.state),
+      report.is_open && createElement("small", { id: "open" }, `open, ${appends}`),
       createElement("small", {}, report.job_id),
       createElement("small", {}, properties),
     ),
@@ -46,14 +48,16 @@ function listStatistics(report) {
   ];
 }
 
-function describeEnd({ state, remaining_s, is_remaining_uncertain, submitted_at, timeline }) {
+function describeEnd({ state, is_open, is_idle, remaining_s, is_remaining_uncertain, submitted_at, timeline }) {
   const { time } = timeline.at(-1);
   const elapsed = formatDuration(time - submitted_at);
   if (state !== "running") return ["Duration", elapsed, `ended ${formatTime(time)}`];
+  if (is_idle) return ["Time left", "–", `idle · ${elapsed} so far`];
   if (remaining_s === null) return ["Time left", "–", `no estimate · ${elapsed} so far`];
   const end = formatTime(time + remaining_s, remaining_s < PRECISE_END_S);
   const label = is_remaining_uncertain ? "Time left (uncertain)" : "Time left";
-  return [label, formatDuration(Math.ceil(remaining_s)), `ends about ${end} · ${elapsed} so far`];
+  const note = `${is_open ? "idle" : "ends"} about ${end} · ${elapsed} so far`;
+  return [label, formatDuration(Math.ceil(remaining_s)), note];
 }
 
 function createStatistic([label, value, note, className = ""]) {
@@ -112,6 +116,7 @@ function describeWaits(report) {
   const sentences = [
     ...report.disagreeing_steps.map(describeDisagreement),
     ...report.wait_reasons,
+    report.is_idle && "The job waits for an append, or for `forerun close`.",
     describeWait(report.ready_count, "for a slot"),
     describeWait(report.throttled_count, "for audits, because speculation is throttled"),
   ];
