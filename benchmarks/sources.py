@@ -8,15 +8,18 @@ python -m benchmarks.sources --size 100 --reuse     # also run the job, and time
 """
 
 import argparse
+import asyncio
 import os
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from forerun import Client, File, Job, start_local_cluster
 from forerun.client.status.report import Report
+from forerun.concurrency import run_for_each
+from forerun.s3.client import open_client
+from forerun.s3.locations import S3Location
 from tests.harness.s3 import run_s3_server
 
 WORKFLOW = """version 1.1
@@ -29,14 +32,20 @@ class SubmittedError(Exception):
     pass
 
 
+async def write_objects(bucket: str, count: int) -> None:
+    client = await open_client()
+    await run_for_each(
+        lambda index: client.put_object(S3Location(bucket, f"s{index}"), b"%d" % index), range(count), 32
+    )
+
+
 def create_sources(directory: Path, arguments: argparse.Namespace, stack: ExitStack) -> str:
     """Return their common prefix."""
     if arguments.s3:
         server = stack.enter_context(run_s3_server(directory / "s3"))
         os.environ.update(server.environment)
         bucket = server.create_bucket()
-        with ThreadPoolExecutor(8) as executor:
-            list(executor.map(lambda key: server.write_object(bucket, f"s{key}", b"%d" % key), range(arguments.count)))
+        asyncio.run(write_objects(bucket, arguments.count))
         return f"s3://{bucket}/"
     (directory / "reads").mkdir()
     for index in range(arguments.count):
