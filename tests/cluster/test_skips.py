@@ -3,10 +3,12 @@
 import json
 
 import pytest
+from playwright.sync_api import expect
 
 from forerun import Job
 from forerun.errors import InvalidInputError
-from tests.harness.support import read_ledger, run_forerun, write_job_file
+from tests.cluster.dashboard_harness import open_page, requires_chromium
+from tests.harness.support import read_ledger, run_forerun, start_forerun, write_job_file
 
 QC_OUTPUTS = ["report.txt", {"path": "passed", "optional": True}]
 
@@ -117,3 +119,13 @@ def test_invalid_rule_is_refused(tmp_path, fields, message):
     lines = [{"id": "qc", "command": "true", "outputs": QC_OUTPUTS}, {"id": "align", "command": "true", **fields}]
 
     assert message in run_forerun("validate", write_job_file(tmp_path / "job", lines), expected_status=2).stderr
+
+
+@requires_chromium
+def test_dashboard_counts_the_skipped_sample(client, shared_cluster):
+    client.wait(client.submit(build_night()))
+
+    with start_forerun("dashboard", "--cluster", shared_cluster.directory) as process:
+        with open_page(process.stdout.readline().strip()) as page:
+            expect(page.locator("#summary")).to_contain_text("of 2 · 1 skipped")
+        process.terminate()

@@ -28,8 +28,8 @@ def list_releases(run_source, client, tmp_path):
         try:
             run_source(ECHO + text, on_progress=reports.append)
         except ForerunError as error:
-            assert "Repeat to continue" in str(error) and "no expression had named" not in str(error)
-            assert "were refused" not in str(error) and "was closed" not in str(error)
+            assert "Repeat to continue" in str(error)
+            assert not re.search("no expression had named|group is complete|were refused|was closed", str(error))
         (job_id,) = {each.job_id for each in reports}
         results = list(client.iterate_results(job_id, published_only=False))
         late_ids = [each.id for each in results if "/" in each.id and not each.group]

@@ -1,6 +1,7 @@
 """A workflow is one open job, to which each sample's calls are appended as soon as their values have committed."""
 
 import json
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
@@ -90,6 +91,31 @@ def test_retry_of_the_failed_job_releases_no_sample_that_lacks_its_calls(run_gat
 def test_job_that_the_user_closes_fails_the_run(run_gate, client):
     with pytest.raises(ForerunError, match="closed"):
         run_gate("fast", on_progress=lambda report: client.close_job(report.job_id))
+
+
+def test_append_of_another_process_fails_the_run(run_gate, client, tmp_path):
+    (path := tmp_path / "other.jsonl").write_text('{"id": "other", "command": ":"}\n')
+
+    with pytest.raises(ForerunError, match="another process has appended"):
+        run_gate("failed", "fast", on_progress=lambda report: client.submit(path, append=report.job_id))
+
+
+def test_continued_job_never_adds_a_call_to_a_released_sample(run_source, tmp_path):
+    text = f"""{ECHO} task wait {{ input {{ Int n }} command <<< echo ~{{n}} >>>
+        output {{ Int done = read_int(stdout()) }} }}
+      workflow w {{ input {{ String root }} call wait {{ n = 1 }} call wait as last {{ n = wait.done }}
+        scatter (s in ["a"]) {{
+          call echo {{ s }} if (size(root + "/reads") > 1) {{ call echo as check {{ s }} }} }} }}"""
+    run_workflow = partial(run_source, text, {"root": str(tmp_path)}, allowed_paths=[tmp_path])
+    (tmp_path / "reads").write_text("A")
+    with pytest.raises(KeyboardInterrupt):
+        run_workflow(on_progress=interrupt_when(lambda report: True))
+    (tmp_path / "reads").write_text("ACGT")
+
+    with pytest.raises(ForerunError, match=r"a/check: (?s:.*)group is complete"):
+        run_workflow()
+
+    assert read_ledger(run_workflow().directory)["a/check"]["group"] == "a"
 
 
 def test_only_the_calls_that_a_pending_one_references_are_kept(run_source):

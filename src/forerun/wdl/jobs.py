@@ -17,7 +17,7 @@ from forerun.atomic import open_atomically
 from forerun.client.api import Client, PreparedJob, prepare_job
 from forerun.client.retry import MAX_OUTAGE_S, RETRY_INTERVAL_S
 from forerun.client.status.report import Report
-from forerun.errors import BlobUnavailableError, ClusterUnavailableError, InvalidInputError
+from forerun.errors import AccessDeniedError, BlobUnavailableError, ClusterUnavailableError, InvalidInputError
 from forerun.job.compile.appends import JobTail
 from forerun.job.compile.compiler import Listeners
 from forerun.job.compile.parser import Chunk, parse_chunk
@@ -106,6 +106,8 @@ class WorkflowJob:
                 return
             if on_progress:
                 on_progress(report)
+            if report.append_count >= self._submission_count:
+                raise InvalidInputError("another process has appended to it")
             file_sets |= added_file_sets
             is_idle = report.is_idle and report.append_count + 1 == self._submission_count
             if ((now := time.monotonic()) >= due_at and file_sets) or is_idle:
@@ -113,10 +115,8 @@ class WorkflowJob:
                 self._submit_append(self._retry_operation(partial(self.planner.plan_append, is_idle)))
                 if not self._is_open:
                     return
-                interval_s = (
-                    (self._submission_count > MAX_APPEND_COUNT / 4) * APPEND_INTERVAL_FRACTION * (now - started_at)
-                )
-                due_at, file_sets = max(2 * time.monotonic() - now, now + interval_s), {}
+                fraction = APPEND_INTERVAL_FRACTION if self._submission_count > MAX_APPEND_COUNT / 4 else 0
+                due_at, file_sets = max(2 * time.monotonic() - now, now + fraction * (now - started_at)), {}
 
     def _add_results(self, file_sets: dict[str, FileSet], is_idle: bool) -> None:
         self._retry_operation(partial(self.planner.add_results, file_sets, is_idle))
@@ -127,7 +127,7 @@ class WorkflowJob:
         client, is_first = self._client, not self._submission_count
         if append.lines or append.open_groups or append.complete_groups:
             if is_first:
-                self._directory.record_failure()  # The files of the interrupted job are overwritten.
+                self._directory.discard_job_files()
             tail = JobTail() if is_first else self._retry_operation(partial(client.read_job_tail, self.job_id))
             job = self._compile_append(append, self._directory.locate_job_file(self._submission_count), tail)
             assert job.compiled.get_source_digests
@@ -159,10 +159,11 @@ class WorkflowJob:
     def _supersede_earlier_jobs(self) -> None:
         """Cancel those of this run or of a local cluster, to free the slots. Another run's job goes on to its end."""
         for job_id in self._earlier_ids:
-            if self._is_local or job_id.startswith(self._directory.run_id):
-                self._client.cancel(job_id)
-            else:
-                self._abandon_job(job_id)
+            with suppress(AccessDeniedError):  # Another user has run the workflow in this directory.
+                if self._is_local or job_id.startswith(self._directory.run_id):
+                    self._client.cancel(job_id)
+                else:
+                    self._abandon_job(job_id)
 
     def _abandon_job(self, job_id: str) -> None:
         """Let an open job end with the tasks that it has, without releasing a group that is still open."""
@@ -197,7 +198,8 @@ def list_readable_jobs(client: Client, job_ids: list[str]) -> list[str]:
     readable_ids = []
     for job_id in job_ids:
         with suppress(InvalidInputError):
-            readable_ids += [job_id] * (not client.get_report(job_id).has_expired_files)
+            if not client.get_report(job_id).has_expired_files:
+                readable_ids.append(job_id)
     return readable_ids
 
 

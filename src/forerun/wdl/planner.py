@@ -144,8 +144,12 @@ class JobPlanner:
 
     def _make_acceptable(self, line: TaskLine) -> TaskLine:
         """Replace what would make the job refuse the whole append."""
-        if line.get("group") in self._complete_groups:  # It publishes a file that an expression reads.
+        if line.get("group") in self._complete_groups:
             line = {name: value for name, value in line.items() if name != "group"}
+            if not line["step"].endswith(PUBLISHER_SUFFIX):  # A file that an expression reads need not be the group's.
+                return create_failing_line(
+                    line, "The call's group is complete, because an earlier expansion lacked it."
+                )
         for task_id in chain(line["inputs"], line.get("after", ())):
             if task_id in self.lines and "keep" not in self.lines[task_id]:
                 return create_failing_line(line, f"The call needs a file of {task_id}, which no expression had named.")

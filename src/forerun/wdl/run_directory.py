@@ -74,6 +74,11 @@ class RunDirectory:
         """index is 0 for the job's first submission."""
         return self.path / (f"appends/{index}.jsonl" if index else "job.jsonl")
 
+    def discard_job_files(self) -> None:
+        """The interrupted job cannot be continued without them."""
+        self.record_failure()
+        shutil.rmtree(self.locate_job_file(1).parent, ignore_errors=True)
+
     def record_job(self, job_id: str, input_versions: InputVersions) -> None:
         """The job may not be submitted yet."""
         state = self._state
