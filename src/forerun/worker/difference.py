@@ -14,7 +14,7 @@ from typing import IO, Any
 from forerun.blocking import raise_if_cancelled
 from forerun.outputs import OutputFile
 
-DIFFERENCE_REMEDY = "See docs/reproducible-outputs.md for the usual causes and their fixes."
+DIFFERENCE_REMEDY = "`forerun check` names the filter that removes this, if any; see docs/reproducible-outputs.md."
 EXCERPT_HEADING = "differing content (diagnostics only, not verified):"
 MAX_EXCERPT_BYTES = 4096
 MAX_LINE_PAIR_COUNT = 5
