@@ -31,6 +31,8 @@ places where the manual promised less than the README.
 - [Skips](skips.md)
 - [Open jobs](open-jobs.md)
 - [Tools that write dates](unreproducible-steps.md)
+- [Filters that remove dates from outputs](normalize.md)
+- [Checking one sample](check.md)
 
 ## Schedulers and placement
 
