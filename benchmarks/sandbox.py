@@ -24,6 +24,7 @@ SCRIPTS = {
     "pipeline": ("sort", "seq 1000 | sort | uniq | tr 1 2 | sha256sum > out", 200),
     "python": ("python3", "python3 -c 'import argparse, json, subprocess' > out", 100),
     "java": ("java", "java -version 2> out", 30),
+    "java with one processor": ("java", "java -XX:ActiveProcessorCount=1 -version 2> out", 30),
     "multiqc": ("multiqc", "multiqc --version > out", 10),
 }
 

@@ -244,3 +244,12 @@ def test_next_command_is_queued_behind_a_long_one_without_any_transfer():
     cluster.run_for(10.5)
 
     assert all(worker.slots._queue.executions for worker in cluster.list_workers())
+
+
+def test_lagging_partition_gets_the_first_workers_of_the_others():
+    cluster = start_cluster(make_workers(4, slots=4), scheduler_count=4)
+    lines = make_tasks("short", 600, sleep_ms=200) + make_tasks("long", 200, sleep_ms=600)
+    job = cluster.submit_job(lines, partitions=[index // 200 for index in range(800)])
+    cluster.run_until(lambda: any(summary.settled for summary in job.summaries))
+
+    assert job.summaries[3].committed_count > 0.8 * 200

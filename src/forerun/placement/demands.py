@@ -19,7 +19,7 @@ from forerun.placement.waiting import CONTINUING, NEW
 
 MAX_DEMAND_COUNT = 32  # On one worker. The rest wait until one of these has been served.
 LEAD_STEPS_PER_DOUBLING = 8
-MIN_LEAD = -1024  # Of a partition that has all remaining tasks of its job. Any smaller share stays below 0 too.
+SHARE_EXPONENT = 8  # With a tenth more remaining tasks, a partition gets twice the slots (journal/panel-tail.md).
 # A reservation that moves loses the slots that it has gathered. Once the first answers have arrived, it moves only to a
 # worker that will be free about four times sooner.
 MOVE_MARGIN_DOUBLINGS = 2
@@ -178,7 +178,7 @@ class DemandTable:
         demands = [
             Demand(
                 key,
-                _compute_lead(key, asked[key], shares[key.partition_key]),
+                _compute_lead(key, asked[key], load.worker.size.slots, shares[key.partition_key]),
                 self._max_durations_s.get(key, inf) if load.worker.size.slots > 1 else inf,
                 (load, key) in self._reservations,
             )
@@ -192,11 +192,11 @@ class DemandTable:
             self._outbox.queue_message(load.worker.name, Demands(demands))
 
 
-def _compute_lead(key: DemandKey, preceding_slots: int, share: float) -> int:
-    """The square makes a partition that lags gain workers before the others have finished.
+def _compute_lead(key: DemandKey, preceding_slots: int, slots: int, share: float) -> int:
+    """Keeps a job's partitions in step, because one that lags would run its last levels alone, in quick succession.
 
-    Partitions that have the same first workers open attempts there by their shares alone, which keeps them in step.
+    A worker with slots follows preceding_slots in the partition's order. On its first worker, no share delays an audit.
     """
-    if preceding_slots or key.rank.stage != NEW:
-        return round(LEAD_STEPS_PER_DOUBLING * log2(1 + preceding_slots / share**2))
-    return MIN_LEAD - round(LEAD_STEPS_PER_DOUBLING * log2(share**2))
+    if preceding_slots or key.rank.stage == NEW:
+        return round(LEAD_STEPS_PER_DOUBLING * log2((preceding_slots + slots) / share**SHARE_EXPONENT))
+    return 0
