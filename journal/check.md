@@ -16,7 +16,7 @@ Each execution first scanned the system's tree again, so a chain of 50 instant c
 | Difference of a real pair | How | Rejected |
 | --- | --- | --- |
 | The second | 2 s after the first execution's end, for zip's even seconds | |
-| The day and the minute | A `TZ` whose daylight rule of 17:47 hours starts now | Two constant zones: `tar --mtime=2000-01-01` and the times of inputs would differ. 24 hours: Java refuses over 18. A faked clock: timers hang. |
+| The day and the minute | A `TZ` whose daylight rule of 17:47 hours starts now, and lasts a few hours because it applies in every year | Two constant zones: `tar --mtime=2000-01-01` and the times of inputs would differ. 24 hours: Java refuses over 18. A faked clock: timers hang. |
 | The day in UTC | A search of each output's first 64 KiB for about 30 spellings that the task was not given | Whole files: 20270110 is also a position on most chromosomes. |
 | The filesystem | Directories are listed by name, and then in reverse | A second filesystem: `/dev/shm` may be too small. |
 | The host's memory | 1.5 times as much, if the task declares none | |

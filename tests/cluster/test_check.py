@@ -16,10 +16,11 @@ from tests.images import create_base_layer, create_image
 from tests.unit.executor.harness import count_processes, create_sleep_command
 
 VCF = r"printf '##fileformat=VCFv4.2\n%s\n#CHROM\n' "
+OLD_TIME = int(time.time()) - 100 * 86400
 # By step: the script, and the filters that fix it, or None if it is reproducible.
 CAUSES = {
     "constant": ("seq 9 > out", None),
-    "old-time": ("{ date -d @0; date -d 2000-06-15 +%s; date -r inputs/start/out; } > out; touch -d @0 out", None),
+    "old-time": (f"{{ date -d @{OLD_TIME}; date -r inputs/start/out; }} > out", None),
     "given-date": ("cat inputs/start/out > out; echo x >> out", None),
     "second": ("date +%s > out", []),
     "day": ("date +%j > out", []),
@@ -72,17 +73,26 @@ def test_every_cause_is_found_in_one_pass_with_its_filters(tmp_path, monkeypatch
 
 
 @pytest.mark.parametrize(
-    "moment", ["2027-01-01 00:00:00", "2027-06-09 06:59:59", "2028-12-31 07:00:01", "2027-12-28 23:59:59"]
+    "moment",
+    [
+        "2027-01-01 00:00:00",
+        "2027-03-01 00:00:01",
+        "2027-03-01 00:00:09",
+        "2027-06-09 06:59:59",
+        "2028-12-31 07:00:01",
+        "2027-12-28 23:59:59",
+    ],
 )
-def test_shifted_zone_has_another_day_only_from_now_on(moment):
+def test_shifted_zone_has_another_day_only_during_the_execution(moment):
     now = calendar.timegm(time.strptime(moment, "%Y-%m-%d %H:%M:%S"))
 
     def format_time(seconds, zone):
         return subprocess.check_output(["date", "-d", f"@{seconds}", "+%F %R %Z"], env={"TZ": zone}, text=True).split()
 
-    zone = format_shifted_zone(now)
-    assert format_time(now - 2, zone) == format_time(now - 2, "UTC")
-    for delay_s in 0, 3600, 10 * 3600:
+    zone = format_shifted_zone(now, (now - 3600, now - 2))
+    for seconds in now - 2, now + 86400:
+        assert format_time(seconds, zone) == format_time(seconds, "UTC")
+    for delay_s in 0, 3600, 3 * 3600:
         assert format_time(now + delay_s, zone)[0] != format_time(now - 2, "UTC")[0]
 
 

@@ -127,7 +127,7 @@ class TaskCheck:
         async with self._machine.reserve_slots(request):
             started_at = time.time()
             request, first = await self._machine.run_request(variation.create_first_request(request))
-        self.output = first
+        self.output, first_times = first, (started_at, time.time())
         self.has_run.set()
         filters = get_task_settings(request.settings, spec).filters
         inputs = [each for each in request.inputs if isinstance(each, FileSet)]
@@ -137,13 +137,14 @@ class TaskCheck:
             filters,
             {file.digest for each in inputs for file in each.files} | {file.digest for file in spec.files},
             spec.outputs,
-            variation.compile_date_pattern([started_at, time.time()]),
+            variation.compile_date_pattern(first_times),
             cache(lambda date: any(date in text for text in self._iterate_given_texts(inputs))),
         )
 
         async def compare_later_execution(directory_order: int) -> list[FileDifference]:
             async with self._machine.reserve_slots(request):
-                later = await self._machine.run_request(variation.create_later_request(request, directory_order))
+                later_request = variation.create_later_request(request, directory_order, first_times)
+                later = await self._machine.run_request(later_request)
             try:
                 return await run_blocking(comparison.list_differences, [first.files, later[1].files])
             finally:
