@@ -10,3 +10,4 @@
 | Does `panel` hold 1.10 times its model with a bucket, once every transfer crosses a network and 60 workers pin trees and fetch references together? | 60 workers of 16 slots |
 | Do the schedulers, the stores and the bucket carry 2 million commands on 9,600 slots? The commands alone need 35 core-hours, so no single machine can generate that load. | 600 workers of 16 slots |
 | Do 16 schedulers and 3 stores carry the full night's rate of executions, commits and objects from 600 workers? On 32 cores, `night.central` starved them of CPU and showed nothing. | The central machines, and 50 more with 12 synthetic workers each |
+| Do they now, with bounded publication? | The same, with twice the bucket servers |

@@ -18,6 +18,7 @@ from forerun.sink.objects.names import MIN_OBJECT_BYTES
 
 MAX_PUBLICATIONS_IN_FLIGHT = 4  # Of results, and as many of cuts. Small outputs pass while a large one is copied.
 MAX_BUCKET_PUBLICATIONS_IN_FLIGHT = 32  # One connection to a bucket may carry less than 100 MB/s.
+MAX_SMALL_PUBLICATIONS_IN_FLIGHT = 2  # Beside those. Every store serves each, so under load they must form batches.
 MAX_PUBLICATION_BLOBS = 2048
 MAX_PUBLICATION_BYTES = 64 << 20
 
@@ -31,6 +32,8 @@ class _Copy(NamedTuple):
 class _Lane:
     """Results wait for space on the stores, and cuts are refused, so they share no batch."""
 
+    has_cuts: bool
+    max_in_flight: int
     queue: deque[int] = field(default_factory=deque)  # Entries are validated when they are taken.
     in_flight: dict[int, dict[int, _Copy]] = field(default_factory=dict)  # By batch id and vertex.
     max_batch_bytes: int = MAX_PUBLICATION_BYTES  # Halved by a refusal.
@@ -56,7 +59,6 @@ class Publisher:
         self.errors: dict[int, str] = {}  # For those of refused that exceed the stores' disks.
         self.has_bucket = instructions.has_bucket()
         self.get_bucket_error = instructions.get_bucket_error
-        self._max_in_flight = MAX_BUCKET_PUBLICATIONS_IN_FLIGHT if self.has_bucket else MAX_PUBLICATIONS_IN_FLIGHT
         self._tasks = tasks
         self._outputs = outputs
         self._cut_table = cuts
@@ -64,7 +66,14 @@ class Publisher:
         self._recovery = recovery
         self._replicas = replicas
         self._instructions = instructions
-        self._results, self._cuts = _Lane(), _Lane()
+        limits = {False: MAX_PUBLICATIONS_IN_FLIGHT}
+        if self.has_bucket:
+            limits = {False: MAX_SMALL_PUBLICATIONS_IN_FLIGHT, True: MAX_BUCKET_PUBLICATIONS_IN_FLIGHT}
+        self._lanes = {
+            (has_cuts, has_objects): _Lane(has_cuts, limit)
+            for has_cuts in (False, True)
+            for has_objects, limit in limits.items()
+        }
         self._retried: set[int] = set()  # Refused before the last retry.
         self._are_cuts_required = False
         self._copied: list[int] = []
@@ -75,8 +84,8 @@ class Publisher:
         return len(self.requested) > len(self.stalled) + len(self.refused) + len(self._retried)
 
     def is_short_of_space(self) -> bool:
-        copies = [copy for batch in self._results.in_flight.values() for copy in batch.values()]
-        sizes = [size for copy in copies for size, _ in copy.blobs.values()]
+        batches = [batch for lane in self._lanes.values() if not lane.has_cuts for batch in lane.in_flight.values()]
+        sizes = [size for batch in batches for copy in batch.values() for size, _ in copy.blobs.values()]
         sizes = [size for size in sizes if size < MIN_OBJECT_BYTES] if self.has_bucket else sizes
         available_bytes = self._checkpoints.query_available_bytes() if sizes else None
         return bool(self.refused or self._retried or (available_bytes is not None and sum(sizes) > available_bytes))
@@ -108,25 +117,28 @@ class Publisher:
         self.stalled -= returned
         self._retried |= self.refused
         self.refused = set()
-        for lane in self._results, self._cuts:
+        for lane in self._lanes.values():
             lane.min_refused_bytes = inf
             lane.max_batch_bytes = min(2 * lane.max_batch_bytes + 1, MAX_PUBLICATION_BYTES)
 
     def start_batches(self) -> None:
-        for lane in self._results, self._cuts:
-            while lane.queue and len(lane.in_flight) < self._max_in_flight:
+        for lane in self._lanes.values():
+            while lane.queue and len(lane.in_flight) < lane.max_in_flight:
                 if batch := self._take_batch(lane):
                     lane.in_flight[batch_id := next(self._batch_ids)] = batch
                     blobs = {digest: location for each in batch.values() for digest, location in each.blobs.items()}
-                    retained = frozenset(blobs if lane is self._cuts else ())
+                    retained = frozenset(blobs if lane.has_cuts else ())
                     self._instructions.publish_blobs(batch_id, blobs, retained, self._are_cuts_required)
 
     def _get_lane(self, vertex: int) -> _Lane:
-        return self._results if self._tasks.flags[vertex] & PUBLISH_FLAG else self._cuts
+        has_objects = self.has_bucket and not (
+            (blob := self._outputs.find_blob(vertex)) and blob.size < MIN_OBJECT_BYTES
+        )
+        return self._lanes[not self._tasks.flags[vertex] & PUBLISH_FLAG, has_objects]
 
     def _get_batch_limit_bytes(self, lane: _Lane) -> int:
         """A batch of results commits, and so frees the cuts that it read, only if all of it fits the stores."""
-        may_free_space = lane is self._results and self._cut_table.blobs
+        may_free_space = not lane.has_cuts and self._cut_table.blobs
         if may_free_space and (available_bytes := self._checkpoints.query_available_bytes()) is not None:
             return min(available_bytes // (2 * MAX_PUBLICATIONS_IN_FLIGHT), lane.max_batch_bytes)
         return lane.max_batch_bytes
@@ -167,7 +179,7 @@ class Publisher:
         self, batch_id: int, unavailable_digests: list[bytes], is_refused: bool, errors: dict[bytes, str]
     ) -> None:
         """Nothing was copied if is_refused. errors has the message for each blob that exceeds the stores' disks."""
-        lane = self._results if batch_id in self._results.in_flight else self._cuts
+        lane = next(each for each in self._lanes.values() if batch_id in each.in_flight)
         sent, values = lane.in_flight.pop(batch_id), self._outputs.values
         batch = {key: each for key, each in sent.items() if values[key] is each.output and self._is_active(key)}
         if errors:
