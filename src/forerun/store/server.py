@@ -1,6 +1,7 @@
 """The store node: connects its parts and decides which role may send which request."""
 
 import asyncio
+import gc
 import shutil
 import time
 from collections.abc import Callable
@@ -58,6 +59,8 @@ async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
     if config.etcd_credentials is None:
         raise InvalidInputError(f"a store needs the configuration file of role {Role.STORE}, not {config.role}")
     retain_transfer_buffers()
+    gc.freeze()
+    gc.set_threshold(10_000, 20, 20)  # Each collection traverses the coroutines of all requests in progress.
     program = await asyncio.to_thread(find_etcd)
     with suppress(OSError):
         await asyncio.to_thread(MemberDirectories(node.data_dir).vacate_full_disk)

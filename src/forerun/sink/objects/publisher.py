@@ -17,7 +17,7 @@ from forerun.sink.pool import StoreLink, StorePool
 
 Publication = Mapping[bytes, tuple[int, Sequence[str]]]  # Digest -> size, and addresses of the workers that hold it.
 
-_CONCURRENT_OBJECTS = 32  # For each call.
+_CONCURRENT_OBJECTS = 32
 # Without the object's name and the worker, the errors of all partitions are equal, and `status` shows one.
 _DETAIL_PATTERN = re.compile(r"job-[0-9]+/\S+| \(from worker \S+\)")
 
@@ -32,6 +32,7 @@ class ObjectPublisher:
         # A cut is never shared with a result, so that freeing it needs no look at any other entry.
         self._names: dict[tuple[ObjectKind, bytes], str] = {}
         self._uploads: dict[tuple[ObjectKind, bytes], asyncio.Event] = {}  # Set when the upload has ended.
+        self._request_limit = asyncio.Semaphore(_CONCURRENT_OBJECTS)
         self._errors: dict[object, str] = {}  # For each request that is being repeated.
 
     def get_error(self) -> str:
@@ -107,7 +108,9 @@ class ObjectPublisher:
         try:
             while True:
                 try:
-                    if not isinstance(reply := await self._pool.run_on_any(call_store), BucketUnavailableError):
+                    async with self._request_limit:
+                        reply = await self._pool.run_on_any(call_store)
+                    if not isinstance(reply, BucketUnavailableError):
                         return reply
                     self._errors[token] = _DETAIL_PATTERN.sub("", str(reply))
                 except ClusterUnavailableError:

@@ -33,6 +33,7 @@ from forerun.store.objects.writer import ObjectWriter
 from forerun.store.ordering.replication import ReplicatedRecords
 
 _CONCURRENT_CHECKS = 16
+_CONCURRENT_WRITES = 64  # Whatever the number of partitions. Each probes its worker, and loads the bucket.
 _MAX_RECENT_NAMES = 8192
 _STALL_TIMEOUT_S = 5.0
 _MAX_IDLE_WORKER_CONNECTIONS = 2048
@@ -80,6 +81,7 @@ class ObjectService:
         )
         self._sweeper = Sweeper(bucket, records, pool, self._selector, self._index)
         self._readers = ReaderTable()
+        self._write_limit = asyncio.Semaphore(_CONCURRENT_WRITES)
         self._recent_names: LruCache[bytes, str] = LruCache(_MAX_RECENT_NAMES)
         self._hold_counts: Counter[str] = Counter()  # By the owner of an upload.
 
@@ -166,6 +168,10 @@ class ObjectService:
         return [*self._blobs.list_checkpoint_objects(digest), *filter(None, [self._recent_names.get(digest)])]
 
     async def _store_object(self, request: protocol.StoreObject) -> str | None:
+        async with self._write_limit:
+            return await self._find_or_write_object(request)
+
+    async def _find_or_write_object(self, request: protocol.StoreObject) -> str | None:
         origin, digest = request.origin, request.digest
         if origin.kind not in ("result", "cut") or (job_key := get_owner_job_key(origin.owner)) is None:
             raise InvalidInputError(f"a scheduler cannot write an object of {origin}")
