@@ -14,6 +14,8 @@ from collections.abc import Callable
 from heapq import nlargest
 from itertools import islice
 
+from msgspec.structs import replace
+
 from forerun.messages.worker import PartitionKey
 from forerun.partition.components import StoredPartition
 from forerun.partition.interfaces import Claim
@@ -99,8 +101,14 @@ class OwnedPartitions:
                 self.claims[key], self._unloaded[key] = claim, False
         self._start_loads()
         changed_keys = {key for key, assignment in self._by_job.items() if assignment != previous.get(key)}
+        # Each append changes its job's assignment, which must not cost a step and a tick of every earlier partition.
+        same_pin_keys = {
+            key for key in changed_keys & previous.keys() if _has_same_pins(self._by_job[key], previous[key])
+        }
         for reactor in self._list_reactors():
-            if reactor.key.job_key in changed_keys:
+            if reactor.key.job_key in same_pin_keys and reactor.is_settled and reactor.key in self.active:
+                reactor.apply_assignment(self._by_job[reactor.key.job_key], self._peers.reachable)
+            elif reactor.key.job_key in changed_keys:
                 self._update_reactor(reactor)
 
     def _start_loads(self) -> None:
@@ -192,3 +200,7 @@ class OwnedPartitions:
         )
         if all(reactor.key.job_key != key.job_key for reactor in self._list_reactors()):
             tables.registry.tools.forget_job(key.job_key)
+
+
+def _has_same_pins(assignment: Assignment, previous: Assignment) -> bool:
+    return replace(assignment, job=previous.job, owners=previous.owners) == previous

@@ -440,11 +440,12 @@ def _has_open_failure(records: RecordReader, job: JobRecord) -> bool:
 
 
 def _end_settled_job(transaction: Transaction, assignment: Assignment) -> None:
-    if not assignment.job.is_open:
-        summaries = [each.summary for each in tables.list_log_states(transaction, assignment.job)]
-        if all(summary.settled for summary in summaries):
-            has_failed = any(summary.failed_count or summary.blocked_count for summary in summaries)
-            _end_job(transaction, assignment, "failed" if has_failed else "succeeded")
+    job = assignment.job
+    logs = (tables.get_log_state(transaction, job.key, each) for each in reversed(range(job.partition_count)))
+    if not job.is_open and all(log.summary.settled for log in logs):  # The last append is the likeliest to be running.
+        summaries = [each.summary for each in tables.list_log_states(transaction, job)]
+        has_failed = any(summary.failed_count or summary.blocked_count for summary in summaries)
+        _end_job(transaction, assignment, "failed" if has_failed else "succeeded")
 
 
 def _end_job(transaction: Transaction, assignment: Assignment, state: JobState) -> None:

@@ -1,6 +1,7 @@
 """Reads a job's commit records from the sink, merging the partitions' logs so that inputs precede consumers."""
 
 import asyncio
+from bisect import insort
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
@@ -150,15 +151,17 @@ class _LogMerger:
         readers = [self._iterate_heads(partition, digests) for partition, digests in logs.items() if digests]
         first_heads = await asyncio.gather(*(anext(reader, None) for reader in readers))
         heads = {reader: head for reader, head in zip(readers, first_heads, strict=True) if head}
+        oldest_first = sorted(heads, key=lambda reader: heads[reader].batch.committed_at)
         while heads:
-            oldest_first = sorted(heads, key=lambda reader: heads[reader].batch.committed_at)
             eligible = (reader for reader in oldest_first if self._is_delivered[heads[reader].remote_inputs].all())
             # A sink that is closed under ancestry always has an eligible head. An export must not hide one that is not.
             reader = next(eligible, oldest_first[0])
             head = heads.pop(reader)
+            oldest_first.remove(reader)
             self._is_delivered[head.tasks] = True
             if next_head := await anext(reader, None):
                 heads[reader] = next_head
+                insort(oldest_first, reader, key=lambda reader: heads[reader].batch.committed_at)
             yield self._create_commits(head, published_only, is_latest=not heads)
 
     async def _iterate_heads(self, partition: int, digests: list[bytes]) -> AsyncIterator[_LogHead]:
