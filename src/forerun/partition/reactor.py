@@ -73,6 +73,10 @@ class PartitionReactor:
     def has_blobs(self) -> bool:
         return self.parts.outputs.has_blobs
 
+    @property
+    def is_settled(self) -> bool:
+        return not self.parts.commits.count_unsettled()
+
     def count_remaining(self) -> int:
         """Count the tasks that may still run and have no output."""
         tasks, commits = self.parts.tasks, self.parts.commits

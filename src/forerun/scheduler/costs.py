@@ -42,8 +42,9 @@ class CostExchange:
         slot_s = LIVENESS_INTERVAL_S * sum(worker.size.slots for worker in answering)
         previous, self._sent = self._sent, {}
         for key, (reactor, _) in self._partitions.items():
-            reactor.costs.refresh_estimates()
-            reactor.forecaster.record_capacity(slot_s, now)
+            if not reactor.is_settled:
+                reactor.costs.refresh_estimates()
+                reactor.forecaster.record_capacity(slot_s, now)
             if (samples := reactor.costs.encoded_samples) and _has_other_partitions(reactor.claim.job):
                 self._sent[key] = samples
                 if samples is not previous.get(key):
