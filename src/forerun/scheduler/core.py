@@ -502,7 +502,8 @@ class Scheduler:
 
     def _exchange_progress(self, now: float) -> None:
         self._peers.broadcast_message(progress := self._update_shares())
-        self._handover.record_progress(dict(progress.remaining_counts), now)
+        movable = {key: count for key, count in progress.remaining_counts if not self.partitions.claims[key].job.limits}
+        self._handover.record_progress(movable, now)  # One scheduler owns all partitions of a job with limits.
         if move := self._handover.plan_move(self.tables.progress.by_scheduler, now):
             self._peers.queue_message(move[0], Offer(move[1]))
 
