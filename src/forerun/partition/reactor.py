@@ -46,6 +46,7 @@ class PartitionReactor:
 
     def __init__(self, claim: Claim, stored: StoredPartition, replicas: Replicas, instructions: Instructions) -> None:
         self.claim = claim
+        self.current_job = claim.job  # Has the later appends too.
         self.key = claim.key
         self.parts = Components(claim, stored, replicas, instructions)
         self.costs, self.tools, self.failures = self.parts.costs, self.parts.tools, self.parts.failures
@@ -399,6 +400,7 @@ class PartitionReactor:
         return apply_envelope(self.parts, scheduler, envelope)
 
     def apply_assignment(self, assignment: Assignment, reachable_schedulers: Container[str | None]) -> None:
+        self.current_job = assignment.job
         self._survey.set_owners(assignment.owners)
         self.parts.imports.update_owners(assignment.owners)
         self.parts.imports.send_subscriptions(reachable_schedulers)

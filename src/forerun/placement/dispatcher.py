@@ -173,7 +173,7 @@ class Dispatcher:
 
     def _is_within_limits(self, subqueue: Subqueue) -> bool:
         units = subqueue.key.size.limited
-        return not units or self._tables.limits.admit_execution(subqueue.partition.reactor.claim.job, units)
+        return not units or self._tables.limits.admit_execution(subqueue.partition.reactor.current_job, units)
 
     def _get_unfit_limit(self, key: SubqueueKey) -> int:
         """A backoff and a wait for trees end by themselves, and the tasks must then launch in their order.
