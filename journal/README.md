@@ -93,6 +93,7 @@ places where the manual promised less than the README.
 - [The modification times of staged files](command-timestamps.md)
 - [Where a short command's CPU time goes](sandbox-cpu.md)
 - [What one command costs, and what a supervisor can keep](command-cost.md)
+- [Keeping a command's mounts, and what is left of its cost](kept-namespace.md)
 - [A slot only executes](slot-pipeline.md)
 - [A one-slot worker's cost per execution](worker-overhead.md)
 - [One worker on a large machine](large-worker.md)
@@ -155,6 +156,7 @@ places where the manual promised less than the README.
 - [The promise check of reuse, shared logs, flushes and power losses](promise-check-final.md)
 - [What pinned trees and the durable frontier cost on whole nights](roots-and-frontier-figures.md)
 - [Where the time of `panel` goes, and the order `groups`](panel-night.md)
+- [The last tenth of `panel`](panel-tail.md)
 - [The promise check of the durable frontier](promise-check-frontier.md)
 - [The promise check of the bucket, sources and expiry](promise-check-objects.md)
 
