@@ -187,7 +187,7 @@ def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tupl
             gaps_s = [find_longest_gap_s([report.submitted_at, *times], faults.lost_at) for times in logs]
             commit_times = sorted(record["committed_at"] for record in check_ledger.read_json_lines(ledger))
             metrics["longest_commit_gap_s"] = round(find_longest_gap_s(commit_times, faults.lost_at), 2)
-            metrics["longest_log_gap_s_by_partition"] = [round(gap_s, 2) for gap_s in gaps_s]
+            metrics["longest_commit_gap_s_by_partition"] = [round(gap_s, 2) for gap_s in gaps_s]
     return report, metrics
 
 

@@ -1,5 +1,7 @@
 # How long to wait for absent holders
 
+[Lost racks](lost-racks.md) has since replaced the idle slots in this rule by all slots.
+
 ## Problem
 
 An output whose holders were absent for 10 s was given up, whatever it had cost. That is less than a reboot.
