@@ -38,3 +38,8 @@ A command that hangs on a corrupt input can hold the unit that the input's audit
 ## Wrong turn
 
 The limits were first a dictionary in the job's record. The simulator passed, and every real scheduler crashed at the first status request, because only the server hashes a claim.
+
+## Not tried
+
+No machine with a GPU was available. The detection by `nvidia-smi` has therefore never run, and neither has CUDA in the sandbox. The tests bind other devices and a stand-in library.
+The likeliest failures are files in `/sys` or `/proc/driver` that CUDA expects, and its large reservations of address space.

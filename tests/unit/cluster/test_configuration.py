@@ -162,7 +162,7 @@ def test_metrics_are_served_only_to_a_peer_with_a_certificate(directory):
     text = asyncio.run(scrape_metrics(context))
     assert '# TYPE forerun_tasks_total counter\nforerun_tasks_total{job="a\\"b"} 3.0' in text
     worker_context = create_context(load_cluster_config(directory, Role.WORKER).credentials, False)
-    assert asyncio.run(scrape_metrics(worker_context)) == "role worker may not read metrics"
+    assert asyncio.run(scrape_metrics(worker_context)) == "role worker may not send a metrics request"
 
 
 def test_one_local_worker_scans_the_host_while_the_cluster_starts(tmp_path):
