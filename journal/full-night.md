@@ -11,3 +11,4 @@
 | Do the schedulers, the stores and the bucket carry 2 million commands on 9,600 slots? The commands alone need 35 core-hours, so no single machine can generate that load. | 600 workers of 16 slots |
 | Do 16 schedulers and 3 stores carry the full night's rate of executions, commits and objects from 600 workers? On 32 cores, `night.central` starved them of CPU and showed nothing. | The central machines, and 50 more with 12 synthetic workers each |
 | Do they now, with bounded publication? | The same, with twice the bucket servers |
+| Do the scripts of the full run work with its exact build? | The first, smallest cluster |
