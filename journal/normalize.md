@@ -50,6 +50,23 @@ within 64 KiB of content subsumes that, and 20 of 20 were equal. htslib also mer
 An index whose file cannot be found by name fails the task if a file of its kind has changed. Checksums are found by value instead: a hexadecimal word that equals a digest of the
 original is one, in whatever layout, and lists of lists are updated in topological order.
 
+### What a second reading found
+
+A model that wrote none of this tried its guesses with samtools, bcftools, tabix, tar and zip. No record changed, no truncation was repaired, and the indexes of empty,
+concatenated and unmapped-only files stayed valid. But these passed silently with an invalid companion:
+
+| Case | Rule now |
+| --- | --- |
+| `cp /mount/x.vcf.gz .` lost its `##fileDate`, so the mount's `.tbi` no longer fitted. | A mounted file is an input. The listings are read once per root, and only after a filter has changed a file. A large file is hashed only if its size is equal. |
+| `md5sum x.vcf > x.vcf.md5; bgzip x.vcf` | A digest that no changed file has is compared with their uncompressed content, which costs one inflation. If that content is an input's, the digest is ambiguous and the task fails. |
+| An index named `x.idx` or `x.index` | The content decides the format, not the suffix. A CRAI has no magic number, so its first offset must be that of a changed file's first container. |
+| `x.csi` beside `x.bam` and `x.bcf` was taken for the BAM's. | Two candidates of one kind fail the task. |
+| `cksum out/x.vcf > out/CKSUMS` | A name may be relative to a directory above or below the list. |
+
+Three cases cannot be recognized, and the manual names them: a size in a manifest is any number, an unknown index is any binary file, and an index that another task
+downloads is not among this task's files. Refusing every binary file named after a changed one would refuse `x.bam.bw`. Editing only dates of the execution's own time would
+spare downloads, but needs each tool's date format and time zone; it was not built.
+
 ### gzip
 
 Only inflation finds the later members. A search for bytes that resemble a dated header ran at 1.3 to 1.5 GB/s, so only a file with a match is inflated.

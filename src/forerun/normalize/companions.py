@@ -3,10 +3,12 @@
 import hashlib
 import posixpath
 import re
-from collections import defaultdict
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
 from graphlib import TopologicalSorter
+from itertools import product
+from pathlib import PurePosixPath
 
 from forerun.normalize.compression import GZIP_MAGIC, compress_bgzf, compress_gzip, is_bgzf
 from forerun.normalize.cram import CRAM_MAGICS
@@ -19,6 +21,8 @@ from forerun.outputs import OutputFile
 MAX_CHECKSUM_FILE_BYTES = 4 << 20
 
 _OTHER_INDEX_SUFFIXES = (".fai", ".gbi", ".pbi", ".sbi", ".splitting-bai", ".ssi", ".bni")
+_INDEX_HEAD_BYTES = 128
+_CRAI_LINE = re.compile(rb"(?:-?\d+\t){3}(\d{1,19})\t\d+\t\d+\n")
 _SIGNATURE_SUFFIXES = (".asc", ".sig", ".sign", ".minisig", ".p7s")
 _CHECKSUM_NAME = re.compile(
     r"(?i)(?:^|[._-])(?:md5|sha\d*|b[23]|blake\w*|xxh\d*|crc\w*|sfv|(?:md5|sha\d*|b[23]|ck|check)?sums?)(?:\.txt)?$"
@@ -42,12 +46,16 @@ def update_indexes(workspace: Workspace, relocations: dict[str, Relocation]) -> 
         stem, suffix = posixpath.splitext(path)
         if suffix in _OTHER_INDEX_SUFFIXES and stem in moved_paths:
             raise _build_error(workspace, path, stem, "the format of this index is not supported")
-        recognized_format = _recognize_index(workspace, path)
-        if not (index_format := INDEX_FORMATS.get(suffix, recognized_format)):
+        recognized_format = _recognize_index(workspace, path, relocations)
+        if not (index_format := recognized_format or INDEX_FORMATS.get(suffix)):
             continue
         names = (stem + each for each in ("", *index_format.data_suffixes))
-        candidates = [each for each in names if each != path and each in workspace.files]
-        data_path = next((each for each in candidates if _get_kind(workspace, each) in index_format.kinds), None)
+        kinds = {each: _get_kind(workspace, each) for each in names if each != path and each in workspace.files}
+        data_path = next((each for each in kinds if kinds[each] in index_format.kinds), None)
+        rival_paths = [each for each in kinds if data_path and kinds[each] == kinds[data_path]]
+        if len(rival_paths) > 1 and data_path != stem:
+            for other_path in sorted(moved_paths.intersection(rival_paths)):
+                raise _build_error(workspace, path, other_path, f"this index may belong to any of {rival_paths}")
         if data_path in moved_paths or (not data_path and suffix and stem in moved_paths):
             _relocate_index(workspace, path, index_format, data_path or stem, relocations.get(data_path or stem))
         elif not data_path and (recognized_format or not index_format.magic):
@@ -55,10 +63,14 @@ def update_indexes(workspace: Workspace, relocations: dict[str, Relocation]) -> 
                 raise _build_error(workspace, path, other_path, "this index may belong to it, under another name")
 
 
-def _recognize_index(workspace: Workspace, path: str) -> IndexFormat | None:
+def _recognize_index(workspace: Workspace, path: str, relocations: dict[str, Relocation]) -> IndexFormat | None:
+    """A CRAI file has no magic number, but it is compressed, and starts with the offset of the first container."""
     with suppress(*FORMAT_ERRORS), workspace.open_file(workspace.files[path]) as file:
-        magic = open_content(file).read(4)
-        return next((each for each in INDEX_FORMATS.values() if each.magic == magic), None)
+        head = (content := open_content(file)).read(_INDEX_HEAD_BYTES)
+        if content is not file and (match := _CRAI_LINE.match(head)):
+            has_data = any((each.kind, each.old_end) == ("cram", int(match[1])) for each in relocations.values())
+            return INDEX_FORMATS[".crai"] if has_data else None
+        return next((each for each in INDEX_FORMATS.values() if each.magic == head[:4]), None)
     return None
 
 
@@ -83,36 +95,52 @@ def _relocate_index(
         raise _build_error(workspace, path, data_path, f"this index is invalid: {error}") from error
 
 
-def update_checksums(workspace: Workspace) -> None:
-    """Replace each digest of a changed file in the small text files, which may be listed in others in turn."""
+def update_checksums(workspace: Workspace, is_input: Callable[[bytes, int], bool]) -> None:
+    """Replace each digest of a changed file, or of its uncompressed content, in the small text files.
+
+    Those may be listed in others in turn. is_input takes a SHA-256 and a size.
+    """
 
     @cache
-    def compute_digest(file: OutputFile, algorithm: str) -> bytes:
-        if algorithm == "sha256":
-            return file.digest.hex().encode()
-        hasher = hashlib.new(algorithm, usedforsecurity=False)
+    def hash_file(file: OutputFile, algorithm: str, is_inflated: bool) -> tuple[bytes, int]:
+        """Return the digest and the size."""
+        if algorithm == "sha256" and not is_inflated:
+            return file.digest, file.size
+        hasher, size = hashlib.new(algorithm, usedforsecurity=False), 0
         with workspace.open_file(file) as reader:
-            for chunk in iterate_chunks(reader):
+            for chunk in iterate_chunks(open_content(reader) if is_inflated else reader):
                 hasher.update(chunk)
-        return hasher.hexdigest().encode()
+                size += len(chunk)
+        return hasher.digest(), size
 
-    lengths = {path: set(map(len, _DIGEST.findall(_read_text(workspace, path)))) for path in workspace.files}
-    listing_paths = [path for path, each in lengths.items() if each & _ALGORITHMS.keys()]
-    algorithms = [name for length in set().union(*lengths.values()) for name in _ALGORITHMS.get(length, ())]
-    sources = defaultdict[bytes, list[tuple[str, str]]](list)  # By a digest of the original: its path and algorithm.
-    for path in workspace.files.keys() & {*workspace.filter_names, *listing_paths}:
-        for algorithm in algorithms:
-            sources[compute_digest(workspace.originals[path], algorithm)].append((path, algorithm))
+    def compute_digest(file: OutputFile, algorithm: str, is_inflated: bool) -> bytes:
+        return hash_file(file, algorithm, is_inflated)[0].hex().encode()
+
+    def add_sources(paths: set[str], is_inflated: bool) -> None:
+        lengths = {len(digest) for each in listings.values() for digest in each if digest not in sources}
+        for path, algorithm in product(paths, (name for length in lengths for name in _ALGORITHMS[length])):
+            with suppress(*FORMAT_ERRORS):
+                digest = compute_digest(workspace.originals[path], algorithm, is_inflated)
+                sources.setdefault(digest, []).append((path, algorithm, is_inflated))
+
+    listings = {path: digests for path in workspace.files if (digests := _list_digests(workspace, path))}
+    sources: dict[bytes, list[tuple[str, str, bool]]] = {}  # By a digest of the original, the arguments that gave it.
+    add_sources(workspace.files.keys() & {*workspace.filter_names, *listings}, False)
+    edited_paths = workspace.files.keys() & {path for path, each in workspace.filter_names.items() if each != {"gzip"}}
+    add_sources({path for path in edited_paths if workspace.read_head(path).startswith(GZIP_MAGIC)}, True)
     listed_paths = {
-        path: {source for each in _DIGEST.findall(_read_text(workspace, path)) for source, _ in sources[each.lower()]}
-        for path in listing_paths
+        path: {source for each in digests for source, _, _ in sources.get(each, ())}
+        for path, digests in listings.items()
     }
 
     def replace_digest(match: re.Match[bytes]) -> bytes:
-        files = sources[old_digest := match[0].lower()]
-        digests = {compute_digest(workspace.files[path], algorithm) for path, algorithm in files}
+        files = sources.get(old_digest := match[0].lower(), [])
+        digests = {compute_digest(workspace.files[path], algorithm, each) for path, algorithm, each in files}
+        if any(each and is_input(*hash_file(workspace.originals[path], "sha256", True)) for path, _, each in files):
+            digests.add(old_digest)  # It may describe the input that the task has compressed.
         if len(digests) > 1:
-            raise NormalizationError(f"normalize: the outputs {sorted(dict(files))} had one checksum; {_REMEDY}")
+            paths = sorted({path for path, _, _ in files})
+            raise NormalizationError(f"normalize: the outputs {paths} had one checksum, or an input's; {_REMEDY}")
         digest = next(iter(digests), old_digest)
         return match[0] if digest == old_digest else digest.upper() if match[0].isupper() else digest
 
@@ -125,14 +153,30 @@ def update_checksums(workspace: Workspace) -> None:
                 raise _build_error(workspace, path, data_path, "it has no MD5, SHA-1, SHA-2 or BLAKE2b digest of that")
 
 
+def _list_digests(workspace: Workspace, path: str) -> set[bytes]:
+    return {each.lower() for each in _DIGEST.findall(_read_text(workspace, path)) if len(each) in _ALGORITHMS}
+
+
 def _list_described_paths(workspace: Workspace, path: str) -> set[str]:
-    """Return the paths that the file may describe, if its name is that of a signature or a list of checksums."""
+    """Return the paths that the file may describe, if its name is that of a signature or a list of checksums.
+
+    A name that is no output in the file's own directory is relative to a directory above or below that.
+    """
     (stem, suffix), (directory, name) = posixpath.splitext(path), posixpath.split(path)
     if suffix not in _SIGNATURE_SUFFIXES and not _CHECKSUM_NAME.search(name):
         return set()
     words = re.findall(r"[^\s*()]+", _read_text(workspace, path).decode(errors="replace"))
     words.append(posixpath.basename(stem).removeprefix("."))  # As in Hadoop's `.x.bam.crc`.
-    return {stem, *(posixpath.normpath(posixpath.join(directory, word)) for word in words)}
+    paths = {posixpath.normpath(word): posixpath.normpath(posixpath.join(directory, word)) for word in words}
+    other_names = {word for word, each in paths.items() if each not in workspace.originals}
+    other_paths = (
+        str(each)
+        for each in map(PurePosixPath, workspace.filter_names)
+        for parent in each.parents
+        if str(each.relative_to(parent)) in other_names
+        and (parent.is_relative_to(directory) or PurePosixPath(directory).is_relative_to(parent))
+    )
+    return {stem, *paths.values(), *other_paths}
 
 
 def _read_text(workspace: Workspace, path: str) -> bytes:

@@ -24,8 +24,7 @@ def filter_file(workspace: Workspace, path: str, filters: Collection[str]) -> Re
     """
     with suppress(*FORMAT_ERRORS), ExitStack() as files:
         return _FileEditor(workspace, path, filters, files).apply_filters()
-    workspace.files[path] = workspace.originals[path]
-    workspace.filter_names.pop(path, None)
+    workspace.restore_file(path)
     return None
 
 

@@ -1,7 +1,7 @@
 """Applies filters to all files of an output. These functions block."""
 
 import posixpath
-from collections.abc import Collection, Container
+from collections.abc import Callable, Collection, Container
 
 from msgspec.structs import replace
 
@@ -13,12 +13,16 @@ from forerun.outputs import OutputFile
 
 
 def apply_filters(
-    workspace: Workspace, filters: Collection[str], input_digests: Container[bytes], required_paths: Container[object]
+    workspace: Workspace,
+    filters: Collection[str],
+    input_digests: Container[bytes],
+    required_paths: Container[object],
+    has_mounted_file: Callable[[bytes, int], bool] = lambda digest, size: False,
 ) -> None:
     """Raises NormalizationError.
 
     A copy of an input is reproducible, and its index may be elsewhere, so no filter applies to a file with one of
-    input_digests. None removes one of required_paths.
+    input_digests, or with the digest and the size of a mounted file. None removes one of required_paths.
     """
     relocations = {}
     for path, file in workspace.originals.items():
@@ -29,11 +33,15 @@ def apply_filters(
             if posixpath.join(directory, MULTIQC_JSON_NAME) in workspace.files:  # That has the same data.
                 del workspace.files[path]
                 workspace.filter_names[path].add("multiqc")
-        elif relocation := filter_file(workspace, path, filters):
+            continue
+        relocation = filter_file(workspace, path, filters)
+        if path in workspace.filter_names and has_mounted_file(file.digest, file.size):  # Few tasks get this far.
+            workspace.restore_file(path)
+        elif relocation:
             relocations[path] = relocation
     if workspace.filter_names:
         update_indexes(workspace, relocations)
-        update_checksums(workspace)
+        update_checksums(workspace, lambda digest, size: digest in input_digests or has_mounted_file(digest, size))
 
 
 def list_output_files(workspace: Workspace, inline_bytes: int) -> list[OutputFile]:

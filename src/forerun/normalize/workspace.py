@@ -52,6 +52,10 @@ class Workspace:
             self.files[path] = replace(self.files[path], digest=digest, size=size, data=None)
             self.filter_names[path].update(filter_names)
 
+    def restore_file(self, path: str) -> None:
+        self.files[path] = self.originals[path]
+        self.filter_names.pop(path, None)
+
     def write_blob(self, chunks: Iterable[bytes]) -> tuple[bytes, int]:
         hasher, partial_path = sha256(), self._directory / "normalized"
         with open(partial_path, "wb", CHUNK_BYTES) as file:

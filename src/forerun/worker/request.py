@@ -97,13 +97,14 @@ class ExecutionRequest(Struct):
     programs: Sequence[str] = ()  # As in ProcessResult, once the command has ended.
     directory_order: int = 0  # As in Launch, unless the task has the filter of that name.
     root: Root = Root()  # What a command sees of the host, beside its image.
+    has_mounted_file: Callable[[bytes, int], bool] = lambda digest, size: False  # Blocks.
 
     @property
     def partition_key(self) -> PartitionKey:
         return PartitionKey(self.job_key, self.partition)
 
-    def set_root(self, root: Root) -> None:
-        self.root = root
+    def set_root(self, root: Root, has_mounted_file: Callable[[bytes, int], bool]) -> None:
+        self.root, self.has_mounted_file = root, has_mounted_file
 
     def set_programs(self, programs: Sequence[str]) -> None:
         self.programs = programs

@@ -1,5 +1,7 @@
 """`normalize` in an execution: links, inputs, inline files, errors and the order of directories."""
 
+from shlex import quote
+
 import pytest
 from msgspec.structs import replace
 
@@ -43,6 +45,17 @@ def test_links_are_filtered_and_a_shared_input_is_not(worker, method):
     original = b"##fileformat=VCFv4.2\n##fileDate=1\n#CHROM\n" + bytes(5 << 20)
     assert contents.pop("input") == (original, False) and worker.read_file(source.files[0]) == original
     assert contents == dict.fromkeys(["a", "hard", "soft"], (HEADER + bytes(5 << 20), True))
+
+
+@pytest.mark.parametrize("padding_bytes", [0, 65 << 20])
+def test_copy_of_a_mounted_file_keeps_its_bytes_because_the_mount_may_have_its_index(worker, tmp_path, padding_bytes):
+    (mount := tmp_path / "mount").mkdir()
+    (mount / "a.vcf").write_bytes(original := b"##fileformat=VCFv4.2\n##fileDate=1\n#CHROM\n" + bytes(padding_bytes))
+    script = f"cp {quote(str(mount))}/a.vcf copy; {WRITE_VCF % ('2', padding_bytes, 'own')}"
+
+    copy, own = worker.run_command(script, outputs=["copy", "own"], mounts=[str(mount)], filters=FILTERS).files
+
+    assert (copy.size, own.size) == (len(original), len(HEADER) + padding_bytes)
 
 
 def test_same_files_are_inline_whatever_the_filters_removed(worker):

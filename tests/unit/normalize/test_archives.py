@@ -204,3 +204,28 @@ def test_random_damage_causes_no_other_exception(tmp_path):
         related_files = {name: each for name, each in files.items() if path.startswith(name)}
         with suppress(NormalizationError):
             assert filter_files(related_files | {path: bytes(content)}).keys() == related_files.keys()
+
+
+@require_programs("bgzip")
+def test_checksum_that_was_taken_before_compression_follows_the_content(tmp_path):
+    script = """
+        printf %s "$VCF" | tee x.vcf > y.vcf; echo >> y.vcf; tar --mtime=@$TIME -cf x.tar x.vcf
+        md5sum x.vcf > x.vcf.md5; sha256sum y.vcf x.tar > SHA256SUMS; bgzip x.vcf; gzip y.vcf x.tar
+    """
+    run_script(tmp_path / "a", script, VCF=DATED_VCF.decode(), TIME="1700000000")
+
+    run_script(filter_directory(tmp_path / "a"), "gunzip *.gz; md5sum -c x.vcf.md5; sha256sum -c SHA256SUMS")
+
+
+def test_checksum_of_an_input_that_the_task_has_compressed_is_an_error():
+    files = {"x.vcf.gz": gzip.compress(DATED_VCF), "x.md5": hashlib.md5(DATED_VCF).hexdigest().encode()}
+    with pytest.raises(NormalizationError, match="or an input's"):
+        filter_files(files, input_contents=[DATED_VCF])
+
+
+@pytest.mark.parametrize(
+    ("path", "name"), [("out/CKSUMS", "out/x.vcf"), ("CKSUMS", "x.vcf"), ("sums/CKSUMS", "../out/x.vcf")]
+)
+def test_checksum_of_an_unknown_algorithm_is_an_error_from_any_working_directory(path, name):
+    with pytest.raises(NormalizationError, match=f"'out/x.vcf'.*'{path}'"):
+        filter_files({path: f"123456 60 {name}\n".encode(), "out/x.vcf": DATED_VCF})

@@ -216,7 +216,7 @@ def indexed_files(tmp_path_factory):
     ],
 )
 def test_companion_that_cannot_be_updated_is_an_error(indexed_files, name, message):
-    content = b"?" if message == "no MD5" else indexed_files["x.vcf.gz.tbi"]
+    content = indexed_files["x.vcf.gz.tbi"] if message == "under another name" else b"?"
     with pytest.raises(NormalizationError, match=f"'x.vcf.gz'.*'{name}'.*{message}"):
         filter_files({"x.vcf.gz": indexed_files["x.vcf.gz"], name: content})
 
@@ -227,6 +227,24 @@ def test_index_follows_the_file_of_its_format_and_a_stray_copy_is_an_error(index
     assert filter_files(indexed_files | {"x": b"a log", "x.tbi": index, "other.idx": b"?"})["x.tbi"] == expected
     with pytest.raises(NormalizationError, match="under another name"):
         filter_files(indexed_files | {"copy.tbi": index})
+
+
+@pytest.mark.parametrize("name", ["x.idx", "x.index"])
+@pytest.mark.parametrize("options", ["-o x.bam", "-O cram,no_ref -o x.cram"])
+def test_index_is_recognized_by_its_content_whatever_its_suffix(tmp_path, options, name):
+    script = f"samtools view {options} in.sam; rm in.sam; samtools index x.* {name}"
+    directory = create_files(tmp_path / "a", "in.sam", create_sam(1, PROGRAM_LINES[0]), script)
+    query = f"samtools view -X x.*am {name} chr2"
+
+    assert run_script(filter_directory(directory), query) == run_script(directory, query)
+
+
+def test_index_whose_name_and_format_fit_two_files_is_an_error(tmp_path):
+    script = "bcftools view -Ob -o x.bcf x.vcf; bcftools index -o x.csi x.bcf; samtools view --no-PG -o x.bam x.sam"
+    directory = create_files(tmp_path / "a", "x.vcf", create_vcf(1, []), "printf '@HD\\tVN:1.6\\n' > x.sam;" + script)
+
+    with pytest.raises(NormalizationError, match=r"'x.bcf'.*'x.csi'.*may belong to"):
+        filter_files(read_tree(directory))
 
 
 def test_index_of_another_file_or_a_truncated_one_is_an_error(tmp_path, indexed_files):

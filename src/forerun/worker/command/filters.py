@@ -29,7 +29,7 @@ def filter_outputs(
     input_digests.update(file.digest for file in chain(spec.files, *(each.sources for each in layouts)))
     workspace = Workspace(files, lambda file: open(directory / file.digest.hex(), "rb"), directory)  # noqa: SIM115
     try:
-        apply_filters(workspace, filters, input_digests, spec.outputs)
+        apply_filters(workspace, filters, input_digests, spec.outputs, request.has_mounted_file)
         return list_output_files(workspace, request.inline_bytes)
     except NormalizationError as error:
         raise ExecutionError(ErrorKind.TASK_FAILED, str(error)) from error
