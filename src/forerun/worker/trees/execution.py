@@ -19,6 +19,7 @@ from forerun.worker.trees.content import hash_large_file, hash_version
 from forerun.worker.trees.held import HeldTree, check_copies
 from forerun.worker.trees.layout import build_view
 from forerun.worker.trees.live import LiveState
+from forerun.worker.trees.mounted_files import MountedFiles
 from forerun.worker.trees.plans import TreePlan, UnavailableTreeError, format_path
 from forerun.worker.trees.programs import describe_program, name_programs
 from forerun.worker.trees.scanner import Scan
@@ -44,6 +45,7 @@ class SharedRoot:
             count = max((index + 1 for index, bind in enumerate(self.root.binds) if bind in binds), default=0)
             key = plan.serial_number, *(os.stat(copy.root).st_ino for copy in self.stubs.copies)  # Those come first.
             self.root = self.root._replace(system_bind_count=count, system_key=key)
+        self.mounted_files = MountedFiles(plans, cache)
         self._image_root = image_root
         self._programs: dict[str, Program | None] = {}  # By path in the sandbox.
 

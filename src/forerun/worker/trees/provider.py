@@ -113,7 +113,7 @@ class TreeProvider:
             trees = [await self._bind_tree(*key) for key in keys]
             try:
                 shared_root = await self._get_root(request, trees, image_root)
-                request.set_root(shared_root.root)
+                request.set_root(shared_root.root, shared_root.mounted_files.has_file)
                 yield check_trees
             except (ExecutionError, OSError) as error:
                 if not is_checked and isinstance(error, ExecutionError):
