@@ -31,11 +31,16 @@ _cleanup_executor = ThreadPoolExecutor(1)
 
 
 def execute_command(spec: CommandSpec, inputs: bytes, is_audit: bool, corruption: bytes | None) -> bytes:
-    """Return an encoded CommandOutput. inputs holds those of the task's inputs. Outputs must be literal files."""
+    """Return an encoded CommandOutput. inputs holds those of the task's inputs.
+
+    Outputs must be literal files, and external files in place.
+    """
     shared_directory = Path.home() / "outputs"
     root = Path(tempfile.mkdtemp(dir=Path.home()))
     (work := root / "work").mkdir()
     (work / INPUTS_DIRECTORY).symlink_to(shared_directory)
+    for external_file in spec.files:
+        (work / external_file.name).symlink_to(external_file.shared_path)
     input_list = root / "input-list"
     input_list.write_text(
         "".join(f"{INPUTS_DIRECTORY}/{each.task_id}\n" for each in OUTPUT_DECODER.decode_lines(inputs))

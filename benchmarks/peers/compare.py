@@ -2,6 +2,7 @@
 
 python -m benchmarks.peers.compare night       # CPU-bound tasks with slow audits, on 24 slots
 python -m benchmarks.peers.compare lab         # the same night with commands and files
+python -m benchmarks.peers.compare panel       # with a gene panel's durations and bytes, on 96 slots
 python -m benchmarks.peers.compare mixed       # unequal steps on 26 unequal workers
 python -m benchmarks.peers.compare overhead    # empty tasks: verified tasks per second
 python -m benchmarks.peers.compare saturated   # few slots for the work, so speculation gains little
@@ -31,6 +32,7 @@ from forerun.workloads.check_ledger import (
 from forerun.workloads.generate import Workload
 from forerun.workloads.mixed import FLEET
 
+PANEL_WORKER_SLOTS = 16
 FORERUN_SYSTEMS = {"forerun": "on", "forerun-off": "off"}  # The value of --speculation.
 # Settings for tasks that take time, and for empty ones. journal/peers.md gives the evidence.
 WORK_TUNING = {
@@ -55,13 +57,14 @@ FLEET_TUNING = {"ray-actors": PeerConfig("ray_driver", "FleetBackend", coordinat
 @dataclass(frozen=True)
 class Case:
     workload: Workload
-    worker_count: int  # Worker processes. Each has one slot, except in mixed.
+    worker_count: int  # Worker processes. Each has one slot, except in mixed. In panel, forerun joins them.
     tuning: dict[str, PeerConfig]
 
 
 CASES = {
     "night": Case(Workload("nightly", 1600), 24, WORK_TUNING),
     "lab": Case(Workload("lab", 160), 24, COMMAND_TUNING),
+    "panel": Case(Workload("panel", 400), 96, COMMAND_TUNING),
     "mixed": Case(Workload("mixed", 1600), len(FLEET), FLEET_TUNING),
     "overhead": Case(Workload("nightly", 2000, time_scale=0), 16, OVERHEAD_TUNING),
     "saturated": Case(Workload("nightly", 1700, time_scale=0.004), 8, WORK_TUNING),
@@ -78,7 +81,15 @@ def build_command(system: str, case: Case, directory: Path, arguments: argparse.
         values |= {"work": arguments.work, "speculation": FORERUN_SYSTEMS[system]}
         return command + [f"--{name}={value}" for name, value in values.items() if value is not None]
     if system in FORERUN_SYSTEMS:
-        options += ["--slots", "1", "--speculation", FORERUN_SYSTEMS[system]]
+        slots = min(PANEL_WORKER_SLOTS, case.worker_count // 2) if case.workload.name == "panel" else 1
+        options += [
+            "--workers",
+            str(case.worker_count // slots),
+            "--slots",
+            str(slots),
+            "--speculation",
+            FORERUN_SYSTEMS[system],
+        ]
         if arguments.schedulers:
             options += ["--schedulers", str(arguments.schedulers)]
         return [str(Path(sys.executable).with_name("forerun")), "run", *options]
@@ -130,7 +141,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--samples", type=int, help="replaces the case's sample count")
     parser.add_argument(
-        "--work", choices=["cpu", "sleep"], help="sleep needs fewer cores than workers; lab always sleeps"
+        "--work", choices=["cpu", "sleep"], help="sleep needs fewer cores than workers; commands always sleep"
     )
     parser.add_argument("--workers", type=int, help="replaces the case's count of one-slot workers")
     parser.add_argument("--schedulers", type=int, help="forerun's scheduler count; default: its own choice")
@@ -144,9 +155,9 @@ def parse_arguments() -> argparse.Namespace:
     arguments.systems = arguments.systems or available
     if not set(arguments.systems) <= set(available):
         parser.error(f"--systems for {arguments.case} must be among {available}; found {arguments.systems}")
-    if (arguments.case, arguments.work) == ("lab", "cpu"):
-        parser.error("the commands of lab sleep, so --work cpu does not apply")
-    arguments.work = arguments.work or ("sleep" if arguments.case in ("lab", "mixed") else "cpu")
+    if arguments.case in ("lab", "panel") and arguments.work == "cpu":
+        parser.error(f"the commands of {arguments.case} sleep, so --work cpu does not apply")
+    arguments.work = arguments.work or ("sleep" if arguments.case in ("lab", "panel", "mixed") else "cpu")
     return arguments
 
 
