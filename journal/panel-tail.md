@@ -87,6 +87,11 @@ One traced night on the dedicated machine, with attempt 4 and before attempt 2, 
 durations. Slots waited 2.0 s for staging and 1.6 s for inputs. To rule out a regression, slices of 12 and 24 samples ran beside f5c01c94: their commands used 66 and 184 CPU seconds against 67 and 188.
 Attempt 2 has been measured only in simulated time.
 
+## Against Ray
+
+`-m benchmarks.peers.compare panel --samples 32 --workers 8 --seed 5201` keeps the night's load per slot. Ray's actors, which wait for audits and share one directory, took 312.1 s, and forerun 150.9 s, with correct ledgers.
+That is one run each, at the same time on a busy machine. The full size was not run.
+
 ## `nightly` with 16 KiB outputs
 
 A slice (`--samples 1200 --workers 3 --slots 25 --schedulers 1 --audit-delay-scale 0.3`) on a busy machine costs 900 to 940 µs per task in the workers and 330 to 350 µs in the scheduler. The task's own hashes are 490 µs.
