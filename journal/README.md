@@ -160,6 +160,7 @@ places where the manual promised less than the README.
 - [The last tenth of `panel`](panel-tail.md)
 - [The promise check of the durable frontier](promise-check-frontier.md)
 - [The promise check of the bucket, sources and expiry](promise-check-objects.md)
+- [The promise check of open jobs, skips, membership and limits](promise-check-open-jobs.md)
 
 ## Invariants
 

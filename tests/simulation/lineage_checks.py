@@ -438,7 +438,9 @@ class LineageChecker:
         is_lost = attempt.is_unavailable or all(map(self._scheduler.may_have_lost_blobs, workers))
         # Without a verdict, the audit supplies the output unless one of its own inputs is gone.
         has_blob_inputs = any(list_blobs(parent.expected_output) for parent in attempt.parents)
-        is_audit_blocked = PRIMARY in progress.digests and list_blobs(attempt.expected_output) and has_blob_inputs
+        is_wrongly_run = attempt.expected_output == SKIPPED_OUTPUT != progress.primary_output  # After a corrupt gate.
+        has_blobs = is_wrongly_run or list_blobs(attempt.expected_output)
+        is_audit_blocked = PRIMARY in progress.digests and has_blobs and has_blob_inputs
         return is_lost and (progress.is_audited or is_audit_blocked)
 
     def _is_left_by_drain(self, attempt):
@@ -491,7 +493,9 @@ class LineageChecker:
 
     def _has_run_on_released_inputs(self, task):
         """Other tasks fail without a live attempt only through omissions, which check_omissions covers."""
-        return any(self.epoch in each.progress and self.has_released_inputs(each) for each in task.attempts[-1:])
+        input_count = len(task.inputs) - len(task.omissions.get(self._claim.job.run, ()))
+        attempts = (each for each in task.attempts[-1:] if len(each.parents) >= input_count)  # Not an earlier run's.
+        return any(self.epoch in each.progress and self.has_released_inputs(each) for each in attempts)
 
     def _has_step_never_agreed(self, task):
         """No task of the partition's step is verified in this job, and two of them have failed all their audits."""

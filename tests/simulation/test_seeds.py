@@ -18,6 +18,7 @@ REGRESSION_SEEDS = [
     7201977,  # A hung scheduler's last message crosses a grant.
     7311256,  # The stores have space for each output once, and an edited task's output has grown.
     1000000398,  # An attempt that omits a remote input outlives the retry of that input.
+    7310002464,  # A recomputation fails everywhere, and one of two domains has 49 workers.
 ]
 
 

@@ -183,13 +183,13 @@ class WorkerSelector:
     ) -> Candidates | None:
         """excluded_domain is never used. Avoided ones are if no other is healthy.
 
-        The least often avoided domains come first, or with needs_untried_worker any untried worker, however busy.
+        The least often avoided domains come first. With needs_untried_worker, tried workers come last, however idle.
         """
         for pool in self.get_pools(key, size):
             if needs_untried_worker and pool.domain_slots.keys() <= {excluded_domain, *(s.domain for s in avoided)}:
-                untried = Candidates(pool, frozenset([excluded_domain]), avoided, frozenset(avoided))
-                if untried.list_loads():
-                    return untried
+                for blocked in _iterate_most_avoided_domains(excluded_domain, avoided):
+                    if (untried := Candidates(pool, blocked, avoided, frozenset(avoided))).list_loads():
+                        return untried
             for blocked in self._relax_blocked_domains(pool, excluded_domain, avoided):
                 if not pool.domain_slots.keys() <= blocked:
                     return Candidates(pool, blocked, avoided)
@@ -198,14 +198,13 @@ class WorkerSelector:
     def _relax_blocked_domains(
         self, pool: Pool, excluded_domain: str, avoided: tuple[Site, ...]
     ) -> Iterator[frozenset[str]]:
-        counts = Counter([site.domain for site in avoided])
-        if counts:
+        domains = {site.domain for site in avoided}
+        if domains:
             # A host that fails quickly is always idle, and would otherwise get every retry.
-            yield frozenset([excluded_domain, *counts, *self._registry.last_error_domains])
-        if counts and len(pool.domain_slots) == 2:  # An attempt needs both, so they can change roles without a wait.
+            yield frozenset([excluded_domain, *domains, *self._registry.last_error_domains])
+        if domains and len(pool.domain_slots) == 2:  # An attempt needs both, so they can change roles without a wait.
             yield frozenset([excluded_domain, avoided[-1].domain])
-        for max_count in sorted({0, *counts.values()}):
-            yield frozenset([excluded_domain, *(domain for domain, count in counts.items() if count > max_count)])
+        yield from _iterate_most_avoided_domains(excluded_domain, avoided)
 
     def can_fill(self, load: WorkerLoad, demand: DemandKey) -> bool:
         """Return whether the worker would serve demand no later than the one for which it has made its grant."""
@@ -288,3 +287,10 @@ class WorkerSelector:
             return worker.site in avoided, load.is_disk_full and load.disk_usage, delay_s
 
         return min(sample, key=compute_rank)
+
+
+def _iterate_most_avoided_domains(excluded_domain: str, avoided: tuple[Site, ...]) -> Iterator[frozenset[str]]:
+    """Yield ever smaller sets of domains to block. Each has excluded_domain."""
+    counts = Counter([site.domain for site in avoided])
+    for max_count in sorted({0, *counts.values()}):
+        yield frozenset([excluded_domain, *(domain for domain, count in counts.items() if count > max_count)])
