@@ -73,9 +73,13 @@ The changes other than the leads were only measured together, but they act on di
 | Preemption, 2; 5 | 186; 178 s | 233 (192); 201 (153) | | 219 (183); 206 (153) |
 
 Over the five seeds, a rack went from 1.11 to 1.06 times the model, and preemption from 1.17 to 1.13, where three seeds remain at 1.16 to 1.18. Preemption recomputed 121 to 247 tasks at first, and 0 to 2 afterwards.
-With `--named-racks`, the first code already recomputed nothing, and took 208 s with seed 5201. The shorter wait has no gain of its own here; it is meant for the 230 s on 60 machines, which were not run again.
+With `--named-racks`, the first code already recomputed nothing, and took 208 s with seed 5201. It now takes 201 s, and recomputed 28 tasks, all in the lost scheduler's partition and behind
+released outputs. Presumably their consumers had been verified but not yet logged, and one of their results left with the rack. The shorter wait has no gain of its own here; it is meant for the 230 s on 60 machines, which were not run again.
 
 Of the 26 GB that preemption moves, 8 are references, 6 second copies, 5 the inputs of repeated executions, and 7 those of first ones. A quiet night moves 7.6 GB.
+
+The cost shows in `experiments.turnover.compare lab --variants checkpoints --modes kill-in-turn`, which kills neighbours half a second apart. Seeds 1 to 3 took 113, 102 and 110 s against 117, 103 and 106 s,
+but recomputed 507 to 696 tasks instead of 292 to 386, and fetched 8% more. A second copy on the partition's next worker is probably the next to go there. Drained and killed at once, seed 1 took 110 and 135 s, against 82 s quiet.
 
 ## On the dedicated machine afterwards
 
