@@ -259,7 +259,19 @@ def test_item_of_a_map_with_coerced_keys_depends_on_its_sample(write_workflow, m
     assert simulate_appends(write_workflow(body))[-1] == {"a", "c"}
 
 
-@pytest.mark.parametrize("choice", ["if false then other else own", "select_first([own, other])"])
+@pytest.mark.parametrize(
+    "choice",
+    [
+        "if false then other else own",
+        "select_first([own, other])",
+        "(if false then [other] else [own])[0]",
+        "select_first([[[own]], [[other]], []])[0][0]",
+        "(if true then [(1, own)] else [(2, other)])[0].right",
+        '(if true then {"x": own} else {"x": other})["x"]',
+        '(if true then as_map([("y", own), ("x", own)]) else as_map([("x", other)]))["x"]',
+        '{"y": other, "x": own}["x"]',
+    ],
+)
 @pytest.mark.parametrize(("keys", "expected"), [('["b", "a"]', {"a", "c"}), ('["c", "z"]', {"a"})])
 def test_item_of_a_chosen_map_depends_on_its_key_in_each_map(write_workflow, choice, keys, expected):
     body = f"""{ALIGN} scatter (tag in ["fails", "inner"]) {{ call library.t as realign {{ tag }} }}

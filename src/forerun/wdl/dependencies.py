@@ -116,9 +116,16 @@ def find_dependencies(
             return _combine_pair(*operands)
         case Expr.Struct(members=members):
             return _combine_parts(dict(zip(members, operands, strict=True)))
-        case Expr.Map():
+        case Expr.Map(type=Type.Map(item_type=(_, item_type))):
+            list_values = cache(lambda: list(map(evaluate, children[1::2])))
+
+            def get_entry(key: object) -> Dependencies:
+                if not (isinstance(key, int) and key < len(operands) // 2):
+                    return merged
+                return _merge_by_key(item_type, operands[1::2], list_values, lambda: key)
+
             keys = merge_prerequisites(each.total for each in operands[::2])
-            return merged._replace(get_part=lambda key: merged).add_prerequisites(keys)
+            return merged._replace(get_part=cache(get_entry)).add_prerequisites(keys)
         case Expr.IfThenElse():
             return _merge_choices(expression, children[1:], operands[1:], evaluate).add_prerequisites(operands[0].total)
         case Expr.Apply(function_name="select_first", arguments=[Expr.Array(items=items), *_]):
@@ -184,41 +191,54 @@ def _merge_by_key(
     list_values: Callable[[], list[PartialValue]],
     find_chosen_position: Callable[[], int],
 ) -> Dependencies:
-    """An entry of a map depends on the entry with its key in each choice, also within a pair or a struct."""
+    """An entry of a map depends on the entry with its key in each choice, at any depth of value_type."""
     merged = merge_dependencies(operands)
-
-    def get_member_part(name: Any) -> Dependencies:
-        _require_key_type(name, str)
-        members = getattr(value_type, "members", None) or dict(
-            zip(("left", "right"), value_type.parameters, strict=True)
-        )
-        list_members = cache(
-            lambda: [get_member(each, None if type(each) is Value.Null else name) for each in list_values()]
-        )
-        parts = [each.select_part(name) for each in operands]
-        return _merge_by_key(members[name], parts, list_members, find_chosen_position)
-
-    if merged.get_part and isinstance(value_type, Type.Pair | Type.StructInstance):
-        return merged._replace(get_part=get_member_part) if has_type(value_type, (Type.Map,)) else merged
-    if not (isinstance(map_type := value_type, Type.Map) and merged.get_part):
+    if not (merged.get_part and has_type(value_type, (Type.Map,))):
         return merged
 
-    def get_part(index: object) -> Dependencies:
+    def merge_parts(part_type: Type.Base, parts: list[Dependencies], keys: Sequence[object]) -> Dependencies:
+        list_parts = cache(lambda: list(map(_get_value_part, list_values(), keys)))
+        return _merge_by_key(part_type, parts, list_parts, find_chosen_position)
+
+    def get_part(key: Any) -> Dependencies:
+        _require_key_type(key, int if isinstance(value_type, Type.Array) else str)
+        members = getattr(value_type, "members", None)
+        part_type = members[key] if members else list(value_type.parameters)[key == "right"]
+        return merge_parts(part_type, [each.select_part(key) for each in operands], [key] * len(operands))
+
+    if not isinstance(map_type := value_type, Type.Map):
+        return merged._replace(get_part=get_part)
+
+    def get_entry(index: object) -> Dependencies:
         if not isinstance(index, int):
             raise PendingError
         keys, _ = _index_keys(list_values()[find_chosen_position()], map_type)
         if index >= len(keys) or keys[index] is None:
             raise PendingError
-        parts = []
+        parts, entries = [], []
         for position, (operand, value) in enumerate(zip(operands, list_values(), strict=True)):
             _, indices = _index_keys(value, map_type)
-            if (entry := index if position == find_chosen_position() else indices.get(keys[index])) is not None:
+            entries.append(entry := index if position == find_chosen_position() else indices.get(keys[index]))
+            if entry is not None:
                 parts.append(operand.select_item(value, entry))
-            elif None in indices:
-                parts.append(create_dependencies(operand.total))
-        return merge_dependencies(parts)
+            else:
+                parts.append(create_dependencies(operand.total if None in indices else SATISFIED))
+        return merge_parts(map_type.item_type[1], parts, entries)
 
-    return merged._replace(get_part=get_part, get_partial_item=get_part)
+    return merged._replace(get_part=get_entry, get_partial_item=get_entry)
+
+
+def _get_value_part(value: PartialValue, key: object) -> PartialValue:
+    """key is a member's name or the index of an item or an entry. Returns Null if value has no such part."""
+    if key is None or isinstance(value, Value.Null):
+        return Value.Null()
+    if isinstance(value, Value.Map):
+        return value.value[key][1] if isinstance(key, int) else Unknown()
+    if not isinstance(key, int):
+        return get_member(value, str(key))
+    if (items := value.value if isinstance(value, Value.Array) else getattr(value, "items", None)) is None:
+        return Unknown()
+    return items[key] if key in range(len(items)) else Value.Null()
 
 
 def _index_keys(value: PartialValue, map_type: Type.Map) -> _KeyIndex:
