@@ -2,6 +2,7 @@
 
 import pytest
 
+from forerun import InvalidInputError
 from forerun.wdl import run_wdl
 
 
@@ -55,3 +56,11 @@ def test_absolute_default_is_staged_for_any_container(run_source, tmp_path):
         requirements {{ container: "*" }} output {{ String text = read_string(stdout()) }} }}"""
 
     assert run_source(text).outputs == {"t.text": "chr1"}
+
+
+@pytest.mark.parametrize("expression", ['read_string("data.txt")', 'size("data.txt")'])
+def test_command_that_needs_a_file_of_its_own_directory_is_refused(tmp_path, expression):
+    (path := tmp_path / "main.wdl").write_text(f"version 1.1\ntask t {{ command <<< echo ~{{{expression}}} >>> }}")
+
+    with pytest.raises(InvalidInputError, match=r"'data.txt' is in the task's working directory"):
+        run_wdl(path, {}, tmp_path / "runs")

@@ -63,6 +63,10 @@ class Scope(Env.Bindings[Value.Base], ABC):
     def resolve_path(self, path: str) -> str:
         """Translate a path of this scope to one of RunFiles."""
 
+    def resolve_read_path(self, path: str) -> str:
+        """Like resolve_path, for a file that an expression reads or measures."""
+        return self.resolve_path(path)
+
     def localize_path(self, path: str) -> str:
         """The inverse of resolve_path."""
         return path
@@ -155,7 +159,7 @@ class _Library(StdLib.Base):
             self._call_sites.pop()
 
     def _devirtualize_filename(self, filename: str) -> str:
-        return self._files.fetch_file(self._scopes[-1].resolve_path(filename))
+        return self._files.fetch_file(self._scopes[-1].resolve_read_path(filename))
 
     def _read(self, parse: Callable[[str], Value.Base]) -> Callable[[Value.File], Value.Base]:
         """miniwdl's method uses the encoding of the client's locale."""
@@ -265,7 +269,7 @@ class Evaluator:
         for argument in (argument for argument, is_conditional in _list_reads(expression) if not is_conditional):
             with suppress(Error.RuntimeError):
                 for path in iterate_paths(coerce_to_paths(self._require(argument, scope))):
-                    self.files.fetch_file(scope.resolve_path(path.value))
+                    self.files.fetch_file(scope.resolve_read_path(path.value))
         value = self._describe_unknown(expression, scope)
         if not isinstance(value, Unknown) or value.is_defined or has_paths(expression.type):
             return value
@@ -464,7 +468,7 @@ class Evaluator:
         value, *units = (self._require(argument, scope) for argument in expression.arguments)
         if (unit := units[0].value if units else "B") not in byte_size_units:
             raise Error.EvalError(expression, f"size(): invalid unit {unit!r}")
-        paths = (scope.resolve_path(path.value) for path in iterate_paths(coerce_to_paths(value)))
+        paths = (scope.resolve_read_path(path.value) for path in iterate_paths(coerce_to_paths(value)))
         return Value.Float(sum(map(self.files.measure_size, paths)) / byte_size_units[unit])
 
     def _call_output_function(self, expression: Expr.Apply, scope: Scope) -> PartialValue:

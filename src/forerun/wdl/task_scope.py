@@ -147,6 +147,11 @@ class TaskScope(Scope):
             return host_path + separator + rest
         raise Error.InputError(f"{path!r} is neither an input of the task nor in its working directory")
 
+    def resolve_read_path(self, path: str) -> str:
+        if not self._is_after_command and self.find_own_output(path):  # The call would wait for its own commit.
+            raise Error.InputError(f"{path!r} is in the task's working directory, which is empty before its command")
+        return self.resolve_path(path)
+
     def resolve_content(self, content: bytes) -> bytes:
         """In the output section, replace the paths that are valid only in this call's sandbox."""
         if not self._is_after_command:
