@@ -265,4 +265,4 @@ class Repairer:
                     missing = []
                 if len(missing) < len(batch):
                     raise ClusterUnavailableError(f"waiting for {name}, which may hold {len(digests)} missing blobs")
-        await self._catalog.read_logs(job, {})  # Raises UnknownJobError if the blobs went with their job.
+        await self._catalog.list_segments(job)  # Raises UnknownJobError if the blobs went with their job.
