@@ -100,6 +100,16 @@ It needed a fourth watch set: by reading, a host that keeps creating `__pycache_
 
 Another tier with three exceptions is no fix, so it was dropped. Binding only copies would close all of them, at the [costs](#live-directory-or-copy) for which mounts are bound live.
 
+A model that wrote none of this read the argument that no rule can keep such a key out of commands: an encoded copy is unrecognizable, and a mount larger than a worker's disk must be bound live.
+
+- Recognizing keys can indeed never be complete. But a rule need not recognize them: a command that sees only pinned content sees no later key, in any encoding.
+- The disk is not the obstacle, because a copy holds at most the budgets for small files and binds each large file singly. The number of binds is, with the space for that copy, the wait for it before the
+  first command, and the lost owners and order. Such a rule would refuse ordinary mounts of many large files, and a key that is written into a large file would still be readable.
+- Discarding every execution that overlaps any write to a cache or a skipped name would keep a key out of *results*, except through a hard link. Each `.pyc` or `git status` would then repeat executions, and
+  fail tasks where no copy fits. A command with `network` could still send the key.
+
+So a partial fix exists, but none that is complete and accepts ordinary mounts. The known issue stays. It needs a user who copies a key into a mount, and loses no data.
+
 ## Copies that cannot be trusted
 
 | Fault | Rule |

@@ -47,15 +47,16 @@ def test_links_are_filtered_and_a_shared_input_is_not(worker, method):
     assert contents == dict.fromkeys(["a", "hard", "soft"], (HEADER + bytes(5 << 20), True))
 
 
-@pytest.mark.parametrize("padding_bytes", [0, 65 << 20])
-def test_copy_of_a_mounted_file_keeps_its_bytes_because_the_mount_may_have_its_index(worker, tmp_path, padding_bytes):
+@pytest.mark.parametrize("budget_bytes", [1000, 0], ids=["small", "large"])
+def test_copy_of_a_mounted_file_keeps_its_bytes_for_the_mounts_index(worker, tmp_path, monkeypatch, budget_bytes):
+    monkeypatch.setattr("forerun.worker.trees.content.DATA_BUDGET_BYTES", budget_bytes)
     (mount := tmp_path / "mount").mkdir()
-    (mount / "a.vcf").write_bytes(original := b"##fileformat=VCFv4.2\n##fileDate=1\n#CHROM\n" + bytes(padding_bytes))
-    script = f"cp {quote(str(mount))}/a.vcf copy; {WRITE_VCF % ('2', padding_bytes, 'own')}"
+    (mount / "a.vcf").write_bytes(original := b"##fileformat=VCFv4.2\n##fileDate=1\n#CHROM\n")
+    script = f"cp {quote(str(mount))}/a.vcf copy; {WRITE_VCF % ('2', 0, 'own')}"
 
     copy, own = worker.run_command(script, outputs=["copy", "own"], mounts=[str(mount)], filters=FILTERS).files
 
-    assert (copy.size, own.size) == (len(original), len(HEADER) + padding_bytes)
+    assert (copy.data, own.data) == (original, HEADER)
 
 
 def test_same_files_are_inline_whatever_the_filters_removed(worker):
