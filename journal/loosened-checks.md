@@ -339,3 +339,24 @@ A model that wrote neither change read both.
 | --- | --- | --- |
 | `test_host_that_differs_in_one_file_copies_only_its_part` | The only copied tool or library must be `tool`, but need not be written last, because parts are built concurrently. | As strict. |
 | `test_lost_output_is_recomputed_and_revoked_if_it_differs` | A first attempt that spans two stamps leaves more than two cached copies. All are corrupted. | `>= 2` for both cases was weaker, so the reproducible case keeps `== 2`. The dated case has no upper bound: counting only the verified digest would fail too, since the failed run had three copies of it. |
+
+## Tests that changed with filters, receipts, actions and open WDL jobs
+
+A model that wrote none of these changes compared each with f5c01c94.
+
+| Tests | Change | Verdict |
+| --- | --- | --- |
+| `test_bucket.py` | Every PUT without a body was exempt from "conditional and sent once". | Weaker. Now only receipts are exempt. |
+| `harness/objects.py`, `faulty_objects.py` | Listings omit receipts, and a store misreads too. | As strict: `has_exactly` catches a receipt without objects. |
+| `wdl/test_files.py` | The exact number of jobs became "may append". | Weaker. Now a case appends if and only if it must. |
+| `wdl/test_workflows.py` | The test of a failed call lost `blocked_count`. | Weaker, and restored. It is 2, with the placeholder. |
+| `wdl/test_task_outputs.py`, the workflow `dynamic` | Bounds of 2 to 4 jobs became "may append". | Accepted. The number of appends depends on timing, and the cases of one job still allow none. |
+| `wdl/test_groups.py`, `test_partial_collections.py`, `test_ordering.py` | One list of releases, instead of one for each job. | As strict: a release is final, and no task may follow its complete group. The two deleted upgrade tests had no scenario left in one job. |
+| `wdl/test_replaced_values.py`, `cluster/test_sources.py` | The fault need no longer replace the value or fail the run. | Accepted. Each still fails on a mixture of two versions, which is the promise. |
+| `wdl/test_companions.py`, `test_continuation.py`, `test_input_versions.py`, `test_command.py` | The same scenarios in one job. | As strict. |
+| `test_disks.py` | Only the corrupted blobs that a later backup names must be repaired. | Accepted, since a freed blob cannot be required. But the digest that CI missed was not identified, so that it was a freed one is inferred. |
+| `lineage_checks.py` | Different outputs of two faultless hosts justify a failure in a step that never agreed. | Wider, and sound: a host with a wrong output is in `failing_hosts`, so one corrupt execution cannot satisfy it. |
+| `faults/checker.py` | An append may be refused after a close or a cancellation. | As strict for jobs without appends. |
+| `test_reproducible_tools.py` | Unedited tools with filters, and validation instead of "not empty". | Stricter. |
+| `test_variant_calling.py` | Command lines and compressed bytes are not compared with the sequential run's. | Accepted: they hold paths. Every record is compared, also through the index. |
+| The stores' tests | Real configurations, and `actions` in a retried record. | As strict. |

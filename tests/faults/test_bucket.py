@@ -39,7 +39,8 @@ def open_bucket_cluster(open_cluster, s3_proxy, view):
             s3_proxy.requests.clear()
             yield cluster
             assert not list_large_store_files(cluster.directory)
-            uploads = [each for each in s3_proxy.requests if each.method == "PUT" and each.body_bytes]  # No receipt.
+            writes = [each for each in s3_proxy.requests if each.method == "PUT"]
+            uploads = [each for each in writes if each.body_bytes or not each.key.endswith(f"/{RECEIPT_NAME}")]
             assert all(each.headers["If-None-Match"] == "*" for each in uploads)
             assert max(Counter(each.key for each in uploads).values(), default=1) == 1
             for path in cluster.directory.glob("*.log"):

@@ -209,7 +209,7 @@ def test_outputs_equal_those_of_miniwdl(client, tmp_path, text, may_append, publ
     result = run_wdl(path, {}, tmp_path, client=client, images=False)
 
     assert read_paths(result.outputs) == read_paths(expected)
-    assert may_append or not list_appended_ids(result.directory)
+    assert bool(list_appended_ids(result.directory)) == may_append
     assert {path.name for path in (result.directory / "calls").rglob("*") if path.is_file()} == published_names
     assert verify_ledger(result.directory / "ledger.jsonl", result.directory / "calls").passed
 
