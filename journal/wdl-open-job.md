@@ -52,3 +52,22 @@ On a shared machine with a load of 35 to 45, both versions at once:
 | --- | --- | --- |
 | Three samples with a gate, one of which takes 25 s: the fast sample's last commit, three runs | 27.2 to 28.6 s | 0.8 to 1.7 s |
 | `wdl.py further --samples 40 --workers 8`, one run | 3.2 s | 0.9 s |
+
+## An independent check
+
+A model-run check repeated the [comparison with miniwdl](wdl.md#workflows-that-others-wrote), with the workflows in the PyPI packages and `tests/wdl/reference.py`. The first harness was not kept, so the cases
+are not the same: each workflow ran with every matching inputs file, or else with generated inputs. Those that need a URL or Singularity, or that hang on purpose, were left out. The retyped cases and wdlplay's were not repeated.
+
+| Source | Runs | Equal | Both fail | Differ |
+| --- | --- | --- | --- | --- |
+| Toil 9.6.0 and pytest-wdl 1.4.1 | 71 | 54 | 14 | 3 |
+| janis-pipelines.core 0.13.1, without `cpu` and `memory`, with commands that write their inputs' hashes | 55 | 55 | 0 | 0 |
+
+The three differences are known: a path in an output, a random number, and a file of two tasks that needs `--task`.
+
+| Finding | Outcome |
+| --- | --- |
+| A command that reads or measures a relative path before WDL 1.2 waited for its own commit. The run ended with "the job '' was closed before it had every call", and in 0.4.0 with an `AssertionError`. | It is an error of that call, which names the path. |
+| Chosen maps within an array or a map were matched by position. That blocked a healthy sample, and let one commit although the other map's entry with its key had failed. | [Matched by key at any depth](bugs/wdl-coerced-map-key-bypasses-failed-check.md) |
+| A call no longer sees the files of those in `after`, which 0.4.0 documented. | An upgrade step. Staging them would defeat an edge that only orders. |
+| Directories of finished, interrupted and failed local runs of 2a12099 and f5c01c94 | Each was verified or continued, and kept its outputs. The earlier `source_digests` are not read, so a changed file that a sheet names moves the old outputs to `previous/` instead of starting a new run. That is an upgrade step too. |

@@ -89,7 +89,7 @@ get a subclass that looks up only the member.
 ## Workflows that others wrote
 
 Each ran on both runners with the hosts' programs, and names, contents and values were compared. The counts are those after the fixes,
-with miniwdl's `allow_any_input`. None of the workflows is in this repository.
+with miniwdl's `allow_any_input`. None of the workflows is in this repository. The figures are of 0.3.0; the first two rows were [repeated for 0.5.0](wdl-open-job.md#an-independent-check).
 
 | Source | Runs | Equal | Both fail | Differ |
 | --- | --- | --- | --- | --- |

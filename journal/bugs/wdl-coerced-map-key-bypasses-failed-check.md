@@ -13,7 +13,7 @@ The next check broke that twice: with coerced keys, only the map that was not ch
 partial, were not translated. Now the condition, or the first defined value, says which map is chosen. That one is always addressed by index, and only the others by their coerced keys, or as a whole
 where a key is unknown. The first repair also encoded all keys for each lookup, 21.6 s instead of 4.7 s for 1,500 samples, so each map now keeps its index, which gave 8.0 s on a loaded machine.
 
-**Later.** Maps in a pair or a struct among the choices were still matched by index, which could block a healthy sample (the case `nested_maps`). They are now matched by key too; those in an array or a map are not.
+**Later.** Maps in a pair or a struct among the choices were still matched by index, which could block a healthy sample (the case `nested_maps`). They are now matched by key too, as are those in an array or a map, and the values of a map literal: one recursion over the type.
 And `select_first` dropped the known entries of a map that a failure leaves partial, so that all samples were blocked. It keeps those of its first candidate (`test_read_value_of_a_selected_map_is_not_blocked_by_another_sample`).
 
 **Tests.** `test_item_of_a_map_with_coerced_keys_depends_on_its_sample` in `tests/wdl/test_ordering.py`, and those with `chosen_map` in their names.
