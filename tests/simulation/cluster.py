@@ -16,7 +16,7 @@ from tests.simulation.violations import ViolationError, require
 from tests.simulation.worker import WorkerOptions, WorkerProcess
 
 COMPLETION_TIMEOUT_S = 120.0  # Without a logged row or a failure that uses one of a bounded number of retries.
-PROGRESS_COUNTS = "commits", "revocable rows", "used retries"
+PROGRESS_COUNTS = "transient errors", "commits", "revocable rows", "used retries"
 LEAK_TIMEOUT_S = 30.0
 POLL_INTERVAL_S = 0.25
 

@@ -237,6 +237,7 @@ class Executor:
             case Behavior.NEEDS_MORE_MEMORY if request.memory_mb < 2 * task.memory_mb:
                 raise ExecutionError(ErrorKind.OUT_OF_MEMORY, "out of memory")
             case Behavior.FAILS_ONCE if len(task.attempts) == 1 and role != RECOMPUTE and self._rng.random() < 0.5:
+                self._cluster.counts["transient errors"] += 1  # P5's timeout starts when faults stop.
                 raise ExecutionError(ErrorKind.TASK_FAILED, "exit status 1")
             case Behavior.FAILS_UNTIL_RETRY if request.job_key < 0 or job.record.run == 1:
                 raise _build_exit_error(task.program.exit_status)
