@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple, Protocol
 
-from forerun.sink.protocol import LogEntry
+from forerun.sink.protocol import LogEntry, Segment
 from forerun.sink.records import JobRecord
 
 MAX_PAGE_ENTRIES = 16_384
@@ -32,6 +32,9 @@ class Catalog(Protocol):
 
     async def list_tombstones(self) -> list[JobRecord]:
         """Return the last record of every deleted job."""
+
+    async def list_segments(self, job: JobRecord) -> list[list[Segment]]:
+        """Return the sealed segments of each partition, without reading them. Raises UnknownJobError."""
 
     def follow_jobs(self) -> ChangeReader:
         """Return a function whose first call returns every job, and each later one the jobs that have changed."""
