@@ -108,3 +108,47 @@ measured on separate machines.
 ## Cost
 
 `pytest tests/faults --numprocesses 8 --dist worksteal` took 113 s on a shared 32-core machine with a load average near 80.
+
+## The rules in 0.5.0
+
+### The tests of each failure
+
+| Failure | Response | On real processes | In the simulator |
+| --- | --- | --- | --- |
+| A worker is lost or slow | Its executions are duplicated, and the first result counts. | `test_jobs_finish_without_one_node_of_each_role`, `test_executions_of_a_straggler_are_reissued` | `test_executions_of_a_vanished_worker_are_reissued` |
+| Every worker is cut off | Executions continue, and are reported afterwards. | `tests/faults/test_interruptions.py` | `test_outage_of_every_worker_repeats_no_execution` |
+| A worker restarts | Its [cache survives](../docs/files.md#restarts-and-damage). Its running executions are repeated, and so are its uncommitted results if their scheduler is replaced first. | `tests/faults/test_interruptions.py` | `test_restart_of_every_node_recomputes_no_verified_output` |
+| A program or a mount is upgraded on some hosts, or on all | The job continues on its [pinned version](../docs/tools.md#one-version-per-job). | `tests/faults/test_pinned_versions.py`, `tests/faults/test_mounts.py` |
+| One machine fails tasks, misreports outputs, lacks a mount or cannot serve its outputs | Its executions are [repeated in another domain](../docs/commands.md#resources-and-failures), and use no retry. | `tests/faults/test_machine_faults.py` | `test_job_succeeds_although_every_worker_of_one_host_is_damaged` |
+| A paused worker resumes | Results that a duplicate has supplied meanwhile are refused and counted in `forerun_stale_results_total`. It receives work again. | `test_paused_worker_is_refused_and_rejoins` | `test_paused_worker_wakes_and_its_correct_result_is_refused`, `test_late_error_of_a_duplicated_execution_changes_nothing`, `test_forgotten_worker_returns_and_is_used_again` |
+| Workers join or drain | Jobs continue, and a [draining](../docs/deployment.md#add-and-drain-workers) worker hands over its outputs. | `test_workers_join_and_drain`, `test_drain_of_every_worker_keeps_verified_outputs_in_the_stores` | `test_draining_worker_finishes_its_executions_and_takes_no_more` |
+| A worker keeps corrupting outputs | The task is retried on another pair, and the worker is [quarantined](../docs/speculation.md#workers-that-corrupt-outputs). | `test_corrupting_worker_is_blamed_and_quarantined` | `test_corrupting_worker_is_quarantined` |
+| A worker's cached file is corrupted | The digest check discards that copy, and another is fetched. | `test_blobs_rot_on_workers_under_load` | |
+| Workers are replaced continually | [Checkpoints](../docs/files.md#checkpoints) keep the job advancing, if a task and its audit fit a worker's lifetime. | `test_drain_of_every_worker_keeps_verified_outputs_in_the_stores` | `test_job_finishes_under_continual_turnover` |
+| Every copy of an output is lost or unreachable | A committed output is read from the sink. Any other is [awaited, then recomputed](../docs/files.md#lost-outputs), and rolled back with its descendants if it differs. | `test_night_survives_the_loss_of_every_disk_three_times` | `test_loss_of_an_unverified_output_supersedes_its_attempt`, `test_lost_outputs_are_recomputed_without_a_second_commit` |
+| A worker's disk is full | The execution is reissued, and uses none of the task's retries. If [no held output can leave](../docs/files.md#disk-budget), the task fails until `retry`. | `test_full_disks_on_every_worker_use_no_retries` | |
+| A scheduler is lost or cut off | Another [takes its partitions](../docs/architecture.md#partitions-and-failover) and adopts the uncommitted work. | `test_jobs_finish_without_one_node_of_each_role`, `test_node_cannot_send_to_one_role` | `test_owner_that_reaches_no_workers_yields`, `test_output_that_a_replaced_owner_announces_is_refused` |
+| A paused scheduler resumes | Its commits are refused and counted in `forerun_store_fenced_appends_total`. | `test_paused_scheduler_is_fenced_and_rejoins` | `test_paused_scheduler_wakes_and_its_commit_is_fenced` |
+| Every scheduler is down | Clients can still submit and read. Jobs resume when one returns. | `test_sink_serves_clients_without_any_scheduler` | |
+| A minority of stores is down, etcd's leader included | The others continue. | `test_jobs_finish_without_one_node_of_each_role`, `test_overlapping_random_faults_on_five_stores` | |
+| A store restarts, with any disk | It acknowledges nothing until it has [caught up](../docs/sink.md#restarts), and [repairs](../docs/storage.md#repair) corrupt files. | `test_store_returns_with_a_damaged_disk`, `test_stores_wait_for_the_only_current_disk`, `test_crashes_during_a_join`, `test_random_restarts_under_load` | |
+| Store disks stall, and a minority crashes or keeps hanging | The stores that never restarted resume by themselves. | `tests/cluster/test_store_stalls.py` | |
+| Stores start with the wrong disks, or none | They wait, or set a diverging copy aside. Running jobs continue from the history that the stores start. | `tests/cluster/test_store_histories.py`, `tests/faults/test_history_changes.py` | |
+| A store's disk is full | It [acknowledges no blobs](../docs/retention.md#full-disks), but serves reads and deletions, and catches up when it has space. | `test_jobs_can_be_read_cancelled_saved_and_deleted_without_a_free_byte`, `test_jobs_finish_with_full_disks_on_a_store_and_a_worker`, `test_jobs_outlast_full_disks_on_a_majority_of_stores` | |
+| The network is partitioned, in one direction or both | The side with a majority of stores continues if it has a scheduler and two workers. The other commits and acknowledges nothing. | `test_minority_with_the_leader_acknowledges_nothing_and_the_majority_continues`, `test_minority_with_every_scheduler_and_worker_commits_nothing` | `test_minority_computes_but_never_commits` |
+| No majority of stores is available | Workers compute until a partition has 200,000 verified, uncommitted tasks. Requests fail after about 10 s. | `test_nothing_is_acknowledged_without_a_majority_of_stores`, `test_operator_override` | `test_outage_of_the_sink_discards_no_work` |
+| The whole cluster stops | Jobs resume from their committed results. | `test_jobs_resume_after_the_whole_cluster_is_killed`, `test_torn_writes_on_every_store` | |
+| A task fails or hangs on unverified inputs | Its error is held until they are verified or rolled back, and uses no retry. | `test_rollback_kills_a_hung_consumer_and_errors_on_corrupt_inputs_use_no_retries` | `test_errors_on_unverified_inputs_use_no_retries`, `test_audit_preempts_tasks_that_hang_on_its_corrupted_output` |
+| A task keeps failing, or never agrees with its audit | It gets a diagnosis after [its attempts](../docs/commands.md#resources-and-failures), or 64 failed audits of a synthetic task. Independent tasks finish. | `test_failure_in_a_pipeline_fails_one_sample_and_the_others_finish`, `test_timestamp_in_an_output_is_diagnosed_and_removing_it_fixes_the_task` | `test_failed_audit_ends_in_a_rerun_or_a_diagnosis`, `test_failed_task_blocks_only_its_descendants_until_the_retry` |
+| A client dies | A submission or cancellation is recorded completely or not at all. An export leaves only complete files. Each can be repeated. | `test_client_dies_at_each_step_of_submit_and_cancel`, `test_client_dies_repeatedly_during_an_export` | |
+| A frame is malformed or too large | Only that connection closes. | `test_invalid_frames_close_only_their_connection` | |
+
+### The tests of each promise
+
+| Promise | Violations that the history checker detects | Specific tests |
+| --- | --- | --- |
+| P1 | A result is visible before its audit or without its inputs; has one worker as its own auditor; comes from a corrupted attempt; or is missing from a later read. A file is exported without its commit, or is missing. | `test_rollback_reaches_every_descendant_and_nothing_else`, `test_rollback_completes_when_an_owner_dies_before_its_messages_arrive`, `test_store_returns_with_a_damaged_disk` |
+| P2 | A digest or an exported file differs from a sequential evaluation. A job succeeds with an uncommitted task. | `test_results_equal_a_sequential_run_despite_a_corrupt_index_and_a_killed_worker`, `test_matching_results_from_other_inputs_are_rolled_back` |
+| P3 | A task has two commit records, or two reads disagree on it. A job commits or changes state after its end. | `test_task_commits_once_in_any_order_of_two_attempts`, `test_paused_worker_is_refused_and_rejoins`, `test_fences` |
+| P4 | A recorded job or append becomes unknown. A client gets an answer, or a scheduler commits, without a majority. | `test_nothing_is_acknowledged_without_a_majority_of_stores`, `test_etcd_quorum_is_not_enough_without_a_majority_for_blobs` |
+| P5 | A recorded job neither succeeds nor is cancelled by a client. | Every fault test and every seed |
