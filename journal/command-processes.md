@@ -34,3 +34,18 @@ The JVM announces the variable on stderr, and `java -version 2>&1 | head -n 1` c
 channel is a cgroup, which a worker without root cannot create. Generated cgroup files would need a matching entry in
 `/proc/self/mountinfo`, which [staging](command-staging.md) leaves empty. So the variable is set only for tasks that
 declare resources.
+
+## The rules in 0.5.0
+
+### Background processes
+
+A process substitution or background job may outlive the script, and `timeout_s` and `memory_mb` still apply to it. As
+in bash, its exit status is ignored unless the script `wait`s for it. A `sleep` that nothing waits for, such as that of a killed
+watchdog, is cut short. A task whose other processes the worker had to kill never yields a result:
+
+| Processes left by the script | Response |
+| --- | --- |
+| Write nothing and use under 5% of a core for 10 s | The task fails, and the report names their programs. |
+| Use under 25% of a core and 1 MiB/s for 60 s, like a logging loop or one long sleep | The task fails likewise. |
+| Wait for a core or a disk | They count as busy. |
+| The script failed | They are killed after 0.5 s. |

@@ -37,3 +37,13 @@ A download started as soon as the cache had evicted enough. Two things can still
 execution's download, which continues for 0.3 s, and an evicted file that a dying sandbox has mounted. A download that does not fit
 now cancels the former, and waits up to 1 s for the latter. The two were not measured separately. All twelve repetitions then
 needed exactly 12 attempts, and the test now bounds that count.
+
+## The rules in 0.5.0
+
+### Commands on a full disk
+
+Many tools ignore a failed write, so no execution that overlapped a full disk yields a result, whatever its exit status. A disk counts as full once its free bytes or inodes
+fall to a sixteenth of what they were at a command's start, within 1 MiB and 1 GiB, or 16 and 16,384 inodes. The worker then stops all its commands. Those that did not fill the disk use no attempt,
+and it runs fewer of their job's commands at once if they do not fit together. Workers that share a disk, a hostname and a cache directory share that limit.
+
+A quota does not show in the free space, so a disk also counts as full when it refuses a test file of up to 4 MiB. Deleted files keep their space until that check, which follows within 100 ms of their closing. A command that fills `/dev/shm`, or whose `fallocate` does not fit, is stopped alone.

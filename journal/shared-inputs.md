@@ -75,3 +75,12 @@ one of 1 kB they took 125 to 202 ms.
 | Shared, with pinned trees and the durable frontier | 97.5, 104.1, 114.7 | 158, 48, 45 |
 
 So on an overloaded machine it was still 2 to 6% slower. Sharing is not the cause: an execution with a shared input of 50 MB cost its supervisor 29.4 ms of CPU time, and one with 5 kB 28.7 ms.
+
+## The rules in 0.5.0
+
+### Shared inputs
+
+Files of 4 MiB or more are shared between a worker's commands, so a large reference costs no copy and is in the page cache once.
+An execution that does more than read or delete one, that renames its directory, or that deletes one and has a failed process, is stopped and repeated with a copy.
+That uses no retry, and the worker then copies the files with that suffix for the rest of the [step](../docs/job-file.md#steps). Make such changes early in a
+long script.
