@@ -57,6 +57,7 @@ A worker that has not reconnected to a restarted scheduler does not count toward
 - Nine recorded histories on real processes, six with a bucket and three with five stores. Each had eight rounds, begun during appends: a moved store with an empty disk, a replaced scheduler,
   killed or paused nodes, or a kill of the whole cluster. Every job had gates and skips. 243 jobs, 4,374 acknowledged appends including repetitions, and 10,910 commits gave no violation.
 - 3,000 simulator seeds from 7310000000, before the fixes: 13,877 appends, 2,282 skips and 37,473 faults. They found the stalled recomputation and one of the simulator's errors.
+- 1,200 seeds from 7320000000, after the fixes: 5,884 appends and 14,900 faults, with no violation. The recorded histories were not repeated then.
 
 ## Wrong guesses
 
