@@ -360,3 +360,15 @@ A model that wrote none of these changes compared each with f5c01c94.
 | `test_reproducible_tools.py` | Unedited tools with filters, and validation instead of "not empty". | Stricter. |
 | `test_variant_calling.py` | Command lines and compressed bytes are not compared with the sequential run's. | Accepted: they hold paths. Every record is compared, also through the index. |
 | The stores' tests | Real configurations, and `actions` in a retried record. | As strict. |
+
+## The liveness timeout and transient errors
+
+In seed 1000000075, a `FAILS_ONCE` task failed at least seven times in a row in its only possible domain, in part on a worker that took 70 s each time. The scheduler never waited needlessly, but 120 s passed without a commit.
+
+| Change | Verdict |
+| --- | --- |
+| Each such injected error restarts the timeout (5c7198cb). | Accepted. P5 begins when faults stop, and this error is a fault. The workload, the seeds and the 120 s are unchanged. A bug that repeated that one attempt for ever would now hang the run, instead of failing this check. |
+| At most four such errors for each task | Not used. It passed the 200 fixed seeds of open jobs, but changes the workload, and four slow executions can still exceed the timeout. |
+| Adding the longest execution to the timeout | Not used. The seed still failed. |
+
+The two corrections to `lineage_checks.py` in [the promise check of open jobs](promise-check-open-jobs.md#findings) have not had a second reader.
