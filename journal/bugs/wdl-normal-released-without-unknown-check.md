@@ -11,7 +11,7 @@ Rejected on paper: withholding them also if some items are known, because one fa
 
 **Test.** `test_scatter_without_a_known_string_withholds_every_named_group` in `tests/wdl/test_groups.py`.
 
-**Some known strings** had the same effect, as a lead from reading suggested: with `T1` printed by one tumor and the other failed, `N1` was released although the missing string could be `N1`.
+**Some known strings** had the same effect, as reading the code suggested: with `T1` printed by one tumor and the other failed, `N1` was released although the missing string could be `N1`.
 If a scatter continues some groups, and its strings have an origin that the items of those groups lack, the groups of every scatter over strings are now withheld. A filter that only repeats the
 tumors' names still spares the normals. The test is `test_unknown_string_withholds_each_group_that_it_could_name`.
 
