@@ -194,7 +194,7 @@ interrupted local job that is not continued are exported to `previous/` of the r
 
 - A command runs in plain bash, in an empty directory, without the image's entry point. Of another call's outputs, it sees those that it is given.
 - `cpu`, `memory`, `docker`, `container` and `returnCodes` apply. `memory` is also a limit,
-  of at least 256 MiB. A task without an image, or with `"*"`, uses the hosts' programs. `gpu`, `fpga` and `inlineDockerfile` are refused, and other keys are ignored.
+  of at least 256 MiB. A task without an image, or with `"*"`, uses the hosts' programs. `gpu` and `gpuCount` ask for GPUs. `fpga` and `inlineDockerfile` are refused, and other keys are ignored.
   On a cluster, a call that is larger than the workers waits for larger ones, and the progress output names it.
 - Commands have no network. The only URIs are `s3://` objects and prefixes.
 - The client pulls each image with [crane](https://github.com/google/go-containerregistry), from `PATH` or conda-forge, for its
