@@ -49,3 +49,7 @@ Until some task of a step is verified, only the first and the last of its tasks 
 sample, as a correct step does. The others wait, and fail once no task of the step can run. A task that
 declares bad data does not wait for its step. Likewise, only the first two commands of such a step that fail an
 audit on verified inputs are retried. The others wait, and fail only if two have used all their attempts and none has agreed.
+
+### Rebooted machines
+
+Without `--failure-domain`, two results verify each other only if the scheduler has seen both machines running at the same time, so a rebooted machine cannot audit itself.
