@@ -39,3 +39,13 @@ A later `--exclude` replaces an earlier one in `sbatch`, so the user's own is pa
 | --- | --- | --- | --- |
 | One bound | 19, of which one on the second node | 123 s | 10 s later |
 | **Now** | 4, two on each node, all submitted within 10 s | 76 s | 11 s later |
+
+## The rules in 0.5.0
+
+### Sizing
+
+- It starts with two allocations, whose workers show how large one is. Tasks that fit no such worker start none.
+- An audit needs a second [failure domain](../docs/deployment.md#failure-domains). While one domain has a worker more than the others together, the
+  next allocation excludes its nodes. If it is alone or has more than that, one allocation is ended for this at `--max-workers`.
+- If `sbatch` fails, or an allocation ends without an execution while work waits, nothing is submitted for 10 s. That doubles up to 15 minutes, with two
+  allocations at a time, until a new worker executes something. The cause is in the allocation's `slurm-*.out`.

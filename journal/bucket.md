@@ -163,3 +163,8 @@ etcd's leader lists each owner, at growing intervals after its last change. It d
 | Of a closed upload that no job or tombstone has | It has no receipt. |
 | An unlogged result or cut | Its epoch is fenced, in the present generation. |
 | A checkpoint | No store lists it. |
+
+### Downloads
+
+A node or client receives large objects in up to 16 child
+processes, which end after 30 idle seconds.
