@@ -61,3 +61,11 @@ The command that settles a job's last partition also ends the job. A repeated re
 
 The commands' stdout and stderr go into a blob beside the batch. After 64 entries or 4,096 tasks, an entry also has an index of
 those tasks, so that a reader of one task needs only its batch.
+
+### Earlier versions of `commit-batch`
+
+An omission in versions 1 to 3 holds only if its consumer has committed. Up to version 7, a committed output may have no copy on the stores.
+
+### Version 4 of `published-list`
+
+Version 4 as release 0.4.0 wrote it also lists pins.
