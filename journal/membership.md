@@ -64,3 +64,10 @@ and under random faults on five stores. Five seeded bugs each fail one of them: 
 The second survived at first: the paused process found the intermediate version in its socket. The test now hands it only the result of both moves.
 
 The exhaustive model of the start-up has no second process of one name, so the argument above is not model-checked.
+
+## The rules in 0.5.0
+
+### A moved store
+
+A [moved store](../docs/membership.md) is a restarted one whose old process may still run. A store asks only the addresses in its membership record for flushes and reports, and admits only the process that answers there.
+The new process needs a majority of the others to join, and by answering it they have adopted the record.
