@@ -194,3 +194,10 @@ Half of the simulator's seeds continue with up to three edited jobs that reuse t
 output depends on the day and with caches that have lost some files. The expected output of a reused attempt is computed
 from the new job's definition. Random runs missed the seeded bugs that need a slow copy, a diamond or a rollback after a
 copy, so those have scripted scenarios.
+
+## The rules in 0.5.0
+
+### Attempts of reused tasks
+
+The client gives each partition the earlier results that its tasks may reuse. A task whose inputs have the digests that such a result read gets an attempt
+that is audited from the start. Like any other, it is rolled back with its inputs, verified after them, and recomputed if its files are lost.
