@@ -371,4 +371,5 @@ In seed 1000000075, a `FAILS_ONCE` task failed at least seven times in a row in 
 | At most four such errors for each task | Not used. It passed the 200 fixed seeds of open jobs, but changes the workload, and four slow executions can still exceed the timeout. |
 | Adding the longest execution to the timeout | Not used. The seed still failed. |
 
-The two corrections to `lineage_checks.py` in [the promise check of open jobs](promise-check-open-jobs.md#findings) have not had a second reader.
+A model that did not write them read the two corrections to `lineage_checks.py` in [the promise check of open jobs](promise-check-open-jobs.md#findings), and accepted both. The first applies only after a corrupt gate and a real loss.
+The second leaves such a failure to `check_omissions`. It also accepted the unknown bytes in `test_companion_that_cannot_be_updated_is_an_error`, since other tests now cover a recognized index.
