@@ -11,12 +11,12 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-from forerun import Client
+from forerun import Client, ClusterUnavailableError
 from forerun.cluster.local import run_local_cluster
 from forerun.cluster.options import ClusterOptions
 from forerun.workloads.generate import Sample, TaskFactory, Workload
@@ -65,12 +65,22 @@ def write_lines(path: Path, lines: Iterable[Line]) -> Path:
     return path
 
 
+def retry_unavailable(function: Callable[..., object], *arguments: object, **options: object) -> None:
+    """Appends and closes are safe to repeat. Each repetition is printed, because it means an outage of 10 s."""
+    while True:
+        try:
+            function(*arguments, **options)
+            return
+        except ClusterUnavailableError as error:
+            print(f"repeated: {error}", flush=True)
+
+
 def append_files(client: Client, cluster: Path, job_id: str, paths: list[Path], interface: str) -> float:
     """Send each file once the previous one is acknowledged, and return the seconds that all took."""
     started_at = time.monotonic()
     for path in paths:
         if interface == "python":
-            client.submit(path, append=job_id)
+            retry_unavailable(client.submit, path, append=job_id)
         else:
             command = [sys.executable, "-m", "forerun", "submit", path, "--append", job_id, "--cluster", cluster]
             subprocess.run(command, check=True, capture_output=True)

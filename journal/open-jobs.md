@@ -55,3 +55,22 @@ The history checker has appends and closes too.
 
 We expected that a mutation which sends no supersessions to later appends would fail most seeds. It failed 1 of 40, as a stall: the next attempt's output supersedes the old one
 anyway, and a consumer is verified only by its input's commit. A scripted scenario now checks that the rollback does not wait for that output.
+
+## Speed
+
+The target for `panel` in 200 appends, 1.1 times its time in one file, is missed. On the dedicated machine, alternating:
+
+| Submission | Total | CPU seconds of schedulers; stores | Transferred |
+| --- | --- | --- | --- |
+| One file, three runs | 167.7, 165.7, 159.6 s | 178 to 189; 133 to 143 | 6.6 to 6.9 GB |
+| 200 `submit --append` processes, one after another | 225.4 s, of which the appends took 186 s | 398; 364 | 17.8 GB |
+| 200 appends from one Python client, two runs | An append or the close raised `ClusterUnavailableError`: two stores' disks had stalled for 10 s | | |
+
+The stall was not reproduced. Its likely cause is the order. One file staggers its samples, so that their large early steps are spread over the night. Appends advance in step, so all 400 samples run those
+steps first, on the disk that the stores share. With `--compression 100` on a busy machine, the cluster's directory held 17.1 GB after 20 s and 4,529 executions, against 6.5 GB after 5,288 executions of one file.
+So appends that arrive faster than they run also need more disk, and their groups are released late.
+
+Not built: serve earlier appends first, and exempt each append's first tasks so that it still starts at once. Small runs had hidden the problem: 56 samples in 100 appends took 67 and 77 s, and 68 s in one file.
+
+Each append also costs time in proportion to the partitions before it. For appends 751 to 1,000 of two tasks each, a scheduler used 26.6 CPU seconds, and 15.5 once a changed assignment no longer woke
+the settled partitions (one run each, on a busy machine). With 500 settled partitions an idle scheduler uses a fifth of a core. Unloading those without kept outputs was not tried.
