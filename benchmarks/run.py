@@ -34,7 +34,7 @@ from typing import Any
 
 import msgspec
 import psutil
-from appends import append_files, split_job_file
+from appends import append_files, retry_unavailable, split_job_file
 from bucket_night import measure_export, upload_sources
 from byte_meter import ByteMeter, list_process_tree
 from fleet import Turnover, WorkerSeries, add_turnover_arguments, run_fleet
@@ -295,7 +295,7 @@ def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tupl
         if is_open:
             location = arguments.cluster or cluster.directory
             metrics["appends_s"] = round(append_files(client, location, job_id, append_paths, arguments.append_with), 2)
-            client.close_job(job_id)
+            retry_unavailable(client.close_job, job_id)
         injector = FaultInjector(arguments, cluster, client, meter) if arguments.fault else None
         if injector:
             injector.start()
