@@ -71,3 +71,6 @@ The three differences are known: a path in an output, a random number, and a fil
 | Chosen maps within an array or a map were matched by position. That blocked a healthy sample, and let one commit although the other map's entry with its key had failed. | [Matched by key at any depth](bugs/wdl-coerced-map-key-bypasses-failed-check.md) |
 | A call no longer sees the files of those in `after`, which 0.4.0 documented. | An upgrade step. Staging them would defeat an edge that only orders. |
 | Directories of finished, interrupted and failed local runs of 2a12099 and f5c01c94 | Each was verified or continued, and kept its outputs. The earlier `source_digests` are not read, so a changed file that a sheet names moves the old outputs to `previous/` instead of starting a new run. That is an upgrade step too. |
+
+The 99 reproductions of earlier bugs that are not about WDL then ran once each at 65f715ed, without their controls, and 94 held. The other five fail as before, because roots are pinned:
+[four of omissions](promise-check-trees.md#reproductions-of-omissions), and `tools_pinned_absence_fails_good_task`, whose program [only a minority of hosts has](donors.md#reproductions).
