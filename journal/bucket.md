@@ -125,6 +125,36 @@ downloads in progress on average, of 16. Receiving, hashing and writing cost 2.3
 
 The 47 fault tests of crashes, disks, clients, changed histories and lost or dated outputs also pass with `--with-bucket`, which makes the larger outputs of their load objects.
 
+## Why the export ends near 2 GB/s
+
+Single runs of 6 GB on a dedicated machine, unless stated.
+
+| Guess | Test | MB/s |
+| --- | --- | --- |
+| Batches wait for their largest file. | 4, 8 and 16 batches at once | 1,707 to 1,763; 1,759 and 1,788; 1,922 |
+| The server is slower with `Range`. | Bare transfers that hash and write, with and without it | 1,942; 1,999 |
+| Hashing and writing cost too much. | Bare transfers that do neither, against botocore's 5,768 to 6,504 in processes | 2,587, with 1.6 cores |
+| Threads wait for the GIL. | 16 threads on plain sockets, on a busy machine: hashing used 0.6 CPU s/GB and took 4.9 s. Then one `recv` for each MiB. | 1,535; 2,463 |
+
+So the last guess, which the first measurements had dismissed, is the likely one: two handovers for each MB matter if each waits for a virtual CPU to wake. Two attempts followed.
+[Receiving in processes](s3-client.md#tls-needs-processes) took an export over TLS from 266 to 1,409 and 1,449 MB/s; 16 processes were no faster than 8. With chunks of 4 MiB too, it took 1,666 MB/s.
+Without TLS, both together gave 1,424 to 2,013 MB/s in the runs of the next section, so no clear gain. Hashing and writing in those processes is the untried step.
+
+## Several servers
+
+`experiments.bucket_servers.measure` gives each SeaweedFS gateway and volume server 4 of the 32 cores, and publishes 800 MB for each. One run each, without TLS.
+
+| Servers | 1 | 2 | 4 | 6 |
+| --- | --- | --- | --- | --- |
+| forerun publishes, MB/s | 334 | 632 | 945 | 1,304 |
+| botocore writes and reads back | 290 | 560 | 943 | 1,189 |
+| The stores' CPU time for each file, ms | 25 | 18 | 22 | 21 |
+
+Publication follows the servers, which use 11 to 13 CPU s/GB; on this machine they and the workers could reach 1.9 GB/s at most.
+
+We expected the stores' cost to depend on the number of files alone. But 100 files of 60 MB cost them 1.94 CPU s and 4.5 MB, and 100 of 2 MB only 0.32 s and 0.3 MB, both over TLS. A batch has at most 64 MiB,
+so small files share a commit. Beyond that nothing grows: 10 files of 66 and of 200 MB cost 0.21 and 0.23 s, and 0.4 MB each, on a busy machine. At 20 ms a file, a real night costs each store 0.1 cores.
+
 ## The night from a bucket to a bucket
 
 It had taken 203 s, once, against 169 s with local reads and three stores. After [one store's saturation](bugs/first-signing-requests-saturate-a-store.md) was repaired, we traced one run of each with

@@ -41,6 +41,9 @@ were without TLS, which every real endpoint has. The first run with it exported 
 
 A receiver has a thread for each call, so no transfer waits for a process that a stalled one occupies. A call goes to an idle receiver, or a new one, up to one for each core and 16 in all. Bodies of up to 1 MiB stay in the thread.
 
+The export over TLS then took 1,409 to 1,666 MB/s. The price is a receiver's start, about 0.15 CPU s, and one more copy. Six workers that published 200 MB over TLS spent 7 CPU s, mostly on those starts, and reached 317 MB/s
+against botocore's 505. Without TLS, they now use 3.5 to 4.4 CPU s for each published GB instead of 1.8, in runs of up to 5 GB. Plain HTTP takes the same path nevertheless, so that the fault tests cover what real endpoints use.
+
 ## Assumptions
 
 "Reference" is the S3 API reference as botocore 1.45 ships it. Only SeaweedFS 4.18 was run; AWS, Ceph and MinIO were not.

@@ -79,7 +79,23 @@ MiB, took 300 MB/s and 20.0 s/GB.
 A copy between workers misses its target by 0.8 s/GB. Starting a decryptor takes about 0.1 s, which we estimate at 0.6 s/GB of so short a run. Files of 2.5 MB gain little: 10.9 s/GB against 11.7 over RPC,
 at a load average of 78. Their cost is the requests and the switches to threads of each file.
 
+## Files of 4 MB
+
+`transfers.py --count 250 --mb 4 publish` on the dedicated machine's disk, two alternating runs of each pair.
+
+| Attempt | Without it, MB/s | With it |
+| --- | --- | --- |
+| Three blobs of a request at once | 372, 397 | 394, 397 |
+| Install a batch's files together: one check of the space, one flush of the directory, one transaction | 350, 373 | 508, 568 |
+
+The first failed because no store waits for its source. Each file passes six threads and four flushes, and starting those calls took a third of the samples that held the GIL.
+
+Between workers, 20 files of 100 MB took 5.0 CPU s/GB on a busy machine, beside a plain copy's 4.4: 1.9 in decryptors, 2.9 in threads that send, hash and write, and 0.2 on the event loops. Another run there took 8.2, and one of
+40 files on the dedicated machine's tmpfs 8.1, against 3.1. We suspect the first touch of memory, and have not shown it.
+
 ## Not done
+
+Installing files together is measured, and not yet in the product.
 
 The submission's receivers remain, although they and the decryptors are alike. An upload is pushed and passed on to a second store as it arrives, which a pull of finished files cannot do, and it
 was already near its floor. The fetchers remain too: they batch blobs of up to 1 MiB, whose cost is in requests and flushes.
