@@ -19,7 +19,7 @@ from forerun.placement.waiting import CONTINUING, NEW
 
 MAX_DEMAND_COUNT = 32  # On one worker. The rest wait until one of these has been served.
 LEAD_STEPS_PER_DOUBLING = 8
-SHARE_EXPONENT = 8  # With a tenth more remaining tasks, a partition gets twice the slots (journal/panel-tail.md).
+SHARE_EXPONENT = 5  # With 15% more remaining tasks, a partition gets twice the slots (journal/panel-tail.md).
 # A reservation that moves loses the slots that it has gathered. Once the first answers have arrived, it moves only to a
 # worker that will be free about four times sooner.
 MOVE_MARGIN_DOUBLINGS = 2

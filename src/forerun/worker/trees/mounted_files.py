@@ -13,7 +13,8 @@ from forerun.worker.trees.plans import TreePlan
 
 class MountedFiles:
     def __init__(self, plans: Sequence[TreePlan], cache: TreeCache) -> None:
-        self._plans = [plan for plan in plans if plan.name != SYSTEM]
+        # Not the plans themselves, which would keep their copies from being evicted.
+        self._mounts = [(plan.manifest, plan.state.scan) for plan in plans if plan.name != SYSTEM]
         self._cache = cache
 
     def has_file(self, digest: bytes, size: int) -> bool:
@@ -25,12 +26,12 @@ class MountedFiles:
     def _index(self) -> tuple[set[bytes], dict[int, list[bytes]]]:
         """The digests of the small files, and the real paths of the large ones by size."""
         digests, large_sources = set[bytes](), defaultdict[int, list[bytes]](list)
-        for plan in self._plans:
-            for entry in (entry for part in plan.manifest.parts for entry in self._cache.load_entries(part)):
+        for manifest, scan in self._mounts:
+            for entry in (entry for part in manifest.parts for entry in self._cache.load_entries(part)):
                 if entry.is_cache or not stat.S_ISREG(entry.mode):
                     continue
                 if not entry.is_large:
                     digests.add(entry.digest)
-                elif (scan := plan.state.scan) and entry.path in scan.large_files:
+                elif scan and entry.path in scan.large_files:
                     large_sources[entry.size].append(scan.get_source(entry.path))
         return digests, large_sources
