@@ -42,7 +42,9 @@ def get_content():
 def transfer_object(bucket, directory, method, item):
     key, size = f"plain/{item[0]}", item[1]
     if method == "PUT":
-        get_plain_client().put_object(Bucket=bucket, Key=key, Body=get_content()[:size])
+        get_plain_client().put_object(
+            Bucket=bucket, Key=key, Body=(get_content() * -(-size // (MAX_MB * 10**6)))[:size]
+        )
         return
     with open(os.devnull if method == "GET" else directory / str(item[0]), "wb") as file:
         file.writelines(get_plain_client().get_object(Bucket=bucket, Key=key)["Body"].iter_chunks(1 << 20))

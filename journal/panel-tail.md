@@ -56,6 +56,11 @@ The gain is 3.3 s on average, but most of it comes from one seed, and a changed 
 It costs `panel` 13% more transfers. Simulated `lab` on 24 workers took 86.0 and 87.2 s instead of 88.0 and 87.5 s (seeds 4411 and 1), and on 60 workers 83.5 s instead of 82.2 s, with the same transfers.
 `mid-joins` took 54.1 s instead of 53.7 s.
 
+The eighth power then failed three fixed simulations. After the loss of an owner and of workers, a night that was stretched 100 times took 6.2 and 7.9% longer than 100 nights, where 5% is allowed, and too few
+primaries ran in a job of 40 appends. The third and fourth powers each failed one or two of those 14 cases, and the fifth none. That pattern looks more like the noise of launch orders than like a trend,
+so the fifth was chosen partly because it passes, and the margin is thin. The four seeds above take 160.2 s on average with it, against 160.4 s with the eighth and 163.7 s before.
+The runs on real processes in this file and in [the full night](full-night.md) used the eighth.
+
 ## Attempt 3: a quicker hand-over of the slot
 
 A slot outlasts its command by 0.5 ms at the median and by 3 to 5 ms on average, so we suspected that the worker or the supervisor waits for a core or for the GIL. Three clusters ran `panel --samples 16` on

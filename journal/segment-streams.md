@@ -95,7 +95,7 @@ Between workers, 20 files of 100 MB took 5.0 CPU s/GB on a busy machine, beside 
 
 ## Not done
 
-Installing files together is measured, and not yet in the product.
+Installing files together is measured, and not yet in the product, because its last version is untested. `experiments/batch_install/install-together.patch` applies to e8e05064.
 
 The submission's receivers remain, although they and the decryptors are alike. An upload is pushed and passed on to a second store as it arrives, which a pull of finished files cannot do, and it
 was already near its floor. The fetchers remain too: they batch blobs of up to 1 MiB, whose cost is in requests and flushes.
