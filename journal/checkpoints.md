@@ -132,7 +132,7 @@ once all are past it, and 0.05 TB during annotation.
 | 1,250 MB/s: the limit of 10 Gbit/s | 2.25 TB | 4 minutes | 45 s |
 
 The workers are no limit: each sends 1.3 GB. A store pulls in its one process, at the rate in
-[performance.md](../docs/performance.md#turnover). Three stores therefore take a drain late in the night within ten minutes, but not one at the worst moment.
+[detailed-figures.md](detailed-figures.md#turnover). Three stores therefore take a drain late in the night within ten minutes, but not one at the worst moment.
 
 They need not. With every sample at the end of refinement, recomputing all 0.8 TB takes 40,000 x 14.4 / 600 s, or 16 minutes. Outputs go in order of work per byte, so the
 expensive ones are saved first. Pulling in the stores' fetcher processes would raise the rate, if a pipeline has both large and expensive outputs.

@@ -83,7 +83,7 @@ Empty tasks, 15,000 to 20,000 of them, 4 workers unless stated. Depth is the exe
 
 ## On a dedicated machine
 
-docs/performance.md has the results. With instant tasks, the extrapolated tuning gave 8,194 tasks/s for Ray (8 coordinators,
+[detailed-figures.md](detailed-figures.md) has the results. With instant tasks, the extrapolated tuning gave 8,194 tasks/s for Ray (8 coordinators,
 depth 128) and 7,889 for Dask (12, depth 32). 12 coordinators with depth 256 gave 9,081 and 11,006, one run each, and became the
 default. Both are several times the design study's figures, on which the target of 20 times Ray was based.
 
