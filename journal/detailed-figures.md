@@ -233,10 +233,12 @@ Instant tasks (`run.py nightly --time-scale 0`) measure the scheduler alone.
 | Publishing 12 files of 100 MB to three stores, one run each: `transfers.py --count 12 --directory DIR` | Dedicated | 693 MB/s and 13.6 CPU s/GB on the disk; 441 to 1,006 MB/s and 16 to 23 s/GB on tmpfs. Files of 4 MB: 382 MB/s and 17.4 s/GB. | 600 MB/s; 14.6 s/GB |
 | Exporting them; copying them between workers | Dedicated | 703 to 802 MB/s; 5.6 CPU s/GB, against 3.8 for a plain copy over TLS with a hash | 600 MB/s; 4.8 s/GB |
 | Publishing 6 GB in files of 2 to 90 MB to a bucket, with the read-back, now: `-m benchmarks.bucket --total-mb 6000 --compute-s 22`, six runs; SeaweedFS on loopback and tmpfs, without TLS | Dedicated | 872 to 960 MB/s, and 296 in the first run; botocore in 16 processes writes and reads back 1,085 to 1,119 MB/s, and 313 | 80% of botocore, and 1,500 MB/s |
-| Exporting them from the bucket | Dedicated | 1,583 to 1,863 MB/s, and 1,531 in the first run; botocore, which hashes nothing, 5,652 to 6,489 MB/s, and 2,589 | The same |
+| Exporting them from the bucket | Dedicated | 1,583 to 1,863 MB/s, and 1,531 in the first run; botocore, which hashes nothing, 5,652 to 6,489 MB/s, and 2,589. With `--tls`, 1,409 to 1,666 MB/s in three runs; botocore up to 4,466. | The same |
+| Publishing to 1, 2, 4 and 6 servers with 4 cores each, now, one run each: `-m experiments.bucket_servers.measure --servers N` with 800 MB for each | Dedicated | 334, 632, 945 and 1,304 MB/s; botocore 290, 560, 943 and 1,189 | The same |
+| What the three stores spend on 10 results of 66 MB in a bucket; of 200 MB, now: `-m benchmarks.bucket --total-mb 2000 --file-mb 200 200` | Shared | 0.21 CPU s and 0.4 MB of disk; 0.23 s and 0.4 MB | No growth |
 | 5,000 tasks that share a directory of 5,000 files: `external_files.py directory` ‡ | Shared | 0.29 s, 54 MB | |
 | A stored reference of 1 GB and 70 samples of 20 MB: `external_files.py samples` ‡ | Dedicated | Submitted in 2.8 s (860 MB/s); results after 10.5 to 11.2 s | |
-| Submitting 40,000 sources, one run each: `-m benchmarks.sources --wdl [--s3]` | Shared | In place 5 s, objects 35 s (27 s of CPU); through WDL 27 to 41 s and 68 s | 30 s |
+| Submitting 40,000 sources, one run each: `-m benchmarks.sources --wdl [--s3]` | Shared | In place 5 s, and 27 to 41 s through WDL. Objects, now: 27 s and 53 s at a load of 90; without WDL, 7.5 s on the dedicated machine. | 30 s |
 
 `-m benchmarks.cliffs` ‡ grows sixteen jobs tenfold, each in one dimension: tasks, bytes, files, joins and so on. On the dedicated
 machine, three at a time, none took more than 7.9 times as long from submission to export, or 6.0 times the memory (target: 12).
@@ -284,7 +286,7 @@ On the shared machine.
 | Target | Cause |
 | --- | --- |
 | `panel` in 1.05 times its model | Executions hold their slots 12 ms longer than drawn, which costs 5 s; the commands themselves take 7 ms of that. Slots wait 3 s for the trees and the references. Partitions that lagged cost 3 s more in simulated time; their fix is not in the figure ([journal](panel-tail.md)). |
-| A bucket at 1,500 MB/s, and at 80% of a plain client | The one server limits publication. The export reaches under a third of the plain download, for an unknown reason ([journal](bucket.md#throughput)). |
+| Publishing to a bucket at 1,500 MB/s; exporting at 80% of a plain client | The servers limit publication, with 11 to 13 CPU s/GB. One process hashes and writes the export, and its threads wait for the GIL ([journal](bucket.md#why-the-export-ends-near-2-gbs)). |
 | In every `nightly` on one machine, submission in 3 s and containment in 100 ms | Not traced. One of three runs missed the first and two the second, while the host withheld CPU. |
 | `panel` in 200 appends in 1.1 times its time in one file | A `submit` process takes 0.9 s on the busy machine. Faster appends make all samples write their large files at once ([journal](open-jobs.md#speed)). |
 | `lab` in 1.10 times its model | Commands take 9 ms longer than drawn, which costs 6 s, and slots wait 3 s for the trees and the references. |
