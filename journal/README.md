@@ -10,6 +10,7 @@ places where the manual promised less than the README.
 ## Method and measurements
 
 - [Prior art: what the design takes and what it rejects](prior-art.md)
+- [Detailed figures up to 0.5.0](detailed-figures.md)
 - [The baseline](baseline.md)
 - [The figures of 8b1ddf2 on separate machines](final-figures.md)
 - [The roofline, and the way to it](roofline.md)

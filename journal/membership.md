@@ -51,7 +51,7 @@ A client's saved record is keyed by the path of its connection file, because a c
 
 ## Measurements
 
-[The gaps between commits](../docs/performance.md#changes-of-membership) are 0.2 to 0.3 s for a move, and 1.2 to 1.4 s for the removal of a scheduler from a job of a million tasks.
+[The gaps between commits](../docs/performance.md#other-figures) are 0.2 to 0.3 s for a move, and 1.2 to 1.4 s for the removal of a scheduler from a job of a million tasks.
 A removed scheduler's partitions are claimed at once, without the failure detector. On a machine with a load of 15 to 50, and 32 slots, the worst of two runs was 1.5 s, for a move of the leader.
 A move to an empty disk was not timed.
 

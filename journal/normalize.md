@@ -82,4 +82,4 @@ the files, and ext4 lists by a hash whose seed differs between filesystems. List
 | Stage inputs on a tmpfs, which keeps the order of creation | Rejected: they may not fit, and the command's own directories stay unordered. |
 | The supervisor answers `getdents` from a sorted listing | Chosen. Its position is kept in the descriptor's own offset, so `dup`, `rewinddir`, `seekdir` and deletion while listing work. |
 
-Only a task with the filter `directory-order` is stopped at that call. 32-bit programs are not. [performance.md](../docs/performance.md#normalize-and-check) has the cost.
+Only a task with the filter `directory-order` is stopped at that call. 32-bit programs are not. [detailed-figures.md](detailed-figures.md#normalize-and-check) has the cost.
