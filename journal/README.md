@@ -159,6 +159,7 @@ places where the manual promised less than the README.
 - [What pinned trees and the durable frontier cost on whole nights](roots-and-frontier-figures.md)
 - [Where the time of `panel` goes, and the order `groups`](panel-night.md)
 - [The last tenth of `panel`](panel-tail.md)
+- [Where the time of the full night goes](full-night.md)
 - [The promise check of the durable frontier](promise-check-frontier.md)
 - [The promise check of the bucket, sources and expiry](promise-check-objects.md)
 - [The promise check of open jobs, skips, membership and limits](promise-check-open-jobs.md)
