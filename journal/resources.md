@@ -39,7 +39,11 @@ A command that hangs on a corrupt input can hold the unit that the input's audit
 
 The limits were first a dictionary in the job's record. The simulator passed, and every real scheduler crashed at the first status request, because only the server hashes a claim.
 
-## Not tried
+## On a real device
 
-No machine with a GPU was available. The detection by `nvidia-smi` has therefore never run, and neither has CUDA in the sandbox. The tests bind other devices and a stand-in library.
-The likeliest failures are files in `/sys` or `/proc/driver` that CUDA expects, and its large reservations of address space.
+One run on an NVIDIA H200 with driver 580.178.04 used two local workers that shared the GPU. Detection, the devices, the driver's libraries, `nvidia-smi` in the sandbox and the
+ledger's driver version worked. A command without `gpu` saw no device, and three with it ran one after another. But CUDA returned `cudaErrorOperatingSystem` in the sandbox, and worked outside it.
+
+The guesses before that run had been missing files in `/sys` and large reservations of address space. Other sandboxes [report this error](https://github.com/nolabs-ai/nono/pull/673) when the
+driver cannot write `/proc/self/task/TID/comm`, and ours had all of `/proc` read-only. For a command with GPUs, the directories of its own processes are now writable, and every other entry is covered read-only.
+**That change has not been run on a GPU**, because none was available again. The tests bind other devices and a stand-in library.

@@ -34,6 +34,14 @@ def test_command_sees_only_its_own_gpus_and_the_driver(harness, worker, has_imag
     assert worker.read_stdout("echo /dev/nvidia* /forerun/driver*", **options) == "/dev/nvidia* /forerun/driver*\n"
 
 
+def test_command_with_a_gpu_can_name_its_threads_and_change_nothing_else_in_proc(worker):
+    paths = "/proc/self/comm /proc/1/oom_score_adj /proc/sys/kernel/domainname /proc/sys/vm/swappiness"
+    request = create_command(f"for path in {paths}; do if true >> $path; then echo $path; fi; done > out")
+
+    assert worker.run(replace(request, units={"gpu": [1]})).output.files[0].data == b"/proc/self/comm\n"
+    assert worker.run(request).output.files[0].data == b""
+
+
 def test_workers_of_one_host_take_turns_on_a_gpu(harness, worker, monkeypatch):
     refusals, try_lock = [], devices._try_lock
     monkeypatch.setattr(devices, "_try_lock", lambda fd: try_lock(fd) or refusals.append(fd))
