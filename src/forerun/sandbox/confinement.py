@@ -142,6 +142,8 @@ class Confinement:
         elif not kept.enter_if_unchanged(key, launch):
             linux.enter_namespace(self._mount_namespace_fd)
             self._mount_root(launch, machine, mounts, None)
+        if launch.devices:
+            _make_process_directories_writable()
         linux.drop_capabilities()
 
     def _mount_root(self, launch: Launch, machine: str, mounts: list[Mount], namespace_fd: int | None) -> None:
@@ -240,6 +242,14 @@ def _read_mount_state(launch: Launch) -> list[object]:
         state += status.st_mode, status.st_ctime_ns, read_attributes(fd), read_inode_flags(fd), os.listdir(path)
         os.close(fd)
     return [*state, (status := os.lstat(f"{_TERMINALS}/ptmx")).st_mode, status.st_ctime_ns]
+
+
+def _make_process_directories_writable() -> None:
+    """CUDA does not start unless it can name its threads there. The rest of /proc stays read-only."""
+    for entry in list(os.scandir("/proc")):
+        if entry.name == "1" or not (entry.name.isdigit() or entry.is_symlink()):
+            linux.bind_tree(entry.path, entry.path)
+    linux.clear_mount_attributes("/proc", linux.MOUNT_ATTR_RDONLY)
 
 
 def _create_empty_namespace() -> int:
