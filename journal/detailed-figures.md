@@ -285,7 +285,7 @@ On the shared machine.
 
 | Target | Cause |
 | --- | --- |
-| `panel` in 1.05 times its model | Executions hold their slots 12 ms longer than drawn, which costs 5 s; the commands themselves take 7 ms of that. Slots wait 3 s for the trees and the references. Partitions that lagged cost 3 s more in simulated time; their fix is not in the figure ([journal](panel-tail.md)). |
+| `panel` in 1.05 times its model | Executions hold their slots 12 ms longer than drawn, which costs 5 s; the commands themselves take 7 ms of that. Slots wait 3 s for the trees and the references. Partitions that lagged cost 3 s more in simulated time; with their fix, the median is 163.1 s ([journal](panel-tail.md)). |
 | Publishing to a bucket at 1,500 MB/s; exporting at 80% of a plain client | The servers limit publication, with 11 to 13 CPU s/GB. One process hashes and writes the export, and its threads wait for the GIL ([journal](bucket.md#why-the-export-ends-near-2-gbs)). |
 | In every `nightly` on one machine, submission in 3 s and containment in 100 ms | Not traced. One of three runs missed the first and two the second, while the host withheld CPU. |
 | `panel` in 200 appends in 1.1 times its time in one file | A `submit` process takes 0.9 s on the busy machine. Faster appends make all samples write their large files at once ([journal](open-jobs.md#speed)). |

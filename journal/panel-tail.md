@@ -90,7 +90,26 @@ Without transfers, nothing was queued behind a command of 0.4 s or more, so its 
 
 One traced night on the dedicated machine, with attempt 4 and before attempt 2, took 218.8 s. The host withheld 549 CPU seconds, and commands used 3,837 CPU seconds instead of 1,580 and ran 99 ms beyond their drawn
 durations. Slots waited 2.0 s for staging and 1.6 s for inputs. To rule out a regression, slices of 12 and 24 samples ran beside f5c01c94: their commands used 66 and 184 CPU seconds against 67 and 188.
-Attempt 2 has been measured only in simulated time.
+
+With attempt 2, 07587c84 then alternated with f5c01c94 on the dedicated machine: `run.py panel --seed 5201 --workers 6 --slots 16`, untraced, with the host's hashes warm. All six ledgers were correct.
+
+| In the order of the runs | f5c01c94 | 07587c84 |
+| --- | --- | --- |
+| Submission and makespan | 166.4, 168.8, 164.9 s | 157.8, 163.1, 166.7 s |
+| Its median over the model's 154.5 s | 1.077 | 1.056 |
+| CPU seconds that the host withheld | 34, 110, 193 | 13, 124, 10 |
+| A tenth of the samples released | 132.5, 137.9, 144.8 s | 144.2, 148.2, 145.9 s |
+| 99% of them | 160.5, 159.9, 159.6 s | 156.2, 159.4, 157.3 s |
+| From the tenth to 99% | 28, 22, 15 s | 12, 11, 11 s |
+| From 99% to the end | 5.6, 8.6, 4.9 s | 1.3, 3.3, 9.0 s |
+| Transferred | 6.3, 5.7, 6.3 GB | 7.3, 6.9, 7.5 GB |
+| Executions | 44,831, 44,740, 44,930 | 45,365, 45,263, 45,443 |
+
+The samples now finish together in every run, as partitions in step should. That costs 17% more transfers and 1% more executions, and the first tenth is released 8 s later (medians).
+
+The gain in the night's length is not settled. The median fell by 3.3 s, where the simulation of this seed had predicted 10.8 s, but the ranges overlap, and the commits differ in more than attempt 2.
+The host withheld more from f5c01c94, yet that does not explain the worst new run: it had the quietest host, and spent 9 s after 99% of the samples were released. We did not trace it.
+One run of three met the target of 162 s. `lab` was not timed again.
 
 ## Against Ray
 
