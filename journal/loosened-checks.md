@@ -373,3 +373,6 @@ In seed 1000000075, a `FAILS_ONCE` task failed at least seven times in a row in 
 
 A model that did not write them read the two corrections to `lineage_checks.py` in [the promise check of open jobs](promise-check-open-jobs.md#findings), and accepted both. The first applies only after a corrupt gate and a real loss.
 The second leaves such a failure to `check_omissions`. It also accepted the unknown bytes in `test_companion_that_cannot_be_updated_is_an_error`, since other tests now cover a recognized index.
+
+`test_value_is_not_committed_beside_a_replacement_of_its_source` injected its loss at the first idle report, which the WDL client need not see before it appends. In one run the loss therefore never happened, and the test
+said so. It now injects the loss just before the append, with the same assertions. This change has had no second reader.
