@@ -26,10 +26,11 @@ WORKFLOW = f"""
 def test_value_is_not_committed_beside_a_replacement_of_its_source(run_source, start_cluster, tmp_path, stamp):
     cluster, ended_ids = start_cluster(workers=2, schedulers=1), []
 
-    def lose_outputs(report):
-        if report.is_idle and not ended_ids:
-            ended_ids.append(report.job_id)
-            digests = {each.hex() for each in client.list_outputs(report.job_id)["s1/trim"].list_blob_digests()}
+    def submit_after_loss(job, **options):
+        """The outputs are lost once the value has been read, and before its consumer is appended."""
+        if (job_id := options.get("append")) and not ended_ids:
+            ended_ids.append(job_id)
+            digests = {each.hex() for each in client.list_outputs(job_id)["s1/trim"].list_blob_digests()}
             paths = [
                 path
                 for worker in cluster.list_nodes("worker")
@@ -41,9 +42,11 @@ def test_value_is_not_committed_beside_a_replacement_of_its_source(run_source, s
                 path.unlink()
             interval = time.time() // STAMP_INTERVAL_S
             wait_until(lambda: time.time() // STAMP_INTERVAL_S > interval)
+        return Client.submit(client, job, **options)
 
     with Client(cluster.directory) as client:
-        result = run_source(WORKFLOW.replace("STAMP", stamp), client=client, on_progress=lose_outputs)
+        client.submit = submit_after_loss
+        result = run_source(WORKFLOW.replace("STAMP", stamp), client=client)
         assert list(client.iterate_released_groups(result.job_ids[0])) == ["s1"]
 
     assert ended_ids
