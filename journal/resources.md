@@ -46,4 +46,5 @@ ledger's driver version worked. A command without `gpu` saw no device, and three
 
 The guesses before that run had been missing files in `/sys` and large reservations of address space. Other sandboxes [report this error](https://github.com/nolabs-ai/nono/pull/673) when the
 driver cannot write `/proc/self/task/TID/comm`, and ours had all of `/proc` read-only. For a command with GPUs, the directories of its own processes are now writable, and every other entry is covered read-only.
-**That change has not been run on a GPU**, because none was available again. The tests bind other devices and a stand-in library.
+In a second run, a CUDA kernel then gave the right sum in five tasks and their audits, with and without `/sys` mounted, and the command without `gpu` still found no device.
+Several GPUs on one host, and an image with a real GPU, were not tried. The tests cover those with other devices and a stand-in library.
