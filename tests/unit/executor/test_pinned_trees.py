@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import itertools
 import os
 import shutil
 import subprocess
@@ -621,6 +622,18 @@ def test_search_for_unused_copies_does_not_hide_one_from_another_worker(harness,
 
     monkeypatch.setattr(cache.PartCopy, "__init__", open_during_search)
     assert tree.read_stdout(harness.start_worker(), "{}/bin/tool") == "v1\n"
+
+
+def test_check_of_a_copy_reports_progress_for_each_directory(harness, start_host, tmp_path, monkeypatch):
+    """Otherwise STALL_TIMEOUT_S would limit the whole check, which reads 14,000 directories of a system tree."""
+    for index in range(20):
+        write_file(tmp_path / "opt" / str(index) / "file")
+    Tree(tmp_path / "opt", is_mount=True).pin(donor := start_host())
+    copy, events = cache.PartCopy(max(list_copies(donor), key=lambda path: len(list(path.rglob("*"))))), []
+    monkeypatch.setattr(change_flag.ChangeFlag, "watch_entries", lambda *_: events.append("read") or True)
+    monkeypatch.setattr(calls._Call, "record_progress", lambda _: events.append("progress"))
+    assert harness.runner.run(calls.BlockingCalls().run_call(copy.check_directories))
+    assert events.count("read") > 20 and ("read", "read") not in itertools.pairwise(events)
 
 
 def test_listings_of_two_versions_differ_in_the_changed_file(harness, start_host, tree, small_parts):

@@ -15,7 +15,7 @@ from forerun.messages.worker import ErrorKind, PartitionKey
 from forerun.net.rpc import PeerUnreachableError, RpcClient
 from forerun.worker.request import ExecutionError
 from forerun.worker.transfer import downloads, swarm
-from tests.unit.executor.harness import JOB_KEY, create_command, create_request
+from tests.unit.executor.harness import JOB_KEY, SYSTEM_TREES, create_command, create_request
 
 PIECE_COUNT = 13
 SIZE = (PIECE_COUNT - 1) * CHUNK_BYTES + 12345
@@ -71,6 +71,8 @@ def test_stored_file_reaches_most_workers_from_their_peers(harness, network, mon
     monkeypatch.setattr("forerun.blobs.pieces.MAX_DIRECT_DOWNLOADERS", 4)
     file = harness.store_file("reference", data := os.urandom(size))
     workers = [harness.start_worker(disk_mb=None) for _ in range(10)]
+    for worker in workers:  # Ten concurrent checks of the host's copy would contend for this process's GIL.
+        assert not worker.hold_trees(SYSTEM_TREES).errors
     requests = (worker.executor.run_request(create_command("touch out", files=[file])) for worker in workers)
     wait_for_tasks(harness, *map(harness.start_task, requests))
     assert all(worker.get_blob_path(file.digest).read_bytes() == data for worker in workers)

@@ -78,6 +78,7 @@ class PartCopy:
             flag, prefix = _get_flag(self.path.parent.parent), bytes(self.path / "content")
             is_watched = flag.watch_location(self.path)
             for path, *times in _TIMES_FORMAT.decode(file.read()):
+                report_progress()
                 is_watched = is_watched and flag.watch_entries(prefix + path)
                 if [(status := os.lstat(prefix + path)).st_mtime_ns, status.st_ctime_ns] != times:
                     return False
@@ -147,6 +148,7 @@ class TreeCache:
 
     def load_object(self, digest: bytes) -> bytes | None:
         """An *object* is an encoded listing or manifest."""
+        report_progress()
         with suppress(OSError):
             if sha256(data := self._read_file(digest.hex())).digest() == digest:
                 return data
@@ -166,7 +168,6 @@ class TreeCache:
 
     def load_entries(self, part: Part) -> list[Entry]:
         """Raises OSError."""
-        report_progress()
         if (data := self.load_object(part.listing)) is None:
             raise FileNotFoundError(errno.ENOENT, "a listing was deleted from the cache", str(self._root))
         return decode_entries(data)
@@ -239,6 +240,7 @@ class TreeCache:
                 self._remove_copy(copy.path)
         files = []
         for path in (self._root / "files").glob("*"):
+            report_progress()
             with suppress(OSError):
                 files.append(((status := path.stat()).st_mtime, max(status.st_size, 32 << 10), path))
         byte_count = 0
@@ -251,6 +253,7 @@ class TreeCache:
         """Return the least recently used first. What a worker has left unfinished counts as never used."""
         copies = []
         for path in (self._root / "parts").glob("*"):
+            report_progress()
             with suppress(OSError, ValueError, IndexError), _lock_directory(path):
                 used_at = path.stat().st_mtime
                 if not path.name.startswith(_PARTIAL_PREFIX):
