@@ -1,16 +1,22 @@
-"""Measure `forerun cluster up`, and a 10-task job on the running cluster through the Python client."""
+"""Measure `forerun cluster up`, a 10-task job on that cluster through the Python client, and `forerun run`."""
 
 import argparse
+import json
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
 from hashlib import shake_256
+from pathlib import Path
 
 import forerun
 
 TASK_COUNT = 10
+COMMAND_TASKS = [
+    {"id": "first", "command": "echo ACGT > bases", "outputs": ["bases"]},
+    {"id": "second", "inputs": ["first"], "command": "wc -c < inputs/first/bases > count", "outputs": ["count"]},
+]
 
 
 def time_command(*arguments: str) -> float:
@@ -36,14 +42,27 @@ def time_job(client: forerun.Client) -> float:
     return elapsed_s
 
 
+def time_run() -> float:
+    """Return the time of `forerun run` for COMMAND_TASKS, which includes starting and stopping its cluster."""
+    with tempfile.TemporaryDirectory(prefix="forerun-latency-") as directory:
+        job_path, output_directory = Path(directory, "job.jsonl"), Path(directory, "results")
+        job_path.write_text("".join(json.dumps(task) + "\n" for task in COMMAND_TASKS))
+        elapsed_s = time_command("run", str(job_path), "--output-dir", str(output_directory))
+        if (output_directory / "second" / "count").read_text() != "5\n":
+            sys.exit("`forerun run` has a wrong result")
+    return elapsed_s
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--clusters", type=int, default=3, help="clusters to start, one after the other")
     parser.add_argument("--jobs", type=int, default=20, help="jobs on each cluster after its first")
     arguments = parser.parse_args()
 
-    samples_s: dict[str, list[float]] = {"cluster_up": [], "first_job": [], "job": []}
+    samples_s: dict[str, list[float]] = {"cluster_up": [], "first_job": [], "job": [], "run": []}
+    time_run()  # The first command on a host hashes its programs.
     for _ in range(arguments.clusters):
+        samples_s["run"].append(time_run())
         with tempfile.TemporaryDirectory(prefix="forerun-latency-") as directory:
             samples_s["cluster_up"].append(time_command("cluster", "up", directory))
             try:
