@@ -141,10 +141,10 @@ class PartitionProbe:
     def find_origin(self, attempt_id):
         """Return the id of the job from which an uncommitted attempt is reused, or "", and its number in that job."""
         parts, candidates = self._parts, self._candidates
-        if (vertex := self._table.get_vertex(attempt_id & TASK_MASK)) in parts.commits._committing:
+        if (vertex := self._table.get_vertex(attempt_id & TASK_MASK)) in parts.commits.rows.committing:
             ((_, row, _),) = candidates.list_first_matches([vertex])
             return candidates.get_origin(row), candidates.attempt_numbers[row]
-        queued = (each for each in parts.commits._committing if type(each) is not int)
+        queued = (each for each in parts.commits.rows.committing if type(each) is not int)
         attempts = *parts.attempts.live.values(), *parts.attempts.verified.values(), *queued
         return next(((each.reused_from, each.original_number) for each in attempts if each.id == attempt_id), ("", 0))
 

@@ -95,7 +95,7 @@ def test_many_consumers_of_a_changed_and_verified_input_all_run():
 
 @pytest.mark.parametrize(("budget_bytes", "expected"), [(64, {"late"}), (63, {"a", "late"})])
 def test_value_that_commits_with_its_consumer_is_kept_within_a_budget(monkeypatch, budget_bytes, expected):
-    monkeypatch.setattr("forerun.partition.commit.pipeline.MAX_REUSABLE_VALUE_BYTES", budget_bytes)
+    monkeypatch.setattr("forerun.partition.commit.row_encoder.MAX_REUSABLE_VALUE_BYTES", budget_bytes)
     lines = [make_synthetic("a", audit_delay_ms=1000), make_synthetic("b", ["a"])]
     cluster, first = run_first_night(lines)
 

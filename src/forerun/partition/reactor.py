@@ -408,7 +408,7 @@ class PartitionReactor:
     def apply_pins(self, now: float) -> None:
         """Catch up with the job's pins."""
         tools = self.parts.tools
-        self.parts.commits.set_trees(tools.pins.trees)
+        self.parts.commits.encoder.set_trees(tools.pins.trees)
         if self._reuse:
             self._reuse.set_trees(tools.pins.trees)
         if attempts := tools.take_released():

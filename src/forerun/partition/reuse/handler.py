@@ -52,7 +52,7 @@ class ResultReuse:
         self._is_offered = bytearray(parts.tasks.task_count)  # See offer_earlier_copies.
         self._rehasher = SourceRehasher(plan.source_digests, parts, instructions)
         parts.recovery.set_reuse_hooks(self)
-        parts.commits.set_attempt_factory(self._create_verified_attempts)
+        parts.commits.rows.set_attempt_factory(self._create_verified_attempts)
 
     def set_trees(self, pins: dict[str, TreePin]) -> None:
         """Drop the plan if the job has pinned other trees than it expects. An earlier release's cannot be compared."""
