@@ -72,7 +72,7 @@ MUTATIONS = {
     "one-domain-fails-a-task": edit_source(
         "partition/failures/retries", "if len(kinds) > 1 else None", "if kinds else None"
     ),
-    "omit-published-output": edit_source("partition/commit/pipeline", "(is_published | (outputs", "((outputs"),
+    "omit-published-output": edit_source("partition/commit/row_encoder", "(is_published | (outputs", "((outputs"),
     "trust-recomputed-output": edit_source(
         "partition/reactor", "digest == parts.outputs.get_digest(attempt.vertex)", "True"
     ),
@@ -188,7 +188,9 @@ MUTATIONS = {
     "exempt-synthetic-output-from-cut": edit_source(
         "partition/commit/cuts", "if outputs.needs_copy(each)]", "if outputs.needs_copy(each) and each.command]"
     ),
-    "split-commit-across-entries": edit_source("partition/commit/pipeline", "attempts[:-1] if is_atomic else ()", "()"),
+    "split-commit-across-entries": edit_source(
+        "partition/commit/row_queue", "attempts[:-1] if is_atomic else ()", "()"
+    ),
     "plan-cut-for-whole-segment": edit_source(
         "partition/commit/pending",
         "members.issuperset(tasks.get_consumers(vertex))",
