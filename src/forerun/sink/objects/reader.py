@@ -97,7 +97,7 @@ class ObjectReader:
 
         await self.fetch_blobs(digests, save_object, fetch_from_stores, prefers_stores=True)
 
-    async def write_file(self, name: str, path: Path) -> bool:
+    async def write_file(self, name: str, path: Path, record_progress: Callable[[], None] = lambda: None) -> bool:
         """Create the file at path, and return whether it has the object's digest."""
         (_, digest, size), hasher = parse_name(name), sha256()
         await run_disk_io(check_free_space, path.parent, size)
@@ -105,6 +105,7 @@ class ObjectReader:
         def write_data(data: memoryview) -> None:
             hasher.update(data)
             file.write(data)
+            record_progress()
 
         try:
             with await run_disk_io(lambda: path.open("xb")) as file:
