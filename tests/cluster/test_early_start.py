@@ -10,7 +10,7 @@ import pytest
 from forerun import Client, InvalidInputError
 from forerun.job.compile.compiler import MIN_EARLY_START_CHUNK_COUNT
 from forerun.job.format.reader import CHUNK_BYTES
-from tests.harness.support import wait_until
+from tests.harness.support import find_paths, wait_until
 
 PADDING = (" " * (CHUNK_BYTES - 1) + "\n") * (MIN_EARLY_START_CHUNK_COUNT + 2)
 
@@ -26,7 +26,7 @@ def cluster(start_cluster):
 
 def count_outputs(cluster):
     count = 0
-    for path in cluster.directory.glob("**/worker-*/**/*"):
+    for path in find_paths(cluster.directory, "data/worker-*/executor/blobs/*"):
         with suppress(FileNotFoundError):
             count += path.stat().st_size == OUTPUT_BYTES
     return count

@@ -11,7 +11,7 @@ from forerun import Client, Job
 from forerun.blobs.streams.pool import MIN_STREAMED_BYTES
 from forerun.worker.cache.eviction import MAX_SPARE_BYTES
 from tests.cluster.test_disk_budget import measure_cache_bytes
-from tests.harness.support import wait_until
+from tests.harness.support import is_running, wait_until
 
 
 def list_decryptors(node):
@@ -38,12 +38,6 @@ def test_results_are_intact_after_a_worker_and_a_store_are_killed_during_their_s
         expected = sha256(name.encode().ljust(MIN_STREAMED_BYTES, b"\0"))
         assert sha256((tmp_path / "results" / name / "out").read_bytes()).digest() == expected.digest()
     wait_until(lambda: not any(map(is_running, decryptors)))
-
-
-def is_running(process):
-    with suppress(psutil.NoSuchProcess):
-        return process.status() != psutil.STATUS_ZOMBIE
-    return False
 
 
 def test_reuse_reads_the_one_copy_of_an_intermediate_that_stays(start_cluster):

@@ -11,6 +11,7 @@ from forerun.workloads.generate import Workload
 from tests.harness.support import (
     TIMEOUT_S,
     find_violations,
+    is_running,
     read_ledger,
     run_forerun,
     start_forerun,
@@ -19,10 +20,6 @@ from tests.harness.support import (
 )
 
 CLUSTER_OPTIONS = ["--workers", 2, "--slots", 8, "--schedulers", 2]
-
-
-def is_alive(process):
-    return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
 
 
 def test_run_exports_everything_and_removes_its_cluster(tmp_path, state_directory):
@@ -120,7 +117,7 @@ def test_interruption_leaves_no_process(tmp_path, command, signal_number):
 
     assert process.returncode == 130 and "Traceback" not in stderr
     assert len(descendants) >= 10
-    wait_until(lambda: not any(map(is_alive, descendants)), timeout_s=10)
+    wait_until(lambda: not any(map(is_running, descendants)))
 
 
 def test_demo_shows_a_rollback_and_verifies_the_results():

@@ -3,7 +3,7 @@
 import asyncio
 import os
 import signal
-from contextlib import closing, suppress
+from contextlib import closing
 from hashlib import sha256
 
 import psutil
@@ -18,7 +18,7 @@ from forerun.sink.upload_chains import UploadChains
 from forerun.sink.upload_stream import FILE_HEADER, STREAM_BLOCK_BYTES, TOKEN_BYTES, UploadStream
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores
-from tests.harness.support import find_paths
+from tests.harness.support import find_paths, read_command_line
 
 BUCKET = "0" * 32
 
@@ -30,10 +30,8 @@ def write_file(directory, size):
 
 
 def list_receivers(cluster, name):
-    with suppress(psutil.NoSuchProcess):
-        children = psutil.Process(cluster.processes[name].pid).children()
-        return [child for child in children if "forerun.store.receivers.process" in child.cmdline()]
-    return list_receivers(cluster, name)
+    children = psutil.Process(cluster.processes[name].pid).children()
+    return [child for child in children if "forerun.store.receivers.process" in read_command_line(child)]
 
 
 async def wait_for_cleanup(cluster):

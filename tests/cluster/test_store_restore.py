@@ -264,6 +264,12 @@ async def test_restore_repairs_every_store_and_every_job_that_shared_a_lost_file
             await wait_until(lambda name=name: set(digests) <= cluster.list_blobs(name))
 
 
+async def list_sealed_digests(cluster, job, log_length):
+    """Return the digests of the segments if they cover log_length entries, and otherwise a false value."""
+    (segments,) = await cluster.client.list_segments(job)
+    return segments and segments[-1].end_index == log_length and [each.digest for each in segments]
+
+
 @run_async
 async def test_restore_repairs_a_lost_log_segment(tmp_path):
     async with run_stores(tmp_path) as cluster:
@@ -273,7 +279,7 @@ async def test_restore_repairs_a_lost_log_segment(tmp_path):
         await back_up_sink(cluster.client, tmp_path / "backup")
         ((saved, _, _),) = await load_saved_jobs(tmp_path / "backup")
         ((segment,),) = saved.segments
-        await asyncio.sleep(5)  # The stores seal the log of an ended job.
+        await wait_until(lambda: list_sealed_digests(cluster, writer.job, log_length=5))
         await lose_files(cluster, [segment.digest])
         await restore_sink(cluster.client, tmp_path / "backup")
         await writer.check_log()
@@ -334,20 +340,16 @@ async def test_salvage_saves_the_retained_outputs_of_a_submitted_and_of_a_restor
 
 @run_async
 async def test_restore_repairs_the_lost_log_segments_of_a_retried_job(tmp_path):
-    async def list_sealed_digests(log_length):
-        (segments,) = await cluster.client.list_segments(writer.job)
-        return segments and segments[-1].end_index == log_length and [each.digest for each in segments]
-
     async with run_stores(tmp_path) as cluster:
         writer = await cluster.claim_partition(await cluster.submit_job("job"))
         await writer.append_batches(5)
         await cluster.client.cancel_job("job")
-        await wait_until(lambda: list_sealed_digests(5))
+        await wait_until(lambda: list_sealed_digests(cluster, writer.job, log_length=5))
         await cluster.client.retry_job("job")
         writer = await continue_job(cluster)
         await writer.append_batches(4)
         await writer.append_batch(settled=True)
-        digests = await wait_until(lambda: list_sealed_digests(10))
+        digests = await wait_until(lambda: list_sealed_digests(cluster, writer.job, log_length=10))
         await back_up_sink(cluster.client, tmp_path / "backup")
         await lose_files(cluster, digests)
         await restore_sink(cluster.client, tmp_path / "backup")

@@ -23,6 +23,7 @@ from forerun.store.maintenance.unlogged import UNLOGGED_TIMEOUT_S
 from tests.cluster.test_full_disks import MEGABYTE, mount_small_disk
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores, serve_worker_blobs
+from tests.harness.support import find_paths
 
 pytestmark = pytest.mark.usefixtures("require_mount_namespaces")
 
@@ -52,8 +53,12 @@ async def append_blobs(cluster, writer, sizes, is_cut=False):
     return digests
 
 
+def find_copies(directory, digest):
+    return find_paths(directory, f"**/{digest.hex()}")
+
+
 def count_copies(disks, digest):
-    return sum(any(disk.root.rglob(digest.hex())) for disk in disks)
+    return sum(bool(find_copies(disk.root, digest)) for disk in disks)
 
 
 async def wait_until_full(cluster):
@@ -181,9 +186,9 @@ async def test_backup_reports_a_lost_cut(tmp_path):
     async with run_stores(tmp_path) as cluster:
         writer = await cluster.claim_partition(await cluster.submit_job("job"))
         (digest,) = await append_blobs(cluster, writer, [9 * MEGABYTE], is_cut=True)
-        await wait_until(lambda: len(list((tmp_path / "data").rglob(digest.hex()))) == 3)
+        await wait_until(lambda: len(find_copies(tmp_path / "data", digest)) == 3)
         await cluster.kill_stores(*cluster.stores)
-        for path in list((tmp_path / "data").rglob(digest.hex())):
+        for path in find_copies(tmp_path / "data", digest):
             path.unlink()
         cluster.start_nodes(*cluster.stores)
 
@@ -196,7 +201,7 @@ async def test_entry_that_frees_blobs_is_written_into_the_reserve(tmp_path):
     async with run_small_stores(tmp_path, 40) as (cluster, disks):
         writer = await cluster.claim_partition(await cluster.submit_job("job"))
         digests = await append_blobs(cluster, writer, [16 * MEGABYTE], is_cut=True)
-        await wait_until(lambda: all(list(disk.root.rglob(digests[0].hex())) for disk in disks))
+        await wait_until(lambda: count_copies(disks, digests[0]) == 3)
         for disk in disks:
             disk.fill_space((RESERVE_MB - 1) * MEGABYTE)
         async with asyncio.timeout(APPEND_TIMEOUT_S):
@@ -250,7 +255,7 @@ async def test_store_repairs_a_committed_result_before_it_takes_a_waiting_one(tm
         (committed,) = await append_blobs(cluster, writer, [25 * MEGABYTE])
         await wait_until(lambda: count_copies(disks, committed) == 3)
         await cluster.kill_stores(*cluster.stores)
-        next(disks[0].root.rglob(committed.hex())).unlink()
+        find_copies(disks[0].root, committed)[0].unlink()
         cluster.start_nodes("store-0")  # It cannot catch up alone.
         request = PublishBlobs(get_result_bucket(job), {waiting: sources})
 

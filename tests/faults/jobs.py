@@ -12,7 +12,7 @@ from forerun.client.api import PreparedJob
 from forerun.config import load_cluster_config
 from forerun.job.compile.compiler import compile_tasks
 from forerun.sink.client import SinkClient
-from tests.harness.support import read_ledger, run_forerun, wait_until, write_job_file
+from tests.harness.support import is_running, read_ledger, run_forerun, wait_until, write_job_file
 
 _BARRIER_ARGUMENTS = ["sleep", "86400"]
 BARRIER_WAIT = " ".join(_BARRIER_ARGUMENTS)
@@ -32,9 +32,7 @@ class BlockedExecution(NamedTuple):
     process: psutil.Process  # The barrier's.
 
     def is_running(self):
-        with suppress(psutil.NoSuchProcess):
-            return self.process.is_running() and self.process.status() != psutil.STATUS_ZOMBIE
-        return False
+        return is_running(self.process)
 
 
 def release_executions(executions, signal_number=signal.SIGUSR1):

@@ -10,7 +10,7 @@ import pytest
 from tests.faults.cluster import NAMESPACE_PREFIX, SLOT_COUNT
 from tests.faults.jobs import BARRIER, SubmittedJob, create_command, list_descendants, release_executions
 from tests.faults.load import create_task
-from tests.harness.support import wait_until
+from tests.harness.support import read_command_line, wait_until
 
 BLOB_PORT = 7500
 MAX_ATTEMPTS = 3  # After errors, as documented.
@@ -77,7 +77,8 @@ def test_sigterm_to_every_process_of_forerun_drains_the_worker(open_cluster):
         executions = job.wait_for_blocked_executions(2)
         worker_process = cluster.processes[executions[0].worker]
         descendants = sorted(list_descendants(worker_process), key=lambda each: each.pid)
-        terminate_processes([worker_process, *(each for each in descendants if "forerun" in str(each.cmdline()))])
+        matches = [each for each in descendants if "forerun" in str(read_command_line(each))]
+        terminate_processes([worker_process, *matches])
         job.check_keeps_running(1)
         assert all(execution.is_running() for execution in executions)
         release_executions(executions)

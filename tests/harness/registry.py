@@ -3,9 +3,9 @@
 import subprocess
 
 import pytest
+from platformdirs import user_cache_path
 
 from forerun.cluster.ports import is_port_free, reserve_ports
-from forerun.host_cache import get_cache_root
 from forerun.programs import find_program
 from tests.harness.support import wait_until
 from tests.images import create_base_layer, create_image, create_tar
@@ -18,11 +18,15 @@ def crane():
 
 @pytest.fixture
 def image_cache(tmp_path, monkeypatch):
-    (host_cache := get_cache_root()).mkdir(parents=True, exist_ok=True)
+    """An empty cache of images. The rest of the cache stays shared, above all the other tests' port reservations."""
+    shared_cache = user_cache_path("forerun")
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
-    get_cache_root().parent.mkdir(parents=True)
-    get_cache_root().symlink_to(host_cache)  # Only the images need an empty cache.
-    return tmp_path / "cache/forerun/images"
+    private_cache = user_cache_path("forerun", ensure_exists=True)
+    for name in ("hosts", "programs"):
+        (shared_cache / name).mkdir(parents=True, exist_ok=True)
+    for name in ("hosts", "programs", "ports"):
+        (private_cache / name).symlink_to(shared_cache / name)
+    return private_cache / "images"
 
 
 @pytest.fixture

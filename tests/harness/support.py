@@ -5,7 +5,9 @@ import json
 import subprocess
 import sys
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+
+import psutil
 
 from forerun.workloads import check_ledger
 from tests.harness.gate import build_gate_wait
@@ -16,6 +18,20 @@ TIMEOUT_S = 180
 def find_paths(directory, pattern):
     """Return the matches of pattern in a directory that a node may be changing, which Path.glob does not tolerate."""
     return [directory / path for path in glob.glob(pattern, root_dir=directory, recursive=True, include_hidden=True)]
+
+
+def is_running(process):
+    """Return whether a psutil.Process exists and is no zombie. It may exit during the call."""
+    with suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def read_command_line(process):
+    """Return the arguments of a psutil.Process, or [] if it has exited."""
+    with suppress(psutil.NoSuchProcess):
+        return process.cmdline()
+    return []
 
 
 def run_forerun(*arguments, expected_status=0):

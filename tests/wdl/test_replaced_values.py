@@ -5,7 +5,7 @@ import time
 import pytest
 
 from forerun import Client
-from tests.harness.support import wait_until
+from tests.harness.support import find_paths, wait_until
 
 STAMP_INTERVAL_S = 4
 WORKFLOW = f"""
@@ -34,7 +34,7 @@ def test_value_is_not_committed_beside_a_replacement_of_its_source(run_source, s
             paths = [
                 path
                 for worker in cluster.list_nodes("worker")
-                for path in worker.data_dir.rglob("*")
+                for path in find_paths(worker.data_dir, "executor/blobs/*")
                 if any(path.name[-32:] == digest[-32:] for digest in digests)
             ]
             assert len(paths) == 2

@@ -22,6 +22,7 @@ from forerun.net.rpc import RpcClient, RpcServer
 from forerun.net.tls import Role
 from tests.harness.blob_files import write_blob
 from tests.harness.coroutines import wait_until
+from tests.harness.support import read_command_line
 from tests.unit.net.test_blobs import corrupt_blob, create_blob, create_client, list_files
 
 SIZE = 3 * SEGMENT_BYTES + CHUNK_BYTES + 7
@@ -65,14 +66,7 @@ async def read_blob(client, *sources):
 
 def list_decryptors():
     children = psutil.Process().children()
-    return [each for each in children if each.is_running() and "forerun.blobs.streams.process" in read_command(each)]
-
-
-def read_command(process):
-    try:
-        return process.cmdline()
-    except psutil.Error:
-        return []
+    return [each for each in children if "forerun.blobs.streams.process" in read_command_line(each)]
 
 
 async def test_concurrent_blobs_arrive_through_a_bounded_number_of_processes(network, tmp_path, rpc_offsets):
