@@ -14,7 +14,7 @@ from forerun.sink.blob_protocol import (
     CheckSpace,
     FindMissingBlobs,
     OversizedBlobError,
-    PublishBlobs,
+    PullOutputs,
     StoreFullError,
     get_result_bucket,
 )
@@ -77,7 +77,7 @@ async def test_result_takes_only_the_space_of_blobs_that_no_log_lists(tmp_path):
         logged = await append_blobs(cluster, writer, [2 * MEGABYTE] * 2, is_cut=True)
         logged += await append_blobs(cluster, writer, [2 * MEGABYTE])
         copied_at = time.monotonic()
-        await cluster.scheduler.blobs.publish_blobs(job, dict.fromkeys(unlogged, (1, sources)), unlogged[:1])
+        await cluster.scheduler.blobs.copy_to_sink(job, dict.fromkeys(unlogged, (1, sources)), unlogged[:1])
         await wait_until(lambda: all(count_copies(disks, digest) == 3 for digest in unlogged[:2]))
 
         (result,) = await append_blobs(cluster, writer, [25 * MEGABYTE])
@@ -148,13 +148,13 @@ async def test_blob_waits_for_space_unless_it_exceeds_the_disks(tmp_path):
         sizes = {large: len(contents[0]), oversized: len(contents[1])}
         publication = {digest: (size, sources) for digest, size in sizes.items()}
 
-        for request in (sink.reserve_cut_space(job, sizes, True), sink.blobs.publish_blobs(job, publication)):
+        for request in (sink.reserve_cut_space(job, sizes, True), sink.blobs.copy_to_sink(job, publication)):
             with pytest.raises(OversizedBlobError, match=r"output of 272\.6 MB does not fit") as raised:
                 await request
             assert raised.value.digests == [oversized]
         assert not await sink.reserve_cut_space(job, sizes, False)
         assert not await sink.reserve_cut_space(job, {large: sizes[large]}, True)
-        copy = asyncio.create_task(sink.blobs.publish_blobs(job, {large: publication[large]}))
+        copy = asyncio.create_task(sink.blobs.copy_to_sink(job, {large: publication[large]}))
         await wait_until_full(cluster)
 
         for disk in disks:
@@ -257,7 +257,7 @@ async def test_store_repairs_a_committed_result_before_it_takes_a_waiting_one(tm
         await cluster.kill_stores(*cluster.stores)
         find_copies(disks[0].root, committed)[0].unlink()
         cluster.start_nodes("store-0")  # It cannot catch up alone.
-        request = PublishBlobs(get_result_bucket(job), {waiting: sources})
+        request = PullOutputs(get_result_bucket(job), {waiting: sources})
 
         async def is_publication_answered():
             try:

@@ -20,7 +20,7 @@ from forerun.blobs.protocol import MAX_READ_S
 from forerun.errors import ClusterUnavailableError
 from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
 from forerun.net.tls import Role
-from forerun.sink.blob_protocol import CopyBlobs, FindMissingBlobs, InstallReceivedBlob, PublishBlobs, get_result_bucket
+from forerun.sink.blob_protocol import CopyBlobs, FindMissingBlobs, InstallReceivedBlob, PullOutputs, get_result_bucket
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.faulty_store import build_faulty_module
 from tests.harness.stalled_store import build_stalled_module, get_blocked_path, get_index_stall_path
@@ -69,7 +69,7 @@ async def test_blob_requests_in_progress_fail_once_the_disk_of_the_records_hangs
         stall_paths = await start_stores(cluster)
         stall_paths["store-0"].touch()
         digest = (await cluster.submit_job("job")).manifest_digest
-        for request in (CopyBlobs("0" * 32, [digest]), PublishBlobs("1" * 32, {digest: []})):
+        for request in (CopyBlobs("0" * 32, [digest]), PullOutputs("1" * 32, {digest: []})):
             with pytest.raises(ClusterUnavailableError, match="the disk has not completed"):
                 await cluster.call_store(Role.SCHEDULER, request, list[bytes])
         with pytest.raises(ClusterUnavailableError, match="the disk has not completed"):
@@ -113,9 +113,9 @@ async def test_publication_without_workers_does_not_wait_for_a_store_whose_reads
         stall_path.touch()
         publication = dict.fromkeys([digest, sha256(b"recomputed").digest()], (12, []))
         async with asyncio.timeout(MAX_READ_S / 3):
-            assert set(await blobs.publish_blobs(job, publication)) == set(publication)
+            assert set(await blobs.copy_to_sink(job, publication)) == set(publication)
             async with serve_worker_blobs(cluster, [b"recomputed"]) as (sources, digests):
-                assert await blobs.publish_blobs(job, dict.fromkeys(digests, (10, sources))) == []
+                assert await blobs.copy_to_sink(job, dict.fromkeys(digests, (10, sources))) == []
         stall_path.unlink()  # A disk that is only slow still supplies its copy.
         await wait_until(lambda: all(digest in cluster.list_blobs(name) for name in ("store-1", "store-2")))
 
@@ -149,7 +149,7 @@ async def test_file_whose_flush_delays_the_disk_is_stored_after_its_request_has_
         async with serve_worker_blobs(cluster, [os.urandom(3 << 20)]) as (sources, digests):
             stall_paths["store-0"].touch()
             await writer.append_batch()
-            request = PublishBlobs(get_result_bucket(writer.job), dict.fromkeys(digests, sources))
+            request = PullOutputs(get_result_bucket(writer.job), dict.fromkeys(digests, sources))
             with pytest.raises(ClusterUnavailableError, match="the disk has not completed"):
                 await cluster.call_store(Role.SCHEDULER, request, list[bytes])
             stall_paths["store-0"].unlink()

@@ -123,7 +123,7 @@ def test_interrupted_move_leaves_one_majority_and_is_completed_by_its_repetition
                 await store.call(SaveMembership(), bytes, None)
             raise KeyboardInterrupt
 
-        monkeypatch.setattr(changes, "_publish_record", inform_one_store)
+        monkeypatch.setattr(changes, "_save_membership", inform_one_store)
         with cluster.network.enter_host("operator"), pytest.raises(KeyboardInterrupt):
             changes.change_membership(operator.directory, partial(changes.move_store, "store-0", address))
         assert address not in (operator.directory / "store.json").read_text()

@@ -93,7 +93,7 @@ def change_membership(directory: Path, edit: Edit, is_offline: bool = False) -> 
         )
         write_definition(directory, definition)
         if not is_offline:
-            asyncio.run(_publish_record(config))
+            asyncio.run(_save_membership(config))
         write_membership_files(directory, definition)
         return membership
 
@@ -126,7 +126,7 @@ async def _sign_change(definition: ClusterDefinition, config: ClusterConfig, edi
             await asyncio.sleep(STORE_RETRY_INTERVAL_S)
 
 
-async def _publish_record(config: ClusterConfig) -> None:
+async def _save_membership(config: ClusterConfig) -> None:
     rank = config.credentials.tracker.rank
     with closing(StorePool(config)) as pool:
         save = partial(pool.run_on_majority, lambda link: link.call(SaveMembership(), bytes))

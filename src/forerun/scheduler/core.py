@@ -29,10 +29,12 @@ from forerun.messages.peer import (
 from forerun.messages.sources import FindSource, SourceReport
 from forerun.messages.trees import HeldTrees, TreeListing, TreeProgress, Trees
 from forerun.messages.worker import (
+    CachedJobs,
     Cancel,
     Confinement,
     Contained,
     Draining,
+    DropHolds,
     EarlyOffers,
     EndedJobs,
     ExecutionsWaiting,
@@ -45,10 +47,8 @@ from forerun.messages.worker import (
     PartitionKey,
     Ping,
     Pong,
-    Release,
     Replicated,
     Report,
-    RetainedJobs,
     ToolVersions,
     list_replicas,
 )
@@ -173,7 +173,7 @@ class Scheduler:
                     self._replicator.end_request(name, message)
                 case Trees() | TreeListing() | HeldTrees() | TreeProgress() | ToolVersions():
                     registry.tools.record_answer(worker.site, message)
-                case RetainedJobs(job_keys) if self.reaches_stores:
+                case CachedJobs(job_keys) if self.reaches_stores:
                     self.tables.outbox.queue_message(name, _find_ended_jobs(self.partitions.assignments, job_keys))
                 case FindSource() | SourceReport():
                     self._sources.receive_message(worker, message, now)
@@ -203,7 +203,7 @@ class Scheduler:
             self.stale_result_count += len(report.results) + len(report.failures)
             if report.partition_key.job_key in self.partitions.assignments.resumable_keys:
                 self.tables.outbox.queue_message(
-                    worker.name, Release(report.partition_key, list_replicas(report.results))
+                    worker.name, DropHolds(report.partition_key, list_replicas(report.results))
                 )
         self.tables.loads.record_disk_usage(worker.name, report.disk_usage)
         if report.ended_count:
@@ -392,7 +392,7 @@ class Scheduler:
         if reactor := self.partitions.find_reactor(claim):
             reactor.confirm_entry()
 
-    def end_publication(
+    def end_copy_batch(
         self,
         claim: Claim,
         batch_id: int,
@@ -401,7 +401,7 @@ class Scheduler:
         errors: dict[bytes, str] | None = None,
     ) -> None:
         if reactor := self.partitions.find_reactor(claim):
-            reactor.end_publication(batch_id, unavailable_digests, refused_digests, errors or {})
+            reactor.end_copy_batch(batch_id, unavailable_digests, refused_digests, errors or {})
 
     def end_checkpoint_request(self, claim: Claim, store_index: int, reply: HeldCheckpoints | None) -> None:
         if reactor := self.partitions.find_reactor(claim):
@@ -446,7 +446,7 @@ class Scheduler:
     def _write_to_sink(self, changed: list[PartitionReactor], now: float) -> None:
         active, due = self._active, self._due_entries
         for reactor in changed:
-            reactor.start_publications()
+            reactor.start_copy_batches()
             if reactor.key not in due and reactor.is_entry_due(now):
                 due[reactor.key] = -reactor.claim.job.priority, reactor.appended_at
         self._appending = {key for key in self._appending if key in active and active[key].reactor.is_appending}

@@ -35,7 +35,7 @@ from forerun.net.reader_set import ReaderSet
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.partition.failures.sink_checks import CHECK_BATCH_ID
-from forerun.partition.interfaces import Append, Claim, PublishedBlobs
+from forerun.partition.interfaces import Append, BlobLocations, Claim
 from forerun.placement.registry import LIVENESS_INTERVAL_S
 from forerun.placement.tables import Partition
 from forerun.scheduler.connections import NamedConnections
@@ -51,7 +51,7 @@ from forerun.scheduler.stored_outputs import store_outputs
 from forerun.scheduler.tree_queries import TreeQueries
 from forerun.sink.blob_protocol import OversizedBlobError
 from forerun.sink.client import SinkClient
-from forerun.sink.objects.publisher import ObjectPublisher
+from forerun.sink.objects.uploader import ObjectUploader
 from forerun.sink.protocol import STATUS_INTERVAL_S, PinTools
 
 P = ParamSpec("P")
@@ -105,7 +105,7 @@ class SchedulerServer:
             sink, self._workers.by_name, lambda: core.partitions.assignments.generation
         )
         self._preloader = Preloader(sink, self._build_partition)
-        self._objects: dict[Claim, ObjectPublisher] = {}
+        self._objects: dict[Claim, ObjectUploader] = {}
         self._operations: dict[PartitionKey, set[asyncio.Task[None]]] = {}
         self._has_jobs = asyncio.Event()
         self._has_claims = asyncio.Event()
@@ -270,10 +270,10 @@ class SchedulerServer:
         # Not cancelled with its partition, so that the stores refuse and count the append of a replaced owner.
         self._tasks.create_task(self._append_batch(claim, append, self._get_objects(claim)))
 
-    def publish_blobs(
-        self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes], is_required: bool
+    def copy_to_sink(
+        self, claim: Claim, batch_id: int, blobs: BlobLocations, retained_digests: frozenset[bytes], is_required: bool
     ) -> None:
-        self._start_operation(claim, self._publish_blobs(claim, batch_id, blobs, retained_digests, is_required))
+        self._start_operation(claim, self._copy_to_sink(claim, batch_id, blobs, retained_digests, is_required))
 
     def sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:
         self._start_operation(claim, self._sync_checkpoints(claim, store_index, request))
@@ -287,10 +287,10 @@ class SchedulerServer:
     def get_bucket_error(self, claim: Claim) -> str:
         return self._objects[claim].get_error() if claim in self._objects else ""
 
-    def _get_objects(self, claim: Claim) -> ObjectPublisher | None:
+    def _get_objects(self, claim: Claim) -> ObjectUploader | None:
         if self.has_bucket() and claim not in self._objects:
             fence = claim.generation, claim.partition, claim.ownership.epoch
-            self._objects[claim] = self._sink.blobs.create_publisher(claim.job.key, *fence)
+            self._objects[claim] = self._sink.blobs.create_object_uploader(claim.job.key, *fence)
         return self._objects.get(claim)
 
     def pin_tools(self, request: PinTools) -> None:
@@ -336,11 +336,11 @@ class SchedulerServer:
         stored = await read_partition(self._sink, claim, _LOADER)
         return await self._loop.run_in_executor(_LOADER, self._core.partitions.build_partition, claim, stored)
 
-    async def _append_batch(self, claim: Claim, append: Append, objects: ObjectPublisher | None) -> None:
+    async def _append_batch(self, claim: Claim, append: Append, objects: ObjectUploader | None) -> None:
         try:
             names = {}
             if objects:
-                names = await objects.store_objects(append.published, append.retained_digests)
+                names = await objects.store_objects(append.blobs, append.retained_digests)
                 objects.forget_cuts(append.freed_digests)
             await self._sink.append_batch(
                 claim.job,
@@ -349,7 +349,7 @@ class SchedulerServer:
                 append.log_index,
                 append.batch,
                 append.summary,
-                {digest: sources for digest, (_, sources) in append.published.items()},
+                {digest: sources for digest, (_, sources) in append.blobs.items()},
                 claim.generation,
                 append.index,
                 append.retained_digests,
@@ -371,8 +371,8 @@ class SchedulerServer:
                 logger.warning("cannot pin the tools of job %s: %s", request.job.id, error)
                 await asyncio.sleep(SINK_RETRY_INTERVAL_S)
 
-    async def _publish_blobs(
-        self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes], is_required: bool
+    async def _copy_to_sink(
+        self, claim: Claim, batch_id: int, blobs: BlobLocations, retained_digests: frozenset[bytes], is_required: bool
     ) -> None:
         if objects := self._get_objects(claim):
             blobs = await objects.take_large_blobs(blobs, retained_digests, is_check=batch_id == CHECK_BATCH_ID)
@@ -383,12 +383,12 @@ class SchedulerServer:
             if await self._sink.reserve_cut_space(claim.job, sizes, is_required):
                 refused_digests = frozenset()
             admitted = {digest: each for digest, each in blobs.items() if digest not in refused_digests}
-            unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, admitted, retained_digests)
+            unavailable_digests = await self._sink.blobs.copy_to_sink(claim.job, admitted, retained_digests)
         except OversizedBlobError as error:
             errors = dict.fromkeys(error.digests, str(error))
         if batch_id == CHECK_BATCH_ID:  # A lack of space for another copy does not show that a blob is lost.
             refused_digests = await self._sink.blobs.find_missing_digests(refused_digests)
-        self._deliver_event(self._core.end_publication, claim, batch_id, unavailable_digests, refused_digests, errors)
+        self._deliver_event(self._core.end_copy_batch, claim, batch_id, unavailable_digests, refused_digests, errors)
 
     async def _sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:
         reply = None

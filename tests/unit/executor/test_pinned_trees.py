@@ -524,7 +524,7 @@ def test_deletion_of_a_read_only_directory_keeps_the_modes_of_linked_files(tmp_p
 def test_unused_copies_make_way_for_a_listing_on_a_full_disk(harness, start_host, tmp_path, monkeypatch):
     write_file(tmp_path / "old" / "reads", "A" * (4 << 20))
     (worker := start_host()).hold_trees(worker.pin_trees(tmp_path / "old"), is_copied=True)
-    harness.call(worker.executor.release_job, JOB_KEY)
+    harness.call(worker.executor.drop_job, JOB_KEY)
     write_cached_file = cache.TreeCache._write_file
 
     def get_disk_usage(_):
@@ -600,7 +600,7 @@ def test_only_the_copies_that_no_job_holds_are_evicted(harness, start_host, tmp_
     install_program(tmp_path / "other" / "first", "")
     other.report_tree(tmp_path / "other")
     assert list_copies(donor) == copies and tree.read_stdout(donor, "{}/bin/tool") == "v1\n"
-    harness.call(donor.executor.release_job, JOB_KEY)
+    harness.call(donor.executor.drop_job, JOB_KEY)
     assert donor.executor.trees.list_job_keys() == []
     install_program(tmp_path / "other" / "second", "")
     other.report_tree(tmp_path / "other")
@@ -609,7 +609,7 @@ def test_only_the_copies_that_no_job_holds_are_evicted(harness, start_host, tmp_
 
 def test_search_for_unused_copies_does_not_hide_one_from_another_worker(harness, start_host, tmp_path, monkeypatch):
     (tree := Tree(tmp_path / "opt", is_mount=True)).pin(donor := start_host())
-    harness.call(donor.executor.release_job, JOB_KEY)
+    harness.call(donor.executor.drop_job, JOB_KEY)
     shutil.rmtree(tree.root)
     open_copy = cache.PartCopy.__init__
 

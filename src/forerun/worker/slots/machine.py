@@ -25,6 +25,7 @@ from forerun.messages.worker import (
     Demands,
     Discard,
     Dispatch,
+    DropHolds,
     EndedGenerations,
     EndedJobs,
     ForgetPartition,
@@ -35,7 +36,6 @@ from forerun.messages.worker import (
     PartitionKey,
     Ping,
     Pong,
-    Release,
     RenewEarly,
     Replicate,
     Revoke,
@@ -167,9 +167,9 @@ class WorkerSlots:
                     self._cancel_executions(scheduler, message)
                 case Ping(sent_at):
                     self._answer_ping(scheduler, sent_at)
-                case Release(key) | Replicate(key) if key not in self._partitions.by_key:  # Its run has ended.
+                case DropHolds(key) | Replicate(key) if key not in self._partitions.by_key:  # Its run has ended.
                     self._effects.handle_cache_message(scheduler, message)
-                case ForgetPartition() | Release() | Replicate() if not find_owned(message.partition_key, scheduler):
+                case ForgetPartition() | DropHolds() | Replicate() if not find_owned(message.partition_key, scheduler):
                     pass
                 case ForgetPartition(key, has_ended):
                     self._remove_partitions([key] if has_ended else [])
@@ -224,7 +224,7 @@ class WorkerSlots:
             self._drop_executions(lambda partition, _id, _hubs: partition.key in keys)
         for key in keys:
             if replicas := list_replicas(self._results.drop_partition(self._partitions.by_key[key])):
-                self._effects.handle_cache_message("", Release(key, replicas))
+                self._effects.handle_cache_message("", DropHolds(key, replicas))
             self._partitions.remove_partition(key)
             self._grants.release_hold(key.job_key)
 
