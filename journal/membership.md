@@ -44,6 +44,28 @@ Four cases needed a rule:
 
 The moved store's old etcd member stays a voter until its successor is admitted, as after a crash. Adding the successor first would keep three copies throughout, but needs a fourth name in every majority.
 
+## Offline moves
+
+`--offline` refused only if a store answered a request for its status within 1 s. A paused or overloaded store therefore counted as stopped, and the command succeeded beside a
+process under `SIGSTOP`. It now refuses while any store's address accepts a TCP connection, which the kernel does for a process in any state. A local cluster looks at its
+processes instead, because a port that another program has taken is a reason to move a store.
+
+What remains is a majority of stores that runs, but is cut off from the operator and from every node with the new record. Their successors start from copies of their disks, and both sides commit.
+The old side exits at its first contact with the new record, and what it alone committed is only on its disks. With a minority moved, this also needs `recover --without`.
+
+No rule can prevent that and still allow the move. Compare a site that is switched off, whose disks were copied, with one that runs behind a partition, whose disks were copied.
+The command and the new stores receive the same packets and read the same bytes in both. The first is what `--offline` is for, so they must proceed in both.
+
+| Option | Why not |
+| --- | --- |
+| Require every old address to refuse the connection | A machine that is off or has a new address refuses nothing, so the ordinary case could never move. |
+| A majority of the old stores saves the record first | That is the move without `--offline`. |
+| The command locks each data directory and writes the record into it | It fences the directory that it is given, which may be a copy. |
+| A store marks its directory at a clean stop, and only marked directories may move | A crash or a power loss leaves no mark, and needs an override that makes the same statement. An old copy has the mark too. |
+| Old stores hold a lease from the authority | Safety would depend on a clock, and the cluster on the operator's machine. |
+
+So it is a [known issue](bugs/offline-move-of-a-cut-off-majority-forks.md), like the operator's statement in `recover`.
+
 ## Finding the cluster with an old file
 
 A worker dials only schedulers, and a client mostly stores, and all of either may have been replaced. So a worker without a scheduler connects to the stores, and a client without a store to the schedulers.

@@ -12,6 +12,7 @@ import pytest
 from forerun.cluster import changes
 from forerun.cluster.ports import reserve_ports
 from forerun.cluster.provision import PORTS_PER_STORE, issue_certificates
+from forerun.config import load_cluster_config
 from forerun.net.rpc import RpcClient
 from forerun.net.tls import Role
 from forerun.sink.protocol import SaveMembership
@@ -197,3 +198,23 @@ def test_second_store_moves_only_offline_while_the_first_has_not_rejoined(open_c
         cluster.start_nodes(first, second, "store-2")
         cluster.wait_until_ready()
         assert client.read_state("job").state == "running"
+
+
+def test_offline_move_is_refused_while_a_store_is_paused(open_cluster):
+    with open_cluster(scheduler_count=1, worker_count=0) as cluster:
+        operator = Operator(cluster)
+        arguments = "move-store", "store-0", operator.define_process("store-0")[1], "--offline"
+        cluster.kill_nodes("store-0", "store-2")
+        with cluster.keep_paused("store-1"):
+            assert "store-1 answers" in operator.run_command(*arguments, expected_status=2).stderr
+        assert load_cluster_config(operator.directory).get_membership().version == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no packet distinguishes a partition from a power loss")
+def test_offline_move_of_a_majority_is_refused_while_it_is_cut_off(open_cluster):
+    with open_cluster(namespaces=True, scheduler_count=1, worker_count=0) as cluster:
+        operator = Operator(cluster)
+        partition_hosts(cluster, {"operator"}, set(cluster.nodes))
+        for name, expected_status in ("store-0", 0), ("store-1", 2):
+            address = operator.define_process(name)[1]
+            operator.run_command("move-store", name, address, "--offline", expected_status=expected_status)

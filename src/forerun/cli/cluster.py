@@ -200,6 +200,8 @@ def _choose_address(directory: Path, name: str, role: Role, address: str | None)
 def _change_membership(directory: Path, edit: changes.Edit, is_offline: bool) -> Membership:
     if cluster := _find_local_cluster(directory):
         return cluster.change_membership(edit)
+    if is_offline:
+        changes.check_stores_stopped(directory)
     return changes.change_membership(directory, edit, is_offline)
 
 

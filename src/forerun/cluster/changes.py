@@ -1,10 +1,11 @@
 """Changes a cluster's membership: signs the next version, hands it to the stores, and writes it to the files."""
 
 import asyncio
+import socket
 import sys
 import time
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -32,6 +33,8 @@ from forerun.sink.client import SinkClient
 from forerun.sink.pool import OUTAGE_TIMEOUT_S, STORE_RETRY_INTERVAL_S, StorePool, retry_operation
 from forerun.sink.protocol import SaveMembership
 from forerun.sink.quorum import compute_majority
+
+_CONNECTION_TIMEOUT_S = 2.5
 
 # Receives the present record with the next version. Returning it unchanged means that there is nothing to do.
 Edit = Callable[[Membership], Membership]
@@ -96,6 +99,15 @@ def change_membership(directory: Path, edit: Edit, is_offline: bool = False) -> 
             asyncio.run(_save_membership(config))
         write_membership_files(directory, definition)
         return membership
+
+
+def check_stores_stopped(directory: Path) -> None:
+    """The kernel accepts connections for a store that is paused or overloaded, although that answers no request."""
+    with lock_definition(directory) as definition:
+        stores = definition.stores
+    for store in stores:
+        with suppress(OSError), socket.create_connection(parse_address(store.address), _CONNECTION_TIMEOUT_S):
+            raise InvalidInputError(f"--offline needs every store to be stopped, but {store.name} answers")
 
 
 async def _sign_change(definition: ClusterDefinition, config: ClusterConfig, edit: Edit, is_offline: bool) -> bytes:
