@@ -63,13 +63,47 @@ concatenated and unmapped-only files stayed valid. But these passed silently wit
 | `x.csi` beside `x.bam` and `x.bcf` was taken for the BAM's. | Two candidates of one kind fail the task. |
 | `cksum out/x.vcf > out/CKSUMS` | A name may be relative to a directory above or below the list. |
 
-Three cases cannot be recognized, and the manual names them: a size in a manifest is any number, an unknown index is any binary file, and an index that another task
-downloads is not among this task's files. Refusing every binary file named after a changed one would refuse `x.bam.bw`. Editing only dates of the execution's own time would
-spare downloads, but needs each tool's date format and time zone; it was not built.
-
 ### gzip
 
 Only inflation finds the later members. A search for bytes that resemble a dated header ran at 1.3 to 1.5 GB/s, so only a file with a match is inflated.
+
+## Descriptions of the original bytes
+
+Three cases then still passed with a stale companion: a size in a manifest, an index in a tool's own format, and an index that another task downloads.
+The audit catches the first two only if the originals have different lengths. For a small file from `bcftools view -Oz`, they had in 70 of 200 pairs of dates
+up to 10 s apart, and in 79 of 200 up to 10 minutes apart. So a stale size passes at the first or second attempt. We looked for one rule in place of the cases.
+
+| Rule | Outcome |
+| --- | --- |
+| Edits keep every length and offset | It cannot apply to those 35 to 40% of pairs, so an ordinary `.vcf.gz` would fail that many audits. It would do for plain text with a date of fixed length, as a second mechanism for the rarer format. |
+| Filters decide only the comparison, and the primary's bytes are kept | Sound, but it releases bytes that nobody compared (P1, invariant 10). Every audit of a consumer would also have to fetch the primary's copy. |
+| The audit pads its file to the primary's original length | Sound for sizes and offsets: a description is then valid, or it differs. But the audit would depend on what the primary reported, where now the two are independent and concurrent. That is another audit, and unknown checksums would stay stale. |
+| Rewrite a file only if every other output is provably independent of it | Bytes prove nothing: `4711` is a count of reads or an offset. It would refuse a VCF beside any log, and Mutect2's `.stats`. |
+| Prove independence by who read the file | `stat` is a lookup, which is no longer traced. One process writes both a BAM and its index, and `bcftools stats` reads a file without describing its bytes. |
+| Remove only dates of the execution's own time | It would spare unpacked files too, but needs each tool's date format and time zone, and says nothing on temporary names. |
+| The header's filters do not rewrite the outputs of a task with `network` | **Built.** Only such a task can download, so the third case needs an explicit `normalize` on that task. A date that it writes itself fails the audit, which is visible. |
+
+### Why no rule covers the rest
+
+A filter sees only one execution's inputs and outputs. Take `x.vcf.gz` with a date, and a file `n` that holds a number. One script wrote a count there, and another an
+offset into `x.vcf.gz`. Both can leave the same bytes, so a rule treats them alike, and it has three choices:
+
+1. It refuses, or leaves the date. The first script is ordinary input, and then fails.
+2. It keeps every offset. Two originals of different lengths then stay different, and the first script fails over a third of its audits.
+3. It moves the records. The second script's `n` is then stale.
+
+The same holds if `n` comes from another task that unpacks the same archive, and then not even a refusal of every second output would help. Only the script's
+author knows which it is. So the third choice stays, as a [known issue](bugs/normalize-unrecognized-description-is-stale.md) of an option that is off by default.
+
+### What narrows it
+
+The list of seven index suffixes is gone. An output that refers to a changed file is now tested by value, as digests are, whatever its format:
+
+- It holds the file's old size as a decimal number, and has the file's name in its path or text.
+- It is named after a VCF, BCF, SAM, BAM or CRAM file, and its first 4 KiB are binary or hold the old offset of the first record.
+
+Either fails the task. These are detections, not a rule. The name is required because a table of depths holds every small number. The price is that `x.bam.bw` is refused
+if `x.bam` changes, and so is a report in which one of those two numbers occurs by coincidence.
 
 ## The order of directories
 

@@ -3,6 +3,7 @@
 import hashlib
 import posixpath
 import re
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
@@ -15,12 +16,12 @@ from forerun.normalize.cram import CRAM_MAGICS
 from forerun.normalize.edits import NormalizationError, iterate_chunks
 from forerun.normalize.indexes import INDEX_FORMATS, IndexFormat
 from forerun.normalize.relocation import Relocation
-from forerun.normalize.workspace import FORMAT_ERRORS, Workspace, open_content
+from forerun.normalize.workspace import FORMAT_ERRORS, HEAD_BYTES, Workspace, open_content
 from forerun.outputs import OutputFile
 
 MAX_CHECKSUM_FILE_BYTES = 4 << 20
 
-_OTHER_INDEX_SUFFIXES = (".fai", ".gbi", ".pbi", ".sbi", ".splitting-bai", ".ssi", ".bni")
+_INTEGER = re.compile(rb"(?<![\w.])\d+(?!\w|\.\d)")
 _INDEX_HEAD_BYTES = 128
 _CRAI_LINE = re.compile(rb"(?:-?\d+\t){3}(\d{1,19})\t\d+\t\d+\n")
 _SIGNATURE_SUFFIXES = (".asc", ".sig", ".sign", ".minisig", ".p7s")
@@ -42,12 +43,18 @@ _REMEDY = "create it in a later task, or set `normalize` to [] for this one"
 def update_indexes(workspace: Workspace, relocations: dict[str, Relocation]) -> None:
     # The filter `gzip` moves nothing.
     moved_paths = {path for path, names in workspace.filter_names.items() if names != {"gzip"}}
+    paths_by_size = defaultdict[bytes, list[str]](list)
+    for path in sorted(moved_paths & workspace.files.keys()):
+        if (size := workspace.originals[path].size) != workspace.files[path].size:
+            paths_by_size[b"%d" % size].append(path)
     for path in list(workspace.files) if moved_paths else ():
         stem, suffix = posixpath.splitext(path)
-        if suffix in _OTHER_INDEX_SUFFIXES and stem in moved_paths:
-            raise _build_error(workspace, path, stem, "the format of this index is not supported")
         recognized_format = _recognize_index(workspace, path, relocations)
         if not (index_format := recognized_format or INDEX_FORMATS.get(suffix)):
+            if path not in moved_paths:
+                _check_sizes(workspace, path, paths_by_size)
+                if stem in relocations and _may_be_index(workspace, path, relocations[stem]):
+                    raise _build_error(workspace, path, stem, "it may be an index in a format that is not supported")
             continue
         names = (stem + each for each in ("", *index_format.data_suffixes))
         kinds = {each: _get_kind(workspace, each) for each in names if each != path and each in workspace.files}
@@ -61,6 +68,23 @@ def update_indexes(workspace: Workspace, relocations: dict[str, Relocation]) -> 
         elif not data_path and (recognized_format or not index_format.magic):
             for other_path in (each for each in relocations if relocations[each].kind in index_format.kinds):
                 raise _build_error(workspace, path, other_path, "this index may belong to it, under another name")
+
+
+def _check_sizes(workspace: Workspace, path: str, paths_by_size: dict[bytes, list[str]]) -> None:
+    """A size is not replaced like a digest, because an equal number may be a coincidence."""
+    text = _read_text(workspace, path) if paths_by_size else b""
+    for size in sorted(paths_by_size.keys() & _INTEGER.findall(text)):
+        for data_path in paths_by_size[size]:
+            if (name := posixpath.basename(data_path)) in path or name.encode() in text:
+                raise _build_error(workspace, path, data_path, f"it holds that file's old size, {size.decode()}")
+
+
+def _may_be_index(workspace: Workspace, path: str, relocation: Relocation) -> bool:
+    """Return whether the file is binary, or starts with text that holds the old offset of the first record."""
+    with suppress(*FORMAT_ERRORS), workspace.open_file(workspace.files[path]) as file:
+        head = open_content(file).read(HEAD_BYTES)
+        return b"\0" in head or b"%d" % relocation.first_record_offset in _INTEGER.findall(head)
+    return True
 
 
 def _recognize_index(workspace: Workspace, path: str, relocations: dict[str, Relocation]) -> IndexFormat | None:

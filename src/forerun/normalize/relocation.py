@@ -63,6 +63,11 @@ class Relocation:
     def is_recompressed(self) -> bool:
         return self.kind == "bgzf" and self.old_end == self.old_size
 
+    @property
+    def first_record_offset(self) -> int:
+        """As an index of the old file has it."""
+        return self.old_blocks.get_virtual_offset(self.header_end) if self.kind == "bgzf" else self.old_end
+
     def move_offset(self, offset: int) -> int:
         if offset and not self.old_end <= offset <= self.old_size:
             raise MalformedFileError(f"the offset {offset:,} is not that of a record in the file")

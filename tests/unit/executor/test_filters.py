@@ -91,3 +91,15 @@ def test_directories_are_listed_in_order_of_name(worker, method, directory):
         request = replace(create_command(script, inputs=[source], **options), directory_order=-1)
         (file,) = worker.run(request).output.files
         assert worker.read_file(file).decode().split() == [*"abcd"[::order], *NAMES[::order]]
+
+
+def test_task_with_the_network_has_only_its_own_filters_because_another_may_download_the_index(worker):
+    request = create_command(WRITE_VCF % ("1", 0, "out"), filters=FILTERS)
+    spec = replace(request.spec, network=True)
+
+    inherited, own = (
+        worker.run(replace(request, spec=each)).output.files[0].data
+        for each in (spec, replace(spec, has_own_filters=True, own_filters=FILTERS))
+    )
+
+    assert (inherited, own) == (b"##fileformat=VCFv4.2\n##fileDate=1\n#CHROM\n", HEADER)

@@ -207,7 +207,6 @@ def indexed_files(tmp_path_factory):
     [
         ("indexes/x.vcf.gz.tbi", "under another name"),
         ("index", "under another name"),
-        ("x.vcf.gz.sbi", "not supported"),
         ("x.vcf.gz.idx", "not supported"),
         ("x.vcf.gz.gzi", "is invalid"),
         ("x.vcf.gz.sig", "no MD5"),

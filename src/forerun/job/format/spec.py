@@ -6,6 +6,7 @@ from msgspec import Struct, msgpack, structs
 
 from forerun.formats import StoredFormat
 from forerun.images.summary import ImageSummary
+from forerun.normalize.names import DIRECTORY_ORDER
 from forerun.resources import Resources
 
 # Raise this with any change to what a command can observe in its sandbox. Results of another version are not reused.
@@ -216,6 +217,9 @@ def decode_settings(data: bytes) -> JobSettings:
 
 def get_task_settings(settings: JobSettings, spec: CommandSpec) -> JobSettings:
     """Return settings with the mounts, environment, image and filters that apply to the task."""
+    if spec.network:  # Another task may download the index or the checksum of a file that this one downloads.
+        filters = {name: version for name, version in settings.filters.items() if name == DIRECTORY_ORDER}
+        settings = structs.replace(settings, filters=filters)
     if not (spec.mounts or spec.environment or spec.image or spec.inverts_entrypoint or spec.has_own_filters):
         return settings
     return structs.replace(
