@@ -78,7 +78,7 @@ async def measure_nights(directory, server, arguments):
             report_step(f"night {night}")
         assert await reader.find_objects(names) == names
         report_step("find every object")
-        publisher = cluster.scheduler.blobs.create_publisher(job.key, 0, 0, 1)
+        publisher = cluster.scheduler.blobs.create_object_uploader(job.key, 0, 0, 1)
         digests = list(names)[: arguments.stored]
         assert len(await publisher.store_objects(dict.fromkeys(digests, (SIZE, ())), ())) == len(digests)
         report_step(f"reuse {len(digests)}")

@@ -45,7 +45,7 @@ async def measure_publication(directory):
         job = await cluster.submit_job("job")
         for name, half in (("new connections", items[:BLOB_COUNT]), ("open connections", items[BLOB_COUNT:])):
             started_at = time.monotonic()
-            calls = (sink.publish_blobs(job, dict(half[index::SCHEDULER_COUNT])) for index, sink in enumerate(sinks))
+            calls = (sink.copy_to_sink(job, dict(half[index::SCHEDULER_COUNT])) for index, sink in enumerate(sinks))
             assert not any(await asyncio.gather(*calls))
             print(f"{name}: {BLOB_COUNT / (time.monotonic() - started_at):.0f} blobs/s")
 

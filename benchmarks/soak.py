@@ -33,7 +33,7 @@ from forerun.workloads.generate import Task, Workload
 
 FAULTS = [(action, role) for action in ("kill", "pause") for role in ("worker", "scheduler", "store")]
 FAULT_DURATION_S = 4.0
-RETAINED_JOB_COUNT = 2
+STORED_JOB_COUNT = 2
 CLEANUP_DELAY_S = 1.0  # Nodes release a job's resources asynchronously.
 LARGE_CHAIN_COUNT = 8
 LARGE_CHAIN_LENGTH = 3
@@ -169,8 +169,8 @@ def main() -> int:
             ledger = job_file.with_suffix(".ledger")
             client.export_results(report.job_id, ledger=ledger)
             ledger_checks.append(pool.submit(count_violations, job_file, ledger))
-            if job_index >= RETAINED_JOB_COUNT:
-                client.delete(f"soak-{job_index - RETAINED_JOB_COUNT}")
+            if job_index >= STORED_JOB_COUNT:
+                client.delete(f"soak-{job_index - STORED_JOB_COUNT}")
             cluster.wait_until_ready()
             time.sleep(CLEANUP_DELAY_S)
             samples.append(measure_resources(cluster, client))

@@ -142,7 +142,7 @@ async def measure_publication(cluster):
     for index in range(3):
         job = await cluster.submit_job(f"publication-{index}")
         async with serve_worker_blobs(cluster, [os.urandom(5120) for _ in range(4000)]) as (sources, digests):
-            publication = cluster.scheduler.blobs.publish_blobs(job, dict.fromkeys(digests, (5120, sources)))
+            publication = cluster.scheduler.blobs.copy_to_sink(job, dict.fromkeys(digests, (5120, sources)))
             publication_durations_s.append(await measure_duration(publication))
         with tempfile.TemporaryDirectory() as directory:
             download = cluster.client.blobs.download_blobs({Path(directory, each.hex()): each for each in digests})

@@ -183,7 +183,7 @@ MUTATIONS = {
     ),
     # The durable frontier
     "commit-output-that-is-gone": edit_source(
-        "partition/commit/publication", "if unavailable.isdisjoint(", "if True or unavailable.isdisjoint("
+        "partition/commit/copier", "if unavailable.isdisjoint(", "if True or unavailable.isdisjoint("
     ),
     "exempt-synthetic-output-from-cut": edit_source(
         "partition/commit/cuts", "if outputs.needs_copy(each)]", "if outputs.needs_copy(each) and each.command]"

@@ -20,7 +20,7 @@ import numpy as np
 from benchmarks.loss_model import Loss, Model
 from experiments.slots.simulate import sort_tasks
 from experiments.slots.unchecked import disable_checks
-from experiments.turnover.compare import Links, TaskWithoutAncestors, print_progress, release_holds, skip_call
+from experiments.turnover.compare import Links, TaskWithoutAncestors, drop_holds, print_progress, skip_call
 from forerun.job.compile.partitioning import choose_partition_count
 from forerun.workloads.check_ledger import Task
 from forerun.workloads.generate import Workload
@@ -105,7 +105,7 @@ def run_night(arguments, scenario, seed):
             (scheduler, "check_sent_batch", skip_call),
             (scheduler, "check_checkpoints", skip_call),
             (jobs, "Task", TaskWithoutAncestors),
-            (Executor, "release_holds", release_holds),
+            (Executor, "drop_holds", drop_holds),
             (Executor, "release_inputs", skip_call),
             (Executor, "hold_inputs", stage_inputs),
             (Executor, "replicate_outputs", links.delay_routine(Executor.replicate_outputs, lambda each: each.outputs)),

@@ -11,7 +11,7 @@ class NullChecker:
         self.workers, self.lineages = {}, {}
 
     def defer_check(self, check, *arguments):
-        if check.__name__ == "_start_publication":
+        if check.__name__ == "_start_copy_batch":
             check(*arguments)
 
     def record_received_frame(self, *_):

@@ -53,7 +53,7 @@ class NoChecker:
     def defer_check(self, check, *arguments):
         check(*arguments)
 
-    def check_publication(self, *_arguments):
+    def check_copy_batch(self, *_arguments):
         return []
 
 
@@ -62,7 +62,7 @@ class TaskWithoutAncestors(jobs.Task):
         super().__init__(*arguments, inputs=[], **options)
 
 
-def release_holds(executor, keys):
+def drop_holds(executor, keys):
     """Keeps released blobs, as a real worker with free space does."""
     for key in keys:
         executor.holds.pop(key, None)
@@ -146,7 +146,7 @@ def run_night(arguments, variant, mode, seed):
             (sink, "check_durable_frontier", skip_call),
             (sink, "check_outcome", skip_call),
             (jobs, "Task", TaskWithoutAncestors),
-            (Executor, "release_holds", release_holds),
+            (Executor, "drop_holds", drop_holds),
             (Executor, "hold_inputs", links.delay_routine(Executor.hold_inputs, lambda each: each.inputs)),
             (Executor, "replicate_outputs", links.delay_routine(Executor.replicate_outputs, lambda each: each.outputs)),
             (RedoCosts, "add_verified", observe_verified),

@@ -33,7 +33,7 @@ def raise_descriptor_limit() -> None:
 
 
 def limit_malloc_arenas() -> None:
-    """Make threads share one arena. Otherwise each pool thread retains its own freed buffers; see journal/soak.md."""
+    """Make threads share one arena. Otherwise each pool thread keeps its own freed buffers; see journal/soak.md."""
     _set_malloc_option(_M_ARENA_MAX, 1)
 
 
@@ -42,7 +42,7 @@ def fix_mmap_threshold() -> None:
     _set_malloc_option(_M_MMAP_THRESHOLD, 256 << 10)
 
 
-def retain_transfer_buffers() -> None:
+def reuse_transfer_buffers() -> None:
     """Reuse the memory of 1 MiB pieces instead of faulting in new pages for each; see journal/broadcast.md."""
     _set_malloc_option(_M_MMAP_THRESHOLD, 2 << 20)
     _set_malloc_option(_M_TRIM_THRESHOLD, 8 << 20)

@@ -13,7 +13,7 @@ import pytest
 from forerun.blobs.client import BlobClient
 from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
 from forerun.net.tls import Role
-from forerun.sink.blob_protocol import PublishBlobs, get_result_bucket
+from forerun.sink.blob_protocol import PullOutputs, get_result_bucket
 from forerun.sink.protocol import ProbeResult, ProbeStore
 from forerun.store.disk.window import SEGMENT_BYTES, WINDOW_BYTES
 from forerun.store.etcd.credentials import get_client_context
@@ -37,8 +37,8 @@ def measure_temporary_files(data_dir):
     return sum(path.stat().st_size for path in paths)
 
 
-async def publish_blobs(cluster, job, blobs, sources):
-    request = PublishBlobs(get_result_bucket(job), dict.fromkeys(blobs, sources))
+async def copy_to_sink(cluster, job, blobs, sources):
+    request = PullOutputs(get_result_bucket(job), dict.fromkeys(blobs, sources))
     assert await cluster.call_store(Role.SCHEDULER, request, list[bytes]) == []
 
 
@@ -57,7 +57,7 @@ async def upload_blobs(cluster, job, blobs, sources):
         await asyncio.gather(*(client.upload_blobs(address, "0" * 32, dict([item])) for item in blobs.items()))
 
 
-@pytest.mark.parametrize("write_blobs", [publish_blobs, add_checkpoints, upload_blobs])
+@pytest.mark.parametrize("write_blobs", [copy_to_sink, add_checkpoints, upload_blobs])
 @run_async
 async def test_store_writes_only_a_window_ahead_of_its_flushes(tmp_path, write_blobs):
     blobs = {sha256(data := os.urandom(4 * SEGMENT_BYTES)).digest(): data for _ in range(4)}
@@ -85,7 +85,7 @@ async def test_result_in_transit_takes_its_space_once(tmp_path):
     ):
         job = await cluster.submit_job("large")
         await cluster.kill_stores("store-2")  # Every majority then includes store-0.
-        copy = asyncio.create_task(publish_blobs(cluster, job, digests, addresses))
+        copy = asyncio.create_task(copy_to_sink(cluster, job, digests, addresses))
         job_count = 0
         while not copy.done():
             await cluster.submit_job(f"small-{(job_count := job_count + 1)}")

@@ -143,14 +143,14 @@ async def test_published_blobs(tmp_path):
         writer = await cluster.claim_partition(job)
         contents = [os.urandom(size) for size in (5000, 3 << 20, 5000)]
         async with serve_worker_blobs(cluster, contents) as (sources, (early, large, lost)):
-            assert await cluster.scheduler.blobs.publish_blobs(job, {early: (5000, sources)}) == []
+            assert await cluster.scheduler.blobs.copy_to_sink(job, {early: (5000, sources)}) == []
             await writer.append_batch({large: sources})
         with pytest.raises(BlobUnavailableError):
             await writer.append_batch({early: sources, lost: sources})
         await wait_until(lambda: all({early, large} <= cluster.list_blobs(name) for name in cluster.stores))
 
         await cluster.kill_stores("store-1")
-        assert await cluster.scheduler.blobs.publish_blobs(job, dict.fromkeys([early, lost], (5000, sources))) == [lost]
+        assert await cluster.scheduler.blobs.copy_to_sink(job, dict.fromkeys([early, lost], (5000, sources))) == [lost]
         await writer.append_batch({early: sources})
         await writer.check_log()
         assert [await cluster.client.read_blob(digest) for digest in (early, large)] == contents[:2]
@@ -166,7 +166,7 @@ async def test_roles_heartbeats_and_metrics(tmp_path):
             (protocol.AppendBatch(job, 0, ownership, 0, entry, PartitionSummary(), blobs), {Role.SCHEDULER}),
             (protocol.ClaimPartition(job, 0, ownership), {Role.SCHEDULER}),
             (protocol.ExchangeHeartbeat("a", Heartbeat(1, 1, 1)), {Role.SCHEDULER}),
-            (blob_protocol.PublishBlobs(bucket := "0" * 32, {}), {Role.SCHEDULER}),
+            (blob_protocol.PullOutputs(bucket := "0" * 32, {}), {Role.SCHEDULER}),
             (blob_protocol.PrepareUpload(bucket, []), {Role.CLIENT, Role.SCHEDULER}),
             (protocol.SubmitJob(job, blobs, 0), {Role.CLIENT}),
             (protocol.CancelJob(job), {Role.CLIENT}),

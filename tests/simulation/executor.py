@@ -69,7 +69,7 @@ class Executor:
         for digest in digests:
             self._durable_times[digest] = min(self._durable_times[digest], self._flush_at + duration_s)
 
-    def release_holds(self, keys):
+    def drop_holds(self, keys):
         for key in keys:
             self.holds.pop(key, None)
         self.blobs &= set().union(*self.holds.values(), *self._held_inputs)
@@ -105,7 +105,7 @@ class Executor:
 
     def release_inputs(self, request):
         self._held_inputs.remove(list_input_blobs(request))
-        self.release_holds([])
+        self.drop_holds([])
 
     def run_request(self, request, role, attempt_id, slowdown):
         """A routine that returns (output, input digest, CommandRecord or None) or raises ExecutionError."""

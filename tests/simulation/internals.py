@@ -41,10 +41,10 @@ SMALL_LIMITS = {
     "SAMPLE_SIZE": 1,
     "MAX_STARTS_PER_STEP": 2,
     "MAX_INLINE_INPUT_BYTES": 96,
-    "RETAINED_REVOCATION_COUNT": 1,
+    "MAX_REVOCATION_COUNT": 1,
     "MAX_UNFIT_COUNT": 2,
     "MAX_DEMAND_COUNT": 2,
-    "MAX_PUBLICATION_BLOBS": 2,
+    "MAX_COPY_BATCH_BLOBS": 2,
     "MAX_BATCH_FILES": 2,
     "MAX_MESSAGE_BYTES": 50,
     "MAX_MATCHES_PER_TICK": 2,
@@ -188,7 +188,7 @@ def get_early_job_id(slots, early_key):
 
 
 def list_retained_results(slots, job_key):
-    return [key for key, each in slots._results._retained.items() if each.partition.key.job_key == job_key]
+    return [key for key, each in slots._results._buffered.items() if each.partition.key.job_key == job_key]
 
 
 def find_partition_leaks(partition, kept_tasks=()):
@@ -208,7 +208,7 @@ def find_partition_leaks(partition, kept_tasks=()):
         live_count=parts.tasks.live_count,
         running_count=parts.tasks.running_count,
         uncommitted_count=parts.commits.uncommitted_count,
-        publishing=parts.publisher.requested,
+        publishing=parts.copier.requested,
         missing=parts.recovery.missing,
         cuts=[vertex for vertex in parts.cuts.blobs if vertex not in kept],
         histories=parts.attempts.histories,
@@ -239,7 +239,7 @@ def find_worker_leaks(slots, hello):
         executions=not slots.is_idle,
         jobs=slots.list_job_keys(),
         early_executions=list(slots._early._entries),
-        results=list(slots._results._retained),
+        results=list(slots._results._buffered),
         slots=hello.slots - slots._free_slots,
         memory_mb=hello.memory_mb - slots._free_memory_mb,
     )

@@ -196,7 +196,7 @@ class LineageChecker:
         self._probe.observe_launches(self._record_launches)
         self._hubs_verified_at_launch = {}  # By attempt id: what list_newly_verified_hubs returned at its launch.
         self._live = {}
-        self._released = {}
+        self._verified = {}
         self._left_by_drain = set()
         self._audited = {}  # A subset of _live.
         self._reported = []  # Attempts with a result or an error since the last check.
@@ -239,7 +239,7 @@ class LineageChecker:
         return not is_replaced_owner and self._probe.is_committed(attempt.task.index)
 
     def has_released_inputs(self, attempt):
-        return all(self._released.get(parent.task.index) is parent for parent in attempt.parents)
+        return all(self._verified.get(parent.task.index) is parent for parent in attempt.parents)
 
     def _has_current_inputs(self, attempt):
         """The remote inputs of a logged row are committed, even if a new owner has not heard of them."""
@@ -249,7 +249,7 @@ class LineageChecker:
         return all(self._find_current(parent.task) is parent for parent in parents)
 
     def _find_current(self, task):
-        return self._live.get(task.index) or self._released.get(task.index)
+        return self._live.get(task.index) or self._verified.get(task.index)
 
     def _is_own(self, task):
         return task.partition == self._claim.partition
@@ -269,8 +269,8 @@ class LineageChecker:
             if state == "committed":
                 attempt = task.committed_attempt
                 require(attempt, "P4", "{} counts as committed, but the sink does not hold it", task)
-            if self._released.get(index, attempt) is not attempt:
-                revoked.append(self._released.pop(index))
+            if self._verified.get(index, attempt) is not attempt:
+                revoked.append(self._verified.pop(index))
             if is_restored := attempt and attempt.is_restored_in(self.epoch):
                 attempt.progress[self.epoch] = attempt.logged_progress
             if attempt and self._is_own(task) and state != "committed" and attempt is not previous:
@@ -279,7 +279,7 @@ class LineageChecker:
             if attempt and self._is_own(task):
                 attempt.current_epochs.add(self.epoch)
             if state in ("verified", "committed"):
-                self._released[index] = attempt
+                self._verified[index] = attempt
                 verified += [attempt] * (state == "verified")
             elif attempt_id and attempt is None:
                 launched.append((task, attempt_id))
@@ -386,7 +386,7 @@ class LineageChecker:
             attempt.current_epochs.remove(self.epoch)
             self._counts["revoked attempts"] += 1
         revoked_ids = {attempt.id for attempt in revoked}
-        for attempt in self._released.values() if revoked else ():
+        for attempt in self._verified.values() if revoked else ():
             is_intact = revoked_ids.isdisjoint(attempt.local_ancestors) or not self._is_own(attempt.task)
             require(is_intact, "rollback missed", "{} survives the revocation of an ancestor", attempt)
 
@@ -500,14 +500,14 @@ class LineageChecker:
     def _has_step_never_agreed(self, task):
         """No task of the partition's step is verified in this job, and two of them have failed all their audits."""
         members = [each for each in self.job.list_step_tasks(task) if self._is_own(each)]
-        released = filter(None, (self._released.get(each.index) for each in members))
+        released = filter(None, (self._verified.get(each.index) for each in members))
         exhausted = [each for each in members if self._mismatch_counts[each.index] >= MIN_COMMAND_MISMATCH_COUNT]
         return task.program.is_command and all(attempt.origin for attempt in released) and len(exhausted) > 1
 
     def _has_whole_step_failed(self, task):
         """No task of the partition's step is verified in this job, and one of them has used all its retries."""
         members = [each for each in self.job.list_step_tasks(task) if self._is_own(each)]
-        released = filter(None, (self._released.get(each.index) for each in members))
+        released = filter(None, (self._verified.get(each.index) for each in members))
         return all(attempt.origin for attempt in released) and any(
             self._error_counts[each.index] >= MIN_ERROR_COUNT for each in members
         )
@@ -566,11 +566,11 @@ class LineageChecker:
         for attempt, explanation in zip(attempts, explain_tasks(self._scheduler.core, request), strict=True):
             tag = {make_attempt_id(task, number) for task, number, _ in explanation.tag}
             tag.update(self._live[task].id for task in explanation.remote_inputs)
-            expected = {key for key, each in attempt.local_ancestors.items() if each.task.index not in self._released}
+            expected = {key for key, each in attempt.local_ancestors.items() if each.task.index not in self._verified}
             for (
                 each
             ) in attempt.local_ancestors.values():  # A new owner may not know yet that a remote one is committed.
-                if each.task.index in self._released and self._is_own(each.task):
+                if each.task.index in self._verified and self._is_own(each.task):
                     expected -= each.ancestors.keys() - tag
             expected.add(attempt.id)
             for each in attempt.local_ancestors.values():  # A restored row is live before its remote inputs are known.

@@ -210,14 +210,14 @@ class SchedulerProcess(Process):
         self.loop.trace_event(self.name, "learns the outcome of an append to", claim.key, is_committed)
         self._deliver_event(self.core.confirm_commit if is_committed else self.core.abandon_partition, claim)
 
-    def _start_publication(self, claim, batch_id, blobs, *options):
-        attempts = self.checker.check_publication(claim, blobs)
-        self._start_operation(claim, self._publish_blobs(claim, batch_id, attempts, blobs, *options))
+    def _start_copy_batch(self, claim, batch_id, blobs, *options):
+        attempts = self.checker.check_copy_batch(claim, blobs)
+        self._start_operation(claim, self._copy_to_sink(claim, batch_id, attempts, blobs, *options))
 
-    def _publish_blobs(self, claim, batch_id, attempts, blobs, *options):
+    def _copy_to_sink(self, claim, batch_id, attempts, blobs, *options):
         yield self._sink.storage.compute_copy_duration_s(blobs)
         request = blobs, *options
-        while not (outcome := (yield from self._repeat_request(self._sink.publish_blobs, claim.job.key, *request))):
+        while not (outcome := (yield from self._repeat_request(self._sink.copy_to_sink, claim.job.key, *request))):
             yield RETRY_INTERVAL_S
         unavailable, refused, errors = outcome
         if batch_id == CHECK_BATCH_ID:
@@ -225,7 +225,7 @@ class SchedulerProcess(Process):
         self.loop.trace_event(self.name, "learns that a publication of", claim.key, "has the outcome", outcome)
         for attempt in attempts:
             attempt.is_unavailable |= not set(unavailable).isdisjoint(list_blobs(attempt.expected_output))
-        self._deliver_event(self.core.end_publication, claim, batch_id, unavailable, refused, errors)
+        self._deliver_event(self.core.end_copy_batch, claim, batch_id, unavailable, refused, errors)
 
     def _sync_checkpoints(self, claim, store_index, request):
         store = self._cluster.checkpoint_stores[store_index]
@@ -269,8 +269,8 @@ class SchedulerProcess(Process):
         self.checker.defer_check(check_sent_batch, self._sink.jobs[claim.job.key], claim.ownership.epoch, append.batch)
         self._start_operation(claim, self._append_batch(claim, append))
 
-    def publish_blobs(self, claim, batch_id, blobs, retained_digests, is_required):
-        self.checker.defer_check(self._start_publication, claim, batch_id, blobs, retained_digests, is_required)
+    def copy_to_sink(self, claim, batch_id, blobs, retained_digests, is_required):
+        self.checker.defer_check(self._start_copy_batch, claim, batch_id, blobs, retained_digests, is_required)
 
     def sync_checkpoints(self, claim, store_index, request):
         self.checker.defer_check(check_checkpoints, self._sink.jobs[claim.job.key], request)

@@ -217,7 +217,7 @@ class SchedulerChecker:
             return True
         return _record_result(lineage, execution, outcome)
 
-    def check_publication(self, claim, digests):
+    def check_copy_batch(self, claim, digests):
         """Returns the attempts that the blobs belong to."""
         tasks = [task for task in self._jobs[claim.job.key].tasks if task.partition == claim.partition]
         attempts = [attempt for task in tasks for attempt in task.attempts if attempt.is_verified]

@@ -194,8 +194,8 @@ class Sink:
             del self.worker_records[name]
         self._add_revision()
 
-    def publish_blobs(self, job_key, blobs, cut_digests, is_required):
-        """Return the arguments of Scheduler.end_publication, or None while results wait for space."""
+    def copy_to_sink(self, job_key, blobs, cut_digests, is_required):
+        """Return the arguments of Scheduler.end_copy_batch, or None while results wait for space."""
         storage, running_keys = self.storage, [key for key, job in self.jobs.items() if job.is_running]
         oversized = [digest for digest, (size, _) in blobs.items() if size > storage.max_blob_bytes]
         if oversized and (is_required or not cut_digests):
@@ -217,7 +217,7 @@ class Sink:
         if not self._is_current(claim) or append.log_index != len(log):
             self.counts["fenced appends"] += 1
             return False
-        if self.storage.copy_blobs(claim.job.key, append.published, append.retained_digests):
+        if self.storage.copy_blobs(claim.job.key, append.blobs, append.retained_digests):
             return False
         self._loop.trace_event("partition", claim.key, "commits", append)
         log.append(append.batch)

@@ -91,7 +91,7 @@ class BlobStorage:
 
     def apply_entry(self, job_key, partition, append):
         """A freed blob goes at once, which is the worst case."""
-        for digest in append.published:
+        for digest in append.blobs:
             self._holders[job_key, digest].add(partition if digest in append.retained_digests else _RESULT)
         for digest in append.freed_digests:
             self._holders[job_key, digest].discard(partition)

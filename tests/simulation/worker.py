@@ -11,16 +11,16 @@ from msgspec import msgpack
 from forerun.messages.trees import GetTreeListing, GetTrees, HoldTrees
 from forerun.messages.worker import (
     COMPARE,
+    CachedJobs,
     Draining,
     DrainProgress,
+    DropHolds,
     EndedJobs,
     ErrorKind,
     GetToolVersions,
     Hello,
-    Release,
     Replicate,
     Replicated,
-    RetainedJobs,
     ToWorker,
 )
 from forerun.outputs import compute_output_digest
@@ -124,7 +124,7 @@ class WorkerProcess(Process):
             job_keys = sorted({key[0] for key in self.executor.holds} | self.slots.list_job_keys())
             self._handover.record_jobs(job_keys, self.loop.now)
             if job_keys and self._endpoints:
-                list(self._endpoints.values())[query_index % len(self._endpoints)].send_frame([RetainedJobs(job_keys)])
+                list(self._endpoints.values())[query_index % len(self._endpoints)].send_frame([CachedJobs(job_keys)])
 
     def drain_executions(self, on_drained):
         """A routine that takes no more executions, and calls on_drained when the present ones are reported."""
@@ -229,10 +229,10 @@ class WorkerProcess(Process):
 
     def handle_cache_message(self, scheduler, message):
         match message:
-            case Release(key, replicas):
-                self.executor.release_holds([(*key, *replica) for replica in replicas])
+            case DropHolds(key, replicas):
+                self.executor.drop_holds([(*key, *replica) for replica in replicas])
             case EndedJobs(job_keys):
-                self.executor.release_holds([key for key in self.executor.holds if key[0] in job_keys])
+                self.executor.drop_holds([key for key in self.executor.holds if key[0] in job_keys])
             case DrainProgress():
                 self._handover.record_progress(scheduler, message, self.loop.now)
             case GetTrees() | GetTreeListing() | HoldTrees() | GetToolVersions():

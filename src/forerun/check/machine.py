@@ -110,8 +110,8 @@ class Machine:
                 request = replace(request, memory_mb=request.memory_mb << (error.kind is ErrorKind.OUT_OF_MEMORY))
         return request, wrap_as_file(request.spec.id, output) if isinstance(output, bytes) else output
 
-    def release_output(self, request: ExecutionRequest, output: FileSet) -> None:
-        self.executor.holds.release_replicas(*PARTITION_KEY, [(request.task, compute_output_digest(output))])
+    def drop_output(self, request: ExecutionRequest, output: FileSet) -> None:
+        self.executor.holds.drop_replicas(*PARTITION_KEY, [(request.task, compute_output_digest(output))])
 
     async def _pin_trees(self, request: ExecutionRequest) -> dict[str, TreeId]:
         """Otherwise each execution would scan them. One that cannot be read is left to the execution's error."""

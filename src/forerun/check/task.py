@@ -148,7 +148,7 @@ class TaskCheck:
             try:
                 return await run_blocking(comparison.list_differences, [first.files, later[1].files])
             finally:
-                self._machine.release_output(*later)
+                self._machine.drop_output(*later)
 
         await asyncio.sleep(variation.SEPARATION_S)
         differences = await compare_later_execution(-1)

@@ -14,6 +14,6 @@ def compute_max_wait_s(work_s: float, path_s: float, idle_slot_count: int) -> fl
 def compute_flush_pause_s(flush_duration_s: float) -> float:
     """Return how long a worker collects outputs after a flush, so that flushes take FLUSH_TIME_SHARE of its time.
 
-    The work at risk then outweighs the next flush. On a slow or busy disk, most outputs are released before it.
+    The work at risk then outweighs the next flush. On a slow or busy disk, most holds are dropped before it.
     """
     return flush_duration_s / FLUSH_TIME_SHARE

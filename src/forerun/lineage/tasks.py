@@ -1,4 +1,4 @@
-"""The task states and exact tags of one partition, and the two decisions made from them: release and rollback.
+"""The task states and exact tags of one partition, and the two decisions made from them: verification and rollback.
 
 A *vertex* is an index within the partition. Those below task_count are its own tasks, and the rest are its inputs
 from other partitions.
@@ -197,24 +197,24 @@ class TaskTable:
         for vertex in vertices:
             self.states[vertex] = AUDITED
 
-    def advance_frontier(self, candidates: list[int], select_released: Callable[[list[int]], list[int]]) -> list[int]:
+    def advance_frontier(self, candidates: list[int], select_verified: Callable[[list[int]], list[int]]) -> list[int]:
         """Verify the candidates whose tag is empty, and every attempt whose tag that empties.
 
-        The candidates are all AUDITED tasks, or all remote inputs that are committed. select_released filters the
+        The candidates are all AUDITED tasks, or all remote inputs that are committed. select_verified filters the
         own tasks. Returns the verified ones, inputs before consumers.
         """
         if candidates and candidates[0] >= self.task_count:
-            frontier = self._release_vertices(candidates, COMMITTED)
+            frontier = self._clear_from_tags(candidates, COMMITTED)
         else:
             frontier = list(filterfalse(self.unverified_counts.__getitem__, candidates))
         verified = []
         while frontier:
-            verified += (released := select_released(frontier))
-            frontier = self._release_vertices(released, VERIFIED)
+            verified += (selected := select_verified(frontier))
+            frontier = self._clear_from_tags(selected, VERIFIED)
         self.live_count -= len(verified)
         return verified
 
-    def _release_vertices(self, vertices: list[int], new_state: int) -> list[int]:
+    def _clear_from_tags(self, vertices: list[int], new_state: int) -> list[int]:
         """Returns the AUDITED consumers whose tag becomes empty."""
         states, unverified_counts, missing_counts = self.states, self.unverified_counts, self.missing_counts
         for hubs in set(map(self.hubs.pop, vertices, repeat(b""))) if self.hubs else ():

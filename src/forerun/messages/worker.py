@@ -246,8 +246,8 @@ class Discard(Message):
     executions: list[int]
 
 
-class Release(Message):
-    """Releases outputs."""
+class DropHolds(Message):
+    """The worker need no longer keep these outputs for the partition."""
 
     partition_key: PartitionKey
     replicas: list[tuple[int, bytes]]  # (task index, output digest)
@@ -447,7 +447,7 @@ class EarlyOffers(Message):
     offers: list[EarlyOffer]
 
 
-class RetainedJobs(Message):
+class CachedJobs(Message):
     """The jobs that have blobs, executions or results on the worker. Answered by EndedJobs."""
 
     job_keys: list[int]
@@ -504,7 +504,7 @@ class Pong(Message):
 
 
 CacheMessage = (
-    Release
+    DropHolds
     | Replicate
     | Recheck
     | GetToolVersions
@@ -538,7 +538,7 @@ FromWorker = (
     | Occupancy
     | Grant
     | Contained
-    | RetainedJobs
+    | CachedJobs
     | Draining
     | Idle
     | HandOverOutputs

@@ -36,7 +36,7 @@ logger = logging.getLogger(__name__)
 
 _TLS_RECORD_BYTES = 16 << 10
 _MAX_ENCRYPTED_RECORD_BYTES = _TLS_RECORD_BYTES + 261
-# A MemoryBIO never shrinks, so this bounds the memory that a connection retains after a large frame.
+# A MemoryBIO never shrinks, so this bounds the memory that a connection keeps after a large frame.
 _SEGMENT_BYTES = 64 << 10
 _BATCH_BYTES = 4 * _SEGMENT_BYTES  # Of one system call within a large frame. Each send may wake the peer.
 # Bounds the time that one connection holds the event loop.

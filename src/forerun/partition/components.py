@@ -13,12 +13,12 @@ from forerun.messages.worker import DefinePartition
 from forerun.partition.checkpoints.policy import CheckpointPolicy
 from forerun.partition.checkpoints.redo import RedoCosts
 from forerun.partition.checkpoints.table import CheckpointTable
+from forerun.partition.commit.copier import OutputCopier
 from forerun.partition.commit.cuts import CutTable
 from forerun.partition.commit.frontier import Frontier
 from forerun.partition.commit.pending import PendingCommits
 from forerun.partition.commit.pipeline import CommitPipeline
 from forerun.partition.commit.planner import CommitPlanner
-from forerun.partition.commit.publication import Publisher
 from forerun.partition.commit.segments import SegmentTable
 from forerun.partition.edges.exports import Exports
 from forerun.partition.edges.imports import Imports
@@ -105,16 +105,16 @@ class Components:
         self.adoption = Adoption(claim.job.run, batches, tasks, attempts, outputs, rollbacks, instructions)
         absent = AbsentOutputs(claim.job.partition_count, tasks, outputs, table, redo_costs, replicas, instructions)
         self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, absent, replicas, instructions)
-        self.publisher = publisher = Publisher(tasks, outputs, cuts, table, self.recovery, replicas, instructions)
-        publisher.request_copies(log.uncopied_vertices)
+        self.copier = copier = OutputCopier(tasks, outputs, cuts, table, self.recovery, replicas, instructions)
+        copier.request_copies(log.uncopied_vertices)
         self.planner = planner = CommitPlanner(
             tasks,
             attempts,
             outputs,
             segments,
             cuts,
-            PendingCommits(tasks, attempts, outputs, segments, exports, publisher),
-            publisher,
+            PendingCommits(tasks, attempts, outputs, segments, exports, copier),
+            copier,
             commits,
             omissions,
             self.checkpoints,

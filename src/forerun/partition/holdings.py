@@ -98,7 +98,7 @@ class Holdings:
             return True
         unstored = filterfalse(parts.outputs.is_checkpointed, vertices.tolist())
         return parts.planner.is_busy and any(
-            parts.tasks.is_live(vertex) or vertex in parts.publisher.requested or parts.outputs.is_stored(vertex)
+            parts.tasks.is_live(vertex) or vertex in parts.copier.requested or parts.outputs.is_stored(vertex)
             for vertex in unstored
         )
 

@@ -13,7 +13,7 @@ from forerun.partition.state.attempts import Attempt, Requirements
 from forerun.partition.state.steps import StepVerdicts
 from forerun.sink.records import CommitBatch, JobRecord, Ownership, PartitionSummary
 
-PublishedBlobs = dict[bytes, tuple[int, list[str]]]  # Blob digest -> (size, workers' blob addresses).
+BlobLocations = dict[bytes, tuple[int, list[str]]]  # Blob digest -> (size, workers' blob addresses).
 
 
 class Claim(Struct, frozen=True):
@@ -35,9 +35,9 @@ class Append(Struct):
     log_index: int
     batch: CommitBatch
     summary: PartitionSummary
-    published: PublishedBlobs
+    blobs: BlobLocations
     index: bytes  # From LogIndexer.
-    retained_digests: frozenset[bytes]  # Those of published that belong to no published task.
+    retained_digests: frozenset[bytes]  # Those of blobs that belong to no published task.
     freed_digests: list[bytes]  # As in PublishedList.freed.
     logs: bytes  # From split_logs, if the commands of batch refer to a new blob.
 
@@ -91,10 +91,10 @@ class Instructions(Protocol):
     def append_batch(self, append: Append) -> None:
         """Commit; then PartitionReactor.confirm_entry."""
 
-    def publish_blobs(
-        self, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes], is_required: bool
+    def copy_to_sink(
+        self, batch_id: int, blobs: BlobLocations, retained_digests: frozenset[bytes], is_required: bool
     ) -> None:
-        """Copy verified blobs to a majority of stores; then PartitionReactor.end_publication.
+        """Copy verified blobs to a majority of stores; then PartitionReactor.end_copy_batch.
 
         retained_digests is as in Append. is_required says that the job cannot go on without them.
         """
@@ -143,6 +143,6 @@ class Replicas(Protocol):
 
     def take_failed_holders(self, task: int) -> list[str]: ...
 
-    def release_worker_holds(self, worker: str, holds: list[tuple[int, bytes]]) -> None: ...
+    def drop_worker_holds(self, worker: str, holds: list[tuple[int, bytes]]) -> None: ...
 
-    def release_holds(self, tasks: Iterable[int]) -> None: ...
+    def drop_holds(self, tasks: Iterable[int]) -> None: ...

@@ -83,7 +83,7 @@ def _count_levels(parts: Components, level_count: int) -> LevelCounts:
 def _list_wait_reasons(parts: Components, now: float) -> Iterator[str]:
     """The sentences hold no counts of the partition, so that a client can merge equal ones."""
     yield from islice(parts.failures.describe_stalls(), MAX_LISTED_STALLS)
-    if bucket_error := parts.publisher.get_bucket_error():
+    if bucket_error := parts.copier.get_bucket_error():
         yield f"Commits wait for the bucket: {bucket_error}"
     elif parts.commits.in_flight and now - parts.commits.appended_at > SLOW_COMMIT_S:
         yield "A commit waits for a majority of stores."
@@ -94,10 +94,10 @@ def _list_wait_reasons(parts: Components, now: float) -> Iterator[str]:
     for subscription in parts.imports.subscriptions.values():
         if subscription.state is not SubscriptionState.SYNCHRONIZED:
             yield f"Tasks wait for a snapshot from partition {subscription.partition}."
-    if parts.publisher.is_short_of_space():
+    if parts.copier.is_short_of_space():
         yield "Commits wait for space on the stores. They continue once space is added or other jobs are deleted."
-    elif parts.publisher.requested:
-        yield f"Verified outputs are being copied to the {'bucket' if parts.publisher.has_bucket else 'stores'}."
+    elif parts.copier.requested:
+        yield f"Verified outputs are being copied to the {'bucket' if parts.copier.has_bucket else 'stores'}."
     if parts.tasks.live_count and not parts.tasks.running_count:
         yield "Results wait for audits."
 
@@ -141,7 +141,7 @@ def read_task_id(reactor: PartitionReactor, attempt: Attempt) -> str:
 
 
 def is_short_of_store_space(reactor: PartitionReactor) -> bool:
-    return reactor.parts.publisher.is_short_of_space()
+    return reactor.parts.copier.is_short_of_space()
 
 
 def list_awaited_blobs(reactor: PartitionReactor, max_count: int) -> list[BlobOutput]:

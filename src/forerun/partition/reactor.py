@@ -158,11 +158,11 @@ class PartitionReactor:
         executions: Sequence[EndedExecution | None],
         results: list[Result],
         now: float,
-        are_retained: bool = False,
+        is_inventory: bool = False,
     ) -> list[int]:
         """Apply a worker's results, given the current execution of each. Returns the refused execution ids.
 
-        are_retained says that they come from an inventory, and so do not show that the worker still holds their blobs.
+        is_inventory says that they come from an inventory, and so do not show that the worker still holds their blobs.
         """
         parts = self.parts
         valid_executions = parts.tools.remove_void_executions(site, executions, results)
@@ -175,7 +175,7 @@ class PartitionReactor:
             outputs = list(map(self._name_output, produced, outputs))
         vertices = [attempt.vertex for attempt in produced]
         parts.outputs.store_outputs(vertices, outputs)
-        if (has_file_sets or parts.outputs.has_blobs) and not are_retained:
+        if (has_file_sets or parts.outputs.has_blobs) and not is_inventory:
             self._add_holds(site.worker, executions, results)
         refused = []
         for execution, result in unrecorded:
@@ -271,7 +271,7 @@ class PartitionReactor:
         audited = [attempt.vertex for attempt in passed]
         parts.costs.record_verdicts(audited, [now - attempt.reported_at for attempt in passed])
         parts.tasks.mark_audited(audited)
-        parts.frontier.release_attempts(audited)
+        parts.frontier.verify_attempts(audited)
 
     def _accept_recomputation(self, attempt: Attempt, site: Site, result: Result) -> None:
         parts, output, digest = self.parts, result.output, compute_output_digest(result.output)
@@ -285,7 +285,7 @@ class PartitionReactor:
             parts.recovery.resume_if_available(attempt.vertex)
         else:
             if digest != parts.outputs.get_digest(attempt.vertex) and isinstance(output, FileSet):
-                parts.replicas.release_worker_holds(site.worker, [(attempt.id & TASK_MASK, digest)])
+                parts.replicas.drop_worker_holds(site.worker, [(attempt.id & TASK_MASK, digest)])
             parts.failures.handle_wrong_recomputation(attempt, site, digest)
 
     def accept_error(self, site: Site, execution: EndedExecution, failure: Failure) -> None:
@@ -333,7 +333,7 @@ class PartitionReactor:
     def adopt_attempts(self, inventories: list[Inventory], now: float) -> None:
         """Open the attempts of earlier epochs that can continue. The caller then applies their executions."""
         parts = self.parts
-        parts.restoration.release_rows(parts.tools.has_present_pins)
+        parts.restoration.verify_rows(parts.tools.has_present_pins)
         verified_count = parts.commits.committed_count + parts.commits.count_verified() + parts.tasks.live_count
         adopted = parts.adoption.adopt_attempts(inventories, parts.levels.tolist(), now)
         parts.commits.add_adopted([attempt.id for attempt in adopted])
@@ -378,12 +378,12 @@ class PartitionReactor:
         return COMMITTED if tasks.states[vertex] == COMMITTED or (attempt and attempt.is_logged) else SUPERSEDED
 
     def add_replica(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None:
-        """Record a hold, even that of a refused result, and release it at once if nothing can need it."""
+        """Record a hold, even that of a refused result, and drop it at once if nothing can need it."""
         tasks = self.parts.tasks
         if tasks.has_task(task):
             self.parts.replicas.add_hold(task, digest, worker, is_complete)
             if not self.parts.outputs.is_needed(tasks.get_vertex(task)):
-                self.parts.replicas.release_holds([task])
+                self.parts.replicas.drop_holds([task])
 
     def add_replicas(self, worker: str, replicas: list[tuple[int, bytes, bool]]) -> None:
         """Apply Replicated.replicas."""
@@ -411,7 +411,7 @@ class PartitionReactor:
         self.parts.commits.encoder.set_trees(tools.pins.trees)
         if self._reuse:
             self._reuse.set_trees(tools.pins.trees)
-        if attempts := tools.take_released():
+        if attempts := tools.take_decidable():
             self._apply_verdicts(attempts, now)
 
     def add_aliases(self, aliases: dict[bytes, bytes]) -> None:
@@ -441,11 +441,11 @@ class PartitionReactor:
         self.parts.rollbacks.forget_successes((vertices + self.parts.tasks.first_task).data)
         self.parts.imports.send_consumed()
 
-    def start_publications(self) -> None:
+    def start_copy_batches(self) -> None:
         self.parts.planner.advance_commits(self._instructions.get_time())
         self.parts.recovery.sink_checks.start_batch()
 
-    def end_publication(
+    def end_copy_batch(
         self,
         batch_id: int,
         unavailable_digests: list[bytes],
@@ -455,16 +455,16 @@ class PartitionReactor:
         """The stores have no space for refused_digests, and never will for the keys of errors."""
         if batch_id == CHECK_BATCH_ID:
             lost = self.parts.recovery.sink_checks.end_batch([*unavailable_digests, *refused_digests])
-            self.parts.publisher.request_copies(lost)
+            self.parts.copier.request_copies(lost)
         else:
-            self.parts.publisher.end_batch(batch_id, unavailable_digests, bool(refused_digests), errors)
+            self.parts.copier.end_batch(batch_id, unavailable_digests, bool(refused_digests), errors)
 
     def end_checkpoint_request(self, store_index: int, reply: HeldCheckpoints | None, now: float) -> None:
         self.parts.checkpoints.table.end_request(store_index, reply, now)
 
     def run_tick(self, now: float, reachable_schedulers: Container[str | None]) -> None:
         parts = self.parts
-        if released := parts.tools.select_decidable(self._reboots.take_released()):
+        if released := parts.tools.select_decidable(self._reboots.take_decidable()):
             self._apply_verdicts(released, now)
         parts.imports.send_subscriptions(reachable_schedulers)
         if not self.is_appending:
@@ -475,7 +475,7 @@ class PartitionReactor:
         parts.queue.update_ranks()
         parts.queue.recheck_throttled(now)
         parts.recovery.check_missing(now)
-        parts.frontier.release_withheld()
+        parts.frontier.verify_withheld()
         parts.checkpoints.run_tick(now)
         parts.planner.run_tick(now)
         parts.failures.request_due_retries(now)

@@ -14,7 +14,7 @@ from forerun.placement.waiting import SubqueueKey
 
 # Shares of a worker's disk budget. loads.FULL_DISK_USAGE, above both, stops launches.
 DEPTH_FIRST_USAGE = 0.4  # On average. Tasks that finish a sample, and so free its files, launch first.
-SURPLUS_USAGE = 0.6  # Third and later copies are released, and second ones on a full disk.
+SURPLUS_USAGE = 0.6  # Third and later copies are dropped, and second ones on a full disk.
 SPILL_FRACTION = 0.2  # Of a full worker's outputs, at a time.
 CHECK_INTERVAL_S = 1.0  # Lets the workers report their usage again.
 
@@ -77,7 +77,7 @@ class DiskPressure:
             verified = [task for task, _ in unused if holdings.is_own(task) and holdings.is_verified(task)]
             # The size of a refused allocation is unknown.
             spill_count = len(verified) if load.has_disk_shortage else int(SPILL_FRACTION * len(verified)) + 1
-            is_freeing_space |= self._release_unusable_outputs(partition, load)
+            is_freeing_space |= self._drop_unusable_outputs(partition, load)
             has_dropped = _drop_copies(partition, load, unused, Need.SPACE)
             is_freeing_space |= has_dropped or holdings.spill_outputs(verified, spill_count)
             has_last_copies |= bool(verified)
@@ -98,13 +98,13 @@ class DiskPressure:
             reactor.holdings.is_committing for key, (reactor, _) in self._partitions.items() if key.job_key == job_key
         )
 
-    def _release_unusable_outputs(self, partition: Partition, load: WorkerLoad) -> bool:
-        """Release the worker's outputs of stale, void and unadopted executions. Returns whether it had any."""
+    def _drop_unusable_outputs(self, partition: Partition, load: WorkerLoad) -> bool:
+        """Drop the worker's outputs of stale, void and unadopted executions. Returns whether it had any."""
         holdings, name = partition.reactor.holdings, load.worker.name
         attempts = [each.attempt for each in self._tables.executions.by_worker.get(name, {}).values()]
         running = {each.vertex for each in attempts if each.partition_key == partition.reactor.key}
         unusable = [hold for hold in partition.replicas.list_holds(name) if not holdings.is_usable(*hold, running)]
-        partition.replicas.release_worker_holds(name, unusable)
+        partition.replicas.drop_worker_holds(name, unusable)
         return bool(unusable)
 
     def _find_unused_outputs(self, partition: Partition, load: WorkerLoad) -> _Holds:
@@ -124,14 +124,14 @@ class DiskPressure:
 
 
 def _drop_copies(partition: Partition, load: WorkerLoad, holds: _Holds, need: Need) -> bool:
-    """Release those of the worker's holds that can go. Returns whether any could."""
+    """Drop those of the worker's holds that can go. Returns whether any could."""
     (reactor, replicas), name = partition, load.worker.name
     dropped = [
         (task, digest)
         for task, digest in holds
         if reactor.holdings.may_drop_copy(task, replicas.count_remaining_holders(task, digest, name), need)
     ]
-    replicas.release_worker_holds(name, dropped)
+    replicas.drop_worker_holds(name, dropped)
     return bool(dropped)
 
 

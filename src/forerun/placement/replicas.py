@@ -4,7 +4,7 @@ from array import array
 from collections.abc import Callable, Collection, Iterable
 from math import inf
 
-from forerun.messages.worker import PartitionKey, Release
+from forerun.messages.worker import DropHolds, PartitionKey
 from forerun.net.handshake import LINK_TIMEOUT_S
 from forerun.partition.interfaces import Fleet
 from forerun.placement.outbox import WorkerOutbox
@@ -16,7 +16,7 @@ STALE_REPORT_S = 15.0  # A failed fetch that is reported this soon after its sou
 UNREACHABLE_READER_COUNT = 2
 
 # The state of one worker's replica.
-_HELD = 1  # The worker keeps it for this partition, until a Release.
+_HELD = 1  # The worker keeps it for this partition, until a DropHolds.
 _COMPLETE = 2  # The worker can serve it.
 
 _MIN_TASK_LIST_LIMIT = 1024
@@ -34,7 +34,7 @@ class ReplicaIndex:
         self._get_time = get_time
         self._rows = ReplicaRows()
         self._find_states = self._rows.find_states
-        # By worker, the task of each hold. Released ones stay until the array reaches its limit.
+        # By worker, the task of each hold. Dropped ones stay until the array reaches its limit.
         self._held_tasks: dict[str, array[int]] = {}
         self._task_list_limits: dict[str, int] = {}
         self._failed_readers: dict[int, dict[str, set[str]]] = {}  # Task -> holder -> who could not reach it.
@@ -109,7 +109,7 @@ class ReplicaIndex:
         return self._rows.list_tasks()
 
     def list_held_tasks(self, worker: str) -> "array[int]":
-        """Return the tasks of list_holds, and perhaps some whose hold on this worker has been released."""
+        """Return the tasks of list_holds, and perhaps some whose hold on this worker has been dropped."""
         return self._compact_task_list(worker)
 
     def list_holds(self, worker: str) -> list[tuple[int, bytes]]:
@@ -124,10 +124,10 @@ class ReplicaIndex:
         """Return a few responsive holders. Successive calls rotate through many of them, so that none is a hot spot."""
         return [worker.name for worker in self._select_holders(task, digest, limit)]
 
-    def count_remaining_holders(self, task: int, digest: bytes, releasing_worker: str) -> int:
+    def count_remaining_holders(self, task: int, digest: bytes, dropping_worker: str) -> int:
         """The holders in one failure domain count once."""
         holders = self._select_holders(task, digest, None)
-        return len({each.site.domain for each in holders if each.name != releasing_worker and not each.is_draining})
+        return len({each.site.domain for each in holders if each.name != dropping_worker and not each.is_draining})
 
     def list_sources(self, task: int, digest: bytes) -> list[str]:
         """Return the blob addresses of list_holders, or else the relayed ones."""
@@ -228,15 +228,15 @@ class ReplicaIndex:
         """Return the holders that record_failed_fetch has removed since the previous call."""
         return self._failed_holders.pop(task, [])
 
-    def release_worker_holds(self, worker: str, holds: list[tuple[int, bytes]]) -> None:
+    def drop_worker_holds(self, worker: str, holds: list[tuple[int, bytes]]) -> None:
         for task, digest in holds:
             self._rows.remove_worker(self._rows.get_row(task, digest), worker)
         if holds:
-            self._outbox.queue_message(worker, Release(self._key, holds))
+            self._outbox.queue_message(worker, DropHolds(self._key, holds))
 
-    def release_holds(self, tasks: Iterable[int]) -> None:
+    def drop_holds(self, tasks: Iterable[int]) -> None:
         """Forget every replica of tasks, and tell the workers."""
-        released: dict[str, list[tuple[int, bytes]]] = {}
+        dropped: dict[str, list[tuple[int, bytes]]] = {}
         for task in tasks if self._rows.has_rows else ():
             for digest, states in self._rows.pop_outputs(task):
                 self._failed_readers.pop(task, None)
@@ -244,6 +244,6 @@ class ReplicaIndex:
                 self._relayed.pop(task, None)
                 for worker, state in states.items():
                     if state & _HELD:
-                        released.setdefault(worker, []).append((task, digest))
-        for worker, holds in released.items():
-            self._outbox.defer_message(worker, Release(self._key, holds))
+                        dropped.setdefault(worker, []).append((task, digest))
+        for worker, holds in dropped.items():
+            self._outbox.defer_message(worker, DropHolds(self._key, holds))

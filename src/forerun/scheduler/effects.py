@@ -6,7 +6,7 @@ from typing import Protocol
 from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.peer import PeerMessage
 from forerun.messages.worker import ToWorker
-from forerun.partition.interfaces import Append, Claim, PublishedBlobs
+from forerun.partition.interfaces import Append, BlobLocations, Claim
 from forerun.sink.protocol import PinTools
 
 
@@ -39,10 +39,10 @@ class SchedulerEffects(Protocol):
     def append_batch(self, claim: Claim, append: Append) -> None:
         """Commit; then Scheduler.confirm_commit, or Scheduler.abandon_partition if it can never succeed."""
 
-    def publish_blobs(
-        self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes], is_required: bool
+    def copy_to_sink(
+        self, claim: Claim, batch_id: int, blobs: BlobLocations, retained_digests: frozenset[bytes], is_required: bool
     ) -> None:
-        """Copy verified blobs to a majority of stores; then Scheduler.end_publication."""
+        """Copy verified blobs to a majority of stores; then Scheduler.end_copy_batch."""
 
     def sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:
         """Send request to one store; then Scheduler.end_checkpoint_request."""

@@ -192,7 +192,7 @@ class OwnedPartitions:
                 # The end of the run can be seen before the confirmation of its last entry.
                 is_resumable = key.job_key in self.assignments.resumable_keys
                 tasks = partition.replicas.list_tasks()
-                partition.replicas.release_holds(
+                partition.replicas.drop_holds(
                     [task for task in tasks if not (is_resumable and partition.reactor.holdings.is_verified(task))]
                 )
         tables.outbox.forget_partition(

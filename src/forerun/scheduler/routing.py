@@ -5,7 +5,7 @@ from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.peer import EdgeMessage, Envelope, HubAliases, PeerMessage, StepMessage
 from forerun.messages.worker import Cancel, Cause, Message, Recheck, Revoke
 from forerun.partition.failures.retries import CapableWorker, Site
-from forerun.partition.interfaces import Append, Claim, PublishedBlobs
+from forerun.partition.interfaces import Append, BlobLocations, Claim
 from forerun.partition.state.attempts import Attempt, Requirements
 from forerun.partition.state.steps import StepVerdicts
 from forerun.placement.registry import Size, Worker
@@ -79,7 +79,7 @@ class PartitionRouter:
                 self._tables.outbox.queue_message(name, cancel)
                 messages.append(cancel)
             if has_blobs and len(uncovered) < len(running):
-                # This scheduler's Release can overtake another's Revoke, and the execution would hold its inputs again.
+                # DropHolds can overtake another scheduler's Revoke, and the execution would hold its inputs again.
                 self._tables.outbox.defer_message(name, Cancel([each.id for each in running]))
         return messages
 
@@ -126,10 +126,10 @@ class PartitionRouter:
     def append_batch(self, append: Append) -> None:
         self._effects.append_batch(self._claim, append)
 
-    def publish_blobs(
-        self, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes], is_required: bool
+    def copy_to_sink(
+        self, batch_id: int, blobs: BlobLocations, retained_digests: frozenset[bytes], is_required: bool
     ) -> None:
-        self._effects.publish_blobs(self._claim, batch_id, blobs, retained_digests, is_required)
+        self._effects.copy_to_sink(self._claim, batch_id, blobs, retained_digests, is_required)
 
     def sync_checkpoints(self, store_index: int, request: SyncCheckpoints) -> None:
         self._effects.sync_checkpoints(self._claim, store_index, request)

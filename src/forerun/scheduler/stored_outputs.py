@@ -19,7 +19,7 @@ async def store_outputs(sink: SinkClient, registry: WorkerRegistry, request: Sto
         batch = BATCH_FORMAT.decode(await sink.read_blob(digest))
         for each in filter(None, [batch, row_filter.filter_rows(batch)]):
             if rows := [row for row, task in enumerate(each.tasks) if task in remaining_tasks]:
-                await sink.blobs.publish_blobs(job, _locate_blobs(registry, each, rows))
+                await sink.blobs.copy_to_sink(job, _locate_blobs(registry, each, rows))
                 remaining_tasks.difference_update(each.tasks)
         if not remaining_tasks:
             return

@@ -100,7 +100,7 @@ class InstallReceivedBlob(Struct, tag=True):
     digest: Digest
 
 
-class PublishBlobs(Struct, tag=True):
+class PullOutputs(Struct, tag=True):
     """The store pulls blobs from the workers with these addresses. Answered by the digests that it could not get."""
 
     bucket: Bucket

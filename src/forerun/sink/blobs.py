@@ -29,7 +29,7 @@ from forerun.sink.blob_protocol import (
     HoldUploads,
     OversizedBlobError,
     PrepareUpload,
-    PublishBlobs,
+    PullOutputs,
     ReleaseCutSpace,
     ReserveCutSpace,
     StoreFullError,
@@ -41,9 +41,9 @@ from forerun.sink.blob_protocol import (
     is_result_bucket,
 )
 from forerun.sink.objects.names import MIN_OBJECT_BYTES
-from forerun.sink.objects.publisher import ObjectPublisher, Publication
 from forerun.sink.objects.reader import ObjectReader
 from forerun.sink.objects.submission import ObjectUpload, is_large_file
+from forerun.sink.objects.uploader import BlobLocations, ObjectUploader
 from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool, retry_operation, retry_write
 from forerun.sink.records import JobRecord
 from forerun.sink.upload_chains import UploadChains
@@ -137,8 +137,8 @@ class SinkBlobs:
         upload = ObjectUpload(self._pool, self.objects, self._outage_timeout_s)
         return closing(upload) if self._has_bucket else nullcontext()
 
-    def create_publisher(self, job_key: int, generation: int, partition: int, epoch: int) -> ObjectPublisher:
-        return ObjectPublisher(self._pool, job_key, generation, partition, epoch)
+    def create_object_uploader(self, job_key: int, generation: int, partition: int, epoch: int) -> ObjectUploader:
+        return ObjectUploader(self._pool, job_key, generation, partition, epoch)
 
     def hold_uploads(self, job_id: str, bucket_key: bytes) -> AbstractContextManager[None]:
         """Keep the stores from collecting the uploads of a job that they have not recorded yet."""
@@ -216,18 +216,18 @@ class SinkBlobs:
         self,
         job: JobRecord,
         blobs: Mapping[bytes, bytes],
-        published: Mapping[bytes, Sequence[str]],
+        sources: Mapping[bytes, Sequence[str]],
         retained_digests: Container[bytes] = (),
     ) -> BlobSet:
         staged = await self._stage_blobs(get_result_bucket(job), blobs)
-        for digest, addresses in published.items():
+        for digest, addresses in sources.items():
             (staged.retained if digest in retained_digests else staged.published)[digest] = list(addresses)
         return staged
 
-    async def publish_blobs(
+    async def copy_to_sink(
         self,
         job: JobRecord,
-        blobs: Publication,
+        blobs: BlobLocations,
         retained_digests: Container[bytes] = (),
     ) -> list[bytes]:
         """Have a majority pull verified blobs, and return the digests that no source supplied. Outlasts outages.
@@ -291,19 +291,19 @@ class SinkBlobs:
                 digests,
             )
 
-    async def _pull_into_bucket(self, bucket: str, blobs: Publication) -> list[bytes]:
-        async def publish_batch(sources: dict[bytes, list[str]]) -> None:
+    async def _pull_into_bucket(self, bucket: str, blobs: BlobLocations) -> list[bytes]:
+        async def pull_batch(sources: dict[bytes, list[str]]) -> None:
             try:
-                await self._publish_batch(PublishBlobs(bucket, sources))
+                await self._pull_batch(PullOutputs(bucket, sources))
             except StoreFullError:
                 await self._refuse_oversized_blobs({digest: size for digest, (size, _) in blobs.items()})
                 raise
 
         unavailable: list[bytes] = []
-        for sources in _split_publication(blobs):
+        for sources in _split_into_pulls(blobs):
             while sources:
                 try:
-                    await retry_write(math.inf, partial(publish_batch, sources))
+                    await retry_write(math.inf, partial(pull_batch, sources))
                     break
                 except BlobUnavailableError as error:
                     unavailable += error.digests
@@ -342,17 +342,17 @@ class SinkBlobs:
         sources = list(dict.fromkeys([first_link.address, *self._list_sources()]))
         return await run_until_first(self._blob_client.read_blobs(digests, sources), repeat_after_change())
 
-    async def _publish_batch(self, request: PublishBlobs) -> None:
+    async def _pull_batch(self, request: PullOutputs) -> None:
         """Send request once to every store. A BlobUnavailableError lists the digests that a majority could not get."""
         missing_sets = []
 
-        async def publish_to_store(link: StoreLink) -> None:
+        async def pull_into_store(link: StoreLink) -> None:
             if missing := await link.call(request, list[bytes]):
                 missing_sets.append(set(missing))
                 raise BlobUnavailableError(f"no source supplied {len(missing)} blobs")
 
         try:
-            await self._pool.run_on_all(publish_to_store)
+            await self._pool.run_on_all(pull_into_store)
         except BlobUnavailableError as error:
             error.digests = list(set.intersection(*missing_sets))
             raise
@@ -448,7 +448,7 @@ def _split_streams(digests: list[bytes]) -> list[list[bytes]]:
     return split_batches(digests, min(len(digests) // (4 * _STREAM_COUNT) + 1, MAX_BATCH_BLOBS))
 
 
-def _split_publication(blobs: Publication) -> Iterator[dict[bytes, list[str]]]:
+def _split_into_pulls(blobs: BlobLocations) -> Iterator[dict[bytes, list[str]]]:
     batch: dict[bytes, list[str]] = {}
     byte_count = 0
     for digest, (size, addresses) in blobs.items():

@@ -368,7 +368,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         log_index: int,
         batch: CommitBatch,
         summary: PartitionSummary,
-        published: Mapping[bytes, Sequence[str]],
+        sources: Mapping[bytes, Sequence[str]],
         generation: int = 0,
         index: bytes = b"",
         retained_digests: frozenset[bytes] = frozenset(),
@@ -378,10 +378,10 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
     ) -> None:
         """Commit batch as entry log_index (the first is 0) of a partition's log. Outlasts outages.
 
-        index comes from LogIndexer. retained_digests are those of published that stay only until the job succeeds,
+        index comes from LogIndexer. retained_digests are those of sources that stay only until the job succeeds,
         or until the freed_digests of this partition list them. logs comes from split_logs.
-        objects has the names of those of published that are in the bucket.
-        Raises FencedError, or BlobUnavailableError if no source has a published blob. Neither commits the batch.
+        objects has the names of those of sources that are in the bucket.
+        Raises FencedError, or BlobUnavailableError if no source has one of the blobs. Neither commits the batch.
         """
         blobs: dict[bytes, bytes] = {}
 
@@ -389,11 +389,11 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             blobs[digest := sha256(data).digest()] = data
             return digest
 
-        digests = PublishedList(sorted(published.keys() - retained_digests), sorted(retained_digests), [*freed_digests])
+        digests = PublishedList(sorted(sources.keys() - retained_digests), sorted(retained_digests), [*freed_digests])
         if objects or job.objects:
             digests = replace(digests, objects=sorted((objects or {}).values()), job_key=job.key)
-        stored = {digest: each for digest, each in published.items() if digest not in (objects or ())}
-        list_digest = add_blob(PUBLISHED_LIST_FORMAT.encode(digests)) if published or freed_digests else None
+        stored = {digest: each for digest, each in sources.items() if digest not in (objects or ())}
+        list_digest = add_blob(PUBLISHED_LIST_FORMAT.encode(digests)) if sources or freed_digests else None
         failure_digest = add_blob(BATCH_FORMAT.encode(_extract_failures(batch))) if batch.failures else None
         if not logs and any(map(has_inline_logs, batch.commands.values())):
             commands, logs = await asyncio.to_thread(split_logs, batch.commands)

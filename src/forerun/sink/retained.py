@@ -20,23 +20,24 @@ class RetainedBlobs:
     def __init__(self) -> None:
         self.partitions: dict[bytes, set[int]] = {}  # By retained digest.
         self.freed_digests: set[bytes] = set()  # A store removes those that it has deleted.
-        self._unpinned: set[tuple[int, bytes]] = set()  # Partitions and digests.
+        self._evictable: set[tuple[int, bytes]] = set()  # Partitions and digests.
 
     def is_optional(self, digest: bytes) -> bool:
         """Return whether an earlier release may have evicted the blob, so that its absence is no damage."""
         partitions = self.partitions.get(digest, ())
-        return bool(partitions) and all((partition, digest) in self._unpinned for partition in partitions)
+        return bool(partitions) and all((partition, digest) in self._evictable for partition in partitions)
 
     def apply_list(self, partition: int, listed: PublishedList) -> None:
         """The lists of one partition must be applied in their order."""
-        pinned = None if listed.pinned is None else set(listed.pinned)  # A later pin may have followed the eviction.
+        # listed.pinned is the stored name. A later list may have protected a blob that was already evicted.
+        protected = None if listed.pinned is None else set(listed.pinned)
         for digest in listed.retained:
             self.partitions.setdefault(digest, set()).add(partition)
             self.freed_digests.discard(digest)
-            if pinned is None or digest in pinned:
-                self._unpinned.discard((partition, digest))
+            if protected is None or digest in protected:
+                self._evictable.discard((partition, digest))
             else:
-                self._unpinned.add((partition, digest))
+                self._evictable.add((partition, digest))
         for digest in listed.freed:
             if remaining := self.partitions.pop(digest, set()) - {partition}:
                 self.partitions[digest] = remaining

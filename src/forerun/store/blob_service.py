@@ -31,7 +31,7 @@ from forerun.sink.blob_protocol import (
     HoldFreedBlobs,
     HoldUploads,
     PrepareUpload,
-    PublishBlobs,
+    PullOutputs,
     ReleaseCutSpace,
     ReserveCutSpace,
     StoreBlobs,
@@ -183,7 +183,7 @@ class BlobService:
         freed_blobs = self._maintenance.freed_blobs
         register(HoldFreedBlobs, lambda request: freed_blobs.hold_bucket(request.bucket), READERS)
         register(CopyBlobs, lambda request: run(self._copy_blobs, request), writers)
-        register(PublishBlobs, lambda request: run(self._publish_blobs, request), {Role.SCHEDULER})
+        register(PullOutputs, lambda request: run(self._pull_outputs, request), {Role.SCHEDULER})
         register(ReserveCutSpace, lambda request: run(self._cut_space.reserve_space, request), {Role.SCHEDULER})
         register(ReleaseCutSpace, lambda request: run(self._cut_space.release_space, request), {Role.SCHEDULER})
         register(GetCapacity, lambda _: self.space.get_capacity_bytes(), {Role.SCHEDULER})
@@ -239,7 +239,7 @@ class BlobService:
         with self._repairer.record_failed_writes(), self._track_write(bucket, digests):
             return await self._run_while_disk_works(self._replica.store_blobs, bucket, blobs)
 
-    async def _publish_blobs(self, request: PublishBlobs) -> list[bytes]:
+    async def _pull_outputs(self, request: PullOutputs) -> list[bytes]:
         if not self.has_caught_up:  # Uncommitted blobs must not take the space that its repair needs.
             raise ClusterUnavailableError("the store has not caught up")
         with self._track_write(request.bucket, list(request.sources)):

@@ -11,12 +11,12 @@ MAX_PAGE_ENTRIES = 16_384
 Acknowledgements = Mapping[str, int]  # Store name -> the incarnation under which it made a write's blobs durable.
 
 
-class RetainedJob(NamedTuple):
+class StoredJob(NamedTuple):
     job: JobRecord
     sealed_digests: list[bytes]  # The blobs that hold its sealed records.
 
 
-ChangeReader = Callable[[], Awaitable[dict[int, RetainedJob | None]]]  # By ascending key. None for a deleted job.
+ChangeReader = Callable[[], Awaitable[dict[int, StoredJob | None]]]  # By ascending key. None for a deleted job.
 
 
 class Catalog(Protocol):

@@ -64,7 +64,7 @@ class CreateJob(Struct, tag=True):
         transaction.put_record(tables.HISTORIES, format_job_key(job.key), self.image.history or None)
         import_pin_sets(transaction, job.key, self.image.pin_sets)
         _log_action(transaction, self.action)
-        put_assignment(transaction, replace(assignment, job=job, owners=_release_partitions(assignment.owners)))
+        put_assignment(transaction, replace(assignment, job=job, owners=_clear_owners(assignment.owners)))
         return job
 
 
@@ -173,7 +173,7 @@ class RetryJob(Struct, tag=True):
         if self.accept_changed_mounts:
             delete_pin_sets(transaction, job.key)
             current = Assignment(job, current.owners)
-        put_assignment(transaction, current := replace(current, job=job, owners=_release_partitions(current.owners)))
+        put_assignment(transaction, current := replace(current, job=job, owners=_clear_owners(current.owners)))
         _end_settled_job(transaction, current)  # It may have no task.
         return _get_job(transaction, job.key)
 
@@ -469,7 +469,7 @@ def _get_same_run(records: RecordReader, job: JobRecord) -> Assignment | None:
     return current if current and current.job.run == job.run else None
 
 
-def _release_partitions(owners: Sequence[Ownership]) -> list[Ownership]:
+def _clear_owners(owners: Sequence[Ownership]) -> list[Ownership]:
     return [Ownership(epoch=owner.epoch) for owner in owners]
 
 

@@ -26,7 +26,7 @@ from forerun.sink.protocol import (
 from forerun.sink.records import Action, Assignment, JobRecord, Ownership, PartitionSummary, PinSet
 from forerun.sink.retained import BlobLoader
 from forerun.store import commands, tables
-from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements, ChangeReader, RetainedJob
+from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements, ChangeReader, StoredJob
 from forerun.store.etcd.client import MAX_VALUE_BYTES
 from forerun.store.job_follower import JobFollower
 from forerun.store.ordering.replication import ReplicatedRecords
@@ -88,7 +88,7 @@ class JobReader:
     def follow_jobs(self) -> ChangeReader:
         follower = JobFollower()
 
-        async def read_changes() -> dict[int, RetainedJob | None]:
+        async def read_changes() -> dict[int, StoredJob | None]:
             return follower.read_changes(await self._read_records())
 
         return read_changes

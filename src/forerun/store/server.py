@@ -15,7 +15,7 @@ from msgspec.structs import asdict
 from forerun.concurrency import run_until_first
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
-from forerun.machine import retain_transfer_buffers
+from forerun.machine import reuse_transfer_buffers
 from forerun.messages.certificates import GetCertificateExpiries
 from forerun.messages.status import GetForgottenWorkers
 from forerun.metrics import Sample, build_expiry_sample, serve_metrics
@@ -58,7 +58,7 @@ async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
     """Run a store until cancelled."""
     if config.etcd_credentials is None:
         raise InvalidInputError(f"a store needs the configuration file of role {Role.STORE}, not {config.role}")
-    retain_transfer_buffers()
+    reuse_transfer_buffers()
     gc.freeze()
     gc.set_threshold(10_000, 20, 20)  # Each collection traverses the coroutines of all requests in progress.
     program = await asyncio.to_thread(find_etcd)

@@ -254,18 +254,18 @@ class Executor:
         if digests:
             self._background_tasks.start_task(hash_outputs())
 
-    def release_job(self, job_key: int) -> None:
-        """Release every output and external file of the job."""
-        self.holds.release_job(job_key)
-        self.trees.release_job(job_key)
+    def drop_job(self, job_key: int) -> None:
+        """Drop the hold of every output and external file of the job."""
+        self.holds.drop_job(job_key)
+        self.trees.drop_job(job_key)
         self._manifests.clear()
         self.sources.forget_contents()
         self._fetcher.forget_job(job_key)
 
-    def release_job_for_space(self, job_keys: list[int]) -> None:
-        """Release the oldest of the jobs if the budget is nearly used, or something has recently not fit."""
+    def drop_job_for_space(self, job_keys: list[int]) -> None:
+        """Drop the oldest of the jobs if the budget is nearly used, or something has recently not fit."""
         if job_keys and (self._cache.take_shortage() or self.get_disk_usage() > MAX_RESUMABLE_DISK_USAGE):
-            self.release_job(min(job_keys))
+            self.drop_job(min(job_keys))
 
     def get_transfer_speeds(self) -> TransferSpeeds:
         return self._fetcher.meter.measure_speeds(chain(self._server.connections, self._segment_server.streams))

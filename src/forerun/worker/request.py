@@ -72,7 +72,7 @@ class Slot:
 
 
 class ExecutionRequest(Struct):
-    """One execution. Its blobs stay held under (job_key, partition, task index, output digest) until released."""
+    """One execution. Its blobs stay held under (job_key, partition, task index, output digest) until dropped."""
 
     job_key: int
     partition: int

@@ -16,11 +16,12 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from forerun.config import ClusterConfig, NodeConfig
-from forerun.machine import retain_transfer_buffers
+from forerun.machine import reuse_transfer_buffers
 from forerun.messages.sources import SourceAdvice
 from forerun.messages.worker import (
     COMPARE,
     HASH,
+    CachedJobs,
     CacheMessage,
     Confinement,
     Dispatch,
@@ -34,7 +35,6 @@ from forerun.messages.worker import (
     Hello,
     Idle,
     PartitionKey,
-    RetainedJobs,
     ToWorker,
     TransferSpeeds,
 )
@@ -254,7 +254,7 @@ class WorkerServer:
             self._handover.record_jobs(job_keys, time.monotonic())
             self._handover.record_ended_jobs(set(job_keys) - self._slots.list_job_keys(), time.monotonic())
             if (job_keys := list({*job_keys, *self._executor.trees.list_job_keys()})) and self._connections:
-                list(self._connections.values())[index % len(self._connections)].send([RetainedJobs(job_keys)])
+                list(self._connections.values())[index % len(self._connections)].send([CachedJobs(job_keys)])
 
     async def discover_schedulers(self, config: ClusterConfig) -> None:
         """Every scheduler that this worker knows may have been removed. A connection to a store relays the others."""
@@ -329,7 +329,7 @@ class WorkerServer:
 
 async def run_worker(config: ClusterConfig, node: NodeConfig) -> None:
     """Run until cancelled, or until drained after SIGTERM or node.idle_timeout_s."""
-    retain_transfer_buffers()
+    reuse_transfer_buffers()
     gc.freeze()
     gc.set_threshold(10_000, 20, 20)  # Each collection traverses the tables of holds and results.
     terminated = asyncio.Event()

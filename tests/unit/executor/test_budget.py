@@ -62,7 +62,7 @@ def test_released_output_goes_before_an_external_file_and_a_held_one_stays(harne
     first, second = store_files(harness, 2)
     worker.run_command("touch out", files=[first])
     held, released = (produce_output(worker, task).files[0] for task in (1, 2))
-    harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, [(2, released.digest)])
+    harness.call(worker.executor.holds.drop_replicas, JOB_KEY, 0, [(2, released.digest)])
     worker.run_command("touch out", files=[second])
     assert list_presence(worker, first, held, released, second) == [True, True, False, True]
     assert worker.executor.get_disk_usage() == 1 / 3
@@ -73,7 +73,7 @@ def test_released_output_goes_before_an_external_file_and_a_held_one_stays(harne
 def test_released_output_survives_a_restart_and_is_served_and_used_again(harness, peer):
     worker = harness.start_worker(disk_mb=None)
     output = produce_output(worker, 1)
-    harness.call(worker.executor.release_job, JOB_KEY)
+    harness.call(worker.executor.drop_job, JOB_KEY)
     harness.runner.run(worker.executor.close())
     worker = harness.start_worker(worker.data_dir, disk_mb=None)
     assert worker.executor.holds.list_job_keys() == []
@@ -86,7 +86,7 @@ def test_released_output_is_evicted_when_another_program_fills_the_disk(harness,
     monkeypatch.setattr("shutil.disk_usage", lambda _: usage)
     worker = harness.start_worker(disk_mb=None)
     (released,) = produce_output(worker, 1).files
-    harness.call(worker.executor.release_job, JOB_KEY)
+    harness.call(worker.executor.drop_job, JOB_KEY)
     (external,) = store_files(harness, 1)
     worker.run_command("touch out", files=[external])
     assert list_presence(worker, released, external) == [True, True]
@@ -98,7 +98,7 @@ def test_failed_job_is_released_only_when_space_is_short(harness):
     worker = harness.start_worker(disk_mb=2)
     for task, expected in ((1, [JOB_KEY]), (2, [])):
         produce_output(worker, task)
-        harness.call(worker.executor.release_job_for_space, [JOB_KEY])
+        harness.call(worker.executor.drop_job_for_space, [JOB_KEY])
         assert worker.executor.holds.list_job_keys() == expected
 
 
@@ -111,7 +111,7 @@ def test_disk_with_held_outputs_reports_a_shortage_after_a_command_did_not_fit(h
         worker.run_command("echo 'No space left on device' >&2; exit 1")
 
     assert worker.executor.holds.has_disk_shortage()
-    harness.call(worker.executor.release_job, JOB_KEY)
+    harness.call(worker.executor.drop_job, JOB_KEY)
     assert not worker.executor.holds.has_disk_shortage()
 
 

@@ -89,7 +89,7 @@ def test_produced_fetched_and_external_blobs_survive_a_restart(harness, peer):
     assert worker.read_stdout(f"{CONSUMER}; cat reference", inputs=[fetched], files=[external]) == "400000\nACGT\n"
     produced = replace(produced, sources=[worker.address])
     assert harness.start_worker().read_stdout(CONSUMER, inputs=[produced]) == "ACGT\n"
-    harness.call(worker.executor.release_job, JOB_KEY)
+    harness.call(worker.executor.drop_job, JOB_KEY)
     harness.runner.run(worker.executor._cache.evict_all())
     harness.wait_until(lambda: worker.list_files() == [])
 
@@ -133,7 +133,7 @@ def test_flush_skips_released_outputs_and_fetched_inputs(harness, worker, peer, 
     monkeypatch.setattr(holds, "WRITE_DELAY_S", 600)
     fetched, released = peer.run_command(PRODUCER), worker.run_command("seq 300000 > out")
     held = worker.run_command("head -n 200000 inputs/task/out > out", inputs=[fetched])
-    harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, [(0, compute_output_digest(released))])
+    harness.call(worker.executor.holds.drop_replicas, JOB_KEY, 0, [(0, compute_output_digest(released))])
     harness.runner.run(worker.executor.holds.flush_outputs())
     assert [str(get_path(worker, each)) in flushed_paths for each in (fetched, released, held)] == [False, False, True]
 
@@ -167,7 +167,7 @@ def test_released_spare_copies_leave_and_the_others_stay_for_reuse(harness, peer
     spare_paths = [get_path(worker, each) for each in (fetched, audit)]
     kept_paths = [get_path(worker, replica), get_path(worker, primary), worker.get_blob_path(external.digest)]
     assert [path.exists() for path in spare_paths + kept_paths] == [True] * 5
-    harness.call(worker.executor.release_job, JOB_KEY)
+    harness.call(worker.executor.drop_job, JOB_KEY)
     harness.wait_until(lambda: not any(path.exists() for path in spare_paths))
     harness.runner.run(worker.executor._cache.wait_for_deletions())
     assert all(path.exists() for path in kept_paths)
@@ -182,7 +182,7 @@ def test_slow_flush_delays_the_next_flush_but_not_the_log(harness, worker, monke
     harness.wait_until(lambda: batches)
     outputs += [worker.run_command(f"seq {count} > out") for count in (100_000, 200_000, 300_000)]
     for released_count, output in enumerate(outputs[1:3], 1):
-        harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, [(0, compute_output_digest(output))])
+        harness.call(worker.executor.holds.drop_replicas, JOB_KEY, 0, [(0, compute_output_digest(output))])
         harness.wait_until(lambda count=released_count: sum(not each.blobs for each in log.read_entries()) == count)
     assert len(batches) == 1
 
@@ -243,19 +243,17 @@ def test_log_is_compacted_and_released_holds_stay_released(harness, worker, monk
     for task in range(50):
         worker.run(create_request(SyntheticSpec(str(task), output_bytes=5000), task=task))
     first, *others = list_replicas(worker)
-    harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, [replica[:2] for replica in others])
+    harness.call(worker.executor.holds.drop_replicas, JOB_KEY, 0, [replica[:2] for replica in others])
     for task in range(50, 200):
         output = worker.run(create_request(SyntheticSpec(str(task), output_bytes=5000), task=task)).output
-        harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, [(task, compute_output_digest(output))])
+        harness.call(worker.executor.holds.drop_replicas, JOB_KEY, 0, [(task, compute_output_digest(output))])
     harness.wait_until(lambda: (worker.data_dir / "executor" / "pins.log").stat().st_size < 2000)
     assert list_replicas(restart_worker(harness, worker)) == [first]
 
 
 def test_outputs_of_two_attempts_are_released_separately(harness, worker):
     first, second = worker.run_command(PRODUCER), worker.run_command("seq 5000 > out")
-    harness.call(
-        worker.executor.holds.release_replicas, JOB_KEY, 0, [(0, compute_output_digest(first)), (0, b"unknown")]
-    )
+    harness.call(worker.executor.holds.drop_replicas, JOB_KEY, 0, [(0, compute_output_digest(first)), (0, b"unknown")])
     assert list_replicas(worker) == [(0, compute_output_digest(second), True)]
     harness.wait_until(lambda: not get_path(worker, first).exists())
     assert worker.read_stdout(CONSUMER, inputs=[second]) == "5000\n"
@@ -399,7 +397,7 @@ def test_cancellation_at_any_step_holds_no_output(harness, worker):
         await asyncio.wait([task])
         assert len(list_replicas(worker)) == (not task.cancelled())
         if not task.cancelled():
-            worker.executor.release_job(JOB_KEY)
+            worker.executor.drop_job(JOB_KEY)
 
     for step_count in range(0, 1000, 4):
         harness.runner.run(cancel_after_steps(step_count))

@@ -104,7 +104,7 @@ def test_damaged_image_is_unpacked_again_after_a_failed_audit(harness, tmp_path)
 
 def test_unpacked_image_is_deleted_with_its_archive(harness, worker):
     assert worker.read_stdout("cat /marker", image=store_image(harness, {"marker": b"1"})) == "1"
-    harness.call(worker.executor.release_job, JOB_KEY)
+    harness.call(worker.executor.drop_job, JOB_KEY)
     harness.wait_until(lambda: "marker" not in worker.list_files())
 
 

@@ -141,13 +141,13 @@ def test_blob_is_deleted_with_its_last_hold(harness, worker, peer):
     output = worker.run_command(PRODUCER, task=1)
     worker.run_command(PRODUCER, task=2)
     digest = compute_output_digest(output)
-    harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, [(1, digest), (1, digest), (99, digest)])
-    harness.call(worker.executor.holds.release_replicas, JOB_KEY, 1, [(2, digest)])
+    harness.call(worker.executor.holds.drop_replicas, JOB_KEY, 0, [(1, digest), (1, digest), (99, digest)])
+    harness.call(worker.executor.holds.drop_replicas, JOB_KEY, 1, [(2, digest)])
     assert peer.read_stdout(CONSUMER, inputs=[output]) == "400000\n"
     assert worker.executor.holds.list_job_keys() == peer.executor.holds.list_job_keys() == [JOB_KEY]
 
-    harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, [(2, digest)])
-    harness.call(peer.executor.holds.release_replicas, JOB_KEY, 0, [(FIRST_INPUT_TASK, digest)])
+    harness.call(worker.executor.holds.drop_replicas, JOB_KEY, 0, [(2, digest)])
+    harness.call(peer.executor.holds.drop_replicas, JOB_KEY, 0, [(FIRST_INPUT_TASK, digest)])
     assert worker.executor.holds.list_job_keys() == peer.executor.holds.list_job_keys() == []
     harness.wait_until(lambda: worker.list_files() == peer.list_files() == [])
 
@@ -162,7 +162,7 @@ def test_external_file_is_cached_until_it_is_evicted(harness):
     harness.runner.run(worker.executor._cache.evict_all())
     error = worker.get_error("bin/tool > out", files=[tool])
     assert (error.kind, error.input_indices) == (ErrorKind.INPUT_UNAVAILABLE, [])
-    harness.call(worker.executor.release_job, JOB_KEY)  # The failed execution has logged a new hold.
+    harness.call(worker.executor.drop_job, JOB_KEY)  # The failed execution has logged a new hold.
     harness.wait_until(lambda: worker.list_files() == [])
 
 

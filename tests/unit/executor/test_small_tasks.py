@@ -74,7 +74,7 @@ def test_released_outputs_are_kept_unless_the_disk_is_busy(harness, monkeypatch,
     worker = harness.start_worker(disk_mb=100)
     digests = [output.files[0].digest for output in produce_outputs(harness, worker, 600)]
     harness.wait_until(lambda: polls)
-    harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, list(enumerate(digests))[1:])
+    harness.call(worker.executor.holds.drop_replicas, JOB_KEY, 0, list(enumerate(digests))[1:])
     assert worker.executor._cache.blobs.select_missing(digests) == (digests[1:] if is_disk_busy else [])
 
 
@@ -105,7 +105,7 @@ def test_command_reads_a_packed_output_and_nothing_is_left_after_the_release(har
     (output,) = produce_outputs(harness, worker, 1)
     assert worker.read_stdout("sha256sum < inputs/0/output", inputs=[output])[:64] == output.files[0].digest.hex()
     write_packs(harness, worker)
-    harness.call(worker.executor.release_job, JOB_KEY)
+    harness.call(worker.executor.drop_job, JOB_KEY)
     harness.wait_until(lambda: worker.list_files() == [])
 
 
@@ -127,7 +127,7 @@ def test_sparse_packs_are_compacted(harness, worker):
     outputs = produce_outputs(harness, worker, 300)
     write_packs(harness, worker)
     released = [(task, output.files[0].digest) for task, output in enumerate(outputs) if task % 10]
-    harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, released)
+    harness.call(worker.executor.holds.drop_replicas, JOB_KEY, 0, released)
     harness.wait_until(lambda: sum(path.stat().st_size for path in write_packs(harness, worker)) < 40 * SIZE)
     assert all(run_tasks(harness, worker, [create_task(300, [output]) for output in outputs[::10]]))
 

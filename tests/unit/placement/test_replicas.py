@@ -2,7 +2,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from forerun.messages.worker import PartitionKey, Release
+from forerun.messages.worker import DropHolds, PartitionKey
 from forerun.placement.replicas import ReplicaIndex
 
 KEY = PartitionKey(1, 0)
@@ -26,7 +26,7 @@ def test_outputs_with_the_same_holders_change_separately(index, worker_count):
         for worker in workers:
             index.add_hold(task, DIGEST, worker, is_complete=True)
     index.add_hold(0, DIGEST, "new", is_complete=False)
-    index.release_worker_holds("a", [(1, DIGEST)])
+    index.drop_worker_holds("a", [(1, DIGEST)])
     assert [list(index.get_workers(task, DIGEST)) for task in range(3)] == [[*workers, "new"], workers[1:], workers]
     assert index.list_holds("a") == [(0, DIGEST), (2, DIGEST)]
 
@@ -35,15 +35,15 @@ def test_release_covers_every_output_of_a_task_and_only_own_holds(index, outbox)
     index.add_hold(0, DIGEST, "a", is_complete=True)
     index.add_hold(0, OTHER_DIGEST, "a", is_complete=True)
     index.add_holders(0, DIGEST, ["b"])
-    index.release_holds([0])
-    outbox.defer_message.assert_called_once_with("a", Release(KEY, [(0, OTHER_DIGEST), (0, DIGEST)]))
+    index.drop_holds([0])
+    outbox.defer_message.assert_called_once_with("a", DropHolds(KEY, [(0, OTHER_DIGEST), (0, DIGEST)]))
 
 
 def test_holds_are_listed_once_after_many_releases(index):
     for task in range(5000):
         for _ in range(2):
-            index.release_holds([task])
+            index.drop_holds([task])
             index.add_hold(task, DIGEST, "a", is_complete=True)
-        index.release_holds([task] if task % 1000 else [])
+        index.drop_holds([task] if task % 1000 else [])
     assert len(index._held_tasks["a"]) < 2000
     assert index.list_holds("a") == [(task, DIGEST) for task in range(0, 5000, 1000)]

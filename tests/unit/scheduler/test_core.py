@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from forerun.messages.status import ExplainTasks, GetStatus
 from forerun.messages.worker import (
+    CachedJobs,
     Dispatch,
     EndedJobs,
     ErrorKind,
@@ -18,7 +19,6 @@ from forerun.messages.worker import (
     Pong,
     Report,
     Result,
-    RetainedJobs,
 )
 from forerun.outputs import combine_input_digests
 from forerun.partition.components import StoredPartition
@@ -148,14 +148,14 @@ def test_older_assignments_are_ignored(harness):
 
 def test_job_newer_than_the_assignments_does_not_count_as_ended(harness):
     harness.core.apply_heartbeats({})
-    harness.send_message("w0", RetainedJobs([JOB.key - 1, JOB.key, REVISION + 1]))
+    harness.send_message("w0", CachedJobs([JOB.key - 1, JOB.key, REVISION + 1]))
     assert harness.sent["w0"][-1] == EndedJobs([JOB.key - 1], revision=REVISION)
 
 
 def test_scheduler_without_the_stores_reports_no_ended_job_because_it_may_have_been_retried(harness):
     harness.core.apply_heartbeats({})
     harness.effects.get_time.return_value += 60
-    harness.send_message("w0", RetainedJobs([JOB.key - 1]))
+    harness.send_message("w0", CachedJobs([JOB.key - 1]))
     assert not any(isinstance(message, EndedJobs) for message in harness.sent["w0"])
 
 

@@ -102,7 +102,7 @@ async def test_publication_sends_each_store_bounded_batches_and_reports_only_wha
 
     monkeypatch.setattr(StoreLink, "call", call_store)
     blobs = SinkBlobs(None, create_pool(), 0)
-    assert await blobs.publish_blobs(create_job(1), dict.fromkeys(digests, (1, ["worker"]))) == [lost]
+    assert await blobs.copy_to_sink(create_job(1), dict.fromkeys(digests, (1, ["worker"]))) == [lost]
     first, second, repeated = (batch for name, batch in requests if name == "a")
     assert (len(first), first + second) == (MAX_BATCH_BLOBS, [*supplied, late, lost])
     assert set(repeated) == set(second) - {lost}

@@ -3,7 +3,7 @@ from contextlib import suppress
 from types import SimpleNamespace
 
 from forerun.errors import ClusterUnavailableError
-from forerun.store.catalog import RetainedJob
+from forerun.store.catalog import StoredJob
 from forerun.store.maintenance import scrub
 from forerun.store.maintenance.retries import ErrorLog
 from tests.harness.coroutines import run_async
@@ -23,7 +23,7 @@ async def test_scrub_returns_to_a_job_after_errors_and_checks_the_others_meanwhi
 
     monkeypatch.setattr(scrub, "REPAIR_INTERVAL_S", 0)
     monkeypatch.setattr(scrub.ReferenceCursor, "visit_new_references", visit_references)
-    jobs = {1: RetainedJob("old", []), 2: RetainedJob("new", [])}
+    jobs = {1: StoredJob("old", []), 2: StoredJob("new", [])}
     scrubber = scrub.Scrubber(SimpleNamespace(read_blobs=None), None, None, SimpleNamespace(jobs=jobs), ErrorLog())
     task = asyncio.create_task(scrubber.scrub_continuously())
     with suppress(TimeoutError):

@@ -59,7 +59,7 @@ class JobGraph:
         data = zlib.decompress(self._graphs[partition].specs, bufsize=int(lengths.sum()))
         return RaggedArray(lengths, np.frombuffer(data, np.uint8))
 
-    def release_specs(self) -> None:
+    def drop_specs(self) -> None:
         """Free the largest column until it is used again."""
         vars(self).pop("specs", None)
 

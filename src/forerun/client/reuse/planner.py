@@ -78,7 +78,7 @@ def select_candidates(job: JobGraph, sources: list[SourceJob], trees: TreeCompar
         ),
         reasons=_summarize_reasons(job, reasons.max(axis=0, initial=Reason.NEW_TASK)),
     )
-    job.release_specs()
+    job.drop_specs()
     flags = ~(is_evictable & may_run) * np.uint8(UNNEEDED_FLAG)
     # An unchanged reference commits at once, which is sooner than its descendants could be matched one by one.
     is_hub = job.flags & HUB_FLAG > 0

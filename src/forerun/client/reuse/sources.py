@@ -30,8 +30,8 @@ class SourceJob:
         self.digests = _move_column(parts, "digests").view(DIGEST_TYPE)
         self.input_digests = _move_column(parts, "input_digests").view(DIGEST_TYPE)
         self.locations = _move_column(parts, "locations")
-        is_released = (graph.flags[tasks] & PUBLISH_FLAG > 0) & _move_column(parts, "is_committed").view(np.bool_)
-        self.locations[is_released & (self.locations == ON_WORKERS)] = IN_SINK
+        is_in_sink = (graph.flags[tasks] & PUBLISH_FLAG > 0) & _move_column(parts, "is_committed").view(np.bool_)
+        self.locations[is_in_sink & (self.locations == ON_WORKERS)] = IN_SINK
         self.has_domains = _move_column(parts, "has_domains").view(np.bool_)
         self.has_sources = _move_column(parts, "has_sources").view(np.bool_)
 

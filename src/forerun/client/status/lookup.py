@@ -48,7 +48,7 @@ class SampleInJob(Struct, frozen=True):
 
 class SampleSearch(Struct, frozen=True):
     query: str
-    job_count: int  # The retained jobs with a group whose name equals the query.
+    job_count: int  # The stored jobs with a group whose name equals the query.
     jobs: list[SampleInJob]  # The newest MAX_LISTED_JOBS of them, the newest first.
     matching_groups: list[str]  # At most MAX_MATCHES other names that contain the query, from the newest jobs.
 
@@ -56,9 +56,9 @@ class SampleSearch(Struct, frozen=True):
 async def search_samples(
     monitor: ClusterMonitor, open_index: Callable[[JobRecord], Awaitable[JobIndex]], query: str
 ) -> SampleSearch:
-    """Search every retained job. open_index is not called for one that has succeeded without skips."""
-    retained = await monitor.sink.list_jobs_by_submission()
-    found = await search_groups(monitor.sink, reversed(retained), query, MAX_MATCHES)
+    """Search every stored job. open_index is not called for one that has succeeded without skips."""
+    stored = await monitor.sink.list_jobs_by_submission()
+    found = await search_groups(monitor.sink, reversed(stored), query, MAX_MATCHES)
     jobs, samples = [each.job for each in found if each.has_exact_match], []
     for job in jobs[:MAX_LISTED_JOBS]:
         with suppress(InvalidInputError):  # The job was deleted after it was listed.

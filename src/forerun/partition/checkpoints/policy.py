@@ -89,7 +89,7 @@ class CheckpointPolicy:
 
     def _select_unprotected(self, vertices: NDArray[np.integer]) -> NDArray[np.integer]:
         """Return the verified tasks whose output is needed, is only on workers, and fits a store."""
-        outputs, sizes = self._outputs, self._outputs.unpublished_bytes[vertices]
+        outputs, sizes = self._outputs, self._outputs.volatile_bytes[vertices]
         is_selected = (
             np.isin(np.frombuffer(self._tasks.states, np.uint8)[vertices], (VERIFIED, COMMITTED))
             & outputs.find_needed(vertices)
@@ -107,7 +107,7 @@ class CheckpointPolicy:
         """
         self._review_count += 1
         vertices = self._select_unprotected(np.flatnonzero(self._redo_costs.work_s))
-        sizes = self._outputs.unpublished_bytes[vertices] + BLOB_OVERHEAD_BYTES
+        sizes = self._outputs.volatile_bytes[vertices] + BLOB_OVERHEAD_BYTES
         copy_costs_s = sizes / STORE_BYTES_PER_S * max(fleet.slot_count / self.table.store_count, 1)
         benefits = self._redo_costs.work_s[vertices] / copy_costs_s
         loss_chances = self._min_loss_chances[vertices].astype(np.float32).clip(self.turnover**2)  # Of two holders.

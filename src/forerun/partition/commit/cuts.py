@@ -24,7 +24,7 @@ class CutTable:
         self._add_outputs(stored_vertices)
 
     def has_unlogged_changes(self) -> bool:
-        self._unneeded += filter(self.blobs.__contains__, self._outputs.take_released_blob_vertices())
+        self._unneeded += filter(self.blobs.__contains__, self._outputs.take_dropped_blob_vertices())
         return bool(self._repaired or self._unneeded)
 
     def add_repaired(self, vertex: int) -> None:

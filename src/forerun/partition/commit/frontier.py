@@ -46,9 +46,9 @@ class Frontier:
         self._rejected: list[Attempt] = []
         self._withheld: list[Attempt] = []  # Their outputs have left with drained workers.
 
-    def release_attempts(self, candidates: list[int]) -> None:
+    def verify_attempts(self, candidates: list[int]) -> None:
         """Advance the frontier from audited tasks and committed remote inputs."""
-        if verified := self._tasks.advance_frontier(candidates, self._select_released):
+        if verified := self._tasks.advance_frontier(candidates, self._select_verified):
             self._steps.record_verified(attempts := self._attempts.close_attempts(verified))
             self._planner.add_verified(attempts)
         while self._rejected:
@@ -59,11 +59,11 @@ class Frontier:
             if attempt.phase != CLOSED:
                 self._rollbacks.supersede_attempt(attempt)
 
-    def release_withheld(self) -> None:
+    def verify_withheld(self) -> None:
         """Verify the withheld attempts whose output is back. Recovery supersedes the others."""
         live, missing = [each for each in self._withheld if each.phase != CLOSED], self._recovery.missing
         self._withheld = [each for each in live if each.vertex in missing]
-        self.release_attempts([each.vertex for each in live if each.vertex not in missing])
+        self.verify_attempts([each.vertex for each in live if each.vertex not in missing])
 
     def _withhold_if_drained(self, attempt: Attempt) -> bool:
         """No store could take an output that was unverified in a drain. Its verification would only log a loss."""
@@ -73,11 +73,11 @@ class Frontier:
             self._withheld.append(attempt)
         return is_withheld
 
-    def _select_released(self, vertices: list[int]) -> list[int]:
+    def _select_verified(self, vertices: list[int]) -> list[int]:
         live, histories = self._attempts.live, self._attempts.histories
         edges, offsets = self._tasks.inputs, self._tasks.input_offsets
         digests, has_seen_drain = self._outputs.digests, self._outputs.has_blobs and self._replicas.has_seen_drain
-        released, released_digests = [], []
+        verified, verified_digests = [], []
         previous_digests, input_digest = None, b""
         for vertex in vertices:
             attempt, input_digests = live[vertex], []
@@ -95,9 +95,9 @@ class Frontier:
                 continue
             if vertex in histories:
                 self._failures.check_reproducibility(attempt)
-            released.append(vertex)
-            released_digests.append(attempt.digest)
-        self._outputs.set_digests(released, released_digests)
-        for vertex in histories.keys() & released:
+            verified.append(vertex)
+            verified_digests.append(attempt.digest)
+        self._outputs.set_digests(verified, verified_digests)
+        for vertex in histories.keys() & verified:
             self._failures.assign_blame(live[vertex])
-        return released
+        return verified

@@ -7,7 +7,7 @@ from math import inf
 
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.lineage.tasks import TaskTable
-from forerun.partition.commit.publication import Publisher
+from forerun.partition.commit.copier import OutputCopier
 from forerun.partition.commit.rows import MAX_BATCH_FILES, MAX_BATCH_TASKS, add_domains, count_row_files
 from forerun.partition.commit.segments import SegmentTable
 from forerun.partition.edges.exports import Exports
@@ -43,7 +43,7 @@ class PendingCommits:
         outputs: OutputTable,
         segments: SegmentTable,
         exports: Exports,
-        publisher: Publisher,
+        copier: OutputCopier,
     ) -> None:
         self.by_vertex: dict[int, Commit] = {}
         self._tasks = tasks
@@ -51,7 +51,7 @@ class PendingCommits:
         self._outputs = outputs
         self._segments = segments
         self._exports = exports
-        self._publisher = publisher
+        self._copier = copier
         self._copy_times: dict[int, float] = {}  # By vertex.
         self._dependents: dict[int, list[Commit]] = {}  # By their last blocker.
         self._unchecked: list[Commit] = []
@@ -69,10 +69,10 @@ class PendingCommits:
             is_internal = not self._is_always_copied(vertex) and members.issuperset(tasks.get_consumers(vertex))
             (consumed if is_internal else commit.cut).append(vertex)
         outputs.mark_consumed(consumed)
-        self._publisher.cancel_copies(consumed)
+        self._copier.cancel_copies(consumed)
         outputs.unmark_consumed(commit.cut)
         commit.uncopied = {vertex for vertex in commit.cut if vertex not in self._copy_times}
-        self._publisher.request_copies(sorted(commit.uncopied))
+        self._copier.request_copies(sorted(commit.uncopied))
         self._unchecked.append(commit)
 
     def _is_always_copied(self, vertex: int) -> bool:
@@ -105,13 +105,13 @@ class PendingCommits:
                 del self._copy_times[vertex]
                 commit.uncopied.add(vertex)
         commit.is_refreshed = True
-        self._publisher.request_copies(sorted(commit.uncopied))
+        self._copier.request_copies(sorted(commit.uncopied))
         return not commit.uncopied
 
     def remove_tasks(self, vertices: list[int]) -> None:
         """Call this once the tasks are no longer revocable. The rest of their commits get a new cut."""
         commits = dict.fromkeys(filter(None, [self.by_vertex.pop(vertex, None) for vertex in vertices]))
-        self._publisher.cancel_copies(vertices)
+        self._copier.cancel_copies(vertices)
         self._unmergeable.difference_update(vertices)
         for vertex in vertices:
             self._copy_times.pop(vertex, None)

@@ -100,7 +100,7 @@ class CommitPipeline:
 
     @property
     def has_unlogged_losses(self) -> bool:
-        """Whether a failure or an omission has yet to block or release a consumer."""
+        """Whether a failure or an omission has yet to block or unblock a consumer."""
         batch = self.in_flight
         return bool(self._failures or self._omissions.unlogged or (batch and (batch.failures or batch.omissions)))
 
@@ -261,7 +261,7 @@ class CommitPipeline:
         self._exports.announce_outputs(
             committed[np.frombuffer(self._exports.is_exported, np.bool_)[committed]].tolist()
         )
-        self._outputs.release_unreferenced(self._unreferenced_vertices + self._durable_vertices)
+        self._outputs.drop_unreferenced(self._unreferenced_vertices + self._durable_vertices)
         self._tasks.confirm_omissions([task - self._tasks.first_task for task, _ in batch.omissions])
         self._record_failures(batch.failures)
         return committed
@@ -273,7 +273,7 @@ class CommitPipeline:
         self.propagate_losses({failure.task: failure.is_omissible for failure in failures})
 
     def propagate_losses(self, lost_tasks: dict[int, bool]) -> None:
-        """Block or release the consumers of failed and blocked tasks, given as task index -> is_omissible."""
+        """Block or unblock the consumers of failed and blocked tasks, given as task index -> is_omissible."""
         losses = {self._tasks.get_vertex(task): is_omissible for task, is_omissible in lost_tasks.items()}
         self._failures += self._omissions.propagate_losses(losses)
 

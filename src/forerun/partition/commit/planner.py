@@ -16,10 +16,10 @@ from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.lineage.tags import TASK_BITS
 from forerun.lineage.tasks import COMMITTED, RUNNING, TaskTable
 from forerun.partition.checkpoints.policy import CheckpointPolicy
+from forerun.partition.commit.copier import OutputCopier
 from forerun.partition.commit.cuts import CutTable
 from forerun.partition.commit.pending import PendingCommits
 from forerun.partition.commit.pipeline import CommitPipeline
-from forerun.partition.commit.publication import Publisher
 from forerun.partition.commit.rows import MAX_BATCH_FILES, MAX_BATCH_TASKS, add_domains, count_row_files
 from forerun.partition.commit.segments import SegmentTable
 from forerun.partition.failures.omissions import Omissions
@@ -58,7 +58,7 @@ class CommitPlanner:
         table: SegmentTable,
         cuts: CutTable,
         pending: PendingCommits,
-        publisher: Publisher,
+        copier: OutputCopier,
         commits: CommitPipeline,
         omissions: Omissions,
         checkpoints: CheckpointPolicy,
@@ -73,7 +73,7 @@ class CommitPlanner:
         self._table = table
         self._cuts = cuts
         self._pending = pending
-        self._publisher = publisher
+        self._copier = copier
         self._commits = commits
         self._omissions = omissions
         self._checkpoints = checkpoints
@@ -91,7 +91,7 @@ class CommitPlanner:
     @property
     def is_busy(self) -> bool:
         """Whether an entry or a copy to the stores is in progress."""
-        return bool(self._commits.uncommitted_count) or self._publisher.is_copying
+        return bool(self._commits.uncommitted_count) or self._copier.is_copying
 
     @property
     def has_revocable_roots(self) -> bool:
@@ -153,10 +153,10 @@ class CommitPlanner:
 
     def advance_commits(self, now: float) -> None:
         """Call this after every batch of events, once the partition has adopted its attempts."""
-        if self._revocable or self._publisher.requested:
+        if self._revocable or self._copier.requested:
             self._force_due_roots(now)
-            self._publisher.start_batches()
-        for vertex in self._publisher.take_copied():
+            self._copier.start_batches()
+        for vertex in self._copier.take_copied():
             if vertex in self._pending.by_vertex:
                 self._pending.record_copy(vertex, now)
             elif self._tasks.states[vertex] == COMMITTED:
@@ -233,12 +233,12 @@ class CommitPlanner:
             self._review_copies(is_settling, now)
         if is_settling:
             self.advance_commits(now)
-            if self._revocable and (now >= self._settlement_deadline or not self._publisher.is_copying):
+            if self._revocable and (now >= self._settlement_deadline or not self._copier.is_copying):
                 self._abandon_revocable()
 
     def _abandon_revocable(self) -> None:
         """Leave the revocable rows as they are. No copy and no recomputation may change them after the settlement."""
-        self._publisher.cancel_copies(list(self._revocable))
+        self._copier.cancel_copies(list(self._revocable))
         for vertex in self._revocable.keys() & self._recovery.missing.keys():
             self._recovery.end_recovery(vertex)
         self._commits.abandon_revocable()
@@ -274,19 +274,19 @@ class CommitPlanner:
 
     def _review_copies(self, is_settling: bool, now: float) -> None:
         """An output that cannot be copied leaves its cut if it can. A lost one is otherwise recomputed."""
-        publisher, revocable = self._publisher, self._revocable
-        blocked = sorted(revocable.keys() & (publisher.stalled | publisher.refused))
-        self._next_review_at = now + max(REVIEW_INTERVAL_S, len(publisher.requested) * MIN_REVIEW_INTERVAL_PER_OUTPUT_S)
+        copier, revocable = self._copier, self._revocable
+        blocked = sorted(revocable.keys() & (copier.stalled | copier.refused))
+        self._next_review_at = now + max(REVIEW_INTERVAL_S, len(copier.requested) * MIN_REVIEW_INTERVAL_PER_OUTPUT_S)
         self._pending.avoid_copies(blocked)
         # While other tasks can be verified, the consumers of a blocked output may yet join its commit.
         is_required = bool(blocked) and not is_settling and self._tasks.is_frontier_idle()
         for vertex in () if is_settling else filter(revocable.__contains__, blocked):
             may_wait = self._pending.may_avoid_copy(vertex) and not is_required
-            if vertex in publisher.errors and not may_wait:
-                self._fail_task(revocable[vertex], publisher.errors[vertex])
-            elif vertex in publisher.stalled and not (may_wait and revocable[vertex].reused_from):
+            if vertex in copier.errors and not may_wait:
+                self._fail_task(revocable[vertex], copier.errors[vertex])
+            elif vertex in copier.stalled and not (may_wait and revocable[vertex].reused_from):
                 self._recovery.request_output(vertex)
-        publisher.retry_copies(is_required)
+        copier.retry_copies(is_required)
 
     def _fail_task(self, attempt: Attempt, message: str) -> None:
         self.revoke_attempt(attempt.vertex)

@@ -104,7 +104,7 @@ def _apply_outputs(parts: Components, remote_outputs: list[RemoteOutput]) -> Non
     if parts.adoption.unchecked:
         parts.adoption.check_consumers(produced)
     if committed:
-        parts.frontier.release_attempts(committed)
+        parts.frontier.verify_attempts(committed)
 
 
 def _store_outputs(parts: Components, received: dict[int, RemoteOutput]) -> None:

@@ -86,15 +86,15 @@ class Imports:
 
     def mark_synchronized(self, subscription: Subscription) -> None:
         subscription.state = SubscriptionState.SYNCHRONIZED
-        self._outputs.release_unreferenced(list(subscription.vertices))
+        self._outputs.drop_unreferenced(list(subscription.vertices))
 
     def send_consumed(self) -> None:
-        """Tell the producers which of their outputs this partition has released.
+        """Tell the producers which of their outputs this partition has dropped.
 
         No entry may be in flight: the reference counts already reflect its commits, and producers free their copies.
         """
         tasks_by_partition: dict[int, list[int]] = {}
-        for task in map(self._tasks.get_task, self._outputs.take_released_remote_vertices()):
+        for task in map(self._tasks.get_task, self._outputs.take_dropped_remote_vertices()):
             tasks_by_partition.setdefault(self._find_partition(task), []).append(task)
         for partition, tasks in tasks_by_partition.items():
             self._send_if_synchronized(partition, Consumed(tasks))

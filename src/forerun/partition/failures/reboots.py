@@ -20,7 +20,7 @@ class RebootChecks:
             (decidable if attempt.worker.has_overlapped(attempt.auditor) else self._held_attempts).append(attempt)
         return decidable
 
-    def take_released(self) -> list[Attempt]:
+    def take_decidable(self) -> list[Attempt]:
         """Like select_decidable, for the held attempts. Supersedes those whose earlier kernel has timed out."""
         attempts, self._held_attempts = self._held_attempts, []
         for attempt in attempts:

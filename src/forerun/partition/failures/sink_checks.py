@@ -2,22 +2,22 @@
 
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.lineage.tasks import TaskTable
-from forerun.partition.interfaces import Instructions, PublishedBlobs
+from forerun.partition.interfaces import BlobLocations, Instructions
 from forerun.partition.state.durability import Durability
 from forerun.partition.state.outputs import OutputTable
 
-CHECK_BATCH_ID = -1  # The Publisher's ids start at 0.
+CHECK_BATCH_ID = -1  # The OutputCopier's ids start at 0.
 
 
 class SinkChecks:
-    """Publishes the output again. If neither a store nor a worker supplies it, it is recomputed like any other."""
+    """Copies the output to the sink again. If no store or worker supplies it, it is recomputed like any other."""
 
     def __init__(self, tasks: TaskTable, outputs: OutputTable, instructions: Instructions) -> None:
         self._tasks = tasks
         self._outputs = outputs
         self._instructions = instructions
         self._suspected: set[int] = set()
-        self._in_flight: dict[int, PublishedBlobs] = {}  # By vertex.
+        self._in_flight: dict[int, BlobLocations] = {}  # By vertex.
 
     def suspect_output(self, vertex: int) -> None:
         self._suspected.add(vertex)
@@ -30,7 +30,7 @@ class SinkChecks:
             blobs = {digest: location for each in self._in_flight.values() for digest, location in each.items()}
             published = [each for key, each in self._in_flight.items() if self._tasks.flags[key] & PUBLISH_FLAG]
             if vertices:
-                self._instructions.publish_blobs(CHECK_BATCH_ID, blobs, frozenset(blobs).difference(*published), False)
+                self._instructions.copy_to_sink(CHECK_BATCH_ID, blobs, frozenset(blobs).difference(*published), False)
 
     def end_batch(self, unavailable_digests: list[bytes]) -> list[int]:
         """Returns the vertices whose outputs the stores lack."""

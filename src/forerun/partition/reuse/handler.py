@@ -192,7 +192,7 @@ class ResultReuse:
         tasks.mark_produced(vertices)
         tasks.mark_audited(vertices)
         parts.exports.announce_outputs(vertices)
-        parts.frontier.release_attempts(vertices)
+        parts.frontier.verify_attempts(vertices)
 
     def _create_attempts(self, matches: list[Match], phase: int) -> list[Attempt]:
         """Create the attempts that the TaskTable has numbered, and store their outputs."""

@@ -21,7 +21,7 @@ from forerun.outputs import (
     combine_input_digests,
     compute_output_digest,
 )
-from forerun.partition.interfaces import PublishedBlobs, Replicas
+from forerun.partition.interfaces import BlobLocations, Replicas
 from forerun.partition.state.attempts import Attempt
 from forerun.partition.state.durability import Durability, Need
 from forerun.partition.takeover.replay import INLINE_SIZE_MASK, ReplayedLog, compute_layout, find_published_inputs
@@ -76,7 +76,7 @@ class OutputTable:
 
     A vertex is referenced by its own pending commit, by each uncommitted consumer, by each other partition that needs
     it, by each recomputation that reads it, and by each *unprotected* consumer: one that an earlier release committed
-    without a durable copy. Workers release an output earlier if it is *consumed*: it is in no cut, and all its
+    without a durable copy. Workers drop an output earlier if it is *consumed*: it is in no cut, and all its
     consumers are verified.
     """
 
@@ -93,7 +93,7 @@ class OutputTable:
         self.digests = log.digests  # Of verified and committed vertices.
         self.has_blobs = False  # Whether any value has been a BlobOutput.
         self.has_reused_results = False
-        self.unpublished_bytes = np.zeros(len(log.committed), np.float32)  # Of each BlobOutput that is not durable.
+        self.volatile_bytes = np.zeros(len(log.committed), np.float32)  # Of each BlobOutput that is not durable.
         self.shared: dict[int, bytes] = {}  # Widely used values. Replaced, never changed.
         self.reference_counts = log.consumer_counts
         self.reference_counts[: graph.task_count] += np.diff(graph.export_offsets) + ~log.committed[: graph.task_count]
@@ -106,8 +106,8 @@ class OutputTable:
         self._is_consumed = np.zeros(len(log.committed), np.bool_)
         self._read_counts = Counter[int]()  # The references of recomputations.
         self._unprotected: set[int] = set()
-        self._released_remote_vertices: list[int] = []
-        self._released_blob_vertices: list[int] = []
+        self._dropped_remote_vertices: list[int] = []
+        self._dropped_blob_vertices: list[int] = []
         for vertex, output in log.outputs.items():
             if output is not None:
                 self.store_output(vertex, output)
@@ -160,7 +160,7 @@ class OutputTable:
                 self._store_file_set(vertex, output)
                 continue
             if layouts[vertex]:  # From a superseded attempt. An unconditional write would allocate every page.
-                layouts[vertex] = self.unpublished_bytes[vertex] = 0
+                layouts[vertex] = self.volatile_bytes[vertex] = 0
             if (
                 len(output) >= MIN_SHARED_BYTES
                 and self._tasks.count_consumers(vertex) >= MIN_SHARED_CONSUMERS
@@ -176,7 +176,7 @@ class OutputTable:
         if sizes := [file.size for file in output.files if file.data is None]:
             self.values[vertex] = BlobOutput.pack_output(self._tasks.get_task(vertex), sum(sizes), output)
             self.has_blobs = True
-        self.unpublished_bytes[vertex] = sum(sizes)
+        self.volatile_bytes[vertex] = sum(sizes)
 
     # Durability
 
@@ -201,16 +201,16 @@ class OutputTable:
 
     def mark_durable(self, vertices: list[int]) -> None:
         self._durabilities |= dict.fromkeys(vertices, Durability.DURABLE)
-        self.unpublished_bytes[vertices] = 0
+        self.volatile_bytes[vertices] = 0
         if self._unprotected:
-            self.release_unreferenced(self._remove_unprotected(vertices))
+            self.drop_unreferenced(self._remove_unprotected(vertices))
 
     def mark_lost(self, vertices: Iterable[int], durability: Durability) -> None:
         """Record that the stores lack the copies that durability describes."""
         for vertex in vertices:
             if self._durabilities.get(vertex) is durability:
                 del self._durabilities[vertex]
-                self.unpublished_bytes[vertex] = blob.size if (blob := self.find_blob(vertex)) else 0
+                self.volatile_bytes[vertex] = blob.size if (blob := self.find_blob(vertex)) else 0
 
     def needs_copy(self, attempt: Attempt) -> bool:
         """Return whether a consumer could not take the output of a verified attempt from the attempt's row."""
@@ -246,14 +246,14 @@ class OutputTable:
 
     def mark_consumed(self, vertices: list[int]) -> None:
         self._is_consumed[vertices] = True
-        self._release_consumed(vertices)
+        self._drop_consumed(vertices)
 
     def unmark_consumed(self, vertices: list[int]) -> None:
         self._is_consumed[vertices] = False
 
-    def _release_consumed(self, vertices: list[int]) -> None:
-        released = [each for each in vertices if self._is_consumed[each] and each not in self._read_counts]
-        self._replicas.release_holds(map(self._tasks.get_task, released))
+    def _drop_consumed(self, vertices: list[int]) -> None:
+        dropped = [each for each in vertices if self._is_consumed[each] and each not in self._read_counts]
+        self._replicas.drop_holds(map(self._tasks.get_task, dropped))
 
     # Locations
 
@@ -278,7 +278,7 @@ class OutputTable:
         skipped = {each for each in inputs if values[each] == SKIPPED_OUTPUT}
         return rules.select_read_inputs(inputs, skipped, self.get_output)
 
-    def locate_blobs(self, vertex: int) -> PublishedBlobs:
+    def locate_blobs(self, vertex: int) -> BlobLocations:
         if (blob := self.find_blob(vertex)) is None:
             return {}
         sources = self._replicas.list_sources(blob.task, blob.digest)
@@ -287,9 +287,9 @@ class OutputTable:
     # References
 
     def change_references(self, vertices: NDArray[np.int32] | list[int], change: int) -> None:
-        """Add change to the count of each distinct vertex, and release those that reach 0."""
+        """Add change to the count of each distinct vertex, and drop those that reach 0."""
         self.reference_counts[vertices] += change
-        self.release_unreferenced(vertices)
+        self.drop_unreferenced(vertices)
 
     def start_recomputation(self, vertex: int) -> None:
         self._read_counts.update(inputs := self._tasks.get_inputs(vertex).tolist())
@@ -301,8 +301,8 @@ class OutputTable:
             if not self._read_counts[each]:
                 del self._read_counts[each]
         self.change_references(inputs, -1)
-        self.release_unreferenced([vertex])
-        self._release_consumed([*inputs, vertex])
+        self.drop_unreferenced([vertex])
+        self._drop_consumed([*inputs, vertex])
 
     def drop_commit_references(self, own: NDArray[np.int32]) -> list[int]:
         """Remove the references that tasks hold until their commit. Returns the vertices left without any."""
@@ -312,15 +312,15 @@ class OutputTable:
         unreferenced: list[int] = distinct[self.reference_counts[distinct] == 0].tolist()
         return unreferenced
 
-    def release_unreferenced(self, vertices: NDArray[np.int32] | list[int]) -> None:
+    def drop_unreferenced(self, vertices: NDArray[np.int32] | list[int]) -> None:
         candidates = np.array(vertices, np.int32)
-        while len(released := candidates[self.reference_counts[candidates] == 0]):
-            listed = released.tolist()
-            self._released_remote_vertices += released[released >= self._tasks.task_count].tolist()
+        while len(dropped := candidates[self.reference_counts[candidates] == 0]):
+            listed = dropped.tolist()
+            self._dropped_remote_vertices += dropped[dropped >= self._tasks.task_count].tolist()
             if self.has_blobs:
-                self._released_blob_vertices += filter(self.find_blob, listed)
+                self._dropped_blob_vertices += filter(self.find_blob, listed)
             self.discard_outputs(listed)
-            candidates = self._remove_unprotected(listed) if self._unprotected else released[:0]
+            candidates = self._remove_unprotected(listed) if self._unprotected else dropped[:0]
 
     def _remove_unprotected(self, vertices: list[int]) -> NDArray[np.int32]:
         """Drop the references of those that are unprotected. Returns their inputs."""
@@ -330,17 +330,17 @@ class OutputTable:
         self.reference_counts[inputs] -= counts
         return inputs
 
-    def take_released_blob_vertices(self) -> list[int]:
-        vertices, self._released_blob_vertices = self._released_blob_vertices, []
+    def take_dropped_blob_vertices(self) -> list[int]:
+        vertices, self._dropped_blob_vertices = self._dropped_blob_vertices, []
         return vertices
 
-    def take_released_remote_vertices(self) -> list[int]:
+    def take_dropped_remote_vertices(self) -> list[int]:
         """Return the remote inputs that have lost their last reference since the previous call."""
-        vertices, self._released_remote_vertices = self._released_remote_vertices, []
+        vertices, self._dropped_remote_vertices = self._dropped_remote_vertices, []
         return [vertex for vertex in vertices if not self.reference_counts[vertex]]
 
     def discard_outputs(self, vertices: list[int], kept_replicas: Iterable[int] = ()) -> None:
-        """Forget the outputs of vertices, and release their replicas, apart from those of kept_replicas."""
+        """Forget the outputs of vertices, and drop their holds, apart from those of kept_replicas."""
         values, kept, forgotten, task_count = self.values, set(kept_replicas), vertices, self._tasks.task_count
         if self._durabilities:
             forgotten = [
@@ -356,4 +356,4 @@ class OutputTable:
             values[vertex] = None
         if any(values[vertex] is None for vertex in self.shared):
             self.shared = {vertex: value for vertex, value in self.shared.items() if values[vertex] is not None}
-        self._replicas.release_holds(self._tasks.get_task(vertex) for vertex in vertices if vertex not in kept)
+        self._replicas.drop_holds(self._tasks.get_task(vertex) for vertex in vertices if vertex not in kept)

@@ -9,7 +9,7 @@ from forerun.partition.interfaces import Fleet
 from forerun.partition.state.attempts import Attempt
 from forerun.sink.records import Counters, RollbackStats
 
-RETAINED_ROLLBACK_COUNT = 8
+MAX_LISTED_ROLLBACK_COUNT = 8
 MAX_NAMED_STEP_COUNT = 32  # The counters are written with every log entry.
 
 
@@ -19,7 +19,7 @@ class Statistics:
         self._earlier_departure_count = counters.departure_count
         self._logged_counts = counters.recomputed_count, counters.checkpointed_bytes
         self._tag_size_counts = [counters.tag_size_counts.get(size, 0) for size in range(MAX_TAG_BYTES + 1)]
-        self._causes: dict[int, Cause] = {}  # By root, for the retained rollbacks of this epoch.
+        self._causes: dict[int, Cause] = {}  # By root, for the listed rollbacks of this epoch.
 
     def add_counts(self, **counts: int) -> None:
         """Add to the named fields of Counters."""
@@ -75,7 +75,7 @@ class Statistics:
             return not (each.root in causes and causes[each.root].revoked_hubs), -each.invalidated_count
 
         others = [each for each in self._counters.rollbacks if each is not stats]
-        self._counters.rollbacks = sorted([*others, stats], key=compute_rank)[:RETAINED_ROLLBACK_COUNT]
+        self._counters.rollbacks = sorted([*others, stats], key=compute_rank)[:MAX_LISTED_ROLLBACK_COUNT]
         self._causes = {each.root: causes[each.root] for each in self._counters.rollbacks if each.root in causes}
 
     def record_containment(self, contained: Contained, now: float) -> None:

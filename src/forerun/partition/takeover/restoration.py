@@ -38,7 +38,7 @@ class Restoration:
             tasks.mark_produced(vertices := [attempt.vertex for attempt in restored])
             tasks.mark_audited(vertices)
 
-    def release_rows(self, has_present_pins: Callable[[CommitBatch], bool]) -> None:
+    def verify_rows(self, has_present_pins: Callable[[CommitBatch], bool]) -> None:
         """Verify the rows, apart from those that ran on other pins or omitted inputs, which a retry may now supply."""
         restored, self._restored = self._restored, []
         for batch, attempts in restored:
@@ -47,4 +47,4 @@ class Restoration:
                 if attempt.phase != CLOSED and (task in batch.omitted_inputs or (attempt.command and not is_current)):
                     self._rollbacks.supersede_attempt(attempt)
         live = [each.vertex for _, attempts in restored for each in attempts if each.phase != CLOSED]
-        self._frontier.release_attempts(live)
+        self._frontier.verify_attempts(live)

@@ -76,7 +76,7 @@ class ToolChecks:
             return attempts
         return [attempt for attempt in attempts if attempt.command is None or self._check_attempt(attempt)]
 
-    def take_released(self) -> list[Attempt]:
+    def take_decidable(self) -> list[Attempt]:
         """Like select_decidable, for the held attempts. Call this after every batch of events."""
         if self._pin_version == self.pins.pin_version:
             return []

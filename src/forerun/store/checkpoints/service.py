@@ -33,7 +33,7 @@ COLLECTION_INTERVAL_S = 2.0
 MAX_JOB_CHECKPOINTS = 1 << 20  # On one store. Keeps a listing near 8 MiB, and with it the ids that a request drops.
 _BLOCK_BYTES = 4096  # For admission. The cache measures the files that have arrived.
 _FILES_PER_WRITE = 16  # Each takes a flush, for which other writers may wait.
-_CONCURRENT_PULLS = 8  # For each request. A publication has four times as many, and so most of the bandwidth.
+_CONCURRENT_PULLS = 8  # For each request. A pull of outputs has four times as many, and so most of the bandwidth.
 _BUCKET_FREE_BYTES = 1 << 60
 
 # Takes a job's key, and a blob's digest, size and sources. Returns the name of its object, or None after a failure.

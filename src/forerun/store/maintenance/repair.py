@@ -21,7 +21,7 @@ from forerun.sink.blob_protocol import (
 )
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
-from forerun.store.catalog import Catalog, RetainedJob
+from forerun.store.catalog import Catalog, StoredJob
 from forerun.store.disk.layout import ROOT_BUCKET
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.disk.write_queue import DiskError
@@ -50,7 +50,7 @@ class Repairer:
         expired_files: ExpiredFiles,
         request_collection: Callable[[], None],
     ) -> None:
-        self.jobs: dict[int, RetainedJob] = {}  # By key, as of the last repair.
+        self.jobs: dict[int, StoredJob] = {}  # By key, as of the last repair.
         self.disk_error = ""  # Why this store's disk failed the latest repair.
         self.repaired_report_count = 0  # How many of the damage reports have been dealt with.
         self.repaired_until = -math.inf  # The time.monotonic() at which the last complete repair began.
@@ -146,7 +146,7 @@ class Repairer:
         self._lost_digests.pop(bucket, None)
         self._incomplete_keys.update(key for key, (job, _) in self.jobs.items() if get_result_bucket(job) == bucket)
 
-    def _apply_job_change(self, key: int, retained: RetainedJob | None) -> None:
+    def _apply_job_change(self, key: int, retained: StoredJob | None) -> None:
         previous = self.jobs.pop(key, None)
         if previous and not (retained and get_result_bucket(retained.job) == get_result_bucket(previous.job)):
             self._discard_progress(get_result_bucket(previous.job))

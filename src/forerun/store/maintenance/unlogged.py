@@ -11,7 +11,7 @@ from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 
 from forerun.sink.blob_protocol import get_result_bucket, get_retained_bucket
-from forerun.store.catalog import Catalog, RetainedJob
+from forerun.store.catalog import Catalog, StoredJob
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.maintenance.fence import Fence
 from forerun.store.maintenance.references import ReferenceCursor
@@ -64,7 +64,7 @@ class UnloggedBlobs:
                     with self._errors.record_errors():
                         await self._search_bucket(retained, name)
 
-    async def _search_bucket(self, retained: RetainedJob, bucket: str) -> None:
+    async def _search_bucket(self, retained: StoredJob, bucket: str) -> None:
         started_at, cursor = time.monotonic(), ReferenceCursor(self._catalog, self._replica.read_blobs)
         unlogged = await self._storage.list_digests(bucket)
 

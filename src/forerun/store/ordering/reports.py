@@ -34,7 +34,7 @@ class ReportExchange:
         self._watchdog = watchdog
         self._pool = pool
 
-    def publish_report(self) -> MemberReport:
+    def get_own_report(self) -> MemberReport:
         """A store that can take no step because its disk hangs counts as absent, so that the others need not wait."""
         if not self.report.has_quorum and (stall := self._watchdog.describe_stall()):
             raise ClusterUnavailableError(stall)

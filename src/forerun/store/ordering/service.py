@@ -114,7 +114,7 @@ class OrderingService:
         register(protocol.GetDurableRevision, records.get_durable_revision, stores)
         register(protocol.GetLoadingRevision, lambda _: records.loading_revision, stores)
         register(protocol.ReadSnapshot, SnapshotServer(self._take_snapshot).read_chunk, stores)
-        register(protocol.GetMemberReport, lambda _: self.exchange.publish_report(), stores)
+        register(protocol.GetMemberReport, lambda _: self.exchange.get_own_report(), stores)
         register(protocol.GetProcessId, lambda _: self.exchange.process_id, stores)
         register(protocol.AdmitMember, lambda each: membership.admit_member(each.name, each.process_id), stores)
         register(protocol.PromoteMember, lambda request: membership.promote_member(request.member_id), stores)

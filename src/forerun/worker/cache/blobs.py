@@ -50,7 +50,7 @@ class BlobCache:
     async def restore_blobs(self, sizes: Mapping[bytes, int], cluster_id: str) -> None:
         """Index the previous process's blobs, given the sizes of the referenced ones. Another cluster's are deleted."""
         packed_digests = await run_blocking(self.packs.restore_packs)
-        self._release_blobs(dict.fromkeys(packed_digests + await run_blocking(self.directory.restore_files, sizes)))
+        self._make_evictable(dict.fromkeys(packed_digests + await run_blocking(self.directory.restore_files, sizes)))
         marker = self.directory.root / f"cluster-{cluster_id}"
         if not marker.exists():
             await self.evict_all()
@@ -113,11 +113,11 @@ class BlobCache:
         while True:
             reserved_bytes = self._reserved_bytes if counts_reservations else 0
             used_bytes = self.byte_count + reserved_bytes
-            released_limit, self._budget_bytes = self.disk.compute_limits(self.byte_count)
+            unreferenced_limit, self._budget_bytes = self.disk.compute_limits(self.byte_count)
             excess = used_bytes - self._budget_bytes
             self.packs.allow_dead_bytes(int(-excess * _UNCOMPACTED_FRACTION))
             if not self._deletions:
-                self._queue_deletions(self.evictable.take_blobs(used_bytes - released_limit, excess))
+                self._queue_deletions(self.evictable.take_blobs(used_bytes - unreferenced_limit, excess))
             if self.byte_count + reserved_bytes <= self._budget_bytes:
                 return
             if not self._deletions:
@@ -140,14 +140,14 @@ class BlobCache:
                 unreferenced.append(digest)
         if self._is_disk_busy:  # A later job might reuse them, but writing them would slow the running one.
             self.packs.discard_recent_blobs(unreferenced)
-        self._release_blobs(unreferenced)
+        self._make_evictable(unreferenced)
         self.request_eviction()
 
     def request_eviction(self) -> None:
         if self.byte_count > self._budget_bytes:
             self._may_evict.set()
 
-    def _release_blobs(self, digests: Collection[bytes]) -> None:
+    def _make_evictable(self, digests: Collection[bytes]) -> None:
         """Make those of digests evictable that are present and have no reference."""
         copies = self.directory.get_copies(digests)
         for digest in digests:
@@ -298,4 +298,4 @@ class BlobCache:
         finally:
             for digest in digests:
                 del self._deletions[digest]
-            self._release_blobs(digests)  # One may have been added to a pack meanwhile.
+            self._make_evictable(digests)  # One may have been added to a pack meanwhile.

@@ -17,7 +17,7 @@ MIN_FREE_BYTES = 10 << 30
 MIN_FREE_INODES = 100_000  # Or MIN_FREE_FRACTION of them.
 # Shares of the space that would be free without the cache. The rest is for commands' own files and other programs.
 CACHE_FRACTION = 0.75
-RELEASED_FRACTION = 0.5  # Released blobs are kept until all users of the disk have filled this share.
+UNREFERENCED_FRACTION = 0.5  # Unreferenced blobs are kept until all users of the disk have filled this share.
 MAX_DIRTY_BYTES = 2 << 30
 MOUNT_REMEDY = "to read a file without copying it, list its path in `mounts` instead of `files`"
 
@@ -45,10 +45,10 @@ class Disk:
     def __init__(self, directory: Path, cached_bytes: int, budget_mb: int | None) -> None:
         self._directory = directory
         self._budget_mb = budget_mb
-        self._reserved_bytes = int((1 - RELEASED_FRACTION) * (self.get_free_bytes() + cached_bytes))
+        self._reserved_bytes = int((1 - UNREFERENCED_FRACTION) * (self.get_free_bytes() + cached_bytes))
 
     def compute_limits(self, cached_bytes: int) -> tuple[int, int]:
-        """Return the cache size above which released blobs are evicted, and the budget."""
+        """Return the cache size above which unreferenced blobs are evicted, and the budget."""
         available_bytes = self.get_free_bytes() + cached_bytes
         budget_bytes = int(CACHE_FRACTION * available_bytes)
         if self._budget_mb is None:

@@ -1,7 +1,7 @@
 """The append-only file from which a restarted worker restores its holds.
 
 Each line is a few entries with their checksum, so a torn write or a damaged sector loses only the lines that it
-covers. Losing an entry is safe: a lost hold costs a fetch or a recomputation, and a lost release is sent again.
+covers. Losing an entry is safe: a lost hold costs a fetch or a recomputation, and a lost drop is sent again.
 """
 
 import logging
@@ -35,7 +35,7 @@ class HoldKey(Struct, array_like=True, frozen=True, gc=False):
 
 class HoldEntry(Struct, array_like=True, frozen=True, gc=False):
     key: HoldKey
-    blobs: dict[bytes, int]  # The size of each blob, by digest. An entry without any releases the hold.
+    blobs: dict[bytes, int]  # The size of each blob, by digest. An entry without any drops the hold.
 
 
 _DECODER = json.Decoder(list[HoldEntry])

@@ -1,4 +1,4 @@
-"""The task outputs and external files that a worker keeps until they are released, also across restarts."""
+"""The task outputs and external files that a worker keeps until their holds are dropped, also across restarts."""
 
 import asyncio
 import logging
@@ -83,8 +83,8 @@ class HoldTable:
         await run_blocking(self._log.write_entries)
         self._keep_blobs(digests)
 
-    def release_replicas(self, job_key: int, partition: int, replicas: Iterable[tuple[int, bytes]]) -> None:
-        """Release each (task, output digest), whether this worker produced or fetched it. Unknown ones are ignored."""
+    def drop_replicas(self, job_key: int, partition: int, replicas: Iterable[tuple[int, bytes]]) -> None:
+        """Drop the hold of each (task, output digest), whether produced or fetched here. Unknown ones are ignored."""
         holds = self._holds.get((job_key, partition), {})
         blob_digests: list[bytes] = []
         for task, digest in replicas:
@@ -99,11 +99,11 @@ class HoldTable:
         if not holds:
             self._holds.pop((job_key, partition), None)
 
-    def release_job(self, job_key: int) -> None:
+    def drop_job(self, job_key: int) -> None:
         if hashed_bytes := self._cache.directory.hashed_bytes:
-            logger.info("releasing the files of job key %d", job_key, extra={"hashed_bytes": hashed_bytes})
+            logger.info("dropping the files of job key %d", job_key, extra={"hashed_bytes": hashed_bytes})
         for key in [key for key in self._holds if key[0] == job_key]:
-            self.release_replicas(*key, [(each.task, each.digest) for each in self._holds[key]])
+            self.drop_replicas(*key, [(each.task, each.digest) for each in self._holds[key]])
 
     def has_disk_shortage(self) -> bool:
         """Return whether an execution has recently not fit beside holds that are still there."""
@@ -139,7 +139,7 @@ class HoldTable:
         await self._flush_written_outputs()
 
     async def _write_back_continuously(self) -> None:
-        """A released output is written too, because it stays for reuse."""
+        """An output without a hold is written too, because it stays for reuse."""
         while await self._has_dirty_files.wait():
             await asyncio.sleep(_WRITEBACK_INTERVAL_S)
             self._has_dirty_files.clear()

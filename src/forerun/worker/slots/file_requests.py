@@ -6,11 +6,11 @@ from collections.abc import Callable
 from forerun.concurrency import TaskSet
 from forerun.messages.trees import GetTreeListing, GetTrees, HoldTrees, ToWorkerTrees, TreeListing, Trees
 from forerun.messages.worker import (
+    DropHolds,
     EndedJobs,
     FromWorker,
     GetToolVersions,
     Recheck,
-    Release,
     Replicate,
     Replicated,
     ToolVersions,
@@ -29,11 +29,11 @@ class FileRequests:
         self._tasks = TaskSet()
 
     def handle_message(
-        self, scheduler: str, message: Release | Replicate | Recheck | GetToolVersions | EndedJobs | ToWorkerTrees
+        self, scheduler: str, message: DropHolds | Replicate | Recheck | GetToolVersions | EndedJobs | ToWorkerTrees
     ) -> None:
         match message:
-            case Release(key, replicas):
-                self._executor.holds.release_replicas(*key, replicas)
+            case DropHolds(key, replicas):
+                self._executor.holds.drop_replicas(*key, replicas)
             case Recheck(key, replicas):
                 self._executor.recheck_inputs(*key, replicas)
             case Replicate():
@@ -48,10 +48,10 @@ class FileRequests:
                 self._tasks.start_task(self._hold_trees(scheduler, message))
             case EndedJobs(job_keys, resumable_keys):
                 for job_key in resumable_keys:
-                    self._executor.trees.release_job(job_key)
+                    self._executor.trees.drop_job(job_key)
                 for job_key in job_keys:
-                    self._executor.release_job(job_key)
-                self._executor.release_job_for_space(resumable_keys)
+                    self._executor.drop_job(job_key)
+                self._executor.drop_job_for_space(resumable_keys)
 
     async def close(self) -> None:
         await self._tasks.cancel_tasks()

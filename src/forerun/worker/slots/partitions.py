@@ -11,7 +11,7 @@ from forerun.lineage.tags import create_hub_matcher, encode_hub
 from forerun.messages.worker import DefinePartition, EndedJobs, PartitionKey, Revoke
 from forerun.worker.synthetic.outputs import FaultInjector
 
-RETAINED_REVOCATION_COUNT = 256  # Forgetting one only lets a superseded execution run.
+MAX_REVOCATION_COUNT = 256  # Forgetting one only lets a superseded execution run.
 
 
 class WorkerPartition:
@@ -112,7 +112,7 @@ class PartitionTable:
         previous = self._revocations.pop(hub_key, None)
         matches = create_hub_matcher(revoke.cause.revoked_hubs)
         self._revocations[hub_key] = _Revocation(revoke, matches, previous.dropped if previous else [])
-        if len(self._revocations) > RETAINED_REVOCATION_COUNT:
+        if len(self._revocations) > MAX_REVOCATION_COUNT:
             self._returned += self._revocations.pop(next(iter(self._revocations))).dropped
 
     def find_revoked_hub(self, job_key: int, hubs: bytes) -> bytes | None:

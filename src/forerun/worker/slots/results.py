@@ -23,14 +23,14 @@ LONG_QUEUE_COUNT = 16
 LONG_QUEUE_REPORT_DELAY_S = 0.22
 PROMPT_REPORT_WEIGHT = 0.25  # Few executions are queued behind one of this weight, so its end is reported at once.
 VERDICT_DELAY_FRACTION = 0.02  # A verdict may wait this fraction of its audit delay for a frame to share.
-RETAINED_END_COUNT = 1024
+MAX_RECENT_END_COUNT = 1024
 MAX_ENDED_PARTITION_COUNT = 1024
 MAX_INVENTORY_RESULT_BYTES = 64 << 20
 
 _get_partition = attrgetter("partition")
 
 
-class _RetainedResult(Struct, gc=False):
+class _BufferedResult(Struct, gc=False):
     partition: WorkerPartition
     role: int
     remote_attempts: list[int] | None
@@ -62,16 +62,16 @@ class ResultTable:
         self.flush_at = inf
         self._effects = effects
         self._add_grants = add_grants
-        self._retained: dict[int, _RetainedResult] = {}  # By execution id.
+        self._buffered: dict[int, _BufferedResult] = {}  # By execution id.
         # Heap of the audit results that wait out their delay: (due time, execution id, latest send time, result).
-        self._delayed: list[tuple[float, int, float, _RetainedResult]] = []
+        self._delayed: list[tuple[float, int, float, _BufferedResult]] = []
         self._urgent_due_times: list[float] = []  # Heap, for the urgent ones of those.
         self._reports: dict[WorkerPartition, Report] = {}
         self._messages: dict[str, list[FromWorker]] = {}  # By scheduler.
         self._unreported_counts: dict[WorkerPartition, int] = {}  # Executions that ended without a connected owner.
         self._successes: dict[PartitionKey, set[tuple[int, bytes]]] = {}  # Inventory.successes, the oldest first.
         # (ended_at, started_at, the arguments of a Selector)
-        self._recent_ends: deque[tuple[float, float, WorkerPartition, int, bytes]] = deque(maxlen=RETAINED_END_COUNT)
+        self._recent_ends: deque[tuple[float, float, WorkerPartition, int, bytes]] = deque(maxlen=MAX_RECENT_END_COUNT)
 
     def has_unreported(self, scheduler: str) -> bool:
         partitions = chain(
@@ -102,15 +102,15 @@ class ResultTable:
         self._messages.pop(scheduler, None)
 
     def discard_results(self, executions: list[int]) -> None:
-        retained = self._retained
+        buffered = self._buffered
         for execution in executions:
-            retained.pop(execution, None)
+            buffered.pop(execution, None)
 
     def drop_delayed(self, is_selected: Selector) -> None:
         kept = []
         for item in self._delayed:
             partition, result = item[3].partition, item[3].result
-            # A result with files is still reported, because only that tells the scheduler to release its blobs.
+            # A result with files is still reported, because only that tells the scheduler to drop their holds.
             if isinstance(result.output, FileSet) or not is_selected(partition, result.execution, result.hubs):
                 kept.append(item)
         heapify(kept)
@@ -122,7 +122,7 @@ class ResultTable:
         self._record_successes(partition)
         unreported = [each.result for *_, each in self._delayed if each.partition is partition]
         self._delayed = sorted(item for item in self._delayed if item[3].partition is not partition)
-        self._retained = {key: each for key, each in self._retained.items() if each.partition is not partition}
+        self._buffered = {key: each for key, each in self._buffered.items() if each.partition is not partition}
         self._unreported_counts.pop(partition, None)
         self.flush_at = -inf
         return unreported
@@ -131,7 +131,7 @@ class ResultTable:
         """A cancelled job takes no further log entry, so its log may lack the latest results."""
         successes = {
             (each.result.attempt_id & TASK_MASK, each.result.input_digest)
-            for each in chain(self._retained.values(), (item[3] for item in self._delayed))
+            for each in chain(self._buffered.values(), (item[3] for item in self._delayed))
             if each.partition is partition and each.result.command
         }
         if successes:
@@ -148,13 +148,13 @@ class ResultTable:
         The newest results beyond MAX_INVENTORY_RESULT_BYTES are discarded, so their executions are repeated.
         """
         due, byte_count = [], 0
-        for retained in [each for each in self._retained.values() if each.partition is partition]:
-            entry = retained.build_inventory_entry(now, True)
+        for buffered in [each for each in self._buffered.values() if each.partition is partition]:
+            entry = buffered.build_inventory_entry(now, True)
             byte_count += len(msgpack.encode(entry))
             if byte_count <= MAX_INVENTORY_RESULT_BYTES:
                 due.append(entry)
             else:
-                del self._retained[entry.execution]
+                del self._buffered[entry.execution]
         delayed = [each.build_inventory_entry(now, False) for *_, each in self._delayed if each.partition is partition]
         return due + delayed, self._unreported_counts.pop(partition, 0)
 
@@ -168,9 +168,9 @@ class ResultTable:
         now = self._report_ended()
         delayed = self._delayed
         while delayed and delayed[0][0] <= now:
-            _, execution, _, retained = heappop(delayed)
-            self._retained[execution] = retained
-            self._get_report(retained.partition).results.append(retained.result)
+            _, execution, _, buffered = heappop(delayed)
+            self._buffered[execution] = buffered
+            self._get_report(buffered.partition).results.append(buffered.result)
         while self._urgent_due_times and self._urgent_due_times[0] <= now:
             heappop(self._urgent_due_times)
         self.flush_at = min([delayed[0][2], *self._urgent_due_times[:1]]) if delayed else inf
@@ -216,15 +216,15 @@ class ResultTable:
 
     def _add_result(self, report: Report, execution: AcceptedExecution, result: Result) -> None:
         role, remote_attempts = execution.dispatch.role, execution.entry.remote_attempts
-        retained = _RetainedResult(execution.partition, role, remote_attempts, execution.started_at, result)
+        buffered = _BufferedResult(execution.partition, role, remote_attempts, execution.started_at, result)
         if role == AUDIT and (delay_s := execution.spec.audit_delay_ms / 1000):
             slack_s = min(VERDICT_DELAY_FRACTION * delay_s, MAX_REPORT_DELAY_S)
             due_at = execution.ended_at + delay_s
-            heappush(self._delayed, (due_at, execution.id, due_at + slack_s, retained))
+            heappush(self._delayed, (due_at, execution.id, due_at + slack_s, buffered))
             report.delayed.append(execution.id)
             if execution.dispatch.urgent:
                 heappush(self._urgent_due_times, due_at)
         else:
             report.results.append(result)
             if role <= AUDIT:
-                self._retained[execution.id] = retained
+                self._buffered[execution.id] = buffered

@@ -82,7 +82,7 @@ class TreeProvider:
     def list_job_keys(self) -> list[int]:
         return list(self._job_trees)
 
-    def release_job(self, job_key: int) -> None:
+    def drop_job(self, job_key: int) -> None:
         self._reports.pop(job_key, None)
         if self._job_trees.pop(job_key, None) is not None:
             self._release_unused_trees()

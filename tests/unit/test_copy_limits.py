@@ -6,8 +6,8 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 from forerun.job.format.graph import PUBLISH_FLAG
-from forerun.partition.commit import publication
-from forerun.sink.objects import publisher
+from forerun.partition.commit import copier
+from forerun.sink.objects import uploader
 from forerun.sink.objects.names import MIN_OBJECT_BYTES
 
 
@@ -17,13 +17,13 @@ def test_small_results_wait_to_form_a_batch_while_an_object_passes():
     outputs.locate_blobs = lambda vertex: {vertex: (sizes[vertex], [])}
     outputs.values = defaultdict(object)
     tasks, cuts = SimpleNamespace(flags=[PUBLISH_FLAG] * len(sizes)), SimpleNamespace(blobs={})
-    results = publication.Publisher(tasks, outputs, cuts, Mock(), Mock(), Mock(), instructions)
+    results = copier.OutputCopier(tasks, outputs, cuts, Mock(), Mock(), Mock(), instructions)
     for vertex in range(len(sizes)):
         results.request_copies([vertex])
         results.start_batches()
     results.end_batch(0, [], False, {})
     results.start_batches()
-    batches = [list(call.args[1]) for call in instructions.publish_blobs.call_args_list]
+    batches = [list(call.args[1]) for call in instructions.copy_to_sink.call_args_list]
     assert batches == [[0], [1], [20], list(range(2, 20))]
 
 
@@ -36,9 +36,9 @@ def test_concurrent_batches_of_a_partition_share_one_limit_on_objects():
             await asyncio.sleep(0)
             counts.append(counts[-1] - 1)
 
-        objects = publisher.ObjectPublisher(SimpleNamespace(run_on_any=run_on_any), 1, 1, 0, 1)
+        objects = uploader.ObjectUploader(SimpleNamespace(run_on_any=run_on_any), 1, 1, 0, 1)
         batches = [{bytes([batch, index]): (MIN_OBJECT_BYTES, []) for index in range(30)} for batch in range(10)]
         await asyncio.gather(*(objects.store_objects(batch, ()) for batch in batches))
         return max(counts), counts[-1], len(counts)
 
-    assert asyncio.run(count_concurrent_requests()) == (publisher._CONCURRENT_OBJECTS, 0, 601)
+    assert asyncio.run(count_concurrent_requests()) == (uploader._CONCURRENT_OBJECTS, 0, 601)

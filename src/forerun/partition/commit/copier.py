@@ -11,21 +11,21 @@ from forerun.lineage.tasks import TaskTable
 from forerun.partition.checkpoints.table import CheckpointTable
 from forerun.partition.commit.cuts import CutTable
 from forerun.partition.failures.recovery import Recovery
-from forerun.partition.interfaces import Instructions, PublishedBlobs, Replicas
+from forerun.partition.interfaces import BlobLocations, Instructions, Replicas
 from forerun.partition.state.durability import Durability
 from forerun.partition.state.outputs import BlobOutput, OutputTable
 from forerun.sink.objects.names import MIN_OBJECT_BYTES
 
-MAX_PUBLICATIONS_IN_FLIGHT = 4  # Of results, and as many of cuts. Small outputs pass while a large one is copied.
-MAX_BUCKET_PUBLICATIONS_IN_FLIGHT = 32  # One connection to a bucket may carry less than 100 MB/s.
-MAX_SMALL_PUBLICATIONS_IN_FLIGHT = 2  # Beside those. Every store serves each, so under load they must form batches.
-MAX_PUBLICATION_BLOBS = 2048
-MAX_PUBLICATION_BYTES = 64 << 20
+MAX_BATCHES_IN_FLIGHT = 4  # Of results, and as many of cuts. Small outputs pass while a large one is copied.
+MAX_BUCKET_BATCHES_IN_FLIGHT = 32  # One connection to a bucket may carry less than 100 MB/s.
+MAX_SMALL_BATCHES_IN_FLIGHT = 2  # Beside those. Every store serves each, so under load they must form batches.
+MAX_COPY_BATCH_BLOBS = 2048
+MAX_COPY_BATCH_BYTES = 64 << 20
 
 
 class _Copy(NamedTuple):
     output: BlobOutput
-    blobs: PublishedBlobs
+    blobs: BlobLocations
 
 
 @dataclass
@@ -36,11 +36,11 @@ class _Lane:
     max_in_flight: int
     queue: deque[int] = field(default_factory=deque)  # Entries are validated when they are taken.
     in_flight: dict[int, dict[int, _Copy]] = field(default_factory=dict)  # By batch id and vertex.
-    max_batch_bytes: int = MAX_PUBLICATION_BYTES  # Halved by a refusal.
+    max_batch_bytes: int = MAX_COPY_BATCH_BYTES  # Halved by a refusal.
     min_refused_bytes: float = inf  # Since the last retry.
 
 
-class Publisher:
+class OutputCopier:
     """A requested output is queued, in flight, stalled because no copy is reachable, or refused for lack of space."""
 
     def __init__(
@@ -66,9 +66,9 @@ class Publisher:
         self._recovery = recovery
         self._replicas = replicas
         self._instructions = instructions
-        limits = {False: MAX_PUBLICATIONS_IN_FLIGHT}
+        limits = {False: MAX_BATCHES_IN_FLIGHT}
         if self.has_bucket:
-            limits = {False: MAX_SMALL_PUBLICATIONS_IN_FLIGHT, True: MAX_BUCKET_PUBLICATIONS_IN_FLIGHT}
+            limits = {False: MAX_SMALL_BATCHES_IN_FLIGHT, True: MAX_BUCKET_BATCHES_IN_FLIGHT}
         self._lanes = {
             (has_cuts, has_objects): _Lane(has_cuts, limit)
             for has_cuts in (False, True)
@@ -119,7 +119,7 @@ class Publisher:
         self.refused = set()
         for lane in self._lanes.values():
             lane.min_refused_bytes = inf
-            lane.max_batch_bytes = min(2 * lane.max_batch_bytes + 1, MAX_PUBLICATION_BYTES)
+            lane.max_batch_bytes = min(2 * lane.max_batch_bytes + 1, MAX_COPY_BATCH_BYTES)
 
     def start_batches(self) -> None:
         for lane in self._lanes.values():
@@ -128,7 +128,7 @@ class Publisher:
                     lane.in_flight[batch_id := next(self._batch_ids)] = batch
                     blobs = {digest: location for each in batch.values() for digest, location in each.blobs.items()}
                     retained = frozenset(blobs if lane.has_cuts else ())
-                    self._instructions.publish_blobs(batch_id, blobs, retained, self._are_cuts_required)
+                    self._instructions.copy_to_sink(batch_id, blobs, retained, self._are_cuts_required)
 
     def _get_lane(self, vertex: int) -> _Lane:
         has_objects = self.has_bucket and not (
@@ -140,13 +140,13 @@ class Publisher:
         """A batch of results commits, and so frees the cuts that it read, only if all of it fits the stores."""
         may_free_space = not lane.has_cuts and self._cut_table.blobs
         if may_free_space and (available_bytes := self._checkpoints.query_available_bytes()) is not None:
-            return min(available_bytes // (2 * MAX_PUBLICATIONS_IN_FLIGHT), lane.max_batch_bytes)
+            return min(available_bytes // (2 * MAX_BATCHES_IN_FLIGHT), lane.max_batch_bytes)
         return lane.max_batch_bytes
 
     def _take_batch(self, lane: _Lane) -> dict[int, _Copy]:
         outputs, batch, max_bytes = self._outputs, dict[int, _Copy](), self._get_batch_limit_bytes(lane)
         blob_count = byte_count = 0
-        while lane.queue and blob_count < MAX_PUBLICATION_BLOBS:
+        while lane.queue and blob_count < MAX_COPY_BATCH_BLOBS:
             if not self._is_active(vertex := lane.queue.popleft()):
                 continue
             if not (outputs.is_available(vertex) or self._recovery.offer_reused_output(vertex)):
@@ -204,7 +204,7 @@ class Publisher:
                 # A worker that only caches a reused output has probably evicted it.
                 is_cached = self._outputs.get_durability(vertex) is Durability.PRESUMED
                 for address in failed_sources[vertex]:
-                    reader = None if is_cached else f"publication {batch_id}"
+                    reader = None if is_cached else f"copy batch {batch_id}"
                     self._replicas.record_failed_fetch(output.task, output.digest, address, reader)
                 self._recovery.record_failed_store_read(vertex)
 

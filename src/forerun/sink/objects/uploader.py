@@ -15,14 +15,14 @@ from forerun.sink.objects.names import MIN_OBJECT_BYTES, ObjectKind, ObjectOrigi
 from forerun.sink.objects.protocol import BucketUnavailableError, CheckObject, StoreObject
 from forerun.sink.pool import StoreLink, StorePool
 
-Publication = Mapping[bytes, tuple[int, Sequence[str]]]  # Digest -> size, and addresses of the workers that hold it.
+BlobLocations = Mapping[bytes, tuple[int, Sequence[str]]]  # Digest -> size, and addresses of the workers that hold it.
 
 _CONCURRENT_OBJECTS = 32
 # Without the object's name and the worker, the errors of all partitions are equal, and `status` shows one.
 _DETAIL_PATTERN = re.compile(r"job-[0-9]+/\S+| \(from worker \S+\)")
 
 
-class ObjectPublisher:
+class ObjectUploader:
     """Its methods outlast outages."""
 
     def __init__(self, pool: StorePool, job_key: int, generation: int, partition: int, epoch: int) -> None:
@@ -39,7 +39,7 @@ class ObjectPublisher:
         """Return why a blob waits for the bucket, or an empty string."""
         return next(iter(self._errors.values()), "")
 
-    async def store_objects(self, blobs: Publication, retained_digests: Container[bytes]) -> dict[bytes, str]:
+    async def store_objects(self, blobs: BlobLocations, retained_digests: Container[bytes]) -> dict[bytes, str]:
         """Return the name of an intact object for each of the large blobs that a worker or the bucket supplied."""
         names = {}
 
@@ -61,7 +61,7 @@ class ObjectPublisher:
         remainder = {digest: each for digest, each in blobs.items() if digest not in taken}
         return remainder if is_check else remainder | {digest: (0, []) for digest in _select_large_digests(remainder)}
 
-    async def _find_intact_digests(self, blobs: Publication) -> set[bytes]:
+    async def _find_intact_digests(self, blobs: BlobLocations) -> set[bytes]:
         """Return those of blobs for which a log names an intact object."""
         intact_digests = set()
 
@@ -77,7 +77,7 @@ class ObjectPublisher:
         for digest in digests:
             self._names.pop(("cut", digest), None)
 
-    async def _store_object(self, kind: ObjectKind, digest: bytes, blobs: Publication) -> str | None:
+    async def _store_object(self, kind: ObjectKind, digest: bytes, blobs: BlobLocations) -> str | None:
         while upload := self._uploads.get(key := (kind, digest)):
             await upload.wait()
         if name := self._names.get(key):
@@ -120,7 +120,7 @@ class ObjectPublisher:
             self._errors.pop(token, None)
 
 
-def _select_large_digests(blobs: Publication) -> list[bytes]:
+def _select_large_digests(blobs: BlobLocations) -> list[bytes]:
     return [digest for digest, (size, _) in blobs.items() if size >= MIN_OBJECT_BYTES]
 
 
