@@ -61,7 +61,7 @@ def run_night(arguments, seed):
         patch.object(Executor, "hold_inputs", delay_inputs),
         patch.object(WorkerProcess, "take_transferred_bytes", lambda worker, _: transferred.pop(worker.executor, 0)),
         patch("tests.simulation.executor.COLLECTION_DURATION_S", arguments.finishing_ms / 1000),
-        patch.object(Executor, "release_holds", release_holds),
+        patch.object(Executor, "drop_holds", drop_holds),
         patch.object(Executor, "release_inputs", lambda *_: None),
         patch("tests.simulation.jobs.compile_tasks", partial(compile_with_order, arguments.order)),
     ):
@@ -102,7 +102,7 @@ def compile_with_order(order, lines, header, **options):
     return compile_tasks(lines, header=header | ({"order": order} if order else {}), **options)
 
 
-def release_holds(executor, keys):
+def drop_holds(executor, keys):
     """The simulator's own version takes time in proportion to all holds."""
     for job_key, partition, task, digest in keys:
         blobs = executor.holds.pop((job_key, partition, task, digest), set())
