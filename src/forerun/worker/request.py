@@ -57,6 +57,9 @@ class Slot:
         finally:
             self.set_blocked(False)
 
+    def record_progress(self) -> None:
+        """Call this, from any thread, when a download of an input begins and after each of its chunks."""
+
     def has_idle_slots(self) -> bool:
         """Return whether the worker has one."""
         return False
