@@ -90,6 +90,7 @@ class Scheduler:
         self.incarnation = incarnation
         self.effects = effects
         self.stale_result_count = 0
+        self._tree_query_count = 0  # Submissions with reuse that await the workers' trees.
         self.tables = tables = PlacementTables(
             incarnation, effects.send_to_worker, effects.get_time, effects.get_wall_time
         )
@@ -192,7 +193,7 @@ class Scheduler:
         keys = [key for key in waiting.list_keys() if waiting.find_first(key)]
         keys += [key for reactor, _ in self._active.values() for key in waiting.count_ready(reactor)]
         is_usable = any(registry.is_capable(worker, key.partition_key.job_key, key.size) for key in keys)
-        return (is_usable or self.has_unclaimed_partition) and worker.name not in registry.health.quarantined
+        return (is_usable or self.needs_any_workers) and worker.name not in registry.health.quarantined
 
     def _accept_report(self, worker: Worker, report: Report, now: float) -> None:
         if partition := self.partitions.mark_changed(report.partition_key):
@@ -352,9 +353,13 @@ class Scheduler:
             self._update_quarantines()
             self._update_shares()
 
+    def add_tree_queries(self, change: int) -> None:
+        self._tree_query_count += change
+
     @property
-    def has_unclaimed_partition(self) -> bool:
-        return any(self._ownership.find_claimable(self.partitions.assignments))
+    def needs_any_workers(self) -> bool:
+        """Whether a partition without an owner, or a submission, waits for workers of any size."""
+        return self._tree_query_count > 0 or any(self._ownership.find_claimable(self.partitions.assignments))
 
     def predict_claims(self) -> list[Claim]:
         return self._ownership.predict_claims(self.partitions.assignments)

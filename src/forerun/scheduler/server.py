@@ -20,7 +20,7 @@ from forerun.messages.certificates import GetCertificateExpiries
 from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.early_start import StartSources
 from forerun.messages.peer import PeerHello, PeerMessage, split_frames
-from forerun.messages.status import ExplainTasks, GetCommittedTasks, GetStatus, GetWaitingWork
+from forerun.messages.status import ExplainTasks, GetCommittedTasks, GetStatus, GetWaitingWork, WaitingWork
 from forerun.messages.stored_outputs import StoreOutputs
 from forerun.messages.trees import CompareTrees, GetDonors
 from forerun.messages.worker import FromWorker, Hello, PartitionKey, ToWorker
@@ -98,7 +98,7 @@ class SchedulerServer:
             on_close=lambda name: self._deliver_event(core.remove_peer, name),
             allowed_names=set(names) - {node.name},
         )
-        self._tree_queries = TreeQueries(core.tables.registry, self.send_to_worker)
+        self._tree_queries = TreeQueries(core, self.send_to_worker)
         store_names = [each.name for each in config.stores]
         self._ended_jobs = EndedJobHandover(sink, store_names, core, self.send_to_worker, tasks)
         self._generations = GenerationConflicts(
@@ -119,12 +119,16 @@ class SchedulerServer:
             self._peers.set_allowed_names(set(names) - {self._node.name})
             self._deliver_event(self._core.set_schedulers, names)
 
+    def _answer_autoscaler(self, _: GetWaitingWork) -> WaitingWork:
+        self._tree_queries.record_autoscaler_poll(self._loop.time())
+        return describe_waiting_work(self._core)
+
     async def serve_forever(self) -> None:
         """Raises the first exception of the state machine, whose state can then no longer be trusted."""
         config, node, core = self._config, self._node, self._core
         rpc = RpcServer()
         rpc.register(GetStatus, lambda request: build_status(core, request), READERS)
-        rpc.register(GetWaitingWork, lambda _: describe_waiting_work(core), READERS)
+        rpc.register(GetWaitingWork, self._answer_autoscaler, READERS)
         rpc.register(GetCertificateExpiries, lambda _: self._get_expiry_times(), READERS)
         rpc.register(ExplainTasks, lambda request: explain_tasks(core, request), READERS)
         rpc.register(GetCommittedTasks, partial(encode_committed_tasks, core), READERS)

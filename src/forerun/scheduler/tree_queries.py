@@ -3,33 +3,41 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from itertools import count
+from math import inf
 
 from forerun.messages.trees import CompareTrees, Donors, GetDonors, GetTreeListing, TreeListing, Trees
 from forerun.messages.worker import FromWorker, Hello, ToWorker
 from forerun.placement.donors import ANSWER_TIMEOUT_S, Election
-from forerun.placement.registry import WorkerRegistry
+from forerun.scheduler.core import Scheduler
 from forerun.tools.listings import Listing, decode_listing, describe_difference
 from forerun.trees.versions import TreeDifference, TreeId
 
 POLL_INTERVAL_S = 0.02
+AUTOSCALER_TIMEOUT_S = 60.0  # One that has not polled for this long has stopped.
 
 
 class TreeQueries:
     """A query has a negative job key, so the state machine ignores its answers."""
 
-    def __init__(self, registry: WorkerRegistry, send_to_worker: Callable[[str, Sequence[ToWorker]], object]) -> None:
-        self._registry = registry
+    def __init__(self, scheduler: Scheduler, send_to_worker: Callable[[str, Sequence[ToWorker]], object]) -> None:
+        self._autoscaler_polled_at = -inf
+        self._scheduler, self._registry = scheduler, scheduler.tables.registry
         self._send_to_worker = send_to_worker
         self._elections: dict[int, Election] = {}
         self._listings: dict[int, dict[tuple[str, TreeId], bytes]] = {}  # By query, worker and id.
         self._keys = count(-1, -1)
 
+    def record_autoscaler_poll(self, now: float) -> None:
+        self._autoscaler_polled_at = now
+
     async def choose_donors(self, request: GetDonors) -> Donors:
+        """A query counts as demand, so under an autoscaler it waits for the first worker."""
         key, registry, get_time = next(self._keys), self._registry, asyncio.get_running_loop().time
         election = self._elections[key] = Election(
             key, lambda worker, each: self._send_to_worker(worker, [each]), registry.tools.past_choices
         )
         asked: dict[str, Hello] = {}  # A worker that reconnects has a new Hello, and is asked again.
+        self._scheduler.add_tree_queries(1)
         try:
             while True:
                 domains = {
@@ -39,11 +47,13 @@ class TreeQueries:
                     if asked.get(name) is not registry.workers[name].hello:
                         asked[name] = registry.workers[name].hello
                         election.forget_worker(name)
-                if (pins := election.choose_pins(request.names, {}, domains, False, get_time())) is not None:
+                expects_workers = not domains and get_time() < self._autoscaler_polled_at + AUTOSCALER_TIMEOUT_S
+                if (pins := election.choose_pins(request.names, {}, domains, expects_workers, get_time())) is not None:
                     return Donors(pins, election.reports)
                 election.request_reports(request.names, domains, asks_again=False)
                 await asyncio.sleep(POLL_INTERVAL_S)
         finally:
+            self._scheduler.add_tree_queries(-1)
             del self._elections[key]
 
     async def compare_trees(self, request: CompareTrees) -> TreeDifference:
