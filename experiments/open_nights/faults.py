@@ -45,7 +45,7 @@ class FaultyOperator(Operator):
                     self.counts["departed workers"] += 1
         if has_waiting_work(cluster):
             self.counts["starts from no worker"] += not self._list_workers()
-            options = ["--idle-timeout", str(IDLE_TIMEOUT_S)]
+            options = ["--idle-timeout", str(IDLE_TIMEOUT_S), "--config", self.directory]
             for rack, names in self._racks.items():
                 names += cluster.add_workers(WORKERS_PER_RACK - len(names), domain=f"rack-{rack}", options=options)
 
