@@ -324,6 +324,38 @@ def test_transfer_for_a_free_slot_is_not_returned_but_reported_when_long():
     assert [each for each in worker.sent if isinstance(each, Occupancy)][-1].elapsed_s.keys() == {1}
 
 
+def download_for(worker, execution, duration_s):
+    """Record a chunk of execution's download every second, from now until duration_s later."""
+    execution.record_download_progress(worker.now)
+    for _ in range(duration_s):
+        worker.run_until(worker.now + 1)
+        execution.record_download_progress(worker.now)
+
+
+def test_download_without_a_free_slot_continues_and_is_returned_once_it_stalls():
+    worker = WorkerHarness()
+    _, downloading, _ = worker.dispatch_commands(3, duration_s=0.01, horizon_s=0.4)
+    download_for(worker, downloading, 20)
+    worker.run_until(20 + LONG_TRANSFER_S - 1)
+    assert worker.list_reported("returned") == [3]
+    assert [each for each in worker.sent if isinstance(each, Occupancy)][-1].elapsed_s.keys() == {1, 2}
+    worker.run_until(20 + LONG_TRANSFER_S + 1)
+    assert worker.list_reported("returned") == worker.list_called("abort_execution") == [3, 2]
+
+
+@pytest.mark.parametrize("download_s", [0, 3, 20])
+def test_downloaded_execution_waits_behind_a_long_one_for_as_long_as_its_download_took(download_s):
+    worker = WorkerHarness()
+    running, downloading = worker.dispatch_commands(2, duration_s=0.01, horizon_s=0.4)
+    worker.slots.end_preparation(running)
+    download_for(worker, downloading, download_s)
+    worker.slots.end_preparation(downloading)
+    worker.run_until(max(2 * download_s - 0.1, 0))
+    assert worker.list_reported("returned") == []
+    worker.run_until(2 * download_s + 1)
+    assert worker.list_reported("returned") == [2]
+
+
 def test_prepared_execution_runs_while_urgent_ones_wait_for_its_disk_space():
     worker = WorkerHarness()
     (execution,) = worker.dispatch_commands(1)

@@ -57,6 +57,8 @@ class AcceptedExecution(Struct, gc=False, eq=False):
     is_dropped: bool = False
     outcome: Result | Failure | None = None
     queued_at: float = 0
+    download_started_at: float = inf
+    download_progressed_at: float = -inf
 
     def matches(self, is_selected: Selector) -> bool:
         return is_selected(self.partition, self.id, self.entry.hubs)
@@ -77,6 +79,9 @@ class AcceptedExecution(Struct, gc=False, eq=False):
     def draw_corruption(self) -> bytes | None:
         attempt_number = self.entry.attempt_id >> TASK_BITS if self.dispatch.role <= AUDIT else None
         return self.partition.injector.draw_corruption(self.spec, attempt_number, self.dispatch.role == AUDIT)
+
+    def record_download_progress(self, now: float) -> None:
+        self.download_started_at, self.download_progressed_at = min(self.download_started_at, now), now
 
     def mark_started(self, now: float) -> None:
         self.started_at = self.ended_at = now

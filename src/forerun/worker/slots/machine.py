@@ -365,7 +365,7 @@ class WorkerSlots:
     def _return_blocked(self, now: float) -> None:
         """Return the queued executions that long ones block, or that others keep overtaking.
 
-        A transfer would only start again elsewhere, so it continues if it has a free slot or others wait for it.
+        A transfer would only start again elsewhere, so it continues if it has a free slot, or if _is_transfer_kept.
         """
         if not self._free_slots and now - next(iter(self._running)).started_at < LONG_RUNNING_S:
             queued_at = min(map(attrgetter("queued_at"), self._queue.executions), default=now)
@@ -378,12 +378,19 @@ class WorkerSlots:
             timeout_s = MAX_QUEUED_HORIZONS * max(dispatch.horizon_s, LONG_RUNNING_S)
             if waited_s < timeout_s and space.has_space(dispatch.cpus, dispatch.memory_mb):
                 continue
-            is_awaited = dispatch.urgent or len(execution.inputs) >= WIDE_INPUT_COUNT
-            is_fetching = is_awaited and waited_s < LONG_TRANSFER_S and not self._queue.is_prepared(execution)
-            if not (is_fetching or execution in waits or execution.partition.owner is None):
+            if not (self._is_transfer_kept(execution, now) or execution in waits or execution.partition.owner is None):
                 ids.add(execution.id)
         for execution in self._dequeue_executions(lambda _partition, each, _hubs: each in ids) if ids else ():
             self._results.add_returned(execution.partition, execution.id)
+
+    def _is_transfer_kept(self, execution: AcceptedExecution, now: float) -> bool:
+        """A download continues while it progresses. Its execution then waits for a slot for as long as it took."""
+        progressed_at = execution.download_progressed_at
+        if self._queue.is_prepared(execution):
+            return now - progressed_at < progressed_at - execution.download_started_at
+        if execution.dispatch.urgent or len(execution.inputs) >= WIDE_INPUT_COUNT:  # Others wait for it.
+            progressed_at = max(progressed_at, execution.queued_at)
+        return now - progressed_at < LONG_TRANSFER_S
 
     def run_step(self) -> float:
         """Do everything that is due, and return the time of the next step."""
@@ -558,7 +565,7 @@ class WorkerSlots:
             self._grants.record_long_execution(execution.dispatch, now - execution.started_at)
 
     def _report_occupancy(self, now: float) -> None:
-        waits = self._queue.list_transfer_waits(self._free_slots)
+        waits = self._queue.list_downloads() | self._queue.list_transfer_waits(self._free_slots)
         self._occupancy_at = now + LONG_RUNNING_S if any(self._iterate_accepted()) else inf
         start_times = {each: each.started_at for each in self._running if now - each.started_at >= LONG_RUNNING_S}
         start_times |= {each: each.started_at for each in self._finishing if now - each.ended_at >= LONG_TRANSFER_S}

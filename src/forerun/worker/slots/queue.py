@@ -4,6 +4,7 @@ from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterator
 from itertools import islice
+from math import inf
 
 from forerun.worker.slots.execution import AcceptedExecution, Selector
 
@@ -97,6 +98,10 @@ class ExecutionQueue:
                 break
             waits[execution] = self._preparing[execution]
         return waits
+
+    def list_downloads(self) -> dict[AcceptedExecution, float]:
+        """Return the preparing executions that have begun a download, and since when each prepares."""
+        return {each: since for each, since in self._preparing.items() if each.download_started_at < inf}
 
     def remove_execution(self, execution: AcceptedExecution) -> None:
         self.executions.remove(execution)

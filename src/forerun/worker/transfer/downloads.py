@@ -32,18 +32,26 @@ class DownloadTable:
         self._limit = asyncio.Semaphore(_MAX_CONCURRENT_DOWNLOADS)
 
     async def download_blobs(
-        self, digests: list[bytes], sources: Sequence[str], client: BlobClient, count_bytes: Callable[[int], None]
+        self,
+        digests: list[bytes],
+        sources: Sequence[str],
+        client: BlobClient,
+        count_bytes: Callable[[int], None],
+        record_progress: Callable[[], None],
     ) -> list[str]:
         """Try to add digests to the cache, within BlobCache.fetch_blobs. Raises only the errors of the local disk.
 
         Returns the senders of the blobs that stayed corrupt.
         """
+        record_progress()
         for digest in digests:
             if timer := self._timers.pop(digest, None):
                 timer.cancel()
             if digest not in self._tasks:
                 holders = [Holder(address, client) for address in sources]
-                self._tasks[digest] = asyncio.create_task(self._download_blob(digest, holders, count_bytes))
+                self._tasks[digest] = asyncio.create_task(
+                    self._download_blob(digest, holders, count_bytes, record_progress)
+                )
                 self._tasks[digest].add_done_callback(ignore_exception)
         tasks = [self._tasks[digest] for digest in digests]
         try:
@@ -64,11 +72,17 @@ class DownloadTable:
         await cancel_tasks(self._tasks.values())
 
     async def _download_blob(
-        self, digest: bytes, sources: list[Holder], count_bytes: Callable[[int], None]
+        self,
+        digest: bytes,
+        sources: list[Holder],
+        count_bytes: Callable[[int], None],
+        record_progress: Callable[[], None],
     ) -> list[str]:
         directory = self._cache.directory
         blob = PartialBlob(directory.temporary_directory / f"pieces-{digest.hex()}")
-        download = SwarmDownload(digest, blob, self._server, self._own_address, self._peer_client, self.meter)
+        download = SwarmDownload(
+            digest, blob, self._server, self._own_address, self._peer_client, self.meter, record_progress
+        )
         is_installed = False
         try:
             async with self._cache.hold_blobs([digest]), self._limit:

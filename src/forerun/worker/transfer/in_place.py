@@ -2,7 +2,7 @@
 
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from hashlib import sha256
 from pathlib import Path
 
@@ -22,13 +22,16 @@ def read_in_place_file(file: ExternalFile, version: str | None, private_paths: l
     return _read_chunks(file, _resolve_path(file, private_paths), version)
 
 
-def copy_in_place_files(files: list[ExternalFile], blobs: BlobFiles, private_paths: list[Path]) -> None:
+def copy_in_place_files(
+    files: list[ExternalFile], blobs: BlobFiles, private_paths: list[Path], record_progress: Callable[[], None]
+) -> None:
     """Copy files whose digests are known, or raise ExecutionError if one has another. Blocks."""
     for file in files:
         with PartialFile(blobs.temporary_directory) as copy:
             copy.append_chunk(b"")
             for chunk in read_in_place_file(file, None, private_paths):
                 copy.append_chunk(chunk)
+                record_progress()
             _check_digest(file, copy.get_digest())
             blobs.move_file(file.digest, copy.path)
 

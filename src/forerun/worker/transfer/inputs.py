@@ -51,6 +51,10 @@ class InputPlan:
     packable_digests: set[bytes] = field(default_factory=set)  # Each other blob needs a file of its own.
     in_place_files: dict[bytes, ExternalFile] = field(default_factory=dict)  # By digest; the stores lack these.
     copied_bytes: int = 0  # Of the private copies that staging will make.
+    slot: Slot = field(default_factory=Slot)  # Learns of the progress of downloads.
+
+    def set_slot(self, slot: Slot) -> None:
+        self.slot = slot
 
     def require_copies(self) -> None:
         self.copied_bytes = sum(file.size for file in self.files.values())
@@ -117,7 +121,8 @@ class InputFetcher:
         After an error in the block the blobs are hashed again. If one is damaged, a WORKER_FAULT replaces the error.
         """
         cache = self._cache
-        admission = self.admission.admit_execution(plan.files if slot else {}, plan.copied_bytes, slot or Slot())
+        plan.set_slot(slot or Slot())
+        admission = self.admission.admit_execution(plan.files if slot else {}, plan.copied_bytes, plan.slot)
         async with admission as end_fetch, cache.hold_blobs(plan.files):
             cache.suspect_blobs(await cache.find_changed_blobs(cache.directory.get_copies(plan.files)))
             await cache.hash_suspect_blobs(plan.files)
@@ -197,7 +202,10 @@ class InputFetcher:
         async with self._cache.reserve_space(size := sum(file.size for file in files)):
             await self._cache.disk.wait_for_space(size)
             self._cache.disk.check_space(f"{path!r} and the task's other in-place files ({MOUNT_REMEDY})", size)
-            await run_disk_io(copy_in_place_files, files, self._cache.directory, self._private_paths)
+            plan.slot.record_progress()
+            await run_disk_io(
+                copy_in_place_files, files, self._cache.directory, self._private_paths, plan.slot.record_progress
+            )
 
     def _select_obstructing_copies(self, plan: InputPlan, digests: list[bytes]) -> list[bytes]:
         """Return those of digests that have an unreadable copy, if digests do not fit the free space."""
@@ -275,7 +283,7 @@ class InputFetcher:
             await self._copy_blobs(plan, peers, self._worker_client, shared, False)
 
         sizes = {each: plan.files[each].size for each in digests}
-        await self._objects.copy_blobs(sizes, copy_from_stores, copy_from_peers, count_bytes)
+        await self._objects.copy_blobs(sizes, copy_from_stores, copy_from_peers, count_bytes, plan.slot.record_progress)
 
     async def _copy_blobs(
         self,
@@ -303,7 +311,9 @@ class InputFetcher:
                 if large_bytes > self._cache.disk.get_free_bytes():
                     await self._downloads.cancel_abandoned()
                     await self._cache.disk.wait_for_space(large_bytes)
-                corrupt_senders = await self._downloads.download_blobs(large_digests, sources, client, count_bytes)
+                corrupt_senders = await self._downloads.download_blobs(
+                    large_digests, sources, client, count_bytes, plan.slot.record_progress
+                )
             # A large blob that is still missing is read from one source at a time, which names each one's failure.
             digests = target.select_missing(digests)
             try:

@@ -58,6 +58,7 @@ class ObjectFetcher:
         copy_from_stores: StoreFetcher,
         copy_from_peers: Callable[[list[str], list[bytes]], Awaitable[None]],
         count_bytes: Callable[[int], None],
+        record_progress: Callable[[], None],
     ) -> None:
         """Add held blobs to the cache. Like unreachable stores, a failing bucket raises BlobUnavailableError."""
 
@@ -70,7 +71,9 @@ class ObjectFetcher:
                 with suppress(BlobUnavailableError):
                     await copy_from_peers(peers, [digest])
             if self._cache.directory.select_missing([digest]):
-                if not await run_until_first(self._download_object(name), self._renew_read(digest, size)):
+                if not await run_until_first(
+                    self._download_object(name, record_progress), self._renew_read(digest, size)
+                ):
                     return False
                 count_bytes(size)
             await self._call_tracker(size, ReportRead(digest, self._own_address, True), None, None)
@@ -83,11 +86,12 @@ class ObjectFetcher:
         except BucketUnavailableError as error:
             raise BlobUnavailableError(str(error), ["the bucket"], self._cache.blobs.select_missing(sizes)) from error
 
-    async def _download_object(self, name: str) -> bool:
+    async def _download_object(self, name: str, record_progress: Callable[[], None]) -> bool:
         cache, (_, digest, size) = self._cache, parse_name(name)
         async with cache.reserve_space(size), PartialFile(cache.directory.temporary_directory) as file:
             await cache.disk.wait_for_space(size)
-            if is_intact := await self._reader.write_file(name, file.path):
+            record_progress()
+            if is_intact := await self._reader.write_file(name, file.path, record_progress):
                 await cache.directory.install_file(digest, file.path)
             return is_intact
 

@@ -52,6 +52,16 @@ class _Hash(PartialFile):
         self.size += len(chunk)
 
 
+class _Copy(PartialFile):
+    def __init__(self, directory: Path, record_progress: Callable[[], None]) -> None:
+        super().__init__(directory)
+        self._record_progress = record_progress
+
+    def append_chunk(self, chunk: bytes | memoryview) -> None:
+        super().append_chunk(chunk)
+        self._record_progress()
+
+
 class SourceFileReader:
     def __init__(self, config: ClusterConfig, private_paths: list[Path]) -> None:
         """No in-place file may lie in private_paths."""
@@ -66,13 +76,19 @@ class SourceFileReader:
         return [each.get_digest() for each in hashes]
 
     async def copy_files(
-        self, job_key: int, files: Sequence[SourceFile], directory: Path, install_files: InstallFiles
+        self,
+        job_key: int,
+        files: Sequence[SourceFile],
+        directory: Path,
+        install_files: InstallFiles,
+        record_progress: Callable[[], None],
     ) -> list[bytes]:
         """Like hash_files, but also write them to directory, and pass them to install_files."""
         digests = [b""] * len(files)
+        record_progress()
 
         async def copy_batch(batch: slice) -> None:
-            copies = [PartialFile(directory) for _ in files[batch]]
+            copies = [_Copy(directory, record_progress) for _ in files[batch]]
             unused_copies = copies
             try:
                 await self._read_batch(job_key, files[batch], copies)
@@ -136,7 +152,7 @@ def _is_object(file: ExternalFile) -> bool:
     return is_url(str(file.shared_path))
 
 
-def _delete_copies(copies: list[PartialFile]) -> None:
+def _delete_copies(copies: Sequence[PartialFile]) -> None:
     for copy in copies:
         copy.path.unlink(missing_ok=True)
 

@@ -268,7 +268,9 @@ class _Resolution:
             cache.disk.check_space(subject, size)
             try:
                 directory = cache.directory.temporary_directory
-                digests = await self._resolver.reader.copy_files(self._request.job_key, files, directory, install_files)
+                digests = await self._resolver.reader.copy_files(
+                    self._request.job_key, files, directory, install_files, self._request.slot.record_progress
+                )
             except (DiskFullError, OSError) as error:
                 if isinstance(error, OSError) and error.errno not in (errno.ENOSPC, errno.EDQUOT):
                     raise

@@ -9,7 +9,7 @@ import logging
 import os
 import random
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from hashlib import sha256
@@ -85,8 +85,10 @@ class SwarmDownload:
         own_address: str,
         peer_client: BlobClient,
         meter: SpeedMeter,
+        record_progress: Callable[[], None],
     ) -> None:
         self.received_bytes = 0
+        self._record_progress = record_progress
         self._digest = digest
         self._meter = meter
         self._blob = blob
@@ -296,6 +298,7 @@ class SwarmDownload:
 
     def _add_piece(self, holder: Holder, index: int, data: memoryview) -> None:
         self.received_bytes += len(data)
+        self._record_progress()
         if len(data) == CHUNK_BYTES:
             self._meter.record_piece(holder.address, CHUNK_BYTES, holder.piece_s)
         if not self._received_bits >> index & 1:
