@@ -10,6 +10,7 @@ model: as level, but a wide join counts as one level. The audits that fail are t
 import argparse
 import heapq
 import random
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import cache, partial
 from hashlib import sha256
@@ -24,9 +25,22 @@ JOIN_LEVELS = 8
 BIN_S = 5
 
 
+def rename_groups(tasks, sort_key):
+    """Number the groups by the size of their "reads", or by their total "work", which no scheduler knows."""
+    totals = Counter()
+    for task in tasks if sort_key else ():
+        if "group" in task and (sort_key == "work" or task["id"].endswith("/ingest")):
+            totals[task["group"]] += task["synthetic"]["sleep_ms"]  # The reads are proportional to it.
+    names = {group: f"s{index:05}" for index, group in enumerate(sorted(totals, key=totals.get))}
+    for task in tasks:
+        if task.get("group") in names:
+            task["group"] = names[task["group"]]
+
+
 @cache
-def build_graph(seed, sample_count, is_independent):
+def build_graph(seed, sample_count, is_independent, sort_key):
     tasks = list(generate_panel(TaskFactory(random.Random(seed), 1, "sleep_ms"), sample_count))
+    rename_groups(tasks, sort_key)
     tasks = [task for task in tasks if not (is_independent and task["id"].startswith(("batch", "panel")))]
     indices = {task["id"]: index for index, task in enumerate(tasks)}
     inputs = [[indices[each] for each in task["inputs"] if each in indices] for task in tasks]
@@ -69,7 +83,7 @@ def is_corrupt(task, attempt_number, seed):
 
 
 def simulate_night(arguments, order, seed):
-    tasks, inputs, consumers = graph = build_graph(seed, arguments.samples, arguments.independent)
+    tasks, inputs, consumers = graph = build_graph(seed, arguments.samples, arguments.independent, arguments.sort_by)
     ranks, count = compute_ranks(graph, order, arguments.samples), len(tasks)
     durations_s = [(task["synthetic"]["sleep_ms"] + arguments.extra_ms) / 1000 for task in tasks]
     sizes = [task["synthetic"]["output_bytes"] for task in tasks]
@@ -150,6 +164,7 @@ def main():
     for name, default in {"samples": 400, "slots": 96, "seeds": 16, "first-seed": 1, "extra-ms": 0}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--independent", action="store_true", help="without the joins of several samples")
+    parser.add_argument("--sort-by", choices=["reads", "work"], help="the smallest sample comes first")
     arguments = parser.parse_args()
     print("order: night_s p10_s p50_s extra_percent peak_held_gb peak_written_mb_per_s peak_published_mb_per_s")
     with ProcessPoolExecutor(8) as pool:

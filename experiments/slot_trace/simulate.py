@@ -14,6 +14,7 @@ from unittest.mock import patch
 
 import numpy as np
 
+from experiments.slot_trace.orders import rename_groups
 from experiments.slots.simulate import sort_tasks
 from experiments.slots.unchecked import disable_checks
 from forerun.job.compile.compiler import compile_tasks
@@ -30,9 +31,12 @@ MAX_PARTITION_COUNT = 16
 
 
 def build_tasks(arguments, seed):
-    tasks = WORKLOADS[arguments.name][0](TaskFactory(random.Random(seed), 0.01, "sleep_ms"), arguments.samples)
+    tasks = list(WORKLOADS[arguments.name][0](TaskFactory(random.Random(seed), 0.01, "sleep_ms"), arguments.samples))
+    if arguments.sort_by:
+        rename_groups(tasks, arguments.sort_by)
+        tasks.sort(key=lambda task: task.get("group", ""))
     lines = []
-    for task in sort_tasks(list(tasks)):
+    for task in sort_tasks(tasks):
         work = task.pop("synthetic")
         program = Program(duration_s=(work["sleep_ms"] + arguments.extra_ms) / 1000, output_bytes=work["output_bytes"])
         if arguments.independent:
@@ -120,6 +124,7 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="+", default=[5201])
     parser.add_argument("--order", choices=["makespan", "groups"])
     parser.add_argument("--independent", action="store_true", help="without the joins of several samples")
+    parser.add_argument("--sort-by", choices=["reads", "work"], help="the smallest sample comes first")
     parser.add_argument("--verbose", action="store_true", help="print every fifth sample's release time")
     arguments = parser.parse_args()
     values = defaultdict(list)
