@@ -77,6 +77,9 @@ class _QueuedSlot(Slot):
     def set_blocked(self, is_blocked: bool) -> None:
         self._slots.set_blocked(self._execution, is_blocked)
 
+    def record_progress(self) -> None:
+        self._execution.record_download_progress(time.monotonic())
+
     def has_idle_slots(self) -> bool:
         return self._slots.has_idle_slots
 
