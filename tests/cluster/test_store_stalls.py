@@ -4,28 +4,33 @@ For longer runs with other seeds: python -m tests.cluster.test_store_stalls STOR
 """
 
 import asyncio
+import logging
+import math
 import os
 import random
 import signal
 import sys
 import tempfile
 from contextlib import suppress
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 
 import psutil
 import pytest
 
+from forerun import Client
 from forerun.blobs.protocol import MAX_READ_S
 from forerun.errors import ClusterUnavailableError
 from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
 from forerun.net.tls import Role
 from forerun.sink.blob_protocol import CopyBlobs, FindMissingBlobs, InstallReceivedBlob, PullOutputs, get_result_bucket
+from forerun.sink.client import SinkClient
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.faulty_store import build_faulty_module
 from tests.harness.stalled_store import build_stalled_module, get_blocked_path, get_index_stall_path
 from tests.harness.stores import run_load, run_stores, serve_worker_blobs, wait_for_appends
-from tests.harness.support import run_forerun
+from tests.harness.support import run_forerun, write_job_file
 
 
 async def start_stores(cluster):
@@ -61,6 +66,41 @@ async def test_stores_that_never_restarted_resume_without_a_crashed_minority(tmp
             await wait_for_appends(writers)
             cluster.start_nodes(*victims)
             await cluster.wait_until_ready()
+
+
+@run_async
+async def test_append_and_close_outlast_stalled_disks_of_a_majority(tmp_path, caplog):
+    caplog.set_level(logging.INFO, "forerun.sink.pool")
+    first_path, append_path = (write_job_file(tmp_path / name, [{"id": name, "command": "true"}]) for name in "ab")
+    async with run_stores(tmp_path, start=False) as cluster:
+        stall_paths = await start_stores(cluster)
+        with Client(cluster.config_directory) as client:
+            for job_id in "appended", "closed":
+                await asyncio.to_thread(client.submit, first_path, job_id=job_id, open=True)
+            for name in "store-0", "store-1":
+                stall_paths[name].touch()
+            calls = asyncio.gather(
+                asyncio.to_thread(client.submit, append_path, append="appended"),
+                asyncio.to_thread(client.close_job, "closed"),
+            )
+            await wait_until(lambda: calls.done() or caplog.text.count("retrying after a failure: no majority") >= 2)
+            for name in "store-0", "store-1":
+                stall_paths[name].unlink()
+            await calls
+        assert (await cluster.client.get_job("appended"))[0].task_count == 2
+        assert not (await cluster.client.get_job("closed"))[0].is_open
+
+
+@run_async
+async def test_append_and_close_are_not_repeated_while_no_store_runs(tmp_path, monkeypatch):
+    monkeypatch.setattr("forerun.client.status.monitor.SinkClient", partial(SinkClient, outage_timeout_s=0.1))
+    monkeypatch.setattr("forerun.client.retry.MAX_OUTAGE_S", math.inf)
+    async with run_stores(tmp_path, start=False) as cluster:
+        with Client(cluster.config_directory) as client:
+            with pytest.raises(ClusterUnavailableError, match="no majority"):
+                client.submit(write_job_file(tmp_path / "append", []), append="job")
+            with pytest.raises(ClusterUnavailableError, match="no majority"):
+                client.close_job("job")
 
 
 @run_async

@@ -24,6 +24,7 @@ from forerun.client.reading.catalog import JobCatalog
 from forerun.client.reading.commits import iterate_commits
 from forerun.client.reading.index import JobIndex
 from forerun.client.reading.listings import follow_file_sets, read_file_sets
+from forerun.client.retry import retry_while_stores_reply
 from forerun.client.reuse.preview import ReusePreview
 from forerun.client.status.cluster import ClusterStatus
 from forerun.client.status.explain import Explanation, explain_task
@@ -223,7 +224,7 @@ class Client:
 
     def close_job(self, job_id: str) -> None:
         """Accept no more appends, and complete every group. The job ends once its tasks have. Safe to repeat."""
-        self._loop.run(self._sink.close_job(job_id))
+        self._loop.run(retry_while_stores_reply(self._sink, self._sink.close_job, job_id))
 
     def read_job_tail(self, job_id: str) -> "JobTail":
         """Return what prepare_job needs for an append to an open job."""

@@ -1,9 +1,11 @@
-"""Lets a client that waits for hours outlast a restart of the stores."""
+"""Lets a client that waits for a job, or appends to it, outlast an outage of the stores."""
 
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar, TypeVarTuple
 
-from forerun.sink.pool import retry_operation
+from forerun.errors import ClusterUnavailableError
+from forerun.sink.client import SinkClient
+from forerun.sink.pool import is_transient, retry_operation
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -15,6 +17,23 @@ RETRY_INTERVAL_S = 0.5
 async def retry_during_outage(function: Callable[[*Arguments], Awaitable[T]], *arguments: *Arguments) -> T:
     """Call function until it stops raising ClusterUnavailableError, or an outage has lasted MAX_OUTAGE_S."""
     return await retry_operation(lambda: function(*arguments), MAX_OUTAGE_S, RETRY_INTERVAL_S)
+
+
+async def retry_while_stores_reply(
+    sink: SinkClient, function: Callable[[*Arguments], Awaitable[T]], *arguments: *Arguments
+) -> T:
+    """Like retry_during_outage, but a call during which no store has replied at all is the last one.
+
+    A store whose disk stalls, or that has lost its majority, still answers probes. A stopped cluster does not.
+    """
+    reply_counts = sink.count_replies()
+
+    def is_retryable(error: ClusterUnavailableError) -> bool:
+        nonlocal reply_counts
+        previous_counts, reply_counts = reply_counts, sink.count_replies()
+        return is_transient(error) and reply_counts != previous_counts
+
+    return await retry_operation(lambda: function(*arguments), MAX_OUTAGE_S, RETRY_INTERVAL_S, is_retryable)
 
 
 def add_outage_retries(

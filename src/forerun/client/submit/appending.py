@@ -2,13 +2,15 @@
 
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
 from hashlib import sha256
+from typing import TypeVar, TypeVarTuple
 
 from msgspec.structs import replace
 
 from forerun.client.loop_thread import LoopThread
+from forerun.client.retry import retry_while_stores_reply
 from forerun.errors import InvalidInputError
 from forerun.job.compile.appends import JobTail
 from forerun.job.compile.compiler import CompiledJob
@@ -19,6 +21,9 @@ from forerun.sink.manifests import list_manifest_digests, list_partition_starts
 from forerun.sink.objects.submission import ObjectUpload
 from forerun.sink.records import JobRecord
 
+T = TypeVar("T")
+Arguments = TypeVarTuple("Arguments")
+
 
 class Appender:
     """Keeps the tail of one job between appends. Hold lock while you use it."""
@@ -26,16 +31,16 @@ class Appender:
     def __init__(self, loop: LoopThread, sink: SinkClient, job_id: str) -> None:
         self.job_id = job_id
         self.lock = threading.Lock()
-        self.tail = JobTail(lambda digests: loop.run(sink.read_blobs(digests)))
+        self.tail = JobTail(lambda digests: self._call_sink(sink.read_blobs, digests))
         self._loop = loop
         self._sink = sink
         self._manifest_digests: list[bytes] = []
 
     def read_job(self) -> JobRecord:
         """Return the job's record, and bring tail up to it."""
-        loop, sink, known = self._loop, self._sink, self._manifest_digests
-        job, _ = loop.run(sink.get_job(self.job_id))
-        digests = loop.run(list_manifest_digests(job, sink.read_blobs))
+        sink, known = self._sink, self._manifest_digests
+        job, _ = self._call_sink(sink.get_job, self.job_id)
+        digests = self._call_sink(list_manifest_digests, job, sink.read_blobs)
         if digests[: len(known)] != known:  # The job was replaced, or the stores have continued from old disks.
             self.tail, known = JobTail(self.tail.read_blobs), []
             self._manifest_digests = known
@@ -72,7 +77,7 @@ class Appender:
             self._loop.run(stack.aclose())
 
     def _try_append(self, job: JobRecord, compiled: CompiledJob, upload: ObjectUpload | None) -> bool:
-        deletion_revision, store_time = self._loop.run(self._sink.prepare_append())
+        deletion_revision, store_time = self._call_sink(self._sink.prepare_append)
         input_time = max(min(time.time(), store_time), self.tail.manifests[-1].input_time, job.input_time)
         compiled = compiled.replace_manifest(input_time=input_time)
         manifest, manifests = compiled.manifest, [*self.tail.manifests, compiled.manifest]
@@ -92,7 +97,11 @@ class Appender:
             group_names_digest=b"",
             shared_groups=manifest.shared_groups,
         )
-        return self._loop.run(self._sink.extend_job(job, extended, compiled, blob, deletion_revision, upload))
+        return self._call_sink(self._sink.extend_job, job, extended, compiled, blob, deletion_revision, upload)
+
+    def _call_sink(self, function: Callable[[*Arguments], Awaitable[T]], *arguments: *Arguments) -> T:
+        """Each request is repeated by itself, because the job file may be a pipe that cannot be read again."""
+        return self._loop.run(retry_while_stores_reply(self._sink, function, *arguments))
 
 
 async def _restart_upload(upload: ObjectUpload) -> None:
