@@ -8,7 +8,7 @@ import shutil
 import time
 from collections import Counter, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
-from contextlib import aclosing, contextmanager
+from contextlib import AsyncExitStack, aclosing, contextmanager
 from hashlib import sha256
 from pathlib import Path
 from typing import Any, TypeVar
@@ -98,10 +98,12 @@ class BlobClient:
         """Write blobs to target. Those that could be fetched stay even if others are unavailable."""
 
         async def save_large_blob(digest: bytes, size: int, chunks: Chunks) -> bool:
-            async with PartialFile(target.temporary_directory) as file:
+            async with AsyncExitStack() as deletion:
+                file = await deletion.enter_async_context(PartialFile(target.temporary_directory))
                 await (write_chunks or _append_chunks)(file, size, chunks)
                 if is_intact := file.get_digest() == digest:
                     await target.install_file(digest, file.path)
+                    deletion.pop_all()
                 return is_intact
 
         await self._fetch_from_sources(digests, sources, target.write_blobs, save_large_blob, wait_for_slow_disks)
@@ -307,7 +309,8 @@ class BlobClient:
             async for segment in segments:
                 streamed_bytes += len(segment)
                 yield segment
-        offsets = range(streamed_bytes, size, CHUNK_BYTES)
+        if not (offsets := range(streamed_bytes, size, CHUNK_BYTES)):
+            return
         calls = (self._call_server(client, ReadChunk(digest, offset, timeout_s), memoryview) for offset in offsets)
         buffer, filled_bytes = memoryview(mmap.mmap(-1, SEGMENT_BYTES, mmap.MAP_PRIVATE)), 0
         async with aclosing(_pipeline_calls(calls)) as chunks:

@@ -16,6 +16,7 @@ from forerun.blobs.client import BlobClient, Chunks
 from forerun.blobs.files import DiskFullError, PartialFile
 from forerun.blobs.protocol import MAX_BATCH_BLOBS, MAX_READ_S, SLOW_READ_S
 from forerun.blobs.reads import limit_total_duration
+from forerun.blocking import run_blocking
 from forerun.concurrency import BackgroundTasks, run_for_each, run_until_all, split_batches
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.tls import Credentials, Role
@@ -41,6 +42,7 @@ BURST_BLOB_COUNT = 128  # The fetchers start once this many blobs are being pull
 MIN_SHARED_FILE_BYTES = 16 << 10  # Copying a smaller blob costs less than its file and its links would.
 _PULL_STALL_TIMEOUT_S = 3.0
 _WRITE_BUFFER_BYTES = 2 << 20  # For each batch.
+_FILE_BUFFER_BYTES = 32 << 20  # Of flushed files that a failed batch would have to pull again.
 _CONCURRENT_BATCHES = 4  # For each request.
 _CONCURRENT_WORKER_PULLS = 64  # For the whole store.
 _MAX_IDLE_WORKER_CONNECTIONS = 2048  # A TLS handshake costs more than the transfer of a small result.
@@ -65,24 +67,51 @@ class _BucketTarget:
 
 
 class _BufferedTarget(_BucketTarget):
-    """Lets the replies of many workers share one flush and one index transaction."""
+    """Lets the replies of many workers share one flush and one index transaction.
+
+    A blob is durable only once it has left pending. Call flush_blobs at the end, and then delete_pending_files.
+    """
 
     def __init__(self, storage: BlobStorage, bucket: str) -> None:
         super().__init__(storage, bucket)
         self._blobs: dict[bytes, bytes] = {}
-        self._byte_count = 0
+        self._paths: dict[bytes, Path] = {}
+        self._blob_bytes = self._file_bytes = 0
+        self.pending: dict[bytes, Path | None] = {}  # The accepted blobs that are not present yet, with their files.
 
     async def write_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
-        """The blobs are durable only once flush_blobs has returned."""
         self._blobs.update(blobs)
-        self._byte_count += sum(map(len, blobs.values()))
-        if self._byte_count >= _WRITE_BUFFER_BYTES:
+        self.pending |= dict.fromkeys(blobs)
+        self._blob_bytes += sum(map(len, blobs.values()))
+        if self._blob_bytes >= _WRITE_BUFFER_BYTES:
+            await self.flush_blobs()
+
+    async def write_chunks(self, file: PartialFile, size: int, chunks: Chunks) -> None:
+        await super().write_chunks(file, size, chunks)
+        self._file_bytes += size
+
+    async def install_file(self, digest: bytes, path: Path) -> None:
+        """write_chunks must have written path, and has thereby flushed it."""
+        self._paths[digest] = self.pending[digest] = path
+        if self._file_bytes >= _FILE_BUFFER_BYTES:
             await self.flush_blobs()
 
     async def flush_blobs(self) -> None:
-        blobs, self._blobs, self._byte_count = self._blobs, {}, 0
-        if blobs:
-            await super().write_blobs(blobs)
+        blobs, paths = self._blobs, self._paths
+        self._blobs, self._paths, self._blob_bytes, self._file_bytes = {}, {}, 0, 0
+        await super().write_blobs(blobs)
+        if paths:
+            await self._storage.install_flushed_files(self._bucket, paths)
+        for digest in (*blobs, *paths):
+            del self.pending[digest]
+
+    async def delete_pending_files(self) -> None:
+        def delete_files(paths: list[Path]) -> None:
+            for path in paths:
+                path.unlink(missing_ok=True)
+
+        if paths := list(filter(None, self.pending.values())):
+            await run_blocking(delete_files, paths)
 
 
 class Replica:
@@ -298,9 +327,12 @@ class Replica:
                 if error := await _copy_blobs(self._worker_client, digests, addresses, target, is_last_round):
                     missing.extend(error.digests)
 
-        await run_for_each(pull_from_addresses, by_addresses, _CONCURRENT_WORKER_PULLS // 2)
-        await target.flush_blobs()
-        return missing
+        try:
+            await run_for_each(pull_from_addresses, by_addresses, _CONCURRENT_WORKER_PULLS // 2)
+            await target.flush_blobs()
+        finally:
+            await target.delete_pending_files()
+        return [*missing, *target.pending]  # copy_blobs may take a failed flush for the failure of a source.
 
 
 async def _copy_blobs(

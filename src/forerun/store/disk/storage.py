@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
+from forerun.atomic import sync_path
 from forerun.blobs.client import Chunks
 from forerun.blobs.files import DiskFullError, PartialFile
 from forerun.blobs.protocol import CHUNK_BYTES, MIN_DISK_BYTES_PER_S, SLOW_READ_S, BlobEntry, SlowReadError
@@ -203,14 +204,24 @@ class BlobStorage:
             await self._run_write(bucket, lambda: self._writer.write_entries(bucket, entries, extents, is_aligned=True))
 
     async def write_chunks(self, bucket: str, file: PartialFile, size: int, chunks: Chunks) -> None:
-        """Fill a file for install_file."""
+        """Fill a file and flush it."""
         async with self.space.admit_write(size, is_result_bucket(bucket)) as record_write:
             await self.window.write_chunks(file, size, chunks, record_write)
 
     async def install_file(self, bucket: str, digest: bytes, path: Path) -> None:
         await self.space.check_reserve(is_result_bucket(bucket))
         timeout_s = WRITE_TIMEOUT_S + (await self._run_reads(path.stat)).st_size / MIN_DISK_BYTES_PER_S
-        await self._run_write(bucket, lambda: self._writer.install_file(bucket, digest, path), timeout_s)
+
+        def flush_and_install() -> None:
+            sync_path(path)
+            self._writer.install_files(bucket, {digest: path})
+
+        await self._run_write(bucket, flush_and_install, timeout_s)
+
+    async def install_flushed_files(self, bucket: str, paths: Mapping[bytes, Path]) -> None:
+        """Take over the file of each digest, with one flush of the directory and one index transaction."""
+        await self.space.check_reserve(is_result_bucket(bucket))
+        await self._run_write(bucket, lambda: self._writer.install_files(bucket, paths))
 
     async def create_bucket(self, bucket: str) -> None:
         await self._run_write(bucket, lambda: self._writer.create_bucket(bucket))

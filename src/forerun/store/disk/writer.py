@@ -48,7 +48,7 @@ class BlobWriter:
                 continue
             with PartialFile(self._layout.temporary_directory) as file, open(file.path, "xb") as output:
                 write_durably(output.fileno(), memoryview(data), 0, is_aligned=False)
-                self.install_file(bucket, digest, file.path)
+                self.install_files(bucket, {digest: file.path})
         if small_blobs:
             entries, extents = encode_entries(small_blobs)
             self.write_entries(bucket, memoryview(entries), extents, is_aligned=False)
@@ -69,13 +69,14 @@ class BlobWriter:
         else:
             self._open_packs.discard(pack)
 
-    def install_file(self, bucket: str, digest: bytes, path: Path) -> None:
-        size = path.stat().st_size
-        sync_path(path)
-        directory = self.create_bucket(bucket)
-        forget_reads(path.replace(self._layout.get_path(bucket, NO_PACK, digest)))
+    def install_files(self, bucket: str, paths: Mapping[bytes, Path]) -> None:
+        """Take over the flushed file of each digest."""
+        directory, extents = self.create_bucket(bucket), []
+        for digest, path in paths.items():
+            extents.append((digest, 0, path.stat().st_size))
+            forget_reads(path.replace(self._layout.get_path(bucket, NO_PACK, digest)))
         sync_path(directory)
-        self._index.add_blobs(bucket, NO_PACK, [(digest, 0, size)])
+        self._index.add_blobs(bucket, NO_PACK, extents)
 
     def link_files(self, bucket: str, sources: Mapping[bytes, Path]) -> None:
         """Share the durable files of other buckets. The file system frees one with the last of its buckets."""
