@@ -132,6 +132,14 @@ def count_ready_tasks(reactor: PartitionReactor) -> dict[Requirements, int]:
     return {reactor.parts.attempts.build_requirements(vertex): count for vertex, count in counts.items()}
 
 
+def has_started_work(reactor: PartitionReactor) -> bool:
+    """Return whether a task that has yet to settle waits for anything but the output of another task."""
+    tasks = reactor.parts.tasks
+    own_states = np.frombuffer(tasks.states, np.uint8, tasks.task_count)
+    has_inputs = np.frombuffer(tasks.missing_counts, np.int32, tasks.task_count) == 0
+    return not reactor.is_settled and bool((has_inputs & (own_states < states.COMMITTED)).any())
+
+
 def find_live_attempt(reactor: PartitionReactor, task: int) -> Attempt | None:
     return reactor.parts.attempts.live.get(task - reactor.parts.tasks.first_task)
 
