@@ -54,6 +54,7 @@ from forerun.messages.worker import (
 )
 from forerun.net.clocks import RemoteClock
 from forerun.partition.interfaces import Claim
+from forerun.partition.introspection import has_started_work
 from forerun.partition.reactor import PartitionReactor
 from forerun.placement.disk import DEPTH_FIRST_USAGE, DiskPressure
 from forerun.placement.dispatcher import Dispatcher
@@ -64,6 +65,7 @@ from forerun.placement.registry import LIVENESS_INTERVAL_S, Worker
 from forerun.placement.replication import Replicator
 from forerun.placement.stragglers import Duplicator
 from forerun.placement.tables import Partition, PlacementTables
+from forerun.placement.waiting import SubqueueKey
 from forerun.scheduler.costs import CostExchange
 from forerun.scheduler.effects import SchedulerEffects
 from forerun.scheduler.forecasts import ForecastCache
@@ -189,11 +191,14 @@ class Scheduler:
 
     def _has_work_for(self, worker: Worker) -> bool:
         """A partition is claimed only once two workers respond, so the first must stay for the second."""
-        registry, waiting = self.tables.registry, self.tables.executions.waiting
-        keys = [key for key in waiting.list_keys() if waiting.find_first(key)]
-        keys += [key for reactor, _ in self._active.values() for key in waiting.count_ready(reactor)]
+        registry, keys = self.tables.registry, self._list_waiting_keys()
         is_usable = any(registry.is_capable(worker, key.partition_key.job_key, key.size) for key in keys)
-        return (is_usable or self.needs_any_workers) and worker.name not in registry.health.quarantined
+        return (is_usable or self.needs_any_workers(worker)) and worker.name not in registry.health.quarantined
+
+    def _list_waiting_keys(self) -> list[SubqueueKey]:
+        waiting = self.tables.executions.waiting
+        keys = [key for key in waiting.list_keys() if waiting.find_first(key)]
+        return keys + [key for reactor, _ in self._active.values() for key in waiting.count_ready(reactor)]
 
     def _accept_report(self, worker: Worker, report: Report, now: float) -> None:
         if partition := self.partitions.mark_changed(report.partition_key):
@@ -356,10 +361,20 @@ class Scheduler:
     def add_tree_queries(self, change: int) -> None:
         self._tree_query_count += change
 
-    @property
-    def needs_any_workers(self) -> bool:
-        """Whether a partition without an owner, or a submission, waits for workers of any size."""
-        return self._tree_query_count > 0 or any(self._ownership.find_claimable(self.partitions.assignments))
+    def needs_any_workers(self, excluded: Worker | None = None) -> bool:
+        """Return whether work of an unknown size waits for workers, if excluded leaves.
+
+        Takeovers, executions on lost workers, lost outputs and pins are dealt with only once two domains respond.
+        """
+        if self._tree_query_count or any(self._ownership.find_claimable(self.partitions.assignments)):
+            return True
+        others = (each for each in self.tables.registry.workers.values() if each is not excluded)
+        if len({each.site.domain for each in others if each.is_responsive and not each.is_draining}) > 1:
+            return False
+        if self.partitions.takeovers:
+            return True
+        sized_keys = {key.partition_key for key in self._list_waiting_keys()}
+        return any(has_started_work(reactor) for key, (reactor, _) in self._active.items() if key not in sized_keys)
 
     def predict_claims(self) -> list[Claim]:
         return self._ownership.predict_claims(self.partitions.assignments)

@@ -87,7 +87,7 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
 
 
 def describe_waiting_work(scheduler: Scheduler) -> WaitingWork:
-    """The tasks of a partition without an owner are unknown, so it counts as one attempt of the least size."""
+    """Work of an unknown size, such as a partition without an owner, counts as one attempt of the least size."""
     tables, waiting = scheduler.tables, scheduler.tables.executions.waiting
     counts = Counter[tuple[int, int, int, Resources, Resources]]()
 
@@ -105,7 +105,7 @@ def describe_waiting_work(scheduler: Scheduler) -> WaitingWork:
         for requirements, count in count_ready_tasks(reactor).items():
             add_executions(reactor.key.job_key, requirements, EXECUTIONS_PER_TASK * count)
     limits = {each.job.key: dict(each.job.limits) for each in scheduler.partitions.assignments.jobs}
-    executions = [WaitingExecutions(EXECUTIONS_PER_TASK)] * scheduler.needs_any_workers
+    executions = [WaitingExecutions(EXECUTIONS_PER_TASK)] * scheduler.needs_any_workers()
     for (job_key, cpus, memory_mb, resources, limited), count in counts.items():
         count = min([count, *(limits[job_key][name] // units for name, units in limited)])
         executions.append(WaitingExecutions(count, cpus, memory_mb, resources))
