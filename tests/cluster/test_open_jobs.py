@@ -195,6 +195,20 @@ def test_cancelled_open_job_takes_appends_again_after_retry(client, tmp_path):
     assert job.finish().committed_count == 4
 
 
+def test_dry_run_of_append_has_the_outcome_of_the_append_and_changes_nothing(shared_cluster, client, tmp_path):
+    job = OpenJob(client, tmp_path, [create_task("reference", keep=True)])
+    first_path, second_path = job.write_file(create_sample("s1")), job.write_file(create_sample("s2"))
+    options = ["--append", job.id, "--dry-run", "--cluster", shared_cluster.directory]
+    assert run_forerun("submit", first_path, *options).stdout.startswith("3 tasks: 0 will be reused, 3 will run")
+    assert client.get_task_count(job.id) == 1
+
+    client.submit(first_path, append=job.id)
+    job.finish()
+    assert client.preview_reuse(first_path, (), append=job.id).task_count == 0
+    with pytest.raises(InvalidInputError, match="it is closed"):
+        client.preview_reuse(second_path, (), append=job.id)
+
+
 def test_job_without_tasks_succeeds_when_it_is_closed(shared_cluster, client, tmp_path):
     job = OpenJob(client, tmp_path, [])
     run_forerun("status", "--cluster", shared_cluster.directory)

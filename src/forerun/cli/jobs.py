@@ -79,7 +79,8 @@ def submit_job(
             raise ClusterUnavailableError(f"{error}\n{hint}") from error
     print(job_id)
     print_lines((f"warning: {warning.message}" for warning in caught), sys.stderr)
-    if is_renewal_due(expiry_time := get_expiry_time(load_cluster_config(cluster).credentials)):
+    # The first submission of an open job has warned, so its appends need not import cryptography.
+    if append is None and is_renewal_due(expiry_time := get_expiry_time(load_cluster_config(cluster).credentials)):
         print(f"warning: {describe_expiry('this client', expiry_time)}", file=sys.stderr)
 
 

@@ -1,5 +1,7 @@
 """Entry point of the forerun command."""
 
+import atexit
+import gc
 import io
 import os
 import signal
@@ -96,6 +98,16 @@ def create_app(invoked_name: str) -> typer.Typer:
     return app
 
 
+def import_app(invoked_name: str) -> typer.Typer:
+    """Like create_app. Collections that traverse the modules would take a third of a short command's CPU time."""
+    gc.disable()
+    app = create_app(invoked_name)
+    gc.freeze()
+    gc.enable()
+    atexit.register(gc.freeze)  # The interpreter collects several times while it exits.
+    return app
+
+
 def main() -> None:
     # No command does linear algebra, and OpenBLAS would start a thread per core when numpy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -107,7 +119,7 @@ def main() -> None:
     invoked_name = next((argument for argument in sys.argv[1:] if argument != "--"), "")
     try:
         try:
-            create_app(invoked_name)(prog_name="forerun")
+            import_app(invoked_name)(prog_name="forerun")
         finally:
             flush_stdout()
     except KeyboardInterrupt:  # typer handles it only after the command's module is imported.

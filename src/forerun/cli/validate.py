@@ -8,8 +8,10 @@ import typer
 from forerun.cli.options import JobFileArgument, JsonOption
 from forerun.cli.output import print_value
 from forerun.client.submit.requirements import check_image_architectures
+from forerun.errors import InvalidInputError
 from forerun.job.compile.compiler import compile_job_file
 from forerun.job.compile.shape import JobShape, compute_shape
+from forerun.job.compile.table import UnknownInputError
 
 
 def validate_job(
@@ -18,7 +20,12 @@ def validate_job(
     as_json: JsonOption = False,
 ) -> None:
     """Check a job file and print its shape, without a cluster. Exits 2 if it is invalid."""
-    check_image_architectures(job := compile_job_file(job_file, schedulers))
+    try:
+        job = compile_job_file(job_file, schedulers)
+    except UnknownInputError as error:
+        hint = "To validate an append to an open job, run `forerun submit JOB_FILE --append JOB_ID --dry-run`."
+        raise InvalidInputError(f"{error}\n{hint}") from error
+    check_image_architectures(job)
     print_value(compute_shape(job), format_shape, as_json)
 
 

@@ -241,12 +241,19 @@ class Client:
         append: str | None = None,
     ) -> ReusePreview:
         """Return how many tasks a submission with reuse would run, and why. Submits nothing."""
-        from forerun.job.compile.appends import JobTail
+        from forerun.job.compile.appends import JobTail, RepeatedAppendError
+
+        def prepare_with_tail(tail: JobTail | None) -> PreparedJob:
+            return job if isinstance(job, PreparedJob) else prepare_job(job, self.scheduler_count, tail=tail)
 
         sources = self._prepare_reuse(reuse)
-        tail = self.read_job_tail(append) if append is not None else JobTail() if open else None
-        prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self.scheduler_count, tail=tail)
-        return self._plan_reuse(prepared, sources, tail)[1]
+        if append is None:
+            return self._plan_reuse(prepare_with_tail(JobTail() if open else None), sources)[1]
+        with (appender := self._get_appender(append)).lock, suppress(RepeatedAppendError):
+            record = appender.read_job()
+            compiled = appender.link_tasks(record, prepare_with_tail(appender.tail).compiled)
+            return self._plan_reuse(PreparedJob(compiled, 0), sources, appender.tail)[1]
+        return ReusePreview(0, 0, 0, 0, 0, [])
 
     def _append_tasks(
         self,
@@ -273,8 +280,6 @@ class Client:
                 if isinstance(job, PreparedJob)
                 else prepare_job(job, self.scheduler_count, None, order, appender.tail)
             )
-            if not prepared.compiled.relink:
-                raise InvalidInputError("the job was not prepared for an append")
             self._check_requirements(prepared.compiled)
             appender.append_tasks(record, prepared.compiled, add_reuse)
 

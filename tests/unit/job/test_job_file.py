@@ -264,7 +264,11 @@ def test_validate_command_prints_the_shape_or_exits_2(tmp_path):
     shape = json.loads(run_validate(VALID_LINES, "--json").stdout)
     assert (shape["level_count"], shape["edge_count"], shape["group_count"]) == (2, 1, 1)
     result = run_validate([create_task("a", "b")])
-    assert (result.returncode, result.stdout, result.stderr) == (2, "", "error: line 1: task 'a': unknown input 'b'\n")
+    assert (result.returncode, result.stdout) == (2, "")
+    assert result.stderr.splitlines() == [
+        "error: line 1: task 'a': unknown input 'b'",
+        "To validate an append to an open job, run `forerun submit JOB_FILE --append JOB_ID --dry-run`.",
+    ]
 
 
 @pytest.mark.parametrize(

@@ -51,21 +51,27 @@ class Appender:
         self._manifest_digests = digests
         return job
 
+    def link_tasks(self, job: JobRecord, compiled: CompiledJob) -> CompiledJob:
+        """Return compiled as the next append of job, the latest result of read_job. Raises RepeatedAppendError."""
+        if not compiled.relink:
+            raise InvalidInputError("the job was not prepared for an append")
+        if compiled.previous_manifest is not self.tail.manifests[-1]:
+            compiled = compiled.relink(self.tail)
+        if not job.is_open:
+            raise InvalidInputError(f"cannot append to job {job.id!r}: it is closed")
+        if job.state != "running":
+            raise InvalidInputError(f"cannot append to job {job.id!r}: it is {job.state}; `retry` resumes it")
+        return compiled
+
     def append_tasks(
         self, job: JobRecord, compiled: CompiledJob, add_reuse: Callable[[CompiledJob], CompiledJob]
     ) -> None:
         """job must be the latest result of read_job. Raises RepeatedAppendError."""
-        assert compiled.relink
-        relink, stack = compiled.relink, AsyncExitStack()
+        stack = AsyncExitStack()
         upload = stack.enter_context(self._sink.blobs.open_upload())
         try:
             while True:
-                if compiled.previous_manifest is not self.tail.manifests[-1]:
-                    compiled = relink(self.tail)
-                if not job.is_open:
-                    raise InvalidInputError(f"cannot append to job {job.id!r}: it is closed")
-                if job.state != "running":
-                    raise InvalidInputError(f"cannot append to job {job.id!r}: it is {job.state}; `retry` resumes it")
+                compiled = self.link_tasks(job, compiled)
                 if self._try_append(job, add_reuse(compiled), upload):
                     return
                 previous, job = job, self.read_job()

@@ -80,6 +80,10 @@ class TaskTable(Struct):
         return LineError(int(self.line_numbers[row]), f"task {self.quote_id(row)}: {reason}")
 
 
+class UnknownInputError(LineError):
+    """A task of a closed job names an input that the file lacks."""
+
+
 def build_table(parsed_chunks: Iterable[ParsedChunk], executor: Executor, is_open: bool = False) -> TaskTable:
     """Merge chunks. Refuses an oversized job, duplicate ids and colliding files.
 
@@ -218,7 +222,7 @@ def _validate_references(table: TaskTable, first_indices: Array) -> None:
     if is_unknown.any():
         edge = is_unknown.argmax()
         reason = f"unknown input {table.quote_id(table.inputs.values[edge])}"
-        raise table.create_error(table.inputs.row_indices[edge], reason)
+        raise UnknownInputError(*table.create_error(table.inputs.row_indices[edge], reason).args)
 
 
 def validate_gates(table: TaskTable, kept_outputs: Mapping[str, Outputs]) -> None:
