@@ -31,12 +31,13 @@ MAX_PARTITION_COUNT = 16
 
 
 def build_tasks(arguments, seed):
-    tasks = list(WORKLOADS[arguments.name][0](TaskFactory(random.Random(seed), 0.01, "sleep_ms"), arguments.samples))
-    if arguments.sort_by:
+    tasks = WORKLOADS[arguments.name][0](TaskFactory(random.Random(seed), 0.01, "sleep_ms"), arguments.samples)
+    tasks, lines = sort_tasks(list(tasks)), []
+    if arguments.sort_by:  # Without joins, this order is topological too.
+        assert arguments.independent, "--sort-by requires --independent"
         rename_groups(tasks, arguments.sort_by)
         tasks.sort(key=lambda task: task.get("group", ""))
-    lines = []
-    for task in sort_tasks(tasks):
+    for task in tasks:
         work = task.pop("synthetic")
         program = Program(duration_s=(work["sleep_ms"] + arguments.extra_ms) / 1000, output_bytes=work["output_bytes"])
         if arguments.independent:
