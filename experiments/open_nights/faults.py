@@ -57,7 +57,13 @@ class FaultyOperator(Operator):
 
     def inject_fault(self):
         faults = [self._lose_rack, self._lose_rack, self._lose_all_racks, self._drain_workers, self._fail_nodes]
-        faults += [self._move_store, self._replace_scheduler, self._revoke_user, self._restart_cluster]
+        faults += [
+            self._move_store,
+            self._replace_scheduler,
+            self._revoke_user,
+            self._restart_cluster,
+            self._wipe_store,
+        ]
         fault = self._random.choice(faults + [self._pause_bucket] * bool(self._server))
         print(f"{time.time():.1f} {fault.__name__}", flush=True)
         self.counts[fault.__name__.strip("_")] += 1
@@ -104,6 +110,10 @@ class FaultyOperator(Operator):
         previous, self._processes[name] = self._processes[name], self.move_store(name)
         self._cluster.wait_for_exits(previous)
         shutil.rmtree(self._cluster.get_data_dir(previous))
+
+    def _wipe_store(self):
+        with self._cluster.keep_killed(name := self._processes[self._random.choice(self._cluster.stores)]):
+            self._cluster.replace_disk(name)
 
     def _replace_scheduler(self):
         removed = self._random.choice(sorted(self._processes.keys() - self._cluster.stores))

@@ -22,7 +22,9 @@ class Plan:
         self._random, self._create_random, self._directory = random, create_random, directory
         self.models = {}  # By task id: its line, label, padding size and whether it is dated.
         self.bad_id = f"s{random.randrange(sample_count)}/trim" if random.random() < 0.25 else None
-        self.submissions = [({}, [self._create_task("reference", keep=True)])]
+        self._has_limits = create_random("limits").random() < 0.4
+        header = {"limits": {"licence": 2}} if self._has_limits else {}
+        self.submissions = [(header, [self._create_task("reference", keep=True)])]
         later = []
         for sample in (f"s{index}" for index in range(sample_count)):
             first, second = self._create_sample(sample)
@@ -73,11 +75,13 @@ class Plan:
         line["outputs"] = ["output", {"path": "passed", "optional": True}]
         line["audit_delay_ms"] = stable.choice([0, 0, 300, 1500])
         line["corrupt_attempts"] = int(stable.random() < 0.1)
+        if self._has_limits and stable.random() < 0.3:
+            line["resources"] = {"licence": 1}
         if has_file:
-            path = self._directory / task_id.replace("/", "-")
+            path = self._directory / f"reads-{stable.randrange(3)}"  # Several appends name it.
             if not path.exists():
-                path.write_bytes(stable.randbytes(stable.choice(SIZES)))
-            line["files"] = {"reads": str(path)}
+                path.write_bytes(self._random.randbytes(self._random.choice(SIZES)))
+            line["files"] = {"reads": {"path": str(path), "in_place": stable.random() < 0.5}}
         self.models[task_id] = line, label, size, is_dated
         return line
 
@@ -104,8 +108,8 @@ class Plan:
         if is_skipped:
             return
         digests = [each.files["output"] for each in inputs if not each.skipped]
-        for path in line.get("files", {}).values():
-            with open(path, "rb") as file:
+        for source in line.get("files", {}).values():
+            with open(source["path"], "rb") as file:
                 digests.insert(0, sha256(file.read()).hexdigest())
         tail = "".join(f"{digest}  -\n" for digest in digests).encode() + bytes(size)
         intervals = range(int(_STARTED_AT // STAMP_INTERVAL_S), int(time.time() // STAMP_INTERVAL_S) + 1)
