@@ -21,7 +21,7 @@ async def run_autoscaler(config: ClusterConfig, queue: SlurmQueue, max_workers: 
     policy, had_replies = ScalingPolicy(max_workers), True
     async with ClusterMonitor(config) as monitor:
         while True:
-            if replies := await monitor.call_schedulers(GetWaitingWork(), WaitingWork):
+            if replies := await query_waiting_work(monitor):
                 try:
                     await asyncio.to_thread(_adjust_allocations, policy, queue, replies)
                 except SlurmError as error:
@@ -30,6 +30,13 @@ async def run_autoscaler(config: ClusterConfig, queue: SlurmQueue, max_workers: 
                 logger.warning("no scheduler answers; the allocations stay as they are")
             had_replies = bool(replies)
             await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def query_waiting_work(monitor: ClusterMonitor) -> list[WaitingWork]:
+    """Return the replies of the schedulers that answer."""
+    if not (replies := await monitor.call_schedulers(GetWaitingWork(), WaitingWork)):
+        await monitor.sink.get_store_statuses()  # If the schedulers were replaced, a store relays the new ones.
+    return replies
 
 
 def _adjust_allocations(policy: ScalingPolicy, queue: SlurmQueue, replies: list[WaitingWork]) -> None:
