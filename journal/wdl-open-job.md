@@ -44,6 +44,10 @@ The rest of the inference was expected to go too, but it does not serve the seri
 
 With the planner, continuation and `keep`, the package is about as large as before.
 
+A later search for leftovers found almost none. `tests/wdl` executes 97% of the 3,844 statements; the rest is S3, which other tests cover, error handling and rare expressions. vulture reports only what
+miniwdl calls. Merging the repeated logic removed 4 lines, and left 5,735. So the target of well below 5,300 is missed, and reaching it means giving up behaviour. The four modules of the table
+have 348 lines, so deleting all of them would not reach it either.
+
 ## Measurements
 
 On a shared machine with a load of 35 to 45, both versions at once:

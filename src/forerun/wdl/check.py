@@ -20,7 +20,6 @@ from forerun.wdl.document import Invocation
 from forerun.wdl.expansion import Expansion, History
 from forerun.wdl.files import JobResults, RunFiles
 from forerun.wdl.images import ImageTable
-from forerun.wdl.paths import is_object_url
 from forerun.wdl.runtime import parse_filter_option
 
 _WORKFLOW_STEP = "(workflow)"
@@ -51,8 +50,7 @@ def check_wdl(
 
         def create_expander(values: Mapping[str, Any]) -> _Expander:
             invocation = Invocation(parse_local_path("path", path), values, task)
-            for each in (os.fspath(item) for item in allowed_paths):
-                invocation.host_paths.allow_path(each if is_object_url(each) else os.path.abspath(each))
+            invocation.host_paths.allow_paths(allowed_paths)
             return _Expander(session, invocation, options)
 
         expander = create_expander(inputs)

@@ -7,8 +7,7 @@ from tempfile import mkdtemp
 from typing import Any
 
 from forerun.wdl.calls import TaskLine
-
-_MAX_SHEET_BYTES = 64 << 20
+from forerun.wdl.host_paths import MAX_SAMPLE_SHEET_BYTES
 
 
 def reduce_inputs(
@@ -32,7 +31,7 @@ def reduce_inputs(
             removed_paths = set(_iterate_paths(value)).difference(_iterate_paths(kept))
             return kept if needed_paths.isdisjoint(removed_paths) else value  # Such as five files of a bwa index.
         is_sheet = isinstance(value, str) and os.path.isfile(value) and os.path.realpath(value) not in used_paths
-        if not is_sheet or os.path.getsize(value) > _MAX_SHEET_BYTES:
+        if not is_sheet or os.path.getsize(value) > MAX_SAMPLE_SHEET_BYTES:
             return value
         rows = Path(value).read_bytes().rstrip(b"\r\n").split(b"\n")
         if (header_count := len(rows) - len(peers)) not in (0, 1):

@@ -196,10 +196,8 @@ def iterate_nodes(node: Error.SourceNode) -> Iterator[Error.SourceNode]:
 def _list_reads(expression: Expr.Base) -> list[tuple[Expr.Base, bool]]:
     """Return the argument of each read function, and whether a condition decides on the read."""
     name = expression.function_name if isinstance(expression, Expr.Apply) else ""
-    is_choice, children = (
-        isinstance(expression, Expr.IfThenElse) or name in ("_land", "_lor"),
-        _list_children(expression),
-    )
+    is_choice = isinstance(expression, Expr.IfThenElse) or name in ("_land", "_lor")
+    children = _list_children(expression)
     return ([(children[0], False)] if name.startswith("read_") else []) + [
         (argument, is_conditional or (is_choice and index > 0))
         for index, child in enumerate(children)

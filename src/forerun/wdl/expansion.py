@@ -51,6 +51,7 @@ from forerun.wdl.values import (
     convert_parts,
     create_array,
     has_paths,
+    has_text,
     has_type,
     iterate_outputs,
     require_value,
@@ -351,23 +352,23 @@ def _has_call(node: Error.SourceNode) -> bool:
 
 
 @cache_by_identity
+def _list_named_scatters(node: Error.SourceNode) -> list[Tree.Scatter]:
+    """Return the outermost scatters at or below node whose items can name groups."""
+    if isinstance(node, Tree.Scatter):
+        return [node] if can_name_group(*node.expr.type.parameters) else []
+    if isinstance(node, Tree.Call):
+        return _list_named_scatters(node.callee) if isinstance(node.callee, Tree.Workflow) else []
+    children = node.body if isinstance(node, Tree.Workflow | Tree.Conditional) else ()
+    return [scatter for child in children for scatter in _list_named_scatters(child)]
+
+
 def _has_named_scatter(node: Error.SourceNode) -> bool:
-    """Return whether node is or contains an outermost scatter with a call, whose items can name its groups."""
-    if isinstance(node, Tree.Scatter):
-        return _has_call(node) and can_name_group(*node.expr.type.parameters)
-    if isinstance(node, Tree.Call):
-        return isinstance(node.callee, Tree.Workflow) and _has_named_scatter(node.callee)
-    return isinstance(node, Tree.Workflow | Tree.Conditional) and any(map(_has_named_scatter, node.body))
+    return any(map(_has_call, _list_named_scatters(node)))
 
 
-@cache_by_identity
 def _can_fail_named_group(node: Error.SourceNode) -> bool:
-    """Return whether node is or contains an outermost scatter without calls that can fail the group of an item."""
-    if isinstance(node, Tree.Scatter):
-        return not _has_call(node) and can_name_group(*node.expr.type.parameters)
-    if isinstance(node, Tree.Call):
-        return isinstance(node.callee, Tree.Workflow) and _can_fail_named_group(node.callee)
-    return isinstance(node, Tree.Workflow | Tree.Conditional) and any(map(_can_fail_named_group, node.body))
+    """A scatter without calls can fail the group of an item."""
+    return not all(map(_has_call, _list_named_scatters(node)))
 
 
 @cache_by_identity
@@ -724,8 +725,8 @@ class _WorkflowScope(Scope):
         groups = ScatterGroups(self._position.calls, scatter.workflow_node_id, named_labels, text_origins)
         if may_share_groups and _has_named_scatter(scatter) and (awaits_names or id(scatter) in self._partial_scatters):
             # A File continues its producer's group, whereas a String can name any group.
-            has_text = has_type(scatter.expr.type, (Type.String, Type.Any, Type.Object))
-            source_ids = set() if has_text and not groups.labels else _list_item_sources(self._workflow, scatter)
+            can_name_any_group = has_text(scatter.expr.type) and not groups.labels
+            source_ids = set() if can_name_any_group else _list_item_sources(self._workflow, scatter)
             expansion.incomplete_scatters.append((groups, source_ids))
         expansion.scatters.append(groups)
         expansion.named_groups |= groups.labels

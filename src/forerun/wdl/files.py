@@ -166,9 +166,6 @@ class RunFiles:
     def is_written(self, path: str) -> bool:
         return path in self._written_paths
 
-    def check_host_path(self, path: str) -> str:
-        return self.host_paths.check_path(path)
-
     def has_other_outputs(self, task_id: str, paths: Collection[str]) -> bool:
         """Return whether the task can have an output that is not among paths."""
         return any(each.is_pattern or each.format_path() not in paths for each in self._kept_outputs.get(task_id, ()))

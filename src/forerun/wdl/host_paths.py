@@ -13,6 +13,7 @@ from WDL._util import pathsize
 
 from forerun.job.format.paths import find_path_violation
 from forerun.job.format.versions import format_file_version
+from forerun.paths import parse_local_path
 from forerun.wdl.objects import ObjectTable
 from forerun.wdl.paths import is_object_url, is_uri, list_ancestors, resolve_host_path
 
@@ -65,9 +66,11 @@ class HostPaths:
             self.measure_size(path)
         self._roots.add(path.rstrip("/"))
 
-    def allow_path(self, path: str) -> None:
-        """Unlike below an added path, a file below this one must exist even if it is optional."""
-        self._allowed_roots.add(path.rstrip("/"))
+    def allow_paths(self, paths: Iterable[str | os.PathLike[str]]) -> None:
+        """Unlike below an added path, a file below one of these must exist even if it is optional."""
+        for path in (os.fspath(each) for each in paths):
+            root = path if is_object_url(path) else os.path.abspath(parse_local_path("allowed_paths", path))
+            self._allowed_roots.add(root.rstrip("/"))
 
     def has_path(self, path: str, is_directory: bool) -> bool:
         """Raises for a missing file outside the added directories, so a typo in a sample sheet does not become None."""

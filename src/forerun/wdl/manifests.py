@@ -11,7 +11,7 @@ from WDL import Value
 from forerun.atomic import sync_paths
 from forerun.wdl.files import RunFiles
 from forerun.wdl.paths import INPUT_PREFIX, CallOutput
-from forerun.wdl.values import PartialValue, Unknown
+from forerun.wdl.values import PartialValue
 
 # Only the prefix is consumed, because the path's end is not known: a name may hold spaces and commas.
 _REFERENCE = re.compile(rf"{INPUT_PREFIX}([\w.+/-]+?)/(?=(_[^\n\t]{{0,2048}}))")
@@ -59,8 +59,7 @@ def _iterate_texts(value: PartialValue, files: RunFiles) -> Iterator[Value.Strin
     elif isinstance(value, Value.String):
         yield value
     else:
-        parts = (*(value.items or ()), *value.members.values()) if isinstance(value, Unknown) else value.children
-        for part in parts:
+        for part in value.children:
             yield from _iterate_texts(part, files)
 
 

@@ -28,7 +28,7 @@ from forerun.wdl.image_search import ImageSearch
 from forerun.wdl.images import ImageTable
 from forerun.wdl.jobs import WorkflowJob, list_readable_jobs
 from forerun.wdl.manifests import rewrite_references
-from forerun.wdl.paths import CallOutput, is_object_url, parse_output_path
+from forerun.wdl.paths import CallOutput, parse_output_path
 from forerun.wdl.planner import PLACEHOLDER_STEP, JobPlanner
 from forerun.wdl.run_directory import open_run_directory
 from forerun.wdl.runtime import parse_filter_option
@@ -76,10 +76,7 @@ def run_wdl(
     """
     invocation = Invocation(parse_local_path("path", path), inputs or {}, task)
     directory = parse_local_path("directory", directory)
-    for allowed_path in allowed_paths:
-        if not is_object_url(allowed_path := os.fspath(allowed_path)):
-            allowed_path = os.path.abspath(parse_local_path("allowed_paths", allowed_path))
-        invocation.host_paths.allow_path(allowed_path)
+    invocation.host_paths.allow_paths(allowed_paths)
     reuse = [reuse] if isinstance(reuse, str) else reuse
     if reuse and not client:
         raise InvalidInputError(f"reuse={list(reuse)} needs the cluster that holds those jobs")

@@ -114,7 +114,7 @@ class TaskScope(Scope):
             if output.task_id == self.task_id:
                 return f"{SANDBOX_DIRECTORY}/{output.path}"
         else:
-            directory, name = os.path.split(self._evaluator.files.check_host_path(path))
+            directory, name = os.path.split(self._evaluator.files.host_paths.check_path(path))
             index = self._host_directories.setdefault(directory, len(self._host_directories))
             self.external_files[f"files/{index}/{name}"] = path
             path = f"{_FILE_PREFIX}{index}/{name}"

@@ -55,6 +55,11 @@ class Unknown:
         """Whether the value is known not to be None."""
         return self.items is not None or bool(self.members)
 
+    @property
+    def children(self) -> "list[PartialValue]":
+        """The items or members, as in a value of miniwdl."""
+        return [*(self.items or ()), *self.members.values()]
+
 
 PartialValue = Value.Base | Unknown
 PartialItemLister = Callable[[], Sequence[PartialValue]]
@@ -134,8 +139,7 @@ def are_outputs_listed(value: PartialValue) -> bool:
     """Return whether iterate_outputs yields each output that value can contain."""
     if not isinstance(value, Unknown):
         return True
-    parts = (*(value.items or ()), *value.members.values())
-    return all(map(are_outputs_listed, parts)) if value.is_defined else value.is_listed
+    return all(map(are_outputs_listed, value.children)) if value.is_defined else value.is_listed
 
 
 def list_undecided_operands(values: Iterable[PartialValue]) -> list[PartialValue]:
@@ -145,7 +149,7 @@ def list_undecided_operands(values: Iterable[PartialValue]) -> list[PartialValue
         if isinstance(value := stack.pop(), Unknown) and not value.is_listed:
             added = {id(each): each for each in value.list_operands() if id(each) not in operands}
             operands |= added
-            stack += [*added.values(), *(value.items or ()), *value.members.values()]
+            stack += [*added.values(), *value.children]
     return list(operands.values())
 
 
@@ -219,7 +223,7 @@ def iterate_outputs(value: PartialValue) -> Iterator[CallOutput]:
     """Yield the outputs of calls that value contains or may contain."""
     if isinstance(value, Unknown):
         yield from value.outputs
-        for item in (*(value.items or ()), *value.members.values()):
+        for item in value.children:
             yield from iterate_outputs(item)
     else:
         yield from filter(None, (parse_output_path(each.value) for each in iterate_paths(value)))
