@@ -1,20 +1,22 @@
-"""A model of the stores: one linearizable state that is available or not."""
+"""The stores as one linearizable state that is available or not. The real commands decide each change of a job."""
 
 from collections import Counter
 from functools import partial
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
-from forerun.sink.protocol import Pins
+from forerun.errors import FencedError
+from forerun.sink.protocol import JobImage, LogEntry, Pins
 from forerun.sink.records import Assignment, Assignments, JobRecord, Ownership, PartitionSummary
+from forerun.store import commands, tables
+from forerun.store.ordering.position import Head, Position
+from forerun.store.ordering.table import Transaction, apply_changes
 from tests.simulation.sink_checks import check_append, check_durable_frontier, check_outcome
 from tests.simulation.storage import BlobStorage
+from tests.simulation.violations import require
 
 SPREAD_DELAY_S = 10  # As journal/adoption.md states.
-
-
-def _identify_run(record):
-    return record.run, record.state
+_LOG_ENTRY = LogEntry(bytes(32), None)  # The batches are in Job.logs instead of blobs.
 
 
 class Sink:
@@ -33,6 +35,7 @@ class Sink:
         self.counts = Counter()
         self.storage = BlobStorage(loop, self.counts, can_fetch_blob)
         self._loop = loop
+        self._tables = {}
         self._heartbeats = {}
         self._claim_times = {}  # The latest of each scheduler.
 
@@ -44,6 +47,8 @@ class Sink:
 
     def reveal_successes(self):
         self.hides_successes = False
+        for key in self.hidden_successes:
+            self._put_record(self.jobs[key].record)
         self.hidden_successes.clear()
         self._add_revision()
 
@@ -64,11 +69,55 @@ class Sink:
         for notify_watcher in self.watchers.values():
             notify_watcher()
 
-    def _update_job(self, job, **changes):
-        self._loop.trace_event("job", job.record.key, "changes:", changes)
-        if self.hides_successes and changes.get("state") == "succeeded":
-            self.hidden_successes[job.record.key] = job.record
-        job.record = replace(job.record, **changes)
+    def _begin_transaction(self):
+        """Its revision is that of the next element of history."""
+        return Transaction(Head(0, Position(0, len(self.history) - 1, b"")), self._tables, {})
+
+    def _put_record(self, record):
+        transaction = self._begin_transaction()
+        commands.put_assignment(transaction, replace(tables.get_assignment(transaction, record.key), job=record))
+        apply_changes(self._tables, transaction.changes)
+
+    def _execute_command(self, job, command):
+        """Return the command's result, after copying any new assignment to job and history."""
+        result = command.execute(transaction := self._begin_transaction())
+        apply_changes(self._tables, transaction.changes)
+        if (tables.JOBS.name, tables.format_job_key(job.record.key)) in transaction.changes:
+            self._show_assignment(job, tables.get_assignment(transaction, job.record.key))
+        return result
+
+    def _show_assignment(self, job, assignment):
+        previous, record = job.record, assignment.job
+        if self.hides_successes and record.state == "succeeded":
+            self.hidden_successes[record.key] = replace(record, state="running")
+            self._put_record(self.hidden_successes[record.key])
+            if previous.state == "succeeded":  # A later entry has ended the hidden job again.
+                return
+        if record.key in self.hidden_successes:
+            record = replace(record, state="succeeded")
+        if record != previous:
+            self._loop.trace_event("job", record.key, "changes to", record)
+        job.record, job.owners, job.trees = record, assignment.owners, assignment.trees
+        job.summaries = [each.summary for each in tables.list_log_states(self._begin_transaction(), record)]
+        job.logs += [[] for _ in range(len(job.logs), record.partition_count)]
+        self._add_revision()
+
+    def _check_end(self, job, was_running):
+        """Independently of the commands: a closed job ends once it is settled, and succeeds if every task commits."""
+        is_settled = not job.record.is_open and all(summary.settled for summary in job.summaries)
+        if not was_running or (job.is_running and not is_settled):
+            return
+        check_outcome(job)
+        is_complete = sum(summary.committed_count for summary in job.summaries) == len(job.tasks)
+        expected_state = ("succeeded" if is_complete else "failed") if is_settled else "running"
+        require(job.record.state == expected_state, "outcome", "the job is {}", job.record.state)
+        if is_complete:
+            self.storage.delete_cuts(job.record.key)
+
+    def set_priority(self, job, priority):
+        """No command does this. It stands for a priority in the job file."""
+        job.record = replace(job.record, priority=priority)
+        self._put_record(job.record)
         self._add_revision()
 
     # Requests of clients
@@ -96,47 +145,42 @@ class Sink:
         self._loop.trace_event(
             "job", key, "is submitted:", [(task, [each.id for each in task.inputs]) for task in job.tasks]
         )
-        job.owners = [Ownership()] * partition_count
-        job.logs = [[] for _ in range(partition_count)]
-        job.summaries = [PartitionSummary() for _ in range(partition_count)]
+        assignment = Assignment(job.record, [Ownership()] * partition_count)
+        image = JobImage(assignment, [PartitionSummary()] * partition_count, [0] * partition_count)
         self.jobs[key] = job
-        self._add_revision()
+        assert self._execute_command(job, commands.CreateJob(image, [[]] * partition_count, 0, {})).key == key
 
     def append_tasks(self, job):
         """Record the job's next append. Returns False if it is not running."""
-        if not job.is_running:
-            return False
-        manifest = job.submissions[job.record.append_count + 1].manifest
-        self.counts["appends"] += 1
-        job.owners += [Ownership()] * manifest.partition_count
-        job.logs += [[] for _ in manifest.partitions]
-        job.summaries += [PartitionSummary() for _ in manifest.partitions]
-        self._update_job(
-            job,
-            append_count=job.record.append_count + 1,
+        append_count = job.record.append_count + 1
+        manifest = job.submissions[append_count].manifest
+        extended = replace(
+            job.record,
+            appends_digest=append_count.to_bytes(4),
+            append_count=append_count,
             task_count=manifest.task_count,
             partition_count=manifest.partitions.stop,
             shared_groups=manifest.shared_groups,
         )
-        return True
+        command = commands.ExtendJob(extended, job.record.appends_digest, 0, {}, {})
+        is_extended = self._execute_command(job, command) is not None
+        self.counts["appends"] += is_extended
+        return is_extended
 
     def close_job(self, job):
-        self._update_job(job, is_open=False)
-        self._end_settled_job(job)
+        was_running = job.is_running
+        self._execute_command(job, commands.CloseJob(job.record))
+        self._check_end(job, was_running)
 
     def cancel_job(self, job):
-        if job.is_running:
-            self._update_job(job, state="cancelled")
+        if job.record.key not in self.hidden_successes:
+            self._execute_command(job, commands.CancelJob(job.record))
 
     def retry_job(self, job):
-        is_continued = job.is_running and job.record.is_open and any(each.failed_count for each in job.summaries)
-        if job.record.state in ("failed", "cancelled") or is_continued:
-            self.counts["job retries"] += 1
-            self.counts["retries of running jobs"] += is_continued
-            job.owners = [Ownership(epoch=owner.epoch) for owner in job.owners]
-            job.summaries = [replace(each, failed_count=0, blocked_count=0, settled=False) for each in job.summaries]
-            continued_count = job.record.continued_run_count + is_continued
-            self._update_job(job, state="running", run=job.record.run + 1, continued_run_count=continued_count)
+        if (previous := job.record).state != "succeeded":
+            self._execute_command(job, commands.RetryJob(previous, accept_changed_mounts=False))
+            self.counts["job retries"] += job.record.run - previous.run
+            self.counts["retries of running jobs"] += job.record.continued_run_count - previous.continued_run_count
 
     # Requests of schedulers
 
@@ -153,20 +197,15 @@ class Sink:
         self._heartbeats[name] = heartbeat
         return self._heartbeats.copy()
 
-    def _is_current(self, claim):
-        job = self.jobs[claim.job.key]
-        is_same_run = _identify_run(self._get_visible_record(job)) == _identify_run(claim.job)
-        return is_same_run and job.owners[claim.partition] == claim.ownership
-
     def claim_partition(self, expected, name, incarnation):
-        if self._is_current(expected):
-            ownership = Ownership(name, incarnation, expected.ownership.epoch + 1)
+        job, ownership = self.jobs[expected.job.key], Ownership(name, incarnation, expected.ownership.epoch + 1)
+        is_spread, revision_count = self._is_spread_due(expected.ownership.scheduler, name), len(self.history)
+        self._execute_command(job, commands.ClaimPartition(expected.job, expected.partition, ownership))
+        if len(self.history) > revision_count:
             self._loop.trace_event("partition", expected.key, "goes to", ownership)
             self.counts["takeovers"] += expected.ownership.scheduler is not None
-            self.counts["spread partitions"] += self._is_spread_due(expected.ownership.scheduler, name)
+            self.counts["spread partitions"] += is_spread
             self._claim_times[name] = self._loop.now
-            self.jobs[expected.job.key].owners[expected.partition] = ownership
-            self._add_revision()
 
     def _is_spread_due(self, owner, claimant):
         """A scheduler that has had several partitions for SPREAD_DELAY_S gives one to a scheduler without any."""
@@ -175,18 +214,12 @@ class Sink:
         return is_uneven and self._loop.now >= self._claim_times[owner] + SPREAD_DELAY_S
 
     def pin_tools(self, request):
-        if _identify_run((job := self.jobs[request.job.key]).record) != _identify_run(request.job):
+        if request.job.key in self.hidden_successes:
             return Pins()
-        for proposal in request.file_proposals:
-            if all(
-                version is not None and job.pins.get(tool, version) == version for tool, version in proposal.items()
-            ):
-                job.pins.update(proposal)
-        if request.trees.keys() - job.trees.keys():
-            job.trees = request.trees | job.trees
-            self._add_revision()
-        files = {tool: job.pins[tool] for proposal in request.file_proposals for tool in proposal if tool in job.pins}
-        return Pins({name: job.trees[name] for name in request.trees}, files)
+        job = self.jobs[request.job.key]
+        pins = self._execute_command(job, commands.PinTools(**asdict(request)))
+        job.pins.update(pins.files)
+        return pins
 
     def put_worker_record(self, name, record):
         self.worker_records[name] = record
@@ -214,14 +247,19 @@ class Sink:
         log = job.logs[claim.partition]
         if log[append.log_index : append.log_index + 1] == [append.batch]:
             return True
-        if not self._is_current(claim) or append.log_index != len(log):
+        command = commands.AppendEntry(
+            claim.job, claim.partition, claim.ownership, append.log_index, _LOG_ENTRY, append.summary, {}
+        )
+        if not self._may_append(command):
             self.counts["fenced appends"] += 1
             return False
         if self.storage.copy_blobs(claim.job.key, append.blobs, append.retained_digests):
             return False
+        was_running = job.is_running
         self._loop.trace_event("partition", claim.key, "commits", append)
         log.append(append.batch)
         job.summaries[claim.partition] = append.summary
+        assert self._execute_command(job, command)
         self.counts["commits"] += len(append.batch.tasks)
         self.counts["reused results"] += sum(map(len, append.batch.reused_from.values()))
         self.counts["omitted inputs"] += sum(map(len, append.batch.omitted_inputs.values()))
@@ -231,13 +269,11 @@ class Sink:
         check_append(job, claim.partition)
         if not self.allows_lost_commits:
             check_durable_frontier(job, partial(self.storage.is_listed, claim.job.key))
-        self._end_settled_job(job)
+        self._check_end(job, was_running)
         return True
 
-    def _end_settled_job(self, job):
-        if job.is_running and not job.record.is_open and all(summary.settled for summary in job.summaries):
-            check_outcome(job)
-            is_complete = sum(summary.committed_count for summary in job.summaries) == len(job.tasks)
-            self._update_job(job, state="succeeded" if is_complete else "failed")
-            if is_complete:
-                self.storage.delete_cuts(job.record.key)
+    def _may_append(self, command):
+        try:
+            return command.check_fences(self._begin_transaction())[1].length == command.log_index
+        except FencedError:
+            return False

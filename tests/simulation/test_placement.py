@@ -146,7 +146,7 @@ def test_job_with_a_higher_priority_gets_the_free_slots_first(scheduler_count):
     routine = cluster.submit_job(make_tasks("routine", 400, sleep_ms=200), partition_count=scheduler_count)
     cluster.run_for(1)
     urgent = cluster.submit_job(make_tasks("urgent", 160, sleep_ms=200))
-    cluster.sink._update_job(urgent, state="running", priority=1)
+    cluster.sink.set_priority(urgent, 1)
 
     assert finish_job(cluster, urgent) < 1.25 * (2 * 160 * 0.2 / 16)
     assert routine.record.state == "succeeded"
