@@ -3,9 +3,8 @@
 from collections import Counter, defaultdict
 from math import inf
 
-from forerun.store.cut_space import MAX_OPTIONAL_FRACTION, MAX_SECONDARY_FRACTION
+from forerun.store.cut_shares import CutShares, CutUsage
 from forerun.store.maintenance.unlogged import UNLOGGED_TIMEOUT_S
-from forerun.store.space import REFUSAL_LIFETIME_S
 
 SINK_NAME = "sink"
 _RESULT = "result"
@@ -26,7 +25,7 @@ class BlobStorage:
         self._holders = defaultdict(set)  # By blob: the partitions whose cuts list it, and _RESULT.
         self._cut_blobs = set()
         self._copy_times = {}
-        self._blocked_times = {}  # By job key.
+        self._shares = CutShares()
 
     @property
     def available_bytes(self):
@@ -47,33 +46,32 @@ class BlobStorage:
 
     def admit_results(self, job_key, blobs):
         if not (fits := self._count_missing_bytes(blobs) <= self.available_bytes):
-            self._record_refusal(job_key, is_blocked=True)
+            self._shares.record_blocked_job(job_key, self._loop.now)
+            self._record_refusal()
         return fits
 
     def admit_cut(self, job_key, blobs, is_required, running_keys):
-        """Follows store/cut_space.py."""
-        if not (byte_count := self._count_missing_bytes(blobs)):
+        if not blobs:
             return True
-        job_bytes = Counter({key: self.count_cut_bytes(key) for key in running_keys})
-        capacity_bytes, own_bytes = job_bytes.total() + self.available_bytes, job_bytes[job_key] + byte_count
-        fits = job_bytes.total() + byte_count <= capacity_bytes * (1 if is_required else MAX_OPTIONAL_FRACTION)
-        blocked = {key for key, at in self._blocked_times.items() if self._loop.now < at + REFUSAL_LIFETIME_S}
-        others = [count for key, count in job_bytes.items() if key != job_key and key not in blocked]
-        is_primary = job_bytes[job_key] >= max(others, default=0)
-        if fits and (is_primary or sum(sorted([*others, own_bytes])[:-1]) <= MAX_SECONDARY_FRACTION * capacity_bytes):
-            return True
-        self._record_refusal(job_key, is_blocked=is_required and not fits)
-        return False
+        if byte_count := self._count_missing_bytes(blobs):
+            job_bytes = Counter({key: self.count_cut_bytes(key) for key in running_keys})
+            capacity_bytes = job_bytes.total() + self.available_bytes
+            request = CutUsage(job_bytes, capacity_bytes, capacity_bytes), job_key, byte_count, is_required
+            self._shares.expire_refusals(self._loop.now)
+            if not self._shares.is_allowed(*request):
+                self._shares.record_refusal(*request, self._loop.now)
+                self._record_refusal()
+                return False
+        self._shares.record_admission(job_key)
+        return True
 
     def _count_missing_bytes(self, blobs):
         present = {digest for _, digest in self.sizes}
         return sum(size for digest, (size, _) in blobs.items() if digest not in present)
 
-    def _record_refusal(self, job_key, is_blocked):
+    def _record_refusal(self):
         self._counts["refused copies"] += 1
         self.delete_unlisted_blobs(UNLOGGED_TIMEOUT_S)
-        if is_blocked:
-            self._blocked_times[job_key] = self._loop.now
 
     def copy_blobs(self, job_key, blobs, cut_digests):
         """Pull blobs from workers, checkpoints or other jobs. Returns the digests that are still missing."""

@@ -75,7 +75,7 @@ async def test_other_jobs_share_a_quarter_while_the_largest_can_continue(store, 
     elif change == "blocked":
         assert not await store.reserve_kilobytes(1, 700)
         assert not await store.reserve_kilobytes(2, 100)  # Deletions may be under way.
-        monkeypatch.setattr("forerun.store.cut_space.STALL_TIMEOUT_S", 1e-9)
+        monkeypatch.setattr("forerun.store.cut_shares.STALL_TIMEOUT_S", 1e-9)
         assert not await store.reserve_kilobytes(1, 700)
     else:
         await store.space.release_space(ReleaseCutSpace(1, [bytes(32)]))
