@@ -255,11 +255,9 @@ class Sink:
             return False
         if self.storage.copy_blobs(claim.job.key, append.blobs, append.retained_digests):
             return False
-        was_running = job.is_running
         self._loop.trace_event("partition", claim.key, "commits", append)
         log.append(append.batch)
         job.summaries[claim.partition] = append.summary
-        assert self._execute_command(job, command)
         self.counts["commits"] += len(append.batch.tasks)
         self.counts["reused results"] += sum(map(len, append.batch.reused_from.values()))
         self.counts["omitted inputs"] += sum(map(len, append.batch.omitted_inputs.values()))
@@ -269,6 +267,8 @@ class Sink:
         check_append(job, claim.partition)
         if not self.allows_lost_commits:
             check_durable_frontier(job, partial(self.storage.is_listed, claim.job.key))
+        was_running = job.is_running
+        assert self._execute_command(job, command)
         self._check_end(job, was_running)
         return True
 
