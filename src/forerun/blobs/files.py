@@ -4,7 +4,7 @@ import errno
 import hashlib
 import os
 import shutil
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Protocol, Self, TypeVar, TypeVarTuple
 
@@ -111,3 +111,11 @@ class PartialFile:
 
     def get_digest(self) -> bytes:
         return self._hasher.digest()
+
+
+def install_copies(source: Path, destinations: Sequence[Path]) -> None:
+    """Move source to the first of destinations, and copy it to the others. Each appears only when it is complete."""
+    for path in destinations[1:]:
+        with PartialFile(path.parent) as file:
+            os.replace(shutil.copyfile(source, file.path), path)
+    os.replace(source, destinations[0])

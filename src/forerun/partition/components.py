@@ -101,7 +101,7 @@ class Components:
         self.rollbacks = rollbacks = Rollbacks(
             batches, tasks, attempts, outputs, exports, commits, statistics, instructions
         )
-        self.tools = ToolChecks(decode_settings(manifest.settings), graph, specs, attempts, rollbacks, instructions)
+        self.tools = ToolChecks(decode_settings(manifest.settings), graph, specs, rollbacks, instructions)
         self.adoption = Adoption(claim.job.run, batches, tasks, attempts, outputs, rollbacks, instructions)
         absent = AbsentOutputs(claim.job.partition_count, tasks, outputs, table, redo_costs, replicas, instructions)
         self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, absent, replicas, instructions)

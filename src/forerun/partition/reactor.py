@@ -464,8 +464,8 @@ class PartitionReactor:
 
     def run_tick(self, now: float, reachable_schedulers: Container[str | None]) -> None:
         parts = self.parts
-        if released := parts.tools.select_decidable(self._reboots.take_decidable()):
-            self._apply_verdicts(released, now)
+        if decidable := parts.tools.select_decidable(self._reboots.take_decidable()):
+            self._apply_verdicts(decidable, now)
         parts.imports.send_subscriptions(reachable_schedulers)
         if not self.is_appending:
             parts.imports.send_consumed()
@@ -481,4 +481,4 @@ class PartitionReactor:
         parts.failures.request_due_retries(now)
         self._survey.run_tick(now)
         if self._reuse:
-            self._reuse.run_tick(now)
+            self._reuse.run_tick()

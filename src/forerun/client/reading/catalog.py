@@ -126,9 +126,9 @@ class JobCatalog:
             names.difference_update(manifest.complete_groups)
         return names
 
-    async def read_progress(self, timeout_s: float = 0) -> JobProgress:
-        """Return the job's current record and summaries, after waiting up to timeout_s for it to end."""
-        job, summaries = await self._sink.wait_for_job(self.job.id, timeout_s)
+    async def read_progress(self) -> JobProgress:
+        """Return the job's current record and summaries."""
+        job, summaries = await self._sink.wait_for_job(self.job.id, 0)
         if job.key != self.job.key:
             raise InvalidInputError(
                 f"job {job.id!r} was deleted, or replaced by a restore, while its results were being read"

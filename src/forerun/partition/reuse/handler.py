@@ -97,7 +97,7 @@ class ResultReuse:
             self._parts.outputs.store_output(vertex, result.output)
         return result
 
-    def run_tick(self, now: float) -> None:
+    def run_tick(self) -> None:
         parts, budget = self._parts, ceil(MAX_MATCHES_PER_TICK * (1 if self._plan.is_urgent else BACKGROUND_SHARE))
         confirmed, changed = self._rehasher.take_decided()
         for vertex in changed:

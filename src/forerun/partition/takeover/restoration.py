@@ -25,7 +25,6 @@ class Restoration:
         rollbacks: Rollbacks,
         frontier: Frontier,
     ) -> None:
-        self._tasks = tasks
         self._rollbacks = rollbacks
         self._frontier = frontier
         self._restored = [(batch, list(decode_rows(claim.key, tasks.first_task, batch))) for batch in rows]

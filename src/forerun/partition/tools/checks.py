@@ -14,7 +14,7 @@ from forerun.messages.worker import AUDIT, Failure, Result
 from forerun.partition.failures.retries import MAX_HISTORY_LENGTH, Site, format_note
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions
-from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable, EndedExecution
+from forerun.partition.state.attempts import CLOSED, Attempt, EndedExecution
 from forerun.partition.state.specs import SpecTable
 from forerun.partition.tools.pins import JobPins
 from forerun.partition.tools.sources import SourceSpecs
@@ -30,7 +30,6 @@ class ToolChecks:
         settings: JobSettings,
         graph: PartitionGraph,
         specs: SpecTable,
-        attempts: AttemptTable,
         rollbacks: Rollbacks,
         instructions: Instructions,
     ) -> None:
@@ -40,7 +39,6 @@ class ToolChecks:
         self.void_notes: dict[int, list[str]] = {}  # By vertex. A TaskHistory would count against the worker.
         self.sources = SourceSpecs(specs)
         self._specs = specs
-        self._attempts = attempts
         self._rollbacks = rollbacks
         self._instructions = instructions
         self._pin_version = 0

@@ -1,10 +1,8 @@
 """Deletes the blobs of deleted jobs. The absence of a job's record never deletes the last link to a blob."""
 
-import asyncio
 import logging
 import math
 import time
-from collections import Counter
 from collections.abc import Awaitable, Callable
 
 from forerun.sink.blob_protocol import (
@@ -16,6 +14,7 @@ from forerun.sink.blob_protocol import (
 )
 from forerun.store.catalog import Catalog
 from forerun.store.disk.storage import BlobStorage
+from forerun.store.holds import HeldKeys
 from forerun.store.replica import Replica
 
 logger = logging.getLogger(__name__)
@@ -43,7 +42,7 @@ class Collector:
         self._catalog = catalog
         self._renew_incarnation = renew_incarnation
         self._tombstone_times: dict[str, float] = {}  # By bucket: when this process first saw its latest tombstone.
-        self._hold_counts: Counter[str] = Counter()
+        self._held_buckets = HeldKeys()
         self._hold_times: dict[str, float] = {}  # By bucket: when its latest hold began.
         self._unreferenced_buckets: set[str] = set()
         self._has_unexpired_uploads = False
@@ -52,16 +51,12 @@ class Collector:
 
     async def hold_bucket(self, bucket: str) -> None:
         """Keep a submission bucket until cancelled."""
-        self._hold_counts[bucket] += 1
         self._hold_times[bucket] = time.monotonic()
-        try:
-            await asyncio.Event().wait()
-        finally:
-            self._hold_counts -= Counter([bucket])
+        await self._held_buckets.hold_key(bucket)
 
     def has_reclaimable_buckets(self) -> bool:
         """Return whether uploads or garbage may take space. After a refusal for space, only held uploads remain."""
-        return bool(self._hold_counts) or self._clean_bucket_count != self._storage.created_bucket_count
+        return bool(self._held_buckets) or self._clean_bucket_count != self._storage.created_bucket_count
 
     def is_collection_due(self) -> bool:
         """Return whether collect_buckets could find garbage without a new tombstone."""
@@ -84,7 +79,7 @@ class Collector:
         fenced_at = time.monotonic()
         await self._renew_incarnation()
         for bucket in await self._find_garbage():
-            is_held = get_owning_bucket(bucket) in self._hold_counts
+            is_held = get_owning_bucket(bucket) in self._held_buckets
             if not is_held and await self._replica.delete_bucket(bucket, unused_since=fenced_at):
                 self._hold_times.pop(bucket, None)
                 logger.info("deleted the blobs of bucket %s", bucket)
@@ -111,7 +106,7 @@ class Collector:
         return garbage | (buckets & {*expired, *map(get_staging_bucket, expired)})
 
     def _has_expired(self, bucket: str) -> bool:
-        if bucket in self._hold_counts:
+        if bucket in self._held_buckets:
             return False
         needed_at = max(self._tombstone_times.get(bucket, -math.inf), self._storage.space.refused_at)
         idle_s = time.monotonic() - self._replica.get_use_time(bucket)

@@ -1,12 +1,10 @@
 """Deletes the retained blobs that the logs have freed."""
 
-import asyncio
-from collections import Counter
-
 from forerun.sink.blob_protocol import get_result_bucket, get_retained_bucket, get_staging_bucket
 from forerun.sink.records import JobRecord
 from forerun.sink.retained import RetainedBlobFollower
 from forerun.store.disk.storage import BlobStorage
+from forerun.store.holds import HeldKeys
 from forerun.store.maintenance.fence import Fence
 
 
@@ -14,23 +12,19 @@ class FreedBlobs:
     def __init__(self, storage: BlobStorage, fence: Fence) -> None:
         self._storage = storage
         self._fence = fence
-        self._hold_counts: Counter[str] = Counter()  # By result bucket.
+        self._held_buckets = HeldKeys()  # By result bucket.
 
     async def hold_bucket(self, bucket: str) -> None:
         """Keep the freed blobs of a result bucket's job until cancelled, unless their space is needed."""
-        self._hold_counts[bucket] += 1
-        try:
-            await asyncio.Event().wait()
-        finally:
-            self._hold_counts -= Counter([bucket])
+        await self._held_buckets.hold_key(bucket)
 
     def is_held(self, bucket: str) -> bool:
-        return bucket in self._hold_counts
+        return bucket in self._held_buckets
 
     async def delete_blobs(self, job: JobRecord, retained: RetainedBlobFollower) -> None:
         """Bring retained up to date, and delete its freed_digests."""
         bucket, storage = get_result_bucket(job), self._storage
-        if job.state == "running" and bucket in self._hold_counts and not storage.space.has_recent_refusal:
+        if job.state == "running" and bucket in self._held_buckets and not storage.space.has_recent_refusal:
             return
         buckets = await storage.select_existing_buckets([get_retained_bucket(bucket), get_staging_bucket(bucket)])
         if not (buckets and await retained.apply_new_entries(job)):

@@ -109,8 +109,8 @@ class Repairer:
         for bucket, lost in list(self._lost_digests.items()):  # `restore` or a mounted disk may have supplied some.
             if is_retry_due or await self._is_any_blob_available(list(lost)):
                 self._retry_lost_blobs(bucket)
-        for key, retained in (await self._read_job_changes()).items():
-            self._apply_job_change(key, retained)
+        for key, stored in (await self._read_job_changes()).items():
+            self._apply_job_change(key, stored)
         await self._reset_damaged_jobs()
         errors = []
 
@@ -146,17 +146,17 @@ class Repairer:
         self._lost_digests.pop(bucket, None)
         self._incomplete_keys.update(key for key, (job, _) in self.jobs.items() if get_result_bucket(job) == bucket)
 
-    def _apply_job_change(self, key: int, retained: StoredJob | None) -> None:
+    def _apply_job_change(self, key: int, stored: StoredJob | None) -> None:
         previous = self.jobs.pop(key, None)
-        if previous and not (retained and get_result_bucket(retained.job) == get_result_bucket(previous.job)):
+        if previous and not (stored and get_result_bucket(stored.job) == get_result_bucket(previous.job)):
             self._discard_progress(get_result_bucket(previous.job))
             self._incomplete_keys.discard(key)
-        if retained:
-            self.jobs[key] = retained
+        if stored:
+            self.jobs[key] = stored
             self._incomplete_keys.add(key)
-        if retained and retained.job.is_final:  # Its retained blobs are garbage, even lost ones.
+        if stored and stored.job.is_final:  # Its retained blobs are garbage, even lost ones.
             self._request_collection()
-            if (bucket := get_result_bucket(retained.job)) in self._lost_digests:
+            if (bucket := get_result_bucket(stored.job)) in self._lost_digests:
                 self._discard_progress(bucket)
 
     async def _reset_damaged_jobs(self) -> None:

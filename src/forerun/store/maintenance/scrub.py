@@ -15,7 +15,7 @@ from forerun.store.maintenance.retries import DUTY_CYCLE, REPAIR_INTERVAL_S, Err
 from forerun.store.replica import Replica
 
 SCRUB_INTERVAL_S = 24 * 3600.0
-_PAUSE_PER_JOB_S = 1e-4  # After each job, for each retained one: the longer a pass, the less CPU it uses.
+_PAUSE_PER_JOB_S = 1e-4  # After each job, for each stored one: the longer a pass, the less CPU it uses.
 _BATCH_BLOBS = 256
 
 
@@ -43,8 +43,8 @@ class Scrubber:
         """Advance cursors, which are by job key, and remove all but those that had an error."""
         for key, cursor in list(cursors.items()):
             with self._errors.record_errors():
-                if retained := self._repairer.jobs.get(key):
-                    await cursor.visit_new_references(*retained, partial(self._scrub_blobs, retained.job, cursor))
+                if stored := self._repairer.jobs.get(key):
+                    await cursor.visit_new_references(*stored, partial(self._scrub_blobs, stored.job, cursor))
                 del cursors[key]
             job_count = max(len(self._repairer.jobs), 1)
             pause_s = min(job_count * _PAUSE_PER_JOB_S, SCRUB_INTERVAL_S / job_count)

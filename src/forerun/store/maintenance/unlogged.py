@@ -57,14 +57,14 @@ class UnloggedBlobs:
     async def _search_jobs(self) -> None:
         buckets = set(await self._storage.list_buckets())
         self._clean_times = {bucket: self._clean_times[bucket] for bucket in buckets & self._clean_times.keys()}
-        for retained in filter(None, reversed((await self._catalog.follow_jobs()()).values())):
-            bucket = get_result_bucket(retained.job)
+        for stored in filter(None, reversed((await self._catalog.follow_jobs()()).values())):
+            bucket = get_result_bucket(stored.job)
             for name in buckets & {bucket, get_retained_bucket(bucket)}:
                 if self._replica.get_use_time(name) >= self._clean_times.get(name, 0):
                     with self._errors.record_errors():
-                        await self._search_bucket(retained, name)
+                        await self._search_bucket(stored, name)
 
-    async def _search_bucket(self, retained: StoredJob, bucket: str) -> None:
+    async def _search_bucket(self, stored: StoredJob, bucket: str) -> None:
         started_at, cursor = time.monotonic(), ReferenceCursor(self._catalog, self._replica.read_blobs)
         unlogged = await self._storage.list_digests(bucket)
 
@@ -72,12 +72,12 @@ class UnloggedBlobs:
             unlogged.difference_update(digests)
             return set()
 
-        await cursor.visit_new_references(*retained, exclude_blobs)
+        await cursor.visit_new_references(*stored, exclude_blobs)
         if not unlogged:
             self._clean_times[bucket] = started_at
         elif self._select_expired(unlogged):
             async with self._replica.open_bucket(bucket), self._fence.fence_bucket(bucket):
-                if current := (await self._catalog.follow_jobs()()).get(retained.job.key):
+                if current := (await self._catalog.follow_jobs()()).get(stored.job.key):
                     await cursor.visit_new_references(*current, exclude_blobs)
                     expired = self._select_expired(unlogged)
                     await self._storage.delete_blobs(bucket, expired)

@@ -1,7 +1,6 @@
 """Serves the requests for objects. A store without a bucket finds none, and refuses to write any."""
 
 import asyncio
-from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -23,6 +22,7 @@ from forerun.sink.objects.read_back import ObjectHasher
 from forerun.sink.pool import StorePool
 from forerun.store import tables
 from forerun.store.catalog import Catalog
+from forerun.store.holds import HeldKeys
 from forerun.store.maintenance.retries import REPAIR_INTERVAL_S
 from forerun.store.objects.bucket import Bucket
 from forerun.store.objects.garbage import GarbageSelector
@@ -83,7 +83,7 @@ class ObjectService:
         self._readers = ReaderTable()
         self._write_limit = asyncio.Semaphore(_CONCURRENT_WRITES)
         self._recent_names: LruCache[bytes, str] = LruCache(_MAX_RECENT_NAMES)
-        self._hold_counts: Counter[str] = Counter()  # By the owner of an upload.
+        self._held_uploads = HeldKeys()  # By the owner of an upload.
 
     def close(self) -> None:
         self._worker_client.close()
@@ -102,7 +102,7 @@ class ObjectService:
         register(protocol.HoldObjectUpload, self._hold_upload, SUBMITTERS)
         register(protocol.ConfirmUpload, lambda request: self._bucket.write_receipt(request.owner), SUBMITTERS)
         register(protocol.HashChunks, self._hasher.hash_chunks, stores)
-        register(protocol.IsUploadHeld, lambda request: request.owner in self._hold_counts, stores)
+        register(protocol.IsUploadHeld, lambda request: request.owner in self._held_uploads, stores)
         register(protocol.SelectGarbage, self._select_garbage, stores)
 
     async def run_maintenance(self, is_leader: Callable[[], Awaitable[bool]]) -> NoReturn:
@@ -232,11 +232,7 @@ class ObjectService:
         return (name := create_name(origin, request.digest, request.size)), await self._bucket.sign_writes(name)
 
     async def _hold_upload(self, request: protocol.HoldObjectUpload) -> None:
-        self._hold_counts[request.owner] += 1
-        try:
-            await asyncio.Event().wait()
-        finally:
-            self._hold_counts -= Counter([request.owner])
+        await self._held_uploads.hold_key(request.owner)
 
     async def _select_garbage(self, request: protocol.SelectGarbage) -> set[str]:
         return (await self._selector.select_garbage(request.owner, request.names))[0]
