@@ -60,6 +60,18 @@ also have a backlog, and all three must hold for 1.5 s.
 The main job on 600 workers now takes 288 and 291 B per task (loaded machine, seed 2). About 125 B of that are arrays and specs,
 32 B digests, 100 B live attempts and outputs, and the rest buffers. roofline.md has the CPU time.
 
+## Splitting the commit pipeline
+
+`CommitPipeline` had 393 lines and four jobs. It now decides when an entry is due, assembles it and applies its confirmation (288 lines). `RowQueue` has the attempts that wait for an entry,
+`RowEncoder` their stored form, and `SummaryBuilder` the counts that clients read. The split adds 97 lines, mostly imports and constructors. The simulator's frame checksum is a cheap test of
+such a change: seeds 0 to 199 gave the same checksums and end times before and after.
+
+## Looking for dead and repeated code
+
+We expected to delete hundreds of the 86,500 lines, and found two unused fields, two unused parameters and two repeated pieces of logic. `vulture` listed 62 names, nearly all of them entry points, overrides, stored fields or interfaces that tests and benchmarks use. A comparison of all function
+bodies by shared runs of five tokens, with local names ignored, gave 16 pairs that share over half. Two cases were the same logic: holding a key while a request is open (three times, now `store/holds.py`), and
+installing the copies of a download (twice). What exists for earlier releases reads their stored data. So a smaller `src/` needs fewer mechanisms, not a clean-up.
+
 ## The rules in 0.5.0
 
 ### Partitions and failover

@@ -14,10 +14,31 @@ A seed names a run only for one commit: any change to the messages changes the l
 
 ## What is real and what is a model
 
-`Scheduler`, `WorkerSlots`, the job compiler and the encoding of frames are the production code. The asyncio shells,
-the network, the sink and the executor with its blob cache are models. The sink is one linearizable state with outages,
+`Scheduler`, `WorkerSlots`, the job compiler, the encoding of frames and the stores' decisions on jobs and cuts are the production code. The asyncio shells,
+the network, replication and the executor with its blob cache are models. The sink is one linearizable state with outages,
 slow and lost replies, and requests that outlive their sender. So the simulator says nothing about etcd, quorums, fsync
 or TLS, and its P4 check covers only the scheduler's side: nothing counts as committed that the sink does not hold.
+
+### The stores' decisions
+
+The model of the stores used to restate their rules, so a mistake in the real ones could not fail a seed.
+
+| Decision | In the simulator | Why |
+| --- | --- | --- |
+| Accepting an entry, fencing by run and epoch, claims, pins, submitting, appending, closing, cancelling, retrying, and the end of a job | `store/commands.py`, on real record tables | The commands already had no clock and no I/O. A `Transaction` over a dictionary was all that they needed. |
+| Admitting a cut | `store/cut_shares.py` | Split from `CutSpace`, which keeps the measurements, reservations and clock. The rule takes the usage and the time as arguments. |
+| Incarnations and generations | Absent: every acknowledgement is current | They order a commit against one store's deletions and restarts, and the model has no single stores. |
+| Whether a result fits | One comparison | `DiskSpace` interleaves measuring the disk with evicting checkpoints, so separating them is a redesign. |
+| Collecting freed and unlisted blobs | Deleted at the earliest moment allowed | That is the worst case for a scheduler. The real deletion reads stored lists and waits at a fence, in coroutines. |
+| Worker records, heartbeats | Dictionaries | The real ones add only limits and the fencing of late requests. |
+
+With the real commands, seeds 0 to 149 sent exactly the same frames as before (equal checksums and end times). The model's rule for the end of a job stays as an independent check:
+a job succeeds if all its tasks have committed, whereas the store looks for failed and blocked ones.
+
+The copies had drifted in two places:
+
+- The model let a job stop counting among the holders of cuts at its first refusal. That is the first version of the rule, which [filled the disk](cut-space.md) and was replaced in the store by a wait of 30 s.
+- The model pinned nothing of a proposal in which one file only asked for its pin. The store pins the other files. No scheduler sends such a proposal.
 
 ## How it checks
 
@@ -119,8 +140,8 @@ the first 25, in the table. Of the present 62, those seeds or a scenario catch 6
 | `revoke-in-every-job` | 33 | P5 |
 
 `release-on-own-audit` shows first as a needless rollback, because the scheduler's own check of input digests refuses
-the release. `unbounded-tag` crashes the scheduler's tag histogram. `drop-epoch-fence` alters the sink model, since the
-real fence is an etcd transaction; it shows that the runs depend on the fence, not that the stores implement it.
+the release. `unbounded-tag` crashes the scheduler's tag histogram. `drop-epoch-fence` altered the sink model
+when these figures were taken. It now removes the real fence from `store/commands.py`.
 
 ## Wrong guesses about the simulator
 
@@ -159,7 +180,7 @@ Invariant 17 went into the checker before its mechanism existed. After every ent
 The check uses only the job's graph and the model of the stores. Three additions to the model give it something to find:
 
 - A *stamped* command gives equal bytes in the two executions of an attempt, and new bytes in every other execution. No restored clock can reproduce it.
-- The stores are finite and may copy slowly. They refuse cuts by the rules of `store/cut_space.py`, which the model restates, and delete a freed blob at once.
+- The stores are finite and may copy slowly. They refuse cuts by the rules of `store/cut_shares.py`, and delete a freed blob at once.
 - At any moment, any set of workers restarts with empty disks, and the stores may lose every checkpoint.
 
 At 2a12099, with the first and the last addition, 637 of seeds 0 to 999 broke the invariant. With that check off, 13 failed the check of P5. In the two whose messages we read, a job still failed after `retry`.
