@@ -272,9 +272,11 @@ class Replica:
                 missing = await self._pull_through_fetchers(bucket, {key: sources[key] for key in missing})
                 # The first round asks each worker once, for all blobs of which it is the best source.
                 for is_last_round in (False, True):
-                    missing = await self._pull_from_workers(
-                        bucket, {key: sources[key] for key in missing}, is_last_round
-                    )
+                    if missing:
+                        remaining = {key: sources[key] for key in missing}
+                        missing = await self._pull_from_workers(bucket, remaining, is_last_round)
+                if not missing:
+                    return []
                 error = await self._pull_from_stores(bucket, missing, wait_for_slow_disks=is_repair)
                 if error and error.slow_sources and wait_for_slow_stores and not is_repair:
                     error = await self._pull_from_slow_stores(bucket, error)
