@@ -38,6 +38,7 @@ places where the manual promised less than the README.
 ## Schedulers and placement
 
 - [One owner for each piece of scheduler state](scheduler-state.md)
+- [One meaning for "pinned", "retained", "released" and "published"](terms.md)
 - [Partitioning a job and choosing its hubs](partitioning.md)
 - [Edges between partitions](crossing-edges.md)
 - [Work that survives faults](adoption.md)

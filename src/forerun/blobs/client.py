@@ -4,7 +4,6 @@ import asyncio
 import io
 import mmap
 import os
-import shutil
 import time
 from collections import Counter, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
@@ -15,7 +14,14 @@ from typing import Any, TypeVar
 
 from msgspec import Struct
 
-from forerun.blobs.files import BlobTarget, PartialFile, check_free_space, read_descriptor_if_small, run_disk_io
+from forerun.blobs.files import (
+    BlobTarget,
+    PartialFile,
+    check_free_space,
+    install_copies,
+    read_descriptor_if_small,
+    run_disk_io,
+)
 from forerun.blobs.protocol import (
     CHUNK_BYTES,
     MAX_BATCH_BLOBS,
@@ -151,12 +157,6 @@ class BlobClient:
                     with PartialFile(path.parent) as file:
                         file.path.write_bytes(data)
                         os.replace(file.path, path)
-
-        def install_copies(source: Path, destinations: Sequence[Path]) -> None:
-            for path in destinations[1:]:
-                with PartialFile(path.parent) as file:
-                    os.replace(shutil.copyfile(source, file.path), path)
-            os.replace(source, destinations[0])
 
         async def save_large_blob(digest: bytes, size: int, chunks: Chunks) -> bool:
             with PartialFile(paths[digest][0].parent) as file:

@@ -1,8 +1,6 @@
 """Reads blobs that may be on the stores or in the bucket."""
 
 import errno
-import os
-import shutil
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from functools import partial
 from hashlib import sha256
@@ -12,7 +10,7 @@ from typing import Any
 from msgspec import Struct
 
 from forerun.blobs.client import BlobClient
-from forerun.blobs.files import DiskFullError, PartialFile, check_free_space, run_disk_io
+from forerun.blobs.files import DiskFullError, PartialFile, check_free_space, install_copies, run_disk_io
 from forerun.blobs.protocol import MAX_BATCH_BLOBS
 from forerun.concurrency import call_concurrently, split_batches
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
@@ -67,12 +65,6 @@ class ObjectReader:
 
     async def download_blobs(self, paths: Mapping[bytes, Sequence[Path]], fetch_from_stores: StoreFetcher) -> None:
         """Write each digest's blob to its paths. A path appears only when it is complete and checked."""
-
-        def install_copies(source: Path, destinations: Sequence[Path]) -> None:
-            for path in destinations[1:]:
-                with PartialFile(path.parent) as file:
-                    os.replace(shutil.copyfile(source, file.path), path)
-            os.replace(source, destinations[0])
 
         async def save_object(name: str) -> bool:
             destinations = paths[parse_name(name).digest]
