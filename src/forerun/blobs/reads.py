@@ -5,17 +5,17 @@ import os
 import threading
 import time
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
 from typing import TypeVar
 
 from forerun.blobs.files import read_descriptor_if_small
 from forerun.blobs.protocol import CHUNK_BYTES, SLOW_READ_S, SlowReadError
+from forerun.blocking import ThreadPool
 
 T = TypeVar("T")
 
-_READER_POOL = ThreadPoolExecutor(max_workers=64, thread_name_prefix="reader")
+_READER_POOL = ThreadPool("reader", 64)
 _UNTRACKED_DELAY_S = 2.0
 HANG_CHECK_INTERVAL_S = 0.1
 _reads: dict[int, tuple[Path, float]] = {}  # Thread id -> the file that it reads, and since when.
@@ -84,11 +84,13 @@ async def _run_reads_once(function: Callable[[], T], timeout_s: float) -> T:
     def call_function() -> T:
         global _last_start_time
         nonlocal thread_id
+        if abandoned.is_set():  # While it was queued.
+            raise asyncio.CancelledError
         thread_id, _last_start_time = threading.get_ident(), time.monotonic()
         _abandoned_threads[thread_id] = abandoned
         return function()
 
-    future = asyncio.get_running_loop().run_in_executor(_READER_POOL, call_function)
+    future = _READER_POOL.start_call(call_function)
     try:
         while not (await asyncio.wait([future], timeout=HANG_CHECK_INTERVAL_S))[0]:
             if (read := _reads.get(thread_id)) and time.monotonic() - read[1] > timeout_s:

@@ -6,7 +6,6 @@ import os
 import random
 import shutil
 import threading
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, asynccontextmanager, suppress
 from hashlib import sha256
 from unittest.mock import Mock
@@ -15,6 +14,7 @@ import pytest
 
 from forerun.blobs.files import DigestMismatchError
 from forerun.blobs.protocol import CHUNK_BYTES, SLOW_READ_S, SlowReadError
+from forerun.blocking import ThreadPool
 from forerun.errors import ClusterUnavailableError
 from forerun.store.disk.packs import encode_entries, parse_entries
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
@@ -68,6 +68,21 @@ async def test_small_writes_share_a_pack_and_a_repeated_write_adds_nothing(tmp_p
         assert await read_blobs(storage, blobs) == blobs
     (pack,) = (tmp_path / "blobs/groups" / BUCKET).iterdir()
     assert [digest for digest, _, _ in parse_entries(pack.read_bytes())] == list(blobs)
+
+
+@run_async
+async def test_concurrent_adoptions_share_a_lookup_and_each_returns_its_own_missing_digests(tmp_path, monkeypatch):
+    own, other, absent = create_blobs(1), create_blobs(2), create_blobs(*range(3, 23))
+    async with open_storage(tmp_path) as storage:
+        await storage.write_blobs(BUCKET, own)
+        await storage.write_blobs(OTHER_BUCKET, other)
+        monkeypatch.setattr(storage._index, "find_digests", find_digests := Mock(wraps=storage._index.find_digests))
+        requests = [[*own, digest] for digest in absent]
+        results = await asyncio.gather(*(storage.adopt_blobs(BUCKET, each) for each in [*requests, list(other)]))
+
+        assert results == [*([digest] for digest in absent), []]
+        assert find_digests.call_count == 5  # Two for each of two batches, and one after the adoption.
+        assert await storage.find_missing_digests(BUCKET, other) == []
 
 
 @pytest.mark.parametrize("fault", ["old", "deleted", "truncated", "overwritten"])
@@ -348,7 +363,7 @@ async def test_disk_has_a_problem_while_every_read_fails(tmp_path, monkeypatch):
 @run_async
 async def test_disk_has_a_problem_while_every_read_hangs(tmp_path, monkeypatch, blocked):
     monkeypatch.setattr("forerun.store.disk.storage.WRITE_TIMEOUT_S", 0.2)
-    monkeypatch.setattr("forerun.blobs.reads._READER_POOL", readers := ThreadPoolExecutor(2))
+    monkeypatch.setattr("forerun.blobs.reads._READER_POOL", readers := ThreadPool("reader", 2))
     released = threading.Event()
     async with open_storage(tmp_path) as storage:
         with ExitStack() as stack:
@@ -357,9 +372,8 @@ async def test_disk_has_a_problem_while_every_read_hangs(tmp_path, monkeypatch, 
             else:
                 stack.callback(released.set)
                 for _ in range(2):
-                    readers.submit(released.wait)
+                    readers.start_call(released.wait)
             checks = asyncio.create_task(storage.run_checks())
             await wait_until(lambda: "cannot read blobs" in storage.describe_problem())
         await wait_until(lambda: not storage.describe_problem())
         checks.cancel()
-        readers.shutdown()

@@ -17,7 +17,7 @@ from forerun.blobs.reads import HANG_CHECK_INTERVAL_S, list_hanging_paths, run_r
 from forerun.concurrency import run_until_first
 from forerun.errors import ClusterUnavailableError
 from forerun.sink.blob_protocol import get_owning_bucket, get_parent_bucket, get_staging_bucket, is_result_bucket
-from forerun.store.disk.batcher import WriteBatcher
+from forerun.store.disk.batcher import Batcher, WriteBatcher
 from forerun.store.disk.damage import BlobDamageLog
 from forerun.store.disk.index import BlobIndex
 from forerun.store.disk.indexer import Indexer
@@ -52,6 +52,7 @@ class BlobStorage:
         self._reader = BlobReader(self._layout, self._index, self.damage)
         self._writer = BlobWriter(self._layout, self._index)
         self._batcher = WriteBatcher(self._write_batch)
+        self._lookups = Batcher(self._look_up_digests)
         self._indexing_lock = asyncio.Lock()  # Keeps the indexer from taking a deletion for damage.
         self._indexed_reset_count: int | None = None  # The index is complete while its reset_count equals this.
         self._index_error = ""
@@ -169,8 +170,10 @@ class BlobStorage:
         A copy from a pack that exceeds max_packed_bytes becomes a file, which further buckets link.
         """
         await self.wait_for_bucket(bucket)
-        missing = await self.find_missing_digests(bucket, digests)
-        candidates = set(missing)
+        present, elsewhere = await self._lookups.run_in_batch(bucket, dict.fromkeys(digests))
+        missing = [digest for digest in digests if digest not in present]
+        if not (candidates := elsewhere.intersection(missing)):
+            return missing
         with suppress(SlowReadError):  # Another node can supply the blob.
             while candidates and (copies := await self._run_reads(lambda: self._read_copies(candidates), SLOW_READ_S)):
                 candidates.difference_update(copies)
@@ -181,7 +184,7 @@ class BlobStorage:
                     await self.write_blobs(bucket, blobs)
                 if paths := {key: copy for key, copy in copies.items() if isinstance(copy, Path)}:
                     await self._run_write(bucket, partial(self._writer.link_files, bucket, paths))
-        return missing if len(candidates) == len(missing) else await self.find_missing_digests(bucket, missing)
+        return await self.find_missing_digests(bucket, missing)
 
     async def write_blobs(self, bucket: str, blobs: Mapping[bytes, bytes]) -> None:
         if blobs:
@@ -304,6 +307,15 @@ class BlobStorage:
         if self._index.is_in_memory:
             with suppress(OSError):
                 await asyncio.to_thread(self._index.move_to_disk)
+
+    async def _look_up_digests(self, bucket: str, digests: Collection[bytes]) -> tuple[set[bytes], set[bytes]]:
+        """Return those of digests that the index lists for bucket, and those that it lists only for other buckets."""
+
+        def select_digests() -> tuple[set[bytes], set[bytes]]:
+            present = self._index.find_digests(digests, _list_searched_buckets(bucket))
+            return present, self._index.find_digests([each for each in digests if each not in present], ())
+
+        return await self._run_reads(select_digests) if digests else (set(), set())
 
     def _read_copies(self, digests: Collection[bytes]) -> dict[bytes, bytes | Path]:
         copies: dict[bytes, bytes | Path] = {}
