@@ -16,6 +16,7 @@ from pathlib import Path
 import psutil
 import uvloop
 
+from forerun.concurrency import split_batches
 from forerun.net.tls import Role
 from tests.harness.stores import compile_job, run_stores, serve_worker_blobs
 from tests.harness.support import write_job_file
@@ -151,6 +152,25 @@ async def measure_publication(cluster):
     print_durations("their download to files", download_durations_s)
 
 
+async def measure_small_publications(cluster, partition_count=32, entry_count=40, blob_bytes=50_000):
+    """As in the whole night: each partition has two copies of one result in flight, and then logs both."""
+    job = await cluster.submit_job("small-publications", partition_count)
+    contents = [os.urandom(blob_bytes) for _ in range(2 * partition_count * entry_count)]
+    async with serve_worker_blobs(cluster, contents) as (sources, digests):
+
+        async def publish_and_append(partition):
+            writer = await cluster.claim_partition(job, partition)
+            for pair in split_batches(digests[partition::partition_count], 2):
+                blobs = writer.sink.blobs
+                await asyncio.gather(*(blobs.copy_to_sink(job, {digest: (blob_bytes, sources)}) for digest in pair))
+                await writer.append_batch(dict.fromkeys(pair, sources), output_bytes=5000)
+
+        before_s = get_cpu_seconds(cluster)[0]
+        duration_s = await measure_duration(asyncio.gather(*map(publish_and_append, range(partition_count))))
+    cpu_ms = 1000 * (get_cpu_seconds(cluster)[0] - before_s) / len(digests)
+    print(f"small publications: {len(digests) / duration_s:.0f}/s, each store {cpu_ms:.2f} ms of CPU for each")
+
+
 async def measure_takeover(cluster):
     writer = await cluster.claim_partition(await cluster.submit_job("takeover"))
     for _ in range(1500):
@@ -204,6 +224,7 @@ MEASUREMENTS = {
     "submit": measure_submit,
     "small-files": measure_small_files,
     "publication": measure_publication,
+    "small-publications": measure_small_publications,
     "takeover": measure_takeover,
     "failover": measure_failover,
     "restart": measure_restart,
