@@ -52,7 +52,7 @@ class BlobStorage:
         self._reader = BlobReader(self._layout, self._index, self.damage)
         self._writer = BlobWriter(self._layout, self._index)
         self._batcher = WriteBatcher(self._write_batch)
-        self._lookups = Batcher(self._look_up_digests)
+        self._lookups = Batcher[None, tuple[set[bytes], set[bytes]]](self._look_up_digests)
         self._indexing_lock = asyncio.Lock()  # Keeps the indexer from taking a deletion for damage.
         self._indexed_reset_count: int | None = None  # The index is complete while its reset_count equals this.
         self._index_error = ""
