@@ -3,7 +3,7 @@
 import pytest
 
 from forerun.scheduler.introspection import describe_waiting_work
-from tests.simulation.jobs import BLOB_BYTES, make_synthetic
+from tests.simulation.jobs import BLOB_BYTES, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
     WIDE_CPUS,
     finish_job,
@@ -18,6 +18,12 @@ from tests.simulation.scenarios import (
 def list_demanded_cpus(cluster):
     replies = [describe_waiting_work(scheduler.core) for scheduler in cluster.list_schedulers()]
     return [each.cpus for reply in replies for each in reply.executions]
+
+
+def list_needed_workers(cluster):
+    """Return those that a scheduler tells to stay although they are idle."""
+    cores = [scheduler.core for scheduler in cluster.list_schedulers()]
+    return {name for core in cores for name, each in core.tables.registry.workers.items() if core._has_work_for(each)}
 
 
 def kill_workers(cluster):
@@ -55,3 +61,20 @@ def test_job_whose_next_task_fits_no_worker_asks_only_for_that_size():
     kill_workers(cluster)
 
     assert list_demanded_cpus(cluster) == [WIDE_CPUS]
+
+
+@pytest.mark.parametrize("has_commands", [True, False])
+def test_one_idle_worker_keeps_the_pinned_trees_of_an_open_job(has_commands):
+    cluster = start_cluster(scheduler_count=2)
+    lines = [make_command(name, [], Program()) if has_commands else make_synthetic(name) for name in "abc"]
+    job = cluster.submit_job(lines, append_starts=[1, 2])
+    cluster.sink.append_tasks(job)
+    wait_for_commit(cluster, job["a"])
+    wait_for_commit(cluster, job["b"])
+    cluster.run_for(5)
+    assert list_needed_workers(cluster) == ({"worker-3"} if has_commands else set())
+
+    cluster.sink.append_tasks(job)
+    cluster.sink.close_job(job)
+    finish_job(cluster, job)
+    assert not list_needed_workers(cluster)

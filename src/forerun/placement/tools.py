@@ -1,6 +1,6 @@
 """Pins the trees of each job with commands, and knows which workers may run them."""
 
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from itertools import islice
 from math import inf
 
@@ -78,6 +78,14 @@ class JobTools:
         pins, differing_files = self.pins.trees, self.pins.differing_files.get(worker, ())
         names = pins.keys() & self.list_names(task_mounts)
         return any(name in differing_files or self.holders.get_error(worker, name, pins[name]) for name in names)
+
+    def is_last_holder(self, worker: str, list_workers: Callable[[], Iterable[str]]) -> bool:
+        """Return whether worker has the last name among the holders of a pinned tree. Every scheduler agrees on it."""
+        has_tree = self.holders.has_tree
+        return any(
+            has_tree(worker, *item) and not any(each > worker and has_tree(each, *item) for each in list_workers())
+            for item in self.pins.trees.items()
+        )
 
     def map_preparing_workers(self, peers: Peers) -> Domains:
         """Return the workers that may yet become usable for the job's commands."""

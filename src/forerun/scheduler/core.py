@@ -4,7 +4,7 @@ The caller delivers any number of events, then calls run_step. It also calls run
 it has a partition, and otherwise every LIVENESS_INTERVAL_S while there are running jobs.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import count
 from math import inf
 
@@ -193,7 +193,20 @@ class Scheduler:
         """A partition is claimed only once two workers respond, so the first must stay for the second."""
         registry, keys = self.tables.registry, self._list_waiting_keys()
         is_usable = any(registry.is_capable(worker, key.partition_key.job_key, key.size) for key in keys)
-        return (is_usable or self.needs_any_workers(worker)) and worker.name not in registry.health.quarantined
+        is_needed = is_usable or self.needs_any_workers(worker) or self._must_keep_trees(worker)
+        return is_needed and worker.name not in registry.health.quarantined
+
+    def _must_keep_trees(self, worker: Worker) -> bool:
+        """The workers of an open job's next append may differ from its pinned trees, and then copy them from this."""
+        jobs = self.tables.registry.tools.jobs
+        return any(
+            jobs[each.job.key].is_last_holder(worker.name, lambda: (other.name for other in self._iterate_staying()))
+            for each in self.partitions.assignments.jobs
+            if each.job.is_open and each.job.key in jobs
+        )
+
+    def _iterate_staying(self) -> Iterator[Worker]:
+        return (each for each in self.tables.registry.workers.values() if each.is_responsive and not each.is_draining)
 
     def _list_waiting_keys(self) -> list[SubqueueKey]:
         waiting = self.tables.executions.waiting
@@ -368,8 +381,9 @@ class Scheduler:
         """
         if self._tree_query_count or any(self._ownership.find_claimable(self.partitions.assignments)):
             return True
-        others = (each for each in self.tables.registry.workers.values() if each is not excluded)
-        if len({each.site.domain for each in others if each.is_responsive and not each.is_draining}) > 1:
+        domains = (each.site.domain for each in self._iterate_staying() if each is not excluded)
+        first_domain = next(domains, None)
+        if any(each != first_domain for each in domains):
             return False
         if self.partitions.takeovers:
             return True
