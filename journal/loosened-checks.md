@@ -311,7 +311,7 @@ Two ranges of 1,500 new seeds, from 7310000 and from 7320000, had one failure ea
 
 | Seed | Verdict |
 | --- | --- |
-| 7311256, no progress | The simulator was wrong. Stores that should have "space for each output once" got 1 MiB per blob and a byte per task, but repeated edits had grown an output by 3 bytes. It lacked 2 bytes, and the job rightly waited for space. The capacity is now the exact sum of the sizes, without slack. Seeds 0 to 599 pass, and the second range ran with it. This change has had no second reader. |
+| 7311256, no progress | The simulator was wrong. Stores that should have "space for each output once" got 1 MiB per blob and a byte per task, but repeated edits had grown an output by 3 bytes. It lacked 2 bytes, and the job rightly waited for space. The capacity is now the exact sum of the sizes, without slack. Seeds 0 to 599 pass, and the second range ran with it. A second reading is [below](#changes-after-f5c01c94). |
 | 7321051, needless failure | The product is wrong: [one mismatch failed a task](bugs/step-that-never-agrees-is-retried-for-every-sample.md#one-mismatch-failed-a-healthy-task). |
 
 A model that did not write the new capacity in `_draw_stores` read it, and found it as strict: the stores get exactly the bytes that the function's docstring states, and the
@@ -375,4 +375,18 @@ A model that did not write them read the two corrections to `lineage_checks.py` 
 The second leaves such a failure to `check_omissions`. It also accepted the unknown bytes in `test_companion_that_cannot_be_updated_is_an_error`, since other tests now cover a recognized index.
 
 `test_value_is_not_committed_beside_a_replacement_of_its_source` injected its loss at the first idle report, which the WDL client need not see before it appends. In one run the loss therefore never happened, and the test
-said so. It now injects the loss just before the append, with the same assertions. This change has had no second reader.
+said so. It now injects the loss just before the append, with the same assertions. A second reading is [below](#changes-after-f5c01c94).
+
+## Changes after f5c01c94
+
+A model that wrote none of these read each one.
+
+| Change | Verdict |
+| --- | --- |
+| `test_value_is_not_committed_beside_a_replacement_of_its_source` injects its loss before the append. | As strict, and the loss now always precedes the consumer. But it then listed the workers' directories while executions deleted theirs, which can raise an error. It now tolerates that. |
+| The simulator's check for leaks exempts the kept outputs of open jobs. | Unchanged for other jobs, and a kept task must have exactly one reference. **Wider than it looks:** a worker may also hold a superseded output of a kept task. Requiring the committed digest failed seeds 1000000019 and 1000000121. That is the product's rule for every task: such a copy goes with the task's last reference, or first when the disk fills. The check after the job's end still allows no hold, so the exemption stays. |
+| The workers of `test_swarm.py` hold the system's tree before their downloads. | As strict: the downloads still start together, and the stall has its own test. |
+| Tests tolerate files and processes that vanish, and one sleep became a wait (0baaf6eb). | As strict, except that `test_interruption_leaves_no_process` waits 180 s instead of 10 s. A process that stays still fails it. |
+| The simulated stores run the real commands and the real rule for cut space. | Stricter for the stores. A job's end is still checked independently. No second model of the cut space remains. |
+| The case `x.vcf.gz.sbi` moved to `test_descriptions.py`, with binary content. | As strict for a real index. |
+| No rule finds every [stale description](normalize.md#why-no-rule-covers-the-rest) of a filtered file, or prevents an [offline move](membership.md#offline-moves) of a cut-off majority. | Both accepted: each shows two situations with equal inputs that need different answers. The new refusal of `x.bam.bw` beside a changed `x.bam` does refuse ordinary input. |
