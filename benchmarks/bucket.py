@@ -4,6 +4,7 @@ The server is SeaweedFS on this machine. TMPDIR needs four times --total-mb.
 """
 
 import argparse
+import hashlib
 import os
 import random
 import shutil
@@ -47,24 +48,28 @@ def transfer_object(bucket, directory, method, item):
         )
         return
     with open(os.devnull if method == "GET" else directory / str(item[0]), "wb") as file:
-        file.writelines(get_plain_client().get_object(Bucket=bucket, Key=key)["Body"].iter_chunks(1 << 20))
-        if method == "download":
+        hasher = hashlib.sha256()
+        for chunk in get_plain_client().get_object(Bucket=bucket, Key=key)["Body"].iter_chunks(1 << 20):
+            if method == "download+hash":
+                hasher.update(chunk)
+            file.write(chunk)
+        if method != "GET":
             file.flush()
             os.fsync(file.fileno())
 
 
 def measure_plain_client(server, sizes, directory, process_count):
-    """Return the seconds for PUT, GET, and a GET into flushed files. The client computes no digest."""
+    """Return the seconds for PUT, GET, and a GET into new flushed files, without and with SHA-256."""
     durations_s, bucket = {}, server.create_bucket()
     get_content()
-    directory.mkdir()
     with ProcessPoolExecutor(process_count, get_context("fork")) as pool:
         list(pool.map(partial(transfer_object, bucket, directory, "PUT"), enumerate([1000] * 4 * process_count)))
-        for method in "PUT", "GET", "download":
+        for method in "PUT", "GET", "download", "download+hash":
+            directory.mkdir()
             started_at = time.monotonic()
             list(pool.map(partial(transfer_object, bucket, directory, method), enumerate(sizes)))
             durations_s[method] = time.monotonic() - started_at
-    shutil.rmtree(directory)
+            shutil.rmtree(directory)
     server.client.delete_bucket(Bucket=bucket)
     return durations_s
 

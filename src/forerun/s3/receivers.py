@@ -52,11 +52,13 @@ def receive_chunks(
 ) -> Generator[memoryview, None, None]:
     """Yield the size bytes of produce_chunks, which is pickled, or raise its exception or an OSError.
 
-    Each chunk is overwritten by the next. on_start gets a socket whose shutdown ends the call.
+    Each chunk is overwritten by the next. on_start gets a socket whose shutdown ends the call at its next chunk,
+    even at an empty one.
     """
-    buffer = memoryview(bytearray(min(max(size // 8, _MIN_CHUNK_BYTES), _MAX_CHUNK_BYTES)))
-    with _start_call(pickle.dumps(produce_chunks)) as (data, errors):
+    buffer = memoryview(bytearray(min(max(size // 8, _MIN_CHUNK_BYTES), _MAX_CHUNK_BYTES, size)))
+    with _start_call() as (data, errors):
         on_start(data)
+        data.sendall(pickle.dumps(produce_chunks))
         while size and (byte_count := data.recv_into(buffer[:size], 0, socket.MSG_WAITALL)):
             size -= byte_count
             yield buffer[:byte_count]
@@ -73,12 +75,12 @@ def close_receivers() -> None:
 
 
 @contextmanager
-def _start_call(call: bytes) -> Iterator[tuple[socket.socket, socket.socket]]:
-    """Yield the sockets for the call's bytes and for its exception."""
+def _start_call() -> Iterator[tuple[socket.socket, socket.socket]]:
+    """Yield the socket for the call and its bytes, and that for its exception."""
     (data, child_data), (errors, child_errors) = socket.socketpair(), socket.socketpair(type=socket.SOCK_SEQPACKET)
     with data, errors:
         with child_data, child_errors, _lock:
-            receiver = _send_call(call, [child_data.fileno(), child_errors.fileno()])
+            receiver = _send_sockets([child_data.fileno(), child_errors.fileno()])
             receiver.call_count += 1
         try:
             yield data, errors
@@ -87,24 +89,26 @@ def _start_call(call: bytes) -> Iterator[tuple[socket.socket, socket.socket]]:
                 receiver.call_count -= 1
 
 
-def _send_call(call: bytes, descriptors: list[int]) -> _Receiver:
+def _send_sockets(descriptors: list[int]) -> _Receiver:
     while True:
         if all(each.call_count for each in _receivers) and len(_receivers) < min(get_core_count(), MAX_PROCESS_COUNT):
             _receivers.append(_Receiver())
         receiver = min(_receivers, key=lambda each: each.call_count)
         with suppress(ConnectionError):  # It has been idle, or was killed.
-            socket.send_fds(receiver.control, [call], descriptors)
+            socket.send_fds(receiver.control, [b"call"], descriptors)
             return receiver
         _receivers.remove(receiver)
         receiver.close()
 
 
-def _serve_call(call: bytes, descriptors: list[int]) -> None:
+def _serve_call(descriptors: list[int]) -> None:
     data, errors = (socket.socket(fileno=each) for each in descriptors)
     with data, errors, suppress(OSError):  # The parent has ended the call.
         data.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _MIN_CHUNK_BYTES)
         try:
-            for chunk in pickle.loads(call)():
+            with data.makefile("rb") as call:
+                produce_chunks = pickle.load(call)
+            for chunk in produce_chunks():
                 data.sendall(chunk)
         except Exception as error:
             errors.send(pickle.dumps(error))
@@ -115,14 +119,14 @@ def _serve_parent() -> None:
     control.settimeout(IDLE_TIMEOUT_S)
     while True:
         try:
-            call, descriptors, _, _ = socket.recv_fds(control, _MAX_MESSAGE_BYTES, 2)
+            message, descriptors, _, _ = socket.recv_fds(control, _MAX_MESSAGE_BYTES, 2)
         except TimeoutError:
             if threading.active_count() == 1:
                 return
             continue
-        if not call:
+        if not message:
             return
-        threading.Thread(target=_serve_call, args=(call, descriptors), daemon=True).start()
+        threading.Thread(target=_serve_call, args=(descriptors,), daemon=True).start()
 
 
 if __name__ == "__main__":

@@ -7,10 +7,11 @@ import os
 import socket
 import ssl
 import struct
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import CancelledError
 from contextlib import closing, contextmanager, suppress
 from functools import cache, partial
+from hashlib import sha256
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from pathlib import Path
 from typing import TypeVar
@@ -43,11 +44,29 @@ async def download_range(
     """Call consume, in a thread, with each chunk of read_range. It is never called after this returns or raises."""
 
     def consume_chunks(transfer: _Transfer) -> None:
-        with closing((transfer.read_in_process if size > CHUNK_BYTES else transfer.read_range)(offset, size)) as chunks:
+        if size > CHUNK_BYTES:
+            chunks = transfer.run_in_process(partial(read_range, request, offset, size), size)
+        else:
+            chunks = transfer.read_range(offset, size)
+        with closing(chunks):
             for chunk in chunks:
                 consume(chunk)
 
     await _run_transfer(_Transfer(request, "read"), consume_chunks)
+
+
+async def save_objects(objects: Sequence[tuple[PresignedRequest, int]], path: Path) -> bytes:
+    """Write the concatenation of objects, given with their sizes, to the empty file at path. Return its SHA-256.
+
+    A receiver hashes and writes, because this process could do that for only about 2.6 GB/s (journal/bucket.md). After
+    a TransientS3Error, which also stands for a failed write, the file has a prefix. After a cancellation, delete it.
+    """
+
+    def receive_digest(transfer: _Transfer) -> bytes:
+        write_objects = partial(_write_objects, objects, path.absolute())
+        return b"".join(map(bytes, transfer.run_in_process(write_objects, sha256().digest_size)))
+
+    return await _run_transfer(_Transfer(objects[0][0], "read"), receive_digest)
 
 
 async def upload_chunks(request: PresignedRequest, size: int, chunks: Iterable[Chunk]) -> str:
@@ -78,6 +97,18 @@ def read_file_range(path: Path, offset: int, size: int) -> Iterator[memoryview]:
         while size and (count := file.readinto(buffer[:size])):
             size -= count
             yield buffer[:count]
+
+
+def _write_objects(objects: Sequence[tuple[PresignedRequest, int]], path: Path) -> Iterator[memoryview]:
+    """Yield an empty chunk after each write, where a cancellation takes effect, and then the digest."""
+    hasher = sha256()
+    with open(path, "r+b") as file:  # This does not create a file that the caller has deleted.
+        for request, size in objects:
+            for chunk in read_range(request, 0, size):
+                hasher.update(chunk)
+                file.write(chunk)
+                yield memoryview(b"")
+    yield memoryview(hasher.digest())
 
 
 async def _run_transfer(transfer: "_Transfer", function: Callable[["_Transfer"], T]) -> T:
@@ -111,14 +142,16 @@ class _Transfer:
             if resource is not None:
                 resource.close()
 
-    def read_in_process(self, offset: int, size: int) -> Generator[memoryview, None, None]:
+    def run_in_process(
+        self, produce_chunks: Callable[[], Iterable[memoryview]], size: int
+    ) -> Generator[memoryview, None, None]:
         def set_socket(connection: socket.socket) -> None:
             self._socket = connection
             if self._is_cancelled:
                 raise CancelledError
 
         with self._translate_errors():
-            yield from receive_chunks(partial(read_range, self._request, offset, size), size, set_socket)
+            yield from receive_chunks(produce_chunks, size, set_socket)
 
     def read_range(self, offset: int, size: int) -> Generator[memoryview, None, None]:
         connection = self._send_headers("GET", {"Range": f"bytes={offset}-{offset + size - 1}"} if size else {})

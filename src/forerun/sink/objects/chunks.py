@@ -55,9 +55,10 @@ async def read_chunks(
     consume: Callable[[memoryview], object],
     outage_timeout_s: float,
     sign_again: Callable[[], Awaitable[Sequence[PresignedRequest]]] | None = None,
+    offset: int = 0,
 ) -> None:
-    """Call consume, in a thread, with each byte once and in order. Raises S3Error."""
-    offset, outage = 0, None
+    """Call consume, in a thread, with each byte from offset once and in order. Raises S3Error."""
+    outage = None
 
     def consume_and_count(data: memoryview) -> None:
         nonlocal offset

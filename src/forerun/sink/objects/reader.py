@@ -1,24 +1,27 @@
 """Reads blobs that may be on the stores or in the bucket."""
 
 import errno
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 from msgspec import Struct
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.files import DiskFullError, PartialFile, check_free_space, install_copies, run_disk_io
 from forerun.blobs.protocol import MAX_BATCH_BLOBS
+from forerun.blocking import read_chunks as read_file_chunks
 from forerun.concurrency import call_concurrently, split_batches
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.rpc import InternalError
-from forerun.s3.errors import ObjectNotFoundError, PreconditionFailedError, S3Error
+from forerun.s3.errors import ObjectNotFoundError, PreconditionFailedError, S3Error, TransientS3Error
 from forerun.s3.locations import PresignedRequest
+from forerun.s3.transfer import save_objects
 from forerun.sink.objects.chunks import read_chunks
-from forerun.sink.objects.names import parse_name
+from forerun.sink.objects.names import list_chunk_ranges, parse_name
 from forerun.sink.objects.protocol import BucketUnavailableError, FindObjects, SignReads
 from forerun.sink.pool import STORE_RETRY_INTERVAL_S, retry_operation
 
@@ -52,16 +55,11 @@ class ObjectReader:
         requests: list[PresignedRequest] = await self._call_any_store(SignReads(name), list[PresignedRequest])
         return requests
 
-    async def read_object(self, name: str, consume: Callable[[memoryview], object]) -> None:
+    async def read_object(self, name: str, consume: Callable[[memoryview], object], offset: int = 0) -> None:
         """Call consume, in a thread, with the unchecked bytes in order. Raises BlobUnavailableError if one is gone."""
-        _, digest, size = parse_name(name)
-        sign_reads = partial(self.sign_reads, name)
-        try:
-            await read_chunks(await sign_reads(), size, consume, self._outage_timeout_s, sign_reads)
-        except (ObjectNotFoundError, PreconditionFailedError) as error:
-            raise BlobUnavailableError(str(error), digests=[digest]) from None
-        except S3Error as error:
-            raise BucketUnavailableError(str(error)) from None
+        (_, digest, size), sign_reads = parse_name(name), partial(self.sign_reads, name)
+        with _translate_errors(digest):
+            await read_chunks(await sign_reads(), size, consume, self._outage_timeout_s, sign_reads, offset)
 
     async def download_blobs(self, paths: Mapping[bytes, Sequence[Path]], fetch_from_stores: StoreFetcher) -> None:
         """Write each digest's blob to its paths. A path appears only when it is complete and checked."""
@@ -69,7 +67,7 @@ class ObjectReader:
         async def save_object(name: str) -> bool:
             destinations = paths[parse_name(name).digest]
             async with PartialFile(destinations[0].parent) as file:
-                if is_intact := await self.write_file(name, file.path):
+                if is_intact := await self._write_file_in_receiver(name, file.path):
                     await run_disk_io(install_copies, file.path, destinations)
                 return is_intact
 
@@ -90,9 +88,16 @@ class ObjectReader:
         await self.fetch_blobs(digests, save_object, fetch_from_stores, prefers_stores=True)
 
     async def write_file(self, name: str, path: Path, record_progress: Callable[[], None] = lambda: None) -> bool:
-        """Create the file at path, and return whether it has the object's digest."""
+        """Create or complete the file at path, and return whether it has the object's digest."""
         (_, digest, size), hasher = parse_name(name), sha256()
-        await run_disk_io(check_free_space, path.parent, size)
+
+        def open_file() -> tuple[BinaryIO, int]:
+            offset = 0
+            for data in read_file_chunks(path) if path.exists() else ():
+                hasher.update(data)
+                offset += len(data)
+            check_free_space(path.parent, size - offset)
+            return path.open("ab"), offset
 
         def write_data(data: memoryview) -> None:
             hasher.update(data)
@@ -100,8 +105,9 @@ class ObjectReader:
             record_progress()
 
         try:
-            with await run_disk_io(lambda: path.open("xb")) as file:
-                await self.read_object(name, write_data)
+            file, offset = await run_disk_io(open_file)
+            with file:
+                await self.read_object(name, write_data, offset)
         except OSError as error:
             if error.errno in (errno.ENOSPC, errno.EDQUOT):
                 raise DiskFullError(f"disk full: {error}") from error
@@ -132,6 +138,20 @@ class ObjectReader:
         if missing:
             causes = [cause for name, cause in failures.items() if parse_name(name).digest in missing]
             raise BlobUnavailableError("; ".join([message, *causes[:1]]), unreachable_sources, missing, slow_sources)
+
+    async def _write_file_in_receiver(self, name: str, path: Path) -> bool:
+        """Like write_file, which continues an interrupted try. It is faster, but reports no progress."""
+        _, digest, size = parse_name(name)
+
+        def create_file() -> None:
+            check_free_space(path.parent, size)
+            path.touch(exist_ok=False)
+
+        await run_disk_io(create_file)
+        chunk_sizes = [chunk_size for _, chunk_size in list_chunk_ranges(size)]
+        with _translate_errors(digest), suppress(TransientS3Error):
+            return await save_objects(list(zip(await self.sign_reads(name), chunk_sizes, strict=True)), path) == digest
+        return await self.write_file(name, path)
 
     async def _fetch_objects(
         self, address: str, missing: dict[bytes, None], save: ObjectSaver, failures: dict[str, str]
@@ -177,3 +197,13 @@ class ObjectReader:
             raise BucketUnavailableError(f"no store gives access to the bucket ({'; '.join(errors)})")
 
         return await retry_operation(call_each_store, self._outage_timeout_s, STORE_RETRY_INTERVAL_S)
+
+
+@contextmanager
+def _translate_errors(digest: bytes) -> Iterator[None]:
+    try:
+        yield
+    except (ObjectNotFoundError, PreconditionFailedError) as error:
+        raise BlobUnavailableError(str(error), digests=[digest]) from None
+    except S3Error as error:
+        raise BucketUnavailableError(str(error)) from None
