@@ -25,6 +25,11 @@ def count_by_owner(keys):
     return Counter(key.rpartition("/")[0] for key in keys)
 
 
+def _parse_keys(keys):
+    object_keys = [key for key in keys if not key.endswith(RECEIPT_NAME)]
+    return {key: try_parse_name(key.split("/", 3)[3].rpartition(".")[0]) for key in object_keys}
+
+
 class BucketView:
     def __init__(self, server, bucket):
         self.url = f"s3://{bucket}/{PREFIX}"
@@ -33,18 +38,17 @@ class BucketView:
 
     def list_objects(self):
         """Return the ParsedName for each key."""
-        keys = [key for key in self.server.list_keys(self.name) if not key.endswith(RECEIPT_NAME)]
-        return {key: try_parse_name(key.split("/", 3)[3].rpartition(".")[0]) for key in keys}
+        return _parse_keys(self.server.list_keys(self.name))
 
     def count_kinds(self):
         return Counter(each.origin.kind for each in self.list_objects().values())
 
     def has_exactly(self, *contents):
         """Return whether the bucket has one object for each of contents, and nothing else but their receipts."""
-        keys = self.server.list_keys(self.name)
+        keys = self.server.list_keys(self.name)  # Once: a deletion between two listings would hide a lone receipt.
         if any(count == 1 and f"{prefix}/{RECEIPT_NAME}" in keys for prefix, count in count_by_owner(keys).items()):
             return False
-        digests = [each and each.digest for each in self.list_objects().values()]
+        digests = [each and each.digest for each in _parse_keys(keys).values()]
         return Counter(digests) == Counter(sha256(content).digest() for content in contents)
 
 
