@@ -12,10 +12,12 @@ from tests.simulation.scenarios import (
     finish_job,
     lose_all_blobs,
     make_tasks,
+    make_wide_consumer,
     make_workers,
     start_cluster,
     wait_for_commit,
     wait_for_dispatch,
+    wait_for_rows,
 )
 from tests.simulation.worker import WorkerOptions
 
@@ -172,6 +174,21 @@ def test_recomputation_reads_a_published_ancestor_from_the_sink():
     finish_job(cluster, job)
 
     assert [task.id for task in job.tasks if task.recomputation_count] == ["lost"]
+
+
+@pytest.mark.parametrize("small_domain_count", [1, 2])
+def test_recomputation_that_fails_everywhere_does_not_visit_every_worker_of_a_large_domain(small_domain_count):
+    """Only an error from a second domain uses a retry, and each small domain's one worker is soon tried."""
+    workers = [*make_workers(small_domain_count), *[WorkerOptions("large")] * 49]
+    cluster = start_cluster(workers, tick_interval_s=0.1)
+    job = cluster.submit_job([make_command("lost", [], Program(output_bytes=BLOB_BYTES)), make_wide_consumer("lost")])
+    wait_for_rows(cluster, [job["lost"]])
+    lose_all_blobs(cluster)
+    for worker in cluster.list_workers():
+        worker.executor.error_kind = ErrorKind.TASK_FAILED
+
+    assert finish_job(cluster, job, "failed") < 60
+    assert list(job.get_failures()) == ["lost"]
 
 
 def test_failed_job_keeps_its_committed_outputs_for_the_retry():

@@ -184,27 +184,32 @@ class WorkerSelector:
         """excluded_domain is never used. Avoided ones are if no other is healthy.
 
         The least often avoided domains come first. With needs_untried_worker, tried workers come last, however idle.
+        A domain that had both of the latest failures comes after all others, because it cannot confirm its own error.
         """
         for pool in self.get_pools(key, size):
+            excluded = frozenset([excluded_domain])
+            has_repeated = len(avoided) > 1 and avoided[-1].domain == avoided[-2].domain
+            if has_repeated and not pool.domain_slots.keys() <= {excluded_domain, avoided[-1].domain}:
+                excluded |= {avoided[-1].domain}
             if needs_untried_worker and pool.domain_slots.keys() <= {excluded_domain, *(s.domain for s in avoided)}:
-                for blocked in _iterate_most_avoided_domains(excluded_domain, avoided):
+                for blocked in _iterate_most_avoided_domains(excluded, avoided):
                     if (untried := Candidates(pool, blocked, avoided, frozenset(avoided))).list_loads():
                         return untried
-            for blocked in self._relax_blocked_domains(pool, excluded_domain, avoided):
+            for blocked in self._relax_blocked_domains(pool, excluded, avoided):
                 if not pool.domain_slots.keys() <= blocked:
                     return Candidates(pool, blocked, avoided)
         return None
 
     def _relax_blocked_domains(
-        self, pool: Pool, excluded_domain: str, avoided: tuple[Site, ...]
+        self, pool: Pool, excluded: frozenset[str], avoided: tuple[Site, ...]
     ) -> Iterator[frozenset[str]]:
         domains = {site.domain for site in avoided}
         if domains:
             # A host that fails quickly is always idle, and would otherwise get every retry.
-            yield frozenset([excluded_domain, *domains, *self._registry.last_error_domains])
+            yield excluded.union(domains, self._registry.last_error_domains)
         if domains and len(pool.domain_slots) == 2:  # An attempt needs both, so they can change roles without a wait.
-            yield frozenset([excluded_domain, avoided[-1].domain])
-        yield from _iterate_most_avoided_domains(excluded_domain, avoided)
+            yield excluded | {avoided[-1].domain}
+        yield from _iterate_most_avoided_domains(excluded, avoided)
 
     def can_fill(self, load: WorkerLoad, demand: DemandKey) -> bool:
         """Return whether the worker would serve demand no later than the one for which it has made its grant."""
@@ -289,8 +294,8 @@ class WorkerSelector:
         return min(sample, key=compute_rank)
 
 
-def _iterate_most_avoided_domains(excluded_domain: str, avoided: tuple[Site, ...]) -> Iterator[frozenset[str]]:
-    """Yield ever smaller sets of domains to block. Each has excluded_domain."""
+def _iterate_most_avoided_domains(excluded: frozenset[str], avoided: tuple[Site, ...]) -> Iterator[frozenset[str]]:
+    """Yield ever smaller sets of domains to block. Each includes excluded."""
     counts = Counter([site.domain for site in avoided])
     for max_count in sorted({0, *counts.values()}):
-        yield frozenset([excluded_domain, *(domain for domain, count in counts.items() if count > max_count)])
+        yield excluded.union(domain for domain, count in counts.items() if count > max_count)
