@@ -93,9 +93,41 @@ One run each. Transfers and commands had become cheaper meanwhile, and the host 
 After the rack's loss, every remaining slot is busy from 5 s later until the work ends. The excess arises before it, while the machine's CPUs are saturated, and in the tail. Under preemption about 5 of 96 slots idle, for starts and fetches.
 
 Single partitions committed nothing for up to 8 s. We suspected appends that waited for silent workers. In a traced slice, every partition appended again within 2.1 s, and a copy to the stores waited 3 s for a silent source.
-The rest is presumably the repetition of lost audits, without which their samples cannot commit.
+The rest is [mostly no outage](#the-gaps-of-single-partitions).
 
 Recomputations have no audits, so those cost nothing. Lost donors of trees cost nothing here either, but all workers share one host's programs, so that case is not measured with hosts that differ.
+
+## The gaps of single partitions
+
+We took the 8 s for a slow recovery, but had never measured the same gaps without a fault. A partition has 50 samples, and commits only when a whole segment of one is verified. In between it appends revocable rows.
+`python -m experiments.racks.commit_gaps quiet rack --silent --seeds 5201 2 3` separates the two in simulated time. A cell has the longest gap that overlaps the 5 s after the loss, for each seed.
+
+| | No fault | A lost rack |
+| --- | --- | --- |
+| Between a partition's commits | 5.7, 3.3, 7.5 s | 5.6, 10.1, 9.9 s |
+| Between its log entries, if its owner survives | 0.3, 0.3, 0.4 s | 1.8, 1.8, 1.8 s |
+| The same, if its owner is lost | | 3.7, 3.1, 3.5 s |
+| From the verification of a commit's last task to its entry | 2.0, 3.1, 3.2 s | 2.4, 2.9, 12.3 s |
+
+- **No fault is needed to exceed 3 s.** The commits that ended the gaps of 10.1 and 9.9 s were in the log at most 1.6 s after their verification, so for the rest there was nothing to commit. A third of the pending audits has to be repeated, and a verdict takes 2 to 12 s.
+  The model shows such gaps too: with seed 5201, single partitions verify nothing for up to 8 s in the 20 s after the loss, and as long without it.
+- **The election costs every partition 1.5 s**, which is the simulator's setting, and the entries follow within 0.3 s.
+- **The lost owner's partition** also waits 1.75 s for the detection. The simulator refuses heartbeats during the election, so the two add up. Real heartbeats do not pass through etcd, and the traced slice above took 2.1 s.
+- The one wait of 12.3 s was not traced. A cut whose two copies were both in the rack must be recomputed before it commits, which named racks prevent.
+
+Nothing was changed. Only smaller segments would close the gaps, at the price of [storing more intermediates](durable-frontier.md).
+
+## One seed under preemption says little
+
+Three of five seeds took 1.16 to 1.18 times the model. But the model itself, on the job of seed 5201 with 40 of its own seeds, takes 175 to 228 s. Its median is 185 s, and a tenth of its nights exceed 1.10 times that.
+We traced two of the three again, after unrelated changes:
+
+| Seed | What it lost |
+| --- | --- |
+| 2 | The verdict that fails the reference needs 17 s on one worker. It came after 37 s, as it does if two auditors are preempted in turn, and all work until then was rolled back. |
+| 3 | It now takes 207.6 s, 1.10 times the model, instead of 219 s. Slots idle from 166 s on, and the rest is a tail of verdicts. |
+
+So a ratio of one night mostly shows which audits were hit. The five seeds' mean of 1.13 is the better figure. A second audit of hubs, and of the tail on idle slots, would remove both losses, and was not built.
 
 ## Rejected
 

@@ -30,7 +30,7 @@ No committed result was lost, and nothing unverified was released. Each fix has 
 | `forerun report` showed open groups as released, and crashed on a job without tasks. | It looked only at commits. | A release is the later of the last commit and the completion. | `test_open_group_is_released_when_it_is_completed` |
 | A recomputation that fails everywhere stalled for over 120 s. | It needed an error from a second domain, but tried the 49 untried workers of the first, 16 s apart. This is older than open jobs. | Among untried workers too, the least often avoided domain comes first. | Seed 7310002464 |
 
-The last fix does not help if every worker of the other domains has been tried. The recomputation then still visits each untried worker of one domain before its failure is confirmed.
+The last fix did not help once every worker of the other domains had been tried. [A further rule](bugs/placement-retries-return-to-broken-workers.md#one-domain-cannot-confirm-its-own-error) covers that.
 
 Two reports were the simulator's own errors, and its checks now cover those cases: the lost output of a task that a corrupt gate had wrongly let run, and a task that fails for a lost input
 after an execution of an earlier run had omitted that input.

@@ -16,3 +16,17 @@ prevents something: after half of the attempts of a kind, or a repeated error in
 **Cost.** A retry can wait for a slot while a worker that has failed it is idle. That was not measured.
 
 **Tests.** `test_retries_wait_for_the_untried_workers_of_a_domain` and `test_single_fault_does_not_wait_for_busy_workers`.
+
+## One domain cannot confirm its own error
+
+The preference for untried workers had a cost that we had missed. Only an error from a second domain uses a retry. With one domain of 49 workers and one or two of a single worker,
+the small ones were soon tried, and a recomputation that fails everywhere then visited all 49, up to 16 s apart. The simulated job failed after 665 to 681 s.
+
+**Fix.** A domain that had both of a task's latest failures comes after every other usable one, tried or not. The job now fails after 22 s, of which 20 s precede the recomputation.
+
+| Option | Why not |
+| --- | --- |
+| Always choose the domain first, and untried workers only within it | With two large and two small domains, half of a task's 12 attempts would return to the small domains' tried workers. |
+| No delay before an untried worker | It still runs the task once on each worker of the domain. |
+
+Both were rejected on paper. **Test.** `test_recomputation_that_fails_everywhere_does_not_visit_every_worker_of_a_large_domain`.

@@ -1,0 +1,37 @@
+# A saturated scheduler that counts as down
+
+## Problem
+
+With no fault injected, `nightly` reported "1 scheduler down" for about 4 s in two of three runs, and six partitions of the [whole night](full-night.md) changed their owner.
+A store reports a scheduler after 3 s without its status. A peer replaces it after 1.75 s without a new heartbeat, if it has also sent that peer nothing for 0.75 s.
+
+## Cause
+
+We expected one blocking call: the loading of a job, or the throttle's walks, which an [earlier check](promise-check-frontier.md) had blamed. Two runs found none. They sampled the stack whenever the event loop had not run a timer for 0.15 s of CPU time.
+The longest such interval had 0.29 s, and the long ones were ordinary **rounds**: reading the reports of every ready worker, and the step that refills them. A round grows with the backlog, up to all the work that the workers had queued.
+
+While a scheduler is saturated, some worker is always ready, so every iteration of the event loop had a round. And a coroutine advances one wake-up in each iteration. A heartbeat passes a timer, a task for each store, the reply's future,
+`asyncio.wait` and its own task. In a trace with rounds of about 0.3 s, the reply took 0.9 s to reach the state machine. Statuses and log entries waited in the same way.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Longer timeouts | Not tried. They slow every real failover, and the delay grows with the load. |
+| Heartbeats from a thread | Not tried. It would vouch for an event loop that hangs. |
+| Read only some workers in each iteration | Not tried. A worker's silence is counted in checks, which is sound only because a round reads all of them. A starved scheduler would expire its workers. |
+| After a round, pause for 2% of its duration | Little gain. The tick that was due took the pause's 5 ms by itself, and the next round began before any coroutine had advanced. |
+| **After a round of over 20 ms, 8 iterations without one** | Each chain of wake-ups runs to its next real wait, so a heartbeat leaves after every round. Nothing sleeps, and short rounds are unaffected. |
+
+Each row below is one run of `run.py nightly`, beside the other of its pair, on a 32-core machine with a load of 80 to 100 from other work. The second pair has one scheduler, 2,000 samples and 40 workers of 2 slots, and the first is about twice that.
+
+| | Between heartbeats: 90th percentile, longest | Between statuses | Makespan |
+| --- | --- | --- | --- |
+| Before | 1.78, 2.35 s | 1.73, 2.32 s | 75.8 s |
+| The pause | 1.63, 2.09 s | 1.59, 2.11 s | 76.4 s |
+| Before | 0.74, 1.58 s | 1.33, 1.80 s | 27.2 s |
+| The iterations | 0.43, 0.68 s | 1.14, 1.44 s | 25.8 s |
+
+A single round of over 1.75 s still loses the partitions, as a paused process does. The whole night was not run again, so that its changes of owner had this cause is an inference.
+
+Our first tracer patched asyncio's event loop and found no long iteration at all, because nodes run on uvloop.
