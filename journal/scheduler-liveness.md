@@ -23,7 +23,8 @@ While a scheduler is saturated, some worker is always ready, so every iteration 
 | After a round, pause for 2% of its duration | Little gain. The tick that was due took the pause's 5 ms by itself, and the next round began before any coroutine had advanced. |
 | **After a round of over 20 ms, 8 iterations without one** | Each chain of wake-ups runs to its next real wait, so a heartbeat leaves after every round. Nothing sleeps, and short rounds are unaffected. |
 
-Each row below is one run of `run.py nightly`, beside the other of its pair, on a 32-core machine with a load of 80 to 100 from other work. The second pair has one scheduler, 2,000 samples and 40 workers of 2 slots, and the first is about twice that.
+Each row below is one run of `run.py nightly`, beside the other of its pair, on a 32-core machine with a load of 80 to 100 from other work. The first pair has `--samples 10000 --schedulers 2 --workers 100 --slots 2`,
+and the second `--samples 2000 --time-scale 0.003 --audit-delay-scale 2 --schedulers 1 --workers 40 --slots 2`.
 
 | | Between heartbeats: 90th percentile, longest | Between statuses | Makespan |
 | --- | --- | --- | --- |
