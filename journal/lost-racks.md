@@ -105,15 +105,15 @@ We took the 8 s for a slow recovery, but had never measured the same gaps withou
 | | No fault | A lost rack |
 | --- | --- | --- |
 | Between a partition's commits | 5.7, 3.3, 7.5 s | 5.6, 10.1, 9.9 s |
+| Of that, after the verification of the commit that ended it | 0.2, 0.1, 0.0 s | 0.1, 0.2, 0.1 s |
 | Between its log entries, if its owner survives | 0.3, 0.3, 0.4 s | 1.8, 1.8, 1.8 s |
 | The same, if its owner is lost | | 3.7, 3.1, 3.5 s |
-| From the verification of a commit's last task to its entry | 2.0, 3.1, 3.2 s | 2.4, 2.9, 12.3 s |
 
-- **No fault is needed to exceed 3 s.** The commits that ended the gaps of 10.1 and 9.9 s were in the log at most 1.6 s after their verification, so for the rest there was nothing to commit. A third of the pending audits has to be repeated, and a verdict takes 2 to 12 s.
+- **No fault is needed to exceed 3 s.** The longest gaps end as soon as a segment is verified. A third of the pending audits has to be repeated, and a verdict takes 2 to 12 s.
   The model shows such gaps too: with seed 5201, single partitions verify nothing for up to 8 s in the 20 s after the loss, and as long without it.
 - **The election costs every partition 1.5 s**, which is the simulator's setting, and the entries follow within 0.3 s.
 - **The lost owner's partition** also waits 1.75 s for the detection. The simulator refuses heartbeats during the election, so the two add up. Real heartbeats do not pass through etcd, and the traced slice above took 2.1 s.
-- The one wait of 12.3 s was not traced. A cut whose two copies were both in the rack must be recomputed before it commits, which named racks prevent.
+- With seed 3, one other commit followed its verification by 12.3 s, against at most 3.2 s without a fault. That was not traced. A cut whose two copies were both in the rack must be recomputed first.
 
 Nothing was changed. Only smaller segments would close the gaps, at the price of [storing more intermediates](durable-frontier.md).
 
