@@ -61,7 +61,7 @@ MUTATIONS = {
         "partition/edges/handler", "if tasks.get_attempt_id(each) not in current_ids", ""
     ),
     "snapshot-omits-running-attempts": edit_source("partition/edges/handler", ".union(snapshot.running_ids)", ""),
-    "audit-in-same-domain": edit_source("placement/selection", "[excluded_domain, *(domain for", "[*(domain for"),
+    "audit-in-same-domain": edit_source("placement/selection", "excluded.union(domain for", "frozenset(domain for"),
     "accept-results-from-one-domain": edit_source("partition/state/attempts", "partner.is_independent(site)", "True"),
     "count-speculative-errors": edit_source(
         "partition/failures/handler",
