@@ -86,7 +86,7 @@ The night is 73 s longer than its model. Compression does not shorten the submis
 | --- | --- | --- |
 | 24 s before the first command | The client takes 21 s, on 8 cores, to compile the job and to look up 40,000 objects. | Start the references during the submission. |
 | 39 s of every slot wait for reads | From 70 to 140 s the bucket delivers 12 to 13 GB/s and its tunnels are saturated, while 7,232 slots want reads at once. | Start fewer samples at first, so that their later steps fill the slots. |
-| Of those bytes, at least a quarter are wasted | **46,852 executions of `ingest` were returned while they fetched**, after a median of 6 s, and fetched again elsewhere; 81,055 started. By 190 s the bucket had sent 1,250 GB of reads, 130 GB of them before the rollback, where the night needs 800. | `WorkerSlots._return_blocked` spares only as many transfers as there are free slots. It should not return one that makes progress. |
+| Of those bytes, at least a quarter are wasted | **46,852 executions of `ingest` were returned while they fetched**, after a median of 6 s, and fetched again elsewhere; 81,055 started. By 190 s the bucket had sent 1,250 GB of reads, 130 GB of them before the rollback, where the night needs 800. | `WorkerSlots._return_blocked` spared only as many transfers as there were free slots. [Fixed since](#downloads-that-were-returned). |
 | 12 s beyond the drawn durations | 15 ms in the command and 7 ms around it | [command-cost.md](command-cost.md) |
 | 6 s wait for staging and intermediates | Workers fetch about as many bytes as the primaries write. On 60 workers, 8 to 20% of a chain's steps and 60% of the calls fetched their input. | Choose the task for the worker that has granted, not the worker for the next task. |
 | Nothing, this time | The stores are saturated by 120,000 small publications. In a real night those are objects, at a twentieth of this rate. | Batch the index lookups of concurrent requests. |
@@ -97,6 +97,39 @@ Three observations were not traced:
   in the table, and cost nothing here. Many workers were still copying trees, and this network delays a machine's first packets to a peer. The second time, the median took 3 s.
 - The hosts differed in a few generated files, such as Java's certificates. The night chose its donors anew, and 162 workers were without its trees at 25 s, 2 at 55 s.
 - Six partitions changed their owner at 68 and 79 s, with no fault injected. They were adopted, and recomputed nothing.
+
+## Downloads that were returned
+
+A worker prepares up to seven more executions than it has slots. Once each free slot had waited a horizon for a transfer, the worker counted as blocked and returned all others, as it does any that is queued for five horizons.
+That is right behind a stalled source. Behind a saturated one, each worker discarded its partial downloads and was then sent the ones that other workers had discarded.
+
+| Option | Verdict |
+| --- | --- |
+| Begin no further download while a free slot waits for one | Not built. An execution with local inputs could no longer overtake, so a stalled source would idle the slot. |
+| Never return an execution that is preparing | Not built. A hung disk or mount would keep seven more tasks, and so would a reference that all of them wait for. |
+| Keep it for as long after its last chunk as its download has lasted | Not built. The second chunk takes as long as the first, so half of the downloads would be returned after one. |
+| **Keep it while its own download has begun, or received a chunk, within 5 s** | Chosen. That time already marked a transfer as long. A stalled one is returned as before, 5 s later at most. A kept one is reported as running after 5 s, so it can be duplicated. |
+| **Then let it wait for a slot for as long as the download took** | Chosen too. A constant time would delay every task with a 2 MB input behind a long one. This at most doubles a time that was already spent. |
+
+Sources, objects, in-place files and large outputs of peers report their chunks. An execution that only waits for another's download does not, because returning it discards nothing.
+
+`python -m benchmarks.slow_bucket` runs 4 workers of 4 slots behind a relay that limits the bucket's rate. The versions ran side by side on a machine at load 80 to 160, one run each. Each command checks the digest of its reads.
+
+| MB/s; seed | Needed MB; seconds at that rate | Before: MB sent; seconds | The first rule alone | Both rules |
+| --- | --- | --- | --- | --- |
+| 30; 1 | 654; 21.8 | 854; 43.4 | | 654; 33.8 |
+| 30; 2 | 616; 20.5 | 897; 42.9 | 687; 32.1 | 616; 32.4 |
+| 30; 3 | 534; 17.8 | 863; 46.7 | 593; 36.3 | 545; 35.2 |
+| 30; 4 | 651; 21.7 | 1,206; 47.6 | 766; 33.9 | 656; 33.5 |
+| 1,000; 5 | 537; 0.5 | 698; 27.4 | 537; 24.8 | 537; 27.7 |
+| 10; 6, with 30 samples | 263; 26.3 | 507; 56.0 | 301; 36.7 | 263; 29.8 |
+| 3; 7, with 30 samples of 2 MB | 121; 40.4 | 205; 75.7 | 215; 77.8 | 144; 54.1 |
+
+At 30 MB/s the excess fell from 31 to 85% to at most 2%, and the time by 22 to 30%. We had expected the first rule to suffice, but without the second a finished download is past its five horizons, and is returned at the next check
+that finds no free slot. In the last row a download gets less than 1 MiB in 5 s, so some still count as stalled. The full night was not repeated.
+
+The rules cost nothing measurable elsewhere. Side by side on that machine, with three seeds and correct ledgers, `lab --samples 40` on 6 slots took 131.4, 103.6 and 129.9 s against 132.3, 103.2 and 131.4 s before.
+`panel --samples 32 --compression 100` on 8 slots took 110.5, 101.1 and 88.5 s against 114.2, 101.8 and 88.1 s. The simulator's downloads report no chunks, so it does not exercise the rules.
 
 ## The steps to it
 

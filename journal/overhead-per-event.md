@@ -36,7 +36,7 @@ and depends on most outputs dying in the page cache. The new blobs then died, le
 
 The first attempt missed that one second copy of a digest, as after a rollback, also flushed its whole round. The scan accounts for 3 to 4 points of the 4 to 6% of CPU time.
 
-The full job has not been timed since. These changes alone are unlikely to reach 100 s unless the disk was its limit, which these slices cannot show.
+These changes did not reach 100 s: the full job [later took 191 s](small-outputs.md#the-full-job-with-a-durable-frontier).
 One attempt on the dedicated machine ended in its set-up: installing and `--generate-only` took more than the 240 s allowed.
 
 ## Periodic work
@@ -67,3 +67,19 @@ has about its rate of events, and its schedulers used 91 s in about 65 s. We exp
 
 `nightly` shares a wake-up, a frame and a step among hundreds of executions, and `panel` has several of each for one. Fewer schedulers for so few events would share more; that was not tried.
 Ticks at each timer's own deadline would gain at most the tenth above and their steps. Ten components would each have to report a deadline, so that was not built.
+
+## What failure detection costs
+
+`python -m benchmarks.idle_cpu` measures the cluster of the table above. Beside one sleeping task, its schedulers and stores exchange about 540 messages a second: 224 of `Progress`, 192 for heartbeats, 80 for probes and 48 for
+the status. Between two bare Python processes that sleep in between, a TLS message costs 140 to 184 µs to send and 81 to 103 µs to receive. So at these intervals the roofline is 0.12 to 0.16 cores, a third of what they use.
+Both profiles are flat. Each attempt is a patch in `experiments/idle_cpu`. All four versions ran side by side, twice, at load 90.
+
+| Cores; wake-ups a second | 8 schedulers | 3 stores |
+| --- | --- | --- |
+| Unchanged | 0.27, 0.35; 610 | 0.15, 0.19; 360 |
+| A long poll waits for its store's suspicion, instead of checking it every 0.1 s | 0.25, 0.32; 530 | 0.14, 0.18; 360 |
+| A scheduler without a partition dispatches only after a tick | 0.24, 0.32; 600 | 0.14, 0.18; 350 |
+| All schedulers' ticks, heartbeats and status reports fall on multiples of their intervals | 0.21, 0.27; 410 | 0.13, 0.16; 290 |
+
+None was kept. The first two gain 0.03 to 0.04 cores each, and the first changes how every request fails over. The third gains 0.08 to 0.10, but only because the processes share a clock, and it makes all of them send at once.
+etcd adds 0.10 to 0.12 cores for its own heartbeats. Reaching the roofline would save 1% of a 32-core machine.

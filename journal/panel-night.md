@@ -102,8 +102,25 @@ This change was not timed alone on real processes.
 
 Each group is due when the work before it would be done, and a task launches by that time less its remaining path. That needs no constant: the partition measures its launch rate.
 
-The target for independent samples, a median at 55% of the default's night, is out of reach on this workload: the late reference takes 15 s, half of the work 61 s and a sample's last verdict 11 s,
+The target for independent samples, a median at 55% of the default's night, is out of reach in this file's order: the late reference takes 15 s, half of the work 61 s and a sample's last verdict 11 s,
 which is 57% before any rollback. No order in the model gets below 62%. The simulated state machines release it after 101.9 s, 63% of their default's 162.3 s, and end after 168.1 s.
+
+That bound assumes that half of the samples are half of the work. They are not, if the smallest come first, and the size of a sample's reads predicts its work well enough.
+`experiments.slot_trace.orders` and `simulate` have `--independent --sort-by reads`. The shares are of the default's night.
+
+| Independent samples | Night | Median release |
+| --- | --- | --- |
+| The model, mean of 16 seeds: level by level | 154.4 s | 141.3 s |
+| 140 levels | 169.0 s | 99.9 s, 65% |
+| The smallest reads first: 80 levels; 100; 140 | 168.2 s; 171.3 s; 176.7 s | 53%; 50%; 48% |
+| The least work first, which no scheduler knows, strictly enough to be the roofline (400 levels) | 188.7 s | 62.3 s, 40% |
+| The simulated state machines, seeds 5201, 1 and 2: the default | 160.2, 161.5, 164.2 s | 145.2, 152.5, 145.8 s |
+| `groups` | 171.2, 220.0, 163.5 s | 97.8, 106.8, 103.1 s, 63% |
+| `groups`, with the smallest reads first only within each reference's samples | 172.8, 226.5, 171.5 s | 95.1, 105.8, 102.9 s, 62% |
+| **`groups`, with the smallest reads first in the file** | 169.8, 211.2, 169.5 s | **84.8, 81.9, 87.8 s, 52%** |
+
+So a sorted file meets 55%, at 26% extra attempts instead of 17%. The scheduler does not sort, because `groups` promises the file's order. None of this ran on real processes.
+Seed 1 misses the limit of 12% for the last sample in any of these orders, and takes 212 s in the model too: its 376th sample is a chain of 79 s, and the order starts it late.
 
 The usual partitions are ranges of the file, which would all start at once. The compiler therefore deals the samples in turn, and every worker fetches every reference: 16 GB move instead of 6.
 That was not enough. With 8 partitions, each had six samples of a batch, and the one with the largest held back every join while the others ran ahead.

@@ -93,6 +93,32 @@ The first failed because no store waits for its source. Each file passes six thr
 Between workers, 20 files of 100 MB took 5.0 CPU s/GB on a busy machine, beside a plain copy's 4.4: 1.9 in decryptors, 2.9 in threads that send, hash and write, and 0.2 on the event loops. Another run there took 8.2, and one of
 40 files on the dedicated machine's tmpfs 8.1, against 3.1. We suspect the first touch of memory, and have not shown it.
 
+## The last second per GB between workers
+
+`python -m experiments.transport.tls_records` measures the parts of a copy. These are CPU s/GB, as medians of three runs on the dedicated machine and of five on a busy one.
+
+| Part | Dedicated | Busy |
+| --- | --- | --- |
+| Reading; SHA-256; writing new pages | 0.47; 0.65; 0.27 | 0.23; 0.68; 0.34 |
+| Sending and receiving with an `SSLSocket`, as now | 1.27 and 1.26 | 0.99 and 1.49 |
+| **The roofline, which is their sum** | **3.9** | **3.7** |
+| The sender encrypts 256 KiB into memory, and makes one system call | 1.11 and 1.42 | 1.10 and 1.51 |
+| The receiver also reads 256 KiB with one | 1.17 and 1.26 | 1.12 and 1.41 |
+
+We expected one system call for 16 records to save a third. It saves at most 4%, because the memory buffers add copies.
+Writing new pages took 3.5 s/GB in the slowest run and 0.24 in the fastest, and overwriting them always 0.10 to 0.12. So the first touch of a virtual machine's memory is enough to explain the runs of 8 s/GB and more.
+
+`transfers.py fetch --count 12` on the dedicated machine's disk, alternating. The first round touched fresh memory.
+
+| Attempt | CPU s/GB | Verdict |
+| --- | --- | --- |
+| None | 14.2, 5.7, 5.1 | |
+| The sender maps the file instead of reading it (`experiments/transport/mapped-segments.patch`) | 5.8, 5.8, 5.5 | No gain, and a read error would be a SIGBUS. |
+| `MAX_DECRYPTORS = 1` | 9.3, 4.4, 4.3 | It meets the target of 4.8, and was not kept. |
+
+The last row saves about 1 CPU s, which is about what six starts of Python cost. That is paid once, however much a worker then fetches. In return, one decryptor would limit each worker, store and client to
+about 800 MB/s, by the 1.26 s/GB above; we did not measure that rate. A longer run would show the marginal cost, but the one of 3.6 GB touched fresh memory, and took 9.0 s/GB beside a plain copy's 6.4.
+
 ## Not done
 
 Installing files together is measured, and not yet in the product, because its last version is untested. `experiments/batch_install/install-together.patch` applies to e8e05064.

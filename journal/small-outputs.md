@@ -91,6 +91,30 @@ At 6a858fe the job took 101.3 s, with 880 µs of worker CPU and 207 µs of sched
 31% interpreter and 17% kernel. A run on 30 workers of 20 slots, during which the host withheld the CPUs for 1,964 s, had not
 finished the job and its ledger's export after 200 s. The job needs about 28 real cores.
 
+### The full job with a durable frontier
+
+`nightly --output-bytes 16384 --workers 24 --slots 25 --seed 4` on the dedicated machine, one run each. The 2,000,417 digests of both ledgers equal those of a sequential evaluation, which ran elsewhere.
+
+| | Seconds | CPU µs per task: workers | Schedulers | Stores and etcd | Machine's CPU seconds; withheld |
+| --- | --- | --- | --- | --- | --- |
+| 4ccda63d, with the default of 8 schedulers, on the disk | **190.7** | 1,125 | 539 | 165 | 3,714; 108 |
+| 460ffb99 on tmpfs | Not done after 250 s, which include writing the job file and exporting the ledger | | | | |
+| The same with 16 schedulers | 176.3 | 1,229 | 770 | 192 | 4,369; 294 |
+
+**That is slower than the 136.5 and 145.6 s of ffc20ba**, which used 2,950 CPU seconds. Those runs were on another day and were not alternated with these.
+
+The roofline is the model's 82 to 85 s: the tasks' own hashes take 247 µs per task on one thread and 368 µs with all 32 busy, which is 23 s of the machine. With 17 s of start and tail, 100 s allow 1.33 ms per task,
+and the job takes 1.86 ms. Each of the 8 schedulers alone is busy for 135 s, and each worker for 94 s. About 120 tasks ran at a time, of 300 that fit.
+
+We suspected the disk, because workers wrote 92 GB and stores 18 GB, of which 46 GB reached it. Without a disk the job was no faster, although tmpfs pays for the first touch of 39 GB of memory.
+We then suspected the saturated schedulers. Twice as many used 43% more CPU time and gained 8% at most. The machine's cores are the limit.
+
+In a quarter of the job on a busy machine, a scheduler spends 29% on dispatch, 26% on reports and 9% on log entries. Planning commits, which the [durable frontier](durable-frontier.md) added, is about a tenth.
+It also keeps up to 910,000 verified attempts, so a scheduler needs 1,268 B per task instead of 600 to 664. No function has more than 4% by itself.
+`status` called single schedulers down for seconds. We guessed garbage collection or one long cascade of commits, but in the quarter no collection took over 0.06 s and no event over 0.3 s. With 16 schedulers no partition changed its owner.
+
+The [earlier attempts](overhead-per-event.md#16-kib-outputs) gained 4 to 6%. The target needs 30% less CPU time in all, and 40% less in a scheduler, so it needs a cheaper record of a small output, and not another local change.
+
 ### The inline limit
 
 With 4 KiB outputs the schedulers held every value, and the log got every value that a consumer still needed. A lower limit for
