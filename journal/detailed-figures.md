@@ -290,8 +290,8 @@ On the shared machine.
 | In every `nightly` on one machine, submission in 3 s and containment in 100 ms | Not traced. One of three runs missed the first and two the second, while the host withheld CPU. |
 | `panel` in 200 appends in 1.1 times its time in one file | A `submit` process takes 0.9 s on the busy machine. Faster appends make all samples write their large files at once ([journal](open-jobs.md#speed)). |
 | `lab` in 1.10 times its model | Commands take 9 ms longer than drawn, which costs 6 s, and slots wait 3 s for the trees and the references. |
-| With `--order groups`, the median independent sample at 55% of the night | The late reference and the last verdicts put it at 62% even in the model. |
-| `nightly` with 16 KiB outputs in 100 s | It is bound by CPU: a task takes 1.3 ms, of which its own hashes are 0.5 ms, and the profiles have no other hot spot ([journal](panel-tail.md#nightly-with-16-kib-outputs)). |
+| With `--order groups`, the median independent sample at 55% of the night | In the file's order, the late reference and the last verdicts put it at 62% even in the model. With the smallest samples first it is 52% in simulation ([journal](panel-night.md#the-order-groups)). |
+| `nightly` with 16 KiB outputs in 100 s | It is bound by CPU: a task takes 1.9 ms, of which its own hashes are 0.4 ms, and the profiles have no other hot spot ([journal](small-outputs.md#the-full-job-with-a-durable-frontier)). |
 | `lab` in 1.25 times the model on 600 one-core machines | Work starts after 15 to 20 s instead of 7 s, because one core builds, hashes and forwards each reference. A command then takes 17 to 20 ms beyond its drawn duration, against 7 to 12 ms in plain bash. The floor there is about 1.17 times ([journal](locality.md#after-grants)). |
 | 90% of `xargs` on one worker | With 128 slots, the main process takes 3.3 ms per command, with no hot spot. |
 | 850 short commands a second; small files | The sandbox adds about 6 ms of CPU time to a command, and 0.4 ms to a file ([journal](kept-namespace.md)). |
