@@ -138,7 +138,35 @@ Single runs of 6 GB on a dedicated machine, unless stated.
 
 So the last guess, which the first measurements had dismissed, is the likely one: two handovers for each MB matter if each waits for a virtual CPU to wake. Two attempts followed.
 [Receiving in processes](s3-client.md#tls-needs-processes) took an export over TLS from 266 to 1,409 and 1,449 MB/s; 16 processes were no faster than 8. With chunks of 4 MiB too, it took 1,666 MB/s.
-Without TLS, both together gave 1,424 to 2,013 MB/s in the runs of the next section, so no clear gain. Hashing and writing in those processes is the untried step.
+Without TLS, both together gave 1,424 to 2,013 MB/s in the runs of the next section, so no clear gain. Hashing and writing in those processes was the untried step.
+
+## Hashing in the receivers
+
+The roofline is a plain client that does an export's work. On a dedicated machine, 6 GB in files of 2 to 90 MB were published once and then downloaded to tmpfs by each variant in turn: one run that starts
+the receivers, and one that finds them running. The last two rows are prototypes without retries.
+
+| MB/s | Without TLS | With TLS |
+| --- | --- | --- |
+| botocore in 16 running processes writes files | 6,394, 6,717; 5,177 at first | 3,687, 3,936; 2,354 at first |
+| It also hashes | 6,073, 6,345 | 3,744, 3,871 |
+| Receivers pass the bytes on, and the client hashes and writes (before) | 2,552, 2,813 | 2,074, 2,369 |
+| Receivers write, and the client follows each file and hashes it | 2,476, 2,668 | 2,242, 2,308 |
+| **Receivers hash and write** | 4,101, 4,393 | 2,750, 3,299 |
+
+We expected the hash to take a fifth off the plain client, and so to excuse the miss. It took 5% at most. We also expected too few downloads at once to be the limit, but 8 or 16 batches instead of 4 left
+the client's two variants at 1,923 to 2,775. They gave the last one 4,011 to 4,785 and 2,810 to 3,431, too little for twice the staged files.
+
+The second variant would have suited every caller, because the hash's state stays in one place. It gained nothing, although the client then only reads and hashes. So the limit is in the one process, and is
+not its copies or its CPU time. We still suspect the handovers of the GIL, and have not shown it.
+
+A hash's state cannot leave a process, so a receiver gets the whole object, with the requests of all its chunks, and returns only the digest. After any transient error the client hashes what the file has, and continues
+in the old loop. That needs no second retry loop, reads a prefix again at most once, and reports a full disk as before, because the client's own write then fails too. Workers keep the old way:
+they report progress, and none needs 2 GB/s.
+
+In three alternating runs on a machine with a load of 60 to 80, an export of 4 GB over TLS took 4.4 to 4.9 CPU s/GB before, and 3.5 to 3.9 afterwards; botocore with a hash takes 3.5. Starting the receivers adds 0.8 to both.
+
+Two ideas were left out. Parallel ranges of one file would have to be hashed in order by one process, and a night's 120,000 files already give enough streams; one huge file thus still moves at one connection's rate.
+Merging the receivers with the decryptors and `process_pool.py` would not touch the bottleneck, and their calls differ: many streams in a process, one segment in shared memory, and one pickled result.
 
 ## Several servers
 
@@ -197,4 +225,4 @@ etcd's leader lists each owner, at growing intervals after its last change. It d
 ### Downloads
 
 A node or client receives large objects in up to 16 child
-processes, which end after 30 idle seconds.
+processes, which end after 30 idle seconds. For a client's downloads they also hash and write.

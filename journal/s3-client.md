@@ -35,7 +35,7 @@ were without TLS, which every real endpoint has. The first run with it exported 
 | Option | Verdict |
 | --- | --- |
 | Ranges through the [decryptors](segment-streams.md) | Not built. A decryptor blocks on one segment, so at 30 ms and 80 MB/s for a request, four would move 200 MB/s. |
-| A child hashes and writes too | Not built. Each of five callers resumes in its own way, and a hash's state cannot leave a process. |
+| A child hashes and writes too | Later built for [a client's downloads](bucket.md#hashing-in-the-receivers) alone. Each of five callers resumes in its own way, and a hash's state cannot leave a process. |
 | A client library with native TLS | Not built. It would be a second HTTP client with its own errors, imported by every worker. |
 | **A child runs the same `read_range`, and writes the body to a socket** | Chosen (`s3/receivers.py`). No caller changed. |
 
