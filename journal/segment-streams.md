@@ -90,6 +90,12 @@ at a load average of 78. Their cost is the requests and the switches to threads 
 
 The first failed because no store waits for its source. Each file passes six threads and four flushes, and starting those calls took a third of the samples that held the GIL.
 
+The second is now in the product. Three alternating runs gave 502, 554 and 555 MB/s against 373, 376 and 387, and the stores took 9.9 to 10.9 CPU s/GB instead of 12.5 to 13.3. That still misses 600 MB/s.
+Each segment is flushed as it is written, so a batch needs only its renames, a flush of the directory and then the index. Up to 32 MiB of files wait for that.
+
+The prototype was safe only as long as no error of an early installation was one that the blob client takes for a failing source, and continues after. The same held for buffered small blobs. No such
+error is known, but the rule no longer depends on it: a pull reports every blob that it has accepted and not installed as missing (`tests/unit/store/test_file_pulls.py`).
+
 Between workers, 20 files of 100 MB took 5.0 CPU s/GB on a busy machine, beside a plain copy's 4.4: 1.9 in decryptors, 2.9 in threads that send, hash and write, and 0.2 on the event loops. Another run there took 8.2, and one of
 40 files on the dedicated machine's tmpfs 8.1, against 3.1. We suspect the first touch of memory, and have not shown it.
 
@@ -120,8 +126,6 @@ The last row saves about 1 CPU s, which is about what six starts of Python cost.
 about 800 MB/s, by the 1.26 s/GB above; we did not measure that rate. A longer run would show the marginal cost, but the one of 3.6 GB touched fresh memory, and took 9.0 s/GB beside a plain copy's 6.4.
 
 ## Not done
-
-Installing files together is measured, and not yet in the product, because its last version is untested. `experiments/batch_install/install-together.patch` applies to e8e05064.
 
 The submission's receivers remain, although they and the decryptors are alike. An upload is pushed and passed on to a second store as it arrives, which a pull of finished files cannot do, and it
 was already near its floor. The fetchers remain too: they batch blobs of up to 1 MiB, whose cost is in requests and flushes.
