@@ -94,7 +94,7 @@ So the HEAD requests stay, and run in up to 8 of the processes that already pars
 instead of 0.54 to 0.60. The server then uses 0.5 ms of CPU time for each.
 
 WDL with 40,000 objects then took 53 s at a load of 90, which looked like a miss. On a dedicated machine it takes 21.8 s, and the plain job 6.8 s, in one run. At a load of 80 to 110 a sampled run took 35.4 s:
-12 s for the HEADs, 13 s for the expansion, and 7 s to compile and submit. No function of the expansion has 3% of the time by itself. The largest item is 3.3 s of garbage collection, mostly
+12 s for the HEADs, 13 s for the expansion, and 7 s to compile and submit. No line of the expansion has 3% of the time by itself. The largest item is 3.3 s of garbage collection, mostly
 when it resumes after each pause. `gc.freeze` would avoid that, but a run's earlier expansions would then never be freed. So nothing was changed.
 
 WDL also hashed every input of up to 64 MiB to recognise a repeated run, and listed each URL for each job. Both are gone for sources.
