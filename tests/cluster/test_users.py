@@ -84,6 +84,8 @@ def test_roles_are_enforced_and_actions_are_recorded(start_cluster, tmp_path, mo
             run_forerun(command, "endless", "--cluster", files["root"])
         assert [job.job_id for job in bob.delete_older_than(0, dry_run=True)] == ["b"]
         assert [job.job_id for job in bob.delete_older_than(0)] == ["b"]
+        with pytest.raises(AccessDeniedError, match="has the role submitter"):
+            bob.restore(tmp_path / "backup", job_ids="b")
         arguments = "restore", tmp_path / "backup", "--job", "b", "--cluster"
         assert "has the role submitter" in run_forerun(*arguments, files["bob"], expected_status=2).stderr
         run_forerun(*arguments, directory)

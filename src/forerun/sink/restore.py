@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from forerun.errors import BlobUnavailableError, InvalidInputError
+from forerun.errors import AccessDeniedError, BlobUnavailableError, InvalidInputError
 from forerun.sink.backup_archive import BackupArchive, DamagedBackupError, Index, SavedJob, identify_job
 from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.blob_protocol import StoreFullError
@@ -61,6 +61,8 @@ async def restore_sink(
         try:
             summary.unchanged_count += not await _restore_job(sink, archive, digest)
             summary.job_count += 1
+        except AccessDeniedError:
+            raise
         except (InvalidInputError, BlobUnavailableError, StoreFullError) as error:
             error_type = StoreFullError if isinstance(error, StoreFullError) else error_type
             errors.append(f"job {job.id!r}: {error}")
