@@ -29,6 +29,8 @@ therefore about any domain that has more slots than the others together. The exc
 The first version used one bound both to end a worker and to exclude nodes. On two nodes it reached three workers against one, ended one, saw no excess any more, and submitted the next
 without an exclusion, which started on the first node again: 15 times in two minutes. Nodes are now excluded as soon as one more worker there would be an excess.
 
+**Waiting executions are not all of the demand.** A job that had lost every worker, and a submission with reuse, reported none. [The promise check](promise-check-combinations.md#findings) has the rules that followed.
+
 A later `--exclude` replaces an earlier one in `sbatch`, so the user's own is parsed and repeated.
 
 ## Measurement
