@@ -63,7 +63,7 @@ committed record is checked against a model of its command on the committed inpu
 
 | Run, on one heavily loaded machine | Exercised | Result |
 | --- | --- | --- |
-| 12 histories from 4ccda63d to 0cbeedb4, five with a bucket and two with five stores | 76 jobs of commands with 1,908 commits, 336 skips, 344 reused results, 26 revoked attempts and 111 restores; 427 synthetic jobs with 8,737 commits | Finding 5, and no violation |
+| 12 histories from 4ccda63d to 0cbeedb4, six with a bucket and two with five stores | 76 jobs of commands with 1,908 commits, 336 skips, 344 reused results, 26 revoked attempts and 111 restores; 427 synthetic jobs with 8,737 commits | Finding 5, and no violation |
 | Their 307 faults | 61 lost racks, 34 losses of every worker, 27 drains of all, 38 restarts of the cluster, 25 killed or paused stores and schedulers, 18 wiped and 28 moved stores, 33 replaced schedulers, 26 revocations, 17 pauses of the bucket | |
 | The simulator at 63424ef4, 600 seeds from 8200000000 | 7,046 faults, 2,855 appends, 20,808 commits | No violation |
 | The same with every worker removed three times a night, 600 seeds from 8110000000 | 3,596 times a job was still running | It always reported demand, and ended. |
