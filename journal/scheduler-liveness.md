@@ -33,6 +33,25 @@ and the second `--samples 2000 --time-scale 0.003 --audit-delay-scale 2 --schedu
 | Before | 0.74, 1.58 s | 1.33, 1.80 s | 27.2 s |
 | The iterations | 0.43, 0.68 s | 1.14, 1.44 s | 25.8 s |
 
+## On a dedicated machine
+
+`run.py nightly --samples 12000 --workers 600 --slots 1 --schedulers 6`, alternating, at 532fe681 and with the change. Every ledger was correct.
+
+| In the order of the runs | Before | After |
+| --- | --- | --- |
+| Between heartbeats: 99th percentile | 2.33, 1.72, 1.77 s | 0.71, 0.77, 0.48 s |
+| The longest | 2.66, 2.18, 2.55 s | 1.10, 1.68, 0.62 s |
+| Makespan | 55.9, 51.8, 52.3 s | 57.2, 55.9, 48.0 s |
+| Seconds that the CPUs waited for the host | 524, 116, 24 | 274, 212, 14 |
+| CPU time of the stores | 28, 33, 33 s | 41, 46, 42 s |
+| Runs with a scheduler reported down | None | The second |
+| Instant tasks a second, with `--samples 8000 --time-scale 0 --workers 16 --slots 64` | Not finished; 70,000; 112,000 | 110,000; 107,000; 99,000 |
+
+The stores work about a third more, presumably because log entries no longer wait for several rounds either, and are smaller.
+
+**The report is not gone.** Heartbeats now stay below the 1.75 s of a takeover, which every earlier run had exceeded. But one run still reported a scheduler down, and we do not know when.
+Gaps were recorded only while a scheduler had a partition, so the loading of the job remains a candidate, as does the host, which withheld 212 s. The next step is to log at each store when statuses arrive.
+
 A single round of over 1.75 s still loses the partitions, as a paused process does. The whole night was not run again, so that its changes of owner had this cause is an inference.
 
 Our first tracer patched asyncio's event loop and found no long iteration at all, because nodes run on uvloop.
