@@ -58,6 +58,7 @@ places where the manual promised less than the README.
 - [Drains and turnover on a durable frontier](drains.md)
 - [How long to wait for absent holders](absent-holders.md)
 - [Lost racks and steady preemption](lost-racks.md)
+- [A saturated scheduler that counts as down](scheduler-liveness.md)
 - [A worker cache that survives restarts](worker-cache.md)
 - [Which outputs a worker flushes](power-loss.md)
 - [Which intermediates reach the disk](intermediates.md)
