@@ -12,7 +12,7 @@ from forerun.cluster.local import LocalCluster, run_local_cluster
 from forerun.cluster.options import ClusterOptions
 from forerun.sink.objects.names import OBJECT_CHUNK_BYTES
 from tests.harness.objects import SIZE, BucketView, create_content, create_producer, list_large_store_files
-from tests.harness.support import find_paths, run_forerun, wait_until, write_job_file
+from tests.harness.support import find_paths, run_forerun, wait_for_store_statuses, wait_until, write_job_file
 
 OPTIONS = {"workers": 2, "slots": 4, "schedulers": 1}
 
@@ -133,7 +133,7 @@ def test_backup_has_the_objects_and_restore_uploads_them_again(client, view, buc
     assert view.has_exactly(*contents)
     assert read_outputs(client, "job") == {"result": create_content("result")}
     assert client.debug_task("job", "copy", "cat inputs/cut/output").stdout == create_content("cut").decode()
-    assert [store.detail for store in client.get_status().stores] == [""] * 3
+    assert [store.detail for store in wait_for_store_statuses(client)] == [""] * 3
 
 
 def test_lost_object_is_reported_and_restored_from_a_backup(bucket_cluster, view, tmp_path):

@@ -9,7 +9,7 @@ import pytest
 from forerun import Client, InvalidInputError, verify_ledger
 from tests.harness.blob_files import list_blobs
 from tests.harness.objects import SIZE, BucketView, create_content, create_producer
-from tests.harness.support import TIMEOUT_S, run_forerun, wait_until, write_job_file
+from tests.harness.support import TIMEOUT_S, run_forerun, wait_for_store_statuses, wait_until, write_job_file
 
 SMALL_SIZE = 200_000
 
@@ -46,7 +46,7 @@ def sink(request, start_cluster, tmp_path):
     cluster = start_cluster(workers=2, schedulers=1, bucket=view and view.url)
     with Client(cluster.directory) as client:
         yield Sink(cluster, client, view, tmp_path)
-        assert not [store.detail for store in client.get_status().stores if store.detail]
+        assert not [store.detail for store in wait_for_store_statuses(client) if store.detail]
 
 
 def test_files_only_frees_the_files_and_keeps_the_ledger_and_what_others_need(sink, tmp_path):

@@ -15,7 +15,15 @@ import pytest
 from forerun import Client, verify_ledger
 from tests.harness.cluster import ProcessCluster
 from tests.harness.network import LoopbackNetwork
-from tests.harness.support import TIMEOUT_S, find_paths, find_violations, run_forerun, wait_until, write_job_file
+from tests.harness.support import (
+    TIMEOUT_S,
+    find_paths,
+    find_violations,
+    run_forerun,
+    wait_for_store_statuses,
+    wait_until,
+    write_job_file,
+)
 
 pytestmark = pytest.mark.usefixtures("require_mount_namespaces")
 
@@ -163,7 +171,7 @@ def test_submission_that_does_not_fit_is_refused_and_leaves_nothing(cluster, tmp
     assert "not enough space" in submit_files(12, expected_status=3)
     assert cluster.client.get_status().jobs == []
     wait_until(lambda: not any(find_paths(disk.root, "blobs/*/*/*") for disk in cluster.disks))
-    assert {store.state for store in cluster.client.get_status().stores} == {"ready"}
+    assert {store.state for store in wait_for_store_statuses(cluster.client)} == {"ready"}
     submit_files(5, expected_status=0)
     wait_until(lambda: all(len(find_paths(disk.root, "blobs/groups/*/" + "?" * 64)) == 5 for disk in cluster.disks))
     submit_files(5, expected_status=0)  # Files that the stores already hold need no space.

@@ -36,7 +36,8 @@ async def test_evicted_blobs_are_no_damage_and_the_others_are_kept(tmp_path, ori
             await restore_sink(cluster.client, tmp_path / "backup")
             await cluster.restart_stores(*cluster.stores)
         assert {job.id: job.state for job in await cluster.client.list_jobs()} == JOB_STATES
-        assert not any(store.detail for store in await cluster.client.get_store_statuses())
+        for name in cluster.stores:
+            assert (await cluster.wait_for_status(name, lambda status: status.state != "unreachable")).detail == ""
 
         for name in cluster.stores:
             await cluster.kill_stores(name)

@@ -7,6 +7,7 @@ import pytest
 
 from forerun.errors import FencedError
 from forerun.sink.records import CommitBatch, PartitionSummary
+from tests.cluster.test_store_damage import wait_for_current_file
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores, serve_worker_blobs
 from tests.harness.support import run_forerun
@@ -20,6 +21,8 @@ async def finish_job(cluster, job_id):
         await writer.append_batch(dict.fromkeys(digests, sources))
     await writer.append_batch(settled=True)
     await wait_until(lambda: len({frozenset(cluster.list_blobs(name)) for name in cluster.processes}) == 1)
+    for name in cluster.processes:  # The acknowledgement shows only that a majority has flushed the job's end.
+        await wait_for_current_file(cluster, name)
     return {job_id: (writer.batches, digests, contents)}
 
 
@@ -69,8 +72,12 @@ async def list_set_aside_copies(cluster):
     copies = {path.parent.parent.name: path for path in cluster.directory.glob("data/*/set-aside/*")}
     for name in copies:
         await cluster.wait_for_status(name, lambda status: status.set_aside_paths)
-    output = run_command(cluster, "status")
-    assert all(str(path) in output for path in copies.values())
+
+    def read_status_with_copies():  # `status` shows nothing of a store that takes over 1 s to answer.
+        output = run_command(cluster, "status")
+        return all(str(path) in output for path in copies.values()) and output
+
+    output = await wait_until(read_status_with_copies)
     assert ("set aside" in output) == bool(copies)
     return copies
 

@@ -247,7 +247,8 @@ async def test_operator_override(tmp_path):
         cluster.start_nodes("store-1")
         for name in ("store-0", "store-1"):
             await cluster.wait_for_status(name, lambda status: "waiting for store-2, which" in status.detail)
-        assert (await cluster.get_statuses())["store-0"].state == "no quorum"
+        status = await cluster.wait_for_status("store-0", lambda status: status.state != "unreachable")
+        assert status.state == "no quorum"
         await cluster.kill_stores("store-0", "store-1")
         cluster.start_nodes(*cluster.stores)  # The excluded store's log must not outrank the recovered one.
         await check_recovery(cluster, writer)

@@ -79,6 +79,16 @@ def find_violations(job_file, ledger, partial=False):
     return list(check_ledger.find_violations(check_ledger.load_job(job_file), read_ledger(ledger), partial))
 
 
+def wait_for_store_statuses(client):
+    """Return the first statuses in which no store is unreachable, as one is that takes over 1 s to answer."""
+
+    def get_complete_statuses():
+        stores = client.get_status().stores
+        return all(store.state != "unreachable" for store in stores) and stores
+
+    return wait_until(get_complete_statuses)
+
+
 def wait_until(condition, timeout_s=TIMEOUT_S):
     """Call condition until it returns a true value, and return that value."""
     deadline = time.monotonic() + timeout_s
