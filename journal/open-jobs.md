@@ -66,11 +66,35 @@ The target for `panel` in 200 appends, 1.1 times its time in one file, is missed
 | 200 `submit --append` processes, one after another | 225.4 s, of which the appends took 186 s | 398; 364 | 17.8 GB |
 | 200 appends from one Python client, two runs | An append or the close raised `ClusterUnavailableError`: two stores' disks had stalled for 10 s | | |
 
-The stall was not reproduced. Its likely cause is the order. One file staggers its samples, so that their large early steps are spread over the night. Appends advance in step, so all 400 samples run those
-steps first, on the disk that the stores share. With `--compression 100` on a busy machine, the cluster's directory held 17.1 GB after 20 s and 4,529 executions, against 6.5 GB after 5,288 executions of one file.
-So appends that arrive faster than they run also need more disk, and their groups are released late.
+An append now [outlasts such a stall](bugs/append-fails-while-stores-stall.md). These are single runs of `run.py panel --seed 5201 --workers 6 --slots 16 --appends 200` on the dedicated machine, with correct ledgers
+and without a one-file run beside them. One file [last took 158 to 167 s](panel-tail.md).
 
-Not built: serve earlier appends first, and exempt each append's first tasks so that it still starts at once. Small runs had hidden the problem: 56 samples in 100 appends took 67 and 77 s, and 68 s in one file.
+| Interface | Total | Until the last append | CPU seconds of schedulers; stores | Written to the disk | No majority of stores |
+| --- | --- | --- | --- | --- | --- |
+| Command line | 215.4 s | 176 s | 380; 310 | 45 GB | Once |
+| Python | 262.3 s | 35 s | 651; 322 | 106 GB | Twice; the first began during the appends |
+| Python, with an experiment that serves the oldest append first | 227.4 s | 16 s | 549; 317 | 69 GB | At least once |
+
+One file staggers its samples, so that their large early steps are spread over the night. Appends advance in step, so all 400 samples run those steps first. Their files then live long enough for the kernel to write
+them, to the disk that the stores share: one file [wrote 29 to 47 GB](panel-night.md). With `--compression 100` on a busy machine, the cluster's directory held 17.1 GB after 20 s and 4,529 executions, against 6.5 GB after
+5,288 executions of one file. Small runs had hidden the problem: 56 samples in 100 appends took 67 and 77 s, and 68 s in one file.
+
+The experiment ranked subqueues by partition number in `Dispatcher._rank_subqueue`, and made that number the `lead` of a demand. It released a tenth of the samples after 150 s instead of 230 s, and ended 35 s sooner.
+It ran in another sandbox, after a run that had been killed. We expected it to end the stalls, and it did not. It was not kept, because a late append would wait for the whole backlog. It needs an exemption for each append's
+first tasks, and is the next thing to try. The simulator could not judge it: `panel` in 200 appends did not finish there in 10 minutes on a busy machine.
+
+The command line is bound by its processes. Of about 1 s of CPU on a busy machine, with 100 earlier appends:
+
+| Part | ms | Change |
+| --- | --- | --- |
+| Python and typer; typer's pydantic | 100; 190 | None. A parser without pydantic is the largest gain left. |
+| forerun's imports, with numpy | 380 | No garbage collection during them |
+| The exit | About 200 | `gc.freeze` first. Both changes together: 0.90 s became 0.65 s (medians of 9, alternating), and every command has them. |
+| The certificate's expiry, which imports cryptography | 45 | An append leaves the warning to the first submission. |
+| Reading the earlier manifests; compiling | 55; 22 | None |
+
+We expected that to bring an append to the 0.7 s that the target needs. During the night it went from 0.93 s only to 0.88 s, a mean that includes the stall. On the idle machine the imports take 0.32 s.
+The remainder was not traced. The last append is followed by 40 s of tail, so the appends must end by 140 s.
 
 Each append also costs time in proportion to the partitions before it. For appends 751 to 1,000 of two tasks each, a scheduler used 26.6 CPU seconds, and 15.5 once a changed assignment no longer woke
 the settled partitions (one run each, on a busy machine). With 500 settled partitions an idle scheduler uses a fifth of a core. Unloading those without kept outputs was not tried.
