@@ -152,6 +152,7 @@ places where the manual promised less than the README.
 - [A deterministic simulator for the state machines](simulator.md)
 - [Fault tests on real processes](fault-testing.md)
 - [The differential test](differential-test.md)
+- [The time and the reliability of the test suite](test-suite.md)
 - [The independent promise check](promise-check.md)
 - [Independent check of the sink](promise-check-sink.md)
 - [Independent check of command tasks](promise-check-commands.md)
