@@ -54,6 +54,7 @@ places where the manual promised less than the README.
 ## Files on workers
 
 - [A durable frontier: committing only what can be recovered](durable-frontier.md)
+- [What clients show of a verified task](verified-tasks-in-clients.md)
 - [Keeping progress when workers leave](checkpoints.md)
 - [Drains and turnover on a durable frontier](drains.md)
 - [How long to wait for absent holders](absent-holders.md)
@@ -79,6 +80,7 @@ places where the manual promised less than the README.
 - [One table of pins per job](tool-pins.md)
 - [Two donors for each tree](donors.md)
 - [Pinned trees on a worker](pinned-trees.md)
+- [`network` instead of unconfined jobs](network-field.md)
 - [Noticing a change of a copy](copy-integrity.md)
 - [The first job on a host](first-hash.md)
 - [Workers on Btrfs and XFS, and without root](other-filesystems.md)
@@ -108,6 +110,7 @@ places where the manual promised less than the README.
 - [Commit batching](commit-batching.md)
 - [The commit path and garbage collection](commit-and-collection.md)
 - [Publication and overload](publication.md)
+- [A store's CPU time for a small publication](small-publications.md)
 - [Packs, groups and their index](blob-packs.md)
 - [Each store keeps its own copy of the records](record-copies.md)
 - [Cold starts with generations](cold-start.md)
@@ -139,6 +142,7 @@ places where the manual promised less than the README.
 - [WDL as a series of jobs](wdl.md)
 - [WDL as one open job](wdl-open-job.md)
 - [Reusing the results of earlier jobs](reuse.md)
+- [Reuse on trees and revocable rows](reuse-on-trees.md)
 - [Provenance in the ledger, and the export of one sample](provenance.md)
 - [Exporting results: ledger format, order, resumption and speed](result-export.md)
 - [Client behaviour: waiting, progress, and what `run` keeps](client-behaviour.md)

@@ -1,7 +1,7 @@
 # The promise check of combinations, and of autoscaling
 
 A model that had written none of the code since f5c01c94 listed its promises, read it for windows in which one breaks, and aimed a test at each. Random faults came last.
-[Earlier checks](promise-check-open-jobs.md) took those features mostly one at a time, and none had covered the autoscaler. The same model then wrote the fixes below, which have had no second reader.
+[Earlier checks](promise-check-open-jobs.md) took those features mostly one at a time, and none had covered the autoscaler. The same model then wrote the fixes below, of which a second model read the first two.
 
 No run lost a result or gave a wrong one. Three defects stalled an autoscaled cluster for ever, one failed a job without any fault, and one raised the wrong error.
 
