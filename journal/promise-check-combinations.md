@@ -84,6 +84,21 @@ The first three end with `problem_count=0`. The directory keeps the logs, `histo
 
 Not covered: network partitions, power losses, several machines, WDL under faults, and concurrent appends to one job.
 
+## The final code
+
+Seeds 51, 52 and 53, with the options above, ran one after the other at d76d9637, whose source is the final one. They had 84 faults, 23 jobs of commands with 579 commits and 47 restores,
+and 136 synthetic jobs with 2,817 commits. There was no violation. The first runs of 51 and 52 ended when other programs filled the machine's disk and the clients could not write, so they were repeated.
+
+The larger changes since 4ccda63d were also read, without a finding:
+
+| Window | Why it holds |
+| --- | --- |
+| A store acknowledges a file of a shared install that is not durable. | Each segment is flushed as it is written, and a digest that is still pending after a failed flush is reported as missing. |
+| A shared lookup answers from before a deletion. | A batch closes before its call begins, so no caller gets a result that is older than its request. |
+| A receiver still writes an export's file while the client continues it. | Its error or its exit follows the closing of the file, and the client hashes the prefix from the disk. |
+| Excluding a domain that has failed twice leaves an execution no worker. | That applies only while the pool has another usable domain. |
+| An append that is repeated during a stall applies twice. | It is the same compare-and-swap, and a lost one is linked again. |
+
 ## Wrong guesses
 
 - That the defects would lie where appends meet the bucket, expiry and restore. The earlier checks had left none there that this one found.
