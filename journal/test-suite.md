@@ -63,3 +63,5 @@ show a normal recovery, and put it in `forerun status` or `forerun salvage`, whe
 by a finalizer, so a search for flaky tests should write each one from `pytest_runtest_logreport`.
 
 A run uses about 7 GB of temporary files, and a cold cache takes 7.5 GB more.
+
+Two runs at once must share `XDG_CACHE_HOME`, which holds the port reservations. With separate caches, each of two concurrent runs lost one test to `address already in use`. In one, the port was traced to the other run; in the other, no record of it remained.
