@@ -302,3 +302,11 @@ On the shared machine.
 | Containment in 100 ms on 600 machines | The figure is that of the slowest worker, whose one core also runs the task. Those workers were not traced. |
 | A commit gap of 3 s in every partition, when a rack is lost | The takeover ends after 2.1 s, but a sample whose audits were lost commits only after their repetition, which takes 2 to 12 s in `panel`. |
 | Twice the faster peer on `lab`: 1.92 times ‡ | The model is 2.05 times faster than ideal waiting, which leaves forerun about 4 s of overhead. |
+
+## Buckets, filters and `check`
+
+| Measure | Command | Result |
+| --- | --- | --- |
+| Publishing to 1, 2, 4 and 6 servers of 4 cores | `-m experiments.bucket_servers.measure --servers N` | 334, 632, 945 and 1,304 MB/s, at least as fast as botocore |
+| Filters on one core | `-m benchmarks.normalize filters --size-mb 600`, busy | 150 to 1,020 MB/s; 13 to 21 MB/s if the file is compressed again |
+| `check` of 51 commands among 3 samples; among 40,000 | `-m benchmarks.normalize check`, busy | 4.9 to 5.8 s; 14 to 15 s |

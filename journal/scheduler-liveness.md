@@ -50,7 +50,7 @@ and the second `--samples 2000 --time-scale 0.003 --audit-delay-scale 2 --schedu
 The stores work about a third more, presumably because log entries no longer wait for several rounds either, and are smaller.
 
 **The report is not gone.** Heartbeats now stay below the 1.75 s of a takeover, which every earlier run had exceeded. But one run still reported a scheduler down, and we do not know when.
-Gaps were recorded only while a scheduler had a partition, so the loading of the job remains a candidate, as does the host, which withheld 212 s. The next step is to log at each store when statuses arrive.
+Gaps were recorded only while a scheduler had a partition, so the loading of the job remains a candidate, as does the host, which withheld 212 s. In one of three later runs of the whole `nightly` the report came after 67 s, long after the loading, while the host withheld only 7 s. The next step is to log at each store when statuses arrive.
 
 A single round of over 1.75 s still loses the partitions, as a paused process does. The whole night was not run again, so that its changes of owner had this cause is an inference.
 
