@@ -46,7 +46,7 @@ The wheel was installed outside the checkout. Today's README example, tutorial a
 ## The reproductions
 
 All 122 scripts of the bugs found at 9f95422 and 2a12099 ran at d76d9637, without their controls. For a bug that depends on timing, one run proves little.
-115 hold. None of the other seven showed a wrong or lost result:
+116 hold, T4 at its second run. None of the other six showed a wrong or lost result:
 
 | Script | Verdict | Reason |
 | --- | --- | --- |
@@ -55,8 +55,7 @@ All 122 scripts of the bugs found at 9f95422 and 2a12099 ran at d76d9637, withou
 | O8, `omission_after_timeouts`; O9, `omission_of_sample_that_succeeded` | Inconclusive | They break a host through its `/usr` during a job, which pinned trees hide from commands. |
 | O10, `omission_only_task_of_step_on_broken_hosts` | Bug | The job pins the tree of the two hosts that lack the file. It fails and omits nothing, and a plain `retry` keeps the pin. With `--accept-changed-mounts`, the cohort had both samples. |
 | T10, `tools_pinned_absence_fails_good_task` | Bug | Two of five hosts have the program. A job sees only what most hosts have, which the changelog and the failure's hint say. |
-| T4, `pins_script_on_path_mixes_versions` | Inconclusive | The machine's disk was full at its export. It needs about 26 GB, and was not repeated. T5 and T6, which have the same hosts, hold. |
 
 T4 to T6 and some scripts of omissions give each simulated host its own cache, into which it may copy the 6 GB system. Five scripts at once took 40 GB and filled the disk,
-so run those one at a time. O5 and O7 then failed in their set-up, and held when repeated. L15 to L17, T1 and T2 were repeated too, and held again. O2 to O4, O6, T3 and T5 to T9 held only in
+so run those one at a time. O5, O7 and T4 then had no verdict, and held when repeated. L15 to L17, T1 and T2 were repeated too, and held again. O2 to O4, O6, T3 and T5 to T9 held only in
 a run that may have overlapped the full disk. T1 committed no sample in either run, so it shows only that nothing wrong was committed.
