@@ -12,12 +12,14 @@ Each pair of rows is three alternating runs on a dedicated machine of 32 cores, 
 
 | | `panel`, s | Median over the model's 154.5 s | `lab`, s |
 | --- | --- | --- | --- |
-| 4ccda63d, before those four changes | 168.4, 158.1, 159.2 | 1.03 | LAB_OLD |
-| d76d9637 | 159.1, 159.3, 158.6 | 1.03 | LAB_NEW |
+| 4ccda63d, before those four changes | 168.4, 158.1, 159.2 | 1.03 | 87.9, 90.2, 87.9 |
+| d76d9637 | 159.1, 159.3, 158.6 | 1.03 | 86.7, 86.8, 86.4 |
 
 **`panel` meets its target of 1.05 times the model, and is 2.1 times as fast as ideal waiting.** The four changes gain nothing on it, as expected, since one machine saturates neither a bucket nor a store.
 Its earlier median was 163.1 s with the exponent 8. That was another day's host, and the runs were not alternated with these, so we cannot credit the exponent.
 Only seed 5201 was run. The slowest run was the machine's first, and had the most CPU time withheld, 20 s.
+
+`lab` gains 1.4%, and is 1.11 times its model where 1.10 is the target. It moves 4% fewer bytes, which points to the kept downloads; that was not isolated.
 
 | Where `panel`'s time goes, median of d76d9637 | CPU seconds | Share of 32 cores for 159 s |
 | --- | --- | --- |
