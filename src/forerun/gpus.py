@@ -1,5 +1,6 @@
 """The NVIDIA GPUs of this host, and the files of their driver."""
 
+import logging
 import os
 import shutil
 import subprocess
@@ -10,6 +11,8 @@ from xml.etree import ElementTree
 
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.resources import GPU, parse_resources
+
+logger = logging.getLogger(__name__)
 
 _QUERY_TIMEOUT_S = 60
 _CONTROL_DEVICES = ("/dev/nvidiactl", "/dev/nvidia-uvm", "/dev/nvidia-uvm-tools")
@@ -46,12 +49,10 @@ def find_gpu_driver() -> GpuDriver | None:
         report = ElementTree.fromstring(process.stdout)
     except (OSError, subprocess.SubprocessError, ElementTree.ParseError) as error:
         raise ForerunError(f"{program} did not list the GPUs ({error}); `--resource gpu=0` skips it") from error
-    visible = os.environ.get("CUDA_VISIBLE_DEVICES")
-    devices = [
-        f"/dev/nvidia{gpu.findtext('minor_number')}"
-        for index, gpu in enumerate(report.findall("gpu"))
-        if visible is None or {str(index), gpu.findtext("uuid")} & set(visible.split(","))
-    ]
+    gpus = report.findall("gpu")
+    if (visible := os.environ.get("CUDA_VISIBLE_DEVICES")) is not None:
+        gpus = [gpus[index] for index in _parse_visible_devices(visible, [gpu.findtext("uuid", "") for gpu in gpus])]
+    devices = [f"/dev/nvidia{gpu.findtext('minor_number')}" for gpu in gpus]
     if not devices:
         return None
     if loader := shutil.which("nvidia-modprobe"):  # CUDA would run it to create /dev/nvidia-uvm, but not in a sandbox.
@@ -59,6 +60,22 @@ def find_gpu_driver() -> GpuDriver | None:
     version = report.findtext("driver_version", "")
     files = _find_libraries(version) | {"nvidia-smi": os.path.realpath(program)}
     return GpuDriver(version, devices, list(filter(os.path.exists, _CONTROL_DEVICES)), files)
+
+
+def _parse_visible_devices(text: str, uuids: list[str]) -> list[int]:
+    """Return indices of uuids. As in CUDA, an entry is an index or a unique prefix, and any other ends the list."""
+    indices: list[int] = []
+    for entry in map(str.strip, text.split(",")):
+        if entry.isdecimal():
+            matches = [int(entry)] if int(entry) < len(uuids) else []
+        else:
+            matches = [index for index, uuid in enumerate(uuids) if entry and uuid.lower().startswith(entry.lower())]
+        if len(matches) != 1:
+            if entry:
+                logger.warning("CUDA_VISIBLE_DEVICES: %r names no single GPU, so the list ends before it", entry)
+            break
+        indices += matches
+    return list(dict.fromkeys(indices))
 
 
 def _find_libraries(version: str) -> dict[str, str]:
