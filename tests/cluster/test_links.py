@@ -55,3 +55,15 @@ def test_link_below_a_file_fails_its_task(client, tmp_path):
 def test_invalid_links_are_refused(client, tmp_path, fields, expected):
     with pytest.raises(InvalidInputError, match=expected):
         client.submit(write_job(tmp_path, **{"command": ":"} | fields))
+
+
+@pytest.mark.parametrize("output", ["out", {"pattern": "out/*"}, {"pattern": "**/[adi]*"}, {"pattern": "*"}])
+def test_links_are_collected_like_those_that_the_script_makes(client, tmp_path, output):
+    links = {"out/a": "../inputs/make/a", "out/d": "../inputs/make/d", "out/inner/large": "../../inputs/make/large"}
+    path = write_job(tmp_path, command="wc -c < out/a > out/a.index", outputs=[output], links=links)
+
+    report = client.wait(client.submit(path))
+
+    assert report.failures == []
+    sizes = {file.path: file.size for file in client.list_outputs(report.job_id)["show"].files}
+    assert sizes == {"out/a": 2, "out/a.index": 2, "out/d/b": 2, "out/inner/large": 5_000_000}

@@ -76,6 +76,7 @@ class Launch(NamedTuple):
     entries: list[Entry]  # Below ROOT_NAME, parents first.
     layers: list[str]  # Of an overlay, from the top, relative to the parent of directory. If empty, there is none.
     outputs: list[tuple[str, bool, bool]] = []  # noqa: RUF012  # The fields of each OutputRule.
+    link_names: tuple[str, ...] = ()  # Of the task's `links`, which are collected like those that the command makes.
     inline_bytes: int = 0
     shared_paths: tuple[str, ...] = ()  # In the sandbox: the staged files that lie in layers.
     copied_root: str = ""  # On the host: an image that is no layer. It is copied wherever entries have nothing.

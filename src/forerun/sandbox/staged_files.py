@@ -31,6 +31,8 @@ class StagedFiles:
         self._parent_names = {
             os.path.dirname(name) for name in (*self._entries, *(path[1:] for path in launch.shared_paths))
         }
+        for name in launch.link_names:
+            self._entries.pop(prefix + name, None)
 
     def is_unchanged(self, path: str) -> bool:
         """Return whether the command's path is the staged file with its content. Times and modes may differ."""

@@ -9,8 +9,9 @@ from forerun.images.summary import ImageSummary
 from forerun.normalize.names import DIRECTORY_ORDER
 from forerun.resources import Resources
 
-# Raise this with any change to what a command can observe in its sandbox. Results of another version are not reused.
-SANDBOX_VERSION = 4
+# Raise this with any change to what a command can observe in its sandbox, or to the bytes that a filter writes. Results
+# of another version are not reused.
+SANDBOX_VERSION = 5
 
 SOURCE_PIN_PREFIX = "source "
 

@@ -13,7 +13,8 @@ from forerun.sandbox.protocol import Launch
 from forerun.worker.command.staging import TASK_DIRECTORY
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
-_DRIVER_DIRECTORY = f"/{TASK_DIRECTORY}/driver"
+DRIVER_DIRECTORY = f"/{TASK_DIRECTORY}/driver"
+
 _LOCK_POLL_INTERVAL_S = 0.05
 
 
@@ -31,19 +32,18 @@ async def lock_gpus(request: ExecutionRequest, holds: AsyncExitStack) -> GpuDriv
     return driver._replace(devices=devices)
 
 
-def add_units(launch: Launch, request: ExecutionRequest, driver: GpuDriver | None) -> Launch:
+def build_unit_variables(request: ExecutionRequest, driver: GpuDriver | None) -> dict[str, str]:
     """driver is the result of lock_gpus."""
     indices = {name: ",".join(map(str, each)) for name, each in request.units.items()}
-    environment = launch.environment | {f"FORERUN_RESOURCE_{name.upper()}": text for name, text in indices.items()}
+    variables = {f"FORERUN_RESOURCE_{name.upper()}": text for name, text in indices.items()}
     if GPU in indices:  # CUDA numbers the devices that it can open from 0.
-        environment["CUDA_VISIBLE_DEVICES"] = ",".join(map(str, range(len(driver.devices)))) if driver else indices[GPU]
-    if not driver:
-        return launch._replace(environment=environment)
-    for name in "PATH", "LD_LIBRARY_PATH":
-        environment[name] = ":".join(filter(None, [_DRIVER_DIRECTORY, environment.get(name)]))
+        variables["CUDA_VISIBLE_DEVICES"] = ",".join(map(str, range(len(driver.devices)))) if driver else indices[GPU]
+    return variables
+
+
+def add_driver(launch: Launch, driver: GpuDriver) -> Launch:
     return launch._replace(
-        environment=environment,
-        mounts=[*launch.mounts, *((path, f"{_DRIVER_DIRECTORY}/{name}") for name, path in driver.files.items())],
+        mounts=[*launch.mounts, *((path, f"{DRIVER_DIRECTORY}/{name}") for name, path in driver.files.items())],
         devices=(*driver.devices, *driver.control_devices),
     )
 

@@ -1,8 +1,6 @@
 """Runs a script through an image's entry point, which may skip it, change its directory or drop its exit status."""
 
 import os
-import shlex
-from collections.abc import Iterable
 
 from forerun.images.unpack import Image
 from forerun.messages.worker import ErrorKind
@@ -16,23 +14,20 @@ _MARKER_NAME = f"{TASK_DIRECTORY}/succeeded"
 # An exported SHELLOPTS would pass the option --posix on. Turning it off would also unset an exported POSIXLY_CORRECT.
 _LEAVE_POSIX_MODE = '[[ $(export -p) == *"export POSIXLY_CORRECT="* ]] || set +o posix'
 _WRAPPER_SCRIPT = f'{_LEAVE_POSIX_MODE}; cd /{WORKING_DIRECTORY} && "$@" && : > /{_MARKER_NAME}'
-_SOURCE_SIF_SCRIPTS = 'for script in /.singularity.d/env/*.sh; do [[ -f $script ]] && . "$script"; done'
 
 WRAPPER_ENTRY: Entry = (_WRAPPER_NAME, FILE_MODES[False], _WRAPPER_SCRIPT.encode(), None)
 
 
-def list_entrypoint_arguments(image: Image, uses_entrypoint: bool, fixed_names: Iterable[str]) -> list[str]:
+def list_entrypoint_arguments(image: Image, uses_entrypoint: bool, setup_script: str) -> list[str]:
     """The shell looks the entry point up on the command's PATH. In POSIX mode, it reads no BASH_ENV.
 
-    The environment scripts of a SIF file cannot change the variables with fixed_names.
+    setup_script is that of the command's Environment.
     """
-    shell, setup = [image.shell, "--posix"], ""
-    if image.is_sif:
-        setup = f'forerun_fixed=$(declare -p {shlex.join(fixed_names)}); {_SOURCE_SIF_SCRIPTS}; eval "$forerun_fixed"; '
+    shell = [image.shell, "--posix"]
     return [
         *shell,
         "-c",
-        f'{_LEAVE_POSIX_MODE}; forerun_arguments=("$@"); {setup}exec "${{forerun_arguments[@]}}"',
+        f'{_LEAVE_POSIX_MODE}; forerun_arguments=("$@"); {setup_script}exec "${{forerun_arguments[@]}}"',
         "entrypoint",
         *(image.entrypoint if uses_entrypoint else ()),
         *shell,

@@ -30,10 +30,10 @@ from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.command.copy_policy import CopyPolicy
 from forerun.worker.command.corruption import corrupt_files
-from forerun.worker.command.devices import add_units, lock_gpus
+from forerun.worker.command.devices import add_driver, lock_gpus
 from forerun.worker.command.disk_shares import DiskClaim, DiskShares
 from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_success, list_entrypoint_arguments
-from forerun.worker.command.environment import build_environment, build_fixed_variables
+from forerun.worker.command.environment import build_environment
 from forerun.worker.command.failure import classify_failure, format_failure
 from forerun.worker.command.filters import filter_outputs
 from forerun.worker.command.images import hold_image, list_image_entries
@@ -159,8 +159,10 @@ class CommandRunner:
             preparation = holds.enter_context(ExitStack())
             staging = await self._stager.stage_files(request, layouts, method, policy, holds, preparation)
             supervisor = await self._take_supervisor(spec.network, shell_fds, holds)
-            launch = await self._build_launch(request, method, directory := supervisor.directory, staging, holds)
-            launch = add_units(launch, request, driver) if request.units else launch
+            launch = await self._build_launch(
+                request, method, directory := supervisor.directory, staging, holds, driver
+            )
+            launch = add_driver(launch, driver) if driver else launch
             result = await supervisor.prepare_command(replace_script(launch, shell_fds[0]) if shell_fds else launch)
             preparation.close()
             if (
@@ -241,6 +243,7 @@ class CommandRunner:
         directory: Path,
         staging: Staging,
         holds: AsyncExitStack,
+        driver: GpuDriver | None = None,
     ) -> Launch:
         spec, settings = request.spec, request.settings
         assert isinstance(spec, CommandSpec)
@@ -264,13 +267,13 @@ class CommandRunner:
             if self._needs_overlay and method.has_overlay and not layers:
                 layers = [await self._hold_layer((), holds)]
         arguments = [image.shell if image else SHELL, "-euo", "pipefail", f"/{_SCRIPT_NAME}"]
-        if image and (image.is_sif or (image.entrypoint and settings.entrypoint)):
-            fixed_names = build_fixed_variables(request, image, "")
-            arguments[:0] = list_entrypoint_arguments(image, settings.entrypoint, fixed_names)
+        environment = build_environment(request, image, f"/{_INPUT_LIST_NAME}", driver)
+        if image and (environment.setup_script or (image.entrypoint and settings.entrypoint)):
+            arguments[:0] = list_entrypoint_arguments(image, settings.entrypoint, environment.setup_script)
             entries.append(WRAPPER_ENTRY)
         return Launch(
             arguments=arguments,
-            environment=build_environment(request, image, f"/{_INPUT_LIST_NAME}"),
+            environment=environment.variables,
             working_directory=f"/{WORKING_DIRECTORY}",
             timeout_s=spec.timeout_s,
             cpus=request.cpus,
@@ -284,6 +287,7 @@ class CommandRunner:
             entries=entries,
             layers=layers,
             outputs=list(map(astuple, list_output_rules(spec.outputs))),
+            link_names=tuple(spec.links),
             inline_bytes=request.inline_bytes,
             shared_paths=staging.shared_paths,
             directory_order=1 if DIRECTORY_ORDER in settings.filters else request.directory_order,
