@@ -40,3 +40,30 @@ def test_printed_value_is_redacted(client, tmp_path, value, is_shared):
     report = client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks)), timeout_s=180)
 
     assert value not in report.failures[0].message and "${PASSWORD}" in report.failures[0].message
+
+
+def test_value_of_an_earlier_submission_is_redacted(client, tmp_path):
+    write = {"id": "write", "command": "echo $PASSWORD > out", "environment": {"PASSWORD": SECRET}}
+    copy = {"id": "copy", "inputs": ["write"], "command": "cp inputs/write/out out", "environment": {"MODE": "quick"}}
+    first, second = (task | {"outputs": ["out"], "keep": True} for task in (write, copy))
+    job_id = client.submit(write_job_file(tmp_path / "first.jsonl", [first]), open=True)
+    for task in second, {"id": "print", "inputs": ["copy"], "command": "cat inputs/copy/out; false"}:
+        client.submit(write_job_file(tmp_path / "append.jsonl", [task]), append=job_id)
+    client.close_job(job_id)
+
+    message = client.wait(job_id, timeout_s=180).failures[0].message
+
+    assert SECRET not in message and "${PASSWORD}" in message
+
+
+@pytest.mark.parametrize("options", [[], ["--json"]], ids=["text", "json"])
+def test_check_names_the_variable_instead_of_its_value(tmp_path, options):
+    tasks = [
+        {"id": "write", "command": "echo $PASSWORD $(date +%N) > out", "environment": {"PASSWORD": SECRET}},
+        {"id": "print", "inputs": ["write"], "command": "cat inputs/write/out; false"},
+    ]
+    path = write_job_file(tmp_path / "job.jsonl", [task | {"outputs": ["out"]} for task in tasks])
+
+    text = run_forerun("check", path, *options, expected_status=1).stdout
+
+    assert SECRET[:8] not in text and text.count("${PASSWORD}") == 3

@@ -22,6 +22,7 @@ from forerun.job.format.input_rules import InputRules
 from forerun.job.format.spec import CommandSpec, get_task_settings
 from forerun.normalize.names import DIRECTORY_ORDER
 from forerun.outputs import FileSet
+from forerun.worker.redaction import redact_environment
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
 _MAX_SCANNED_FILE_COUNT = 10_000
@@ -52,6 +53,10 @@ class TaskCheck:
         self.has_run = asyncio.Event()
         self.is_confirmed = False  # It and its ancestors have had their real inputs, and equal outputs.
         self._machine, self._request, self._base_directory = machine, request, base_directory
+        # A name by each value of `environment` that the task or an ancestor may have written into an output.
+        self._variables: dict[str, str] = {value: name for name, value in (task.line.environment or {}).items()}
+        for each in inputs:
+            self._variables |= each._variables
         self.verdict = asyncio.create_task(self._check_task())
         self.verdict.add_done_callback(lambda _: self.has_run.set())
 
@@ -171,7 +176,12 @@ class TaskCheck:
                     yield from (bytes(path), read_start(path.open("rb")))
 
     def _create_verdict(self, state: State, message: str, differences: list[FileDifference] | None = None) -> StepCheck:
-        return StepCheck(self.name.step, state, self.name.id, differences or [], message)
+        def redact_text(text: str) -> str:
+            spec, settings = self._request.spec, self._request.settings
+            return redact_environment(text, spec, settings, self._variables) if isinstance(spec, CommandSpec) else text
+
+        redacted = [replace(each, description=redact_text(each.description)) for each in differences or ()]
+        return StepCheck(self.name.step, state, self.name.id, redacted, redact_text(message))
 
 
 def _blame_directory_order(difference: FileDifference, remainder: FileDifference | None) -> FileDifference:

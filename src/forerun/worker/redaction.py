@@ -23,7 +23,8 @@ def redact_environment(
     A diagnosis truncates, escapes and splits what it quotes, so every FRAGMENT_LENGTH characters of a value count.
     """
     settings = get_task_settings(job_settings, spec)
-    variables = {**other_variables, **{value: name for name, value in settings.environment.items()}}
+    own_items = [*job_settings.environment.items(), *spec.environment.items()]  # An input may hold an overridden value.
+    variables = {**other_variables, **{value: name for name, value in own_items}}
     public_text = "\0".join([spec.id, spec.command, *settings.mounts, *_HEADINGS, *_find_exit_statuses(message)[:1]])
     message_fragments = _split_fragments(message)
     names: dict[int, str] = {}  # By the index of each redacted character.

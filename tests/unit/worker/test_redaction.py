@@ -29,3 +29,10 @@ def test_values_are_redacted_and_other_text_is_kept(value, message, expected):
     spec = CommandSpec("NA12878/view", 0, 0, "samtools view", [], [], None)
     assert redact_environment(message, spec, JobSettings(environment={"NAME": value}), {}) == expected
     assert redact_environment(message, spec, JobSettings(), {value: "NAME"}) == expected
+
+
+def test_value_of_the_header_is_redacted_if_the_task_overrides_it():
+    spec = CommandSpec("load", 0, 0, "false", [], [], None, environment={"TOKEN": "of-this-task"})
+    settings = JobSettings(environment={"TOKEN": "Zx81-qq7-KEY"})
+
+    assert redact_environment("Zx81-qq7-KEY and of-this-task", spec, settings, {}) == "${TOKEN} and ${TOKEN}"

@@ -1,7 +1,7 @@
 """Validates a submission of an open job against the earlier ones, and links it to them (journal/open-jobs.md)."""
 
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -10,6 +10,7 @@ from msgspec import UNSET, Struct
 from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
 from forerun.job.arrays import Array
+from forerun.job.compile.external_versions import ExternalVersion, VersionTable, select_new_versions
 from forerun.job.compile.groups import MAX_SHARED_GROUP_COUNT, GroupNumbers
 from forerun.job.compile.step_names import WILDCARD
 from forerun.job.compile.strings import unpack_strings
@@ -19,7 +20,7 @@ from forerun.job.format.codec import NAMES_FORMAT, Column, compress_rows, pack_c
 from forerun.job.format.manifest import OPEN_GROUP_BIT, JobManifest
 from forerun.job.format.paths import iterate_ancestors
 from forerun.job.format.schema import Injection, LineError, Order, ParsedHeader, quote_value
-from forerun.job.format.spec import ExternalFile, JobSettings, decode_settings
+from forerun.job.format.spec import VARIABLES_FORMAT, ExternalFile, JobSettings, decode_settings
 from forerun.normalize.names import resolve_filters
 
 BlobReader = Callable[[list[bytes]], Sequence[bytes]]
@@ -45,9 +46,10 @@ class SubmissionIndex(Struct):
     order: Order
     image_references: dict[str, str] = {}  # This and the next are as in ImagePinner.
     names_with_choice: dict[bytes, str] = {}
+    versions: VersionTable = {}  # Those that no earlier submission has. Since version 2.
 
 
-INDEX_FORMAT = StoredFormat("submission-index", 1, SubmissionIndex)
+INDEX_FORMAT = StoredFormat("submission-index", 2, SubmissionIndex, oldest_version=1)
 
 
 class Linkage(NamedTuple):
@@ -59,6 +61,8 @@ class Linkage(NamedTuple):
     kept_levels: Array
     step_names: list[str]  # Of the whole job.
     step_indices: Array  # By row.
+    versions: VersionTable  # As in SubmissionIndex.
+    variables: dict[str, str]  # Those that the kept inputs may hold, as in VARIABLES_FORMAT.
 
 
 class JobGroups(NamedTuple):
@@ -80,6 +84,7 @@ class JobTail:
         self.image_references: dict[str, str] = {}  # This and the next are as in ImagePinner.
         self.names_with_choice: dict[bytes, str] = {}
         self._indexes: list[SubmissionIndex] = []
+        self._versions: VersionTable = {}
         self._hashes: list[tuple[Array, Array]] = []  # Of each submission's ids and directories.
         self._kept: dict[str, tuple[int, int]] = {}  # Task id -> task index and level.
         self._kept_outputs: dict[str, Outputs] = {}
@@ -102,6 +107,7 @@ class JobTail:
             self._groups_with_tasks.update(_unpack_names(NAMES_FORMAT.decode(names_blob).group_names))
             self._complete_groups.update(manifest.complete_groups)
             self._open_groups |= manifest.open_groups
+            self._versions |= index.versions
             self.image_references |= index.image_references
             self.names_with_choice |= index.names_with_choice
             for name in manifest.complete_groups:
@@ -154,7 +160,9 @@ class JobTail:
                 raise table.create_error(row, f"unknown input {quote_value(input_id)}{hint}")
         validate_gates(table, self._kept_outputs)
 
-    def link_tasks(self, table: TaskTable, content_digest: bytes, partition_count: int) -> Linkage:
+    def link_tasks(
+        self, table: TaskTable, content_digest: bytes, partition_count: int, versions: Iterable[ExternalVersion]
+    ) -> Linkage:
         """Raise InvalidInputError unless the job can take table."""
         if any(manifest.content_digest == content_digest for manifest in self.manifests[1:]):
             raise RepeatedAppendError("the job already has this append")
@@ -182,7 +190,17 @@ class JobTail:
             kept[:, 1],
             list(steps),
             np.array(step_indices, np.uint16)[table.steps.indices],
+            select_new_versions(versions, self._versions),
+            self._read_variables(kept[:, 0]),
         )
+
+    def _read_variables(self, kept_tasks: Array) -> dict[str, str]:
+        """Return the variables of the submissions of kept_tasks. Each has those of its own kept inputs too."""
+        indices = np.searchsorted([each.task_count for each in self.manifests], kept_tasks, side="right")
+        files = (decode_settings(self.manifests[index].settings).variables_file for index in sorted(set(indices)))
+        digests = list(dict.fromkeys(file.digest for file in files if file))
+        blobs = self.read_blobs(digests) if digests else ()
+        return {value: name for blob in blobs for value, name in VARIABLES_FORMAT.decode(blob).items()}
 
     def _check_ids(self, table: TaskTable) -> None:
         """Equal hashes select the submissions whose ids are read and compared."""
@@ -243,6 +261,7 @@ def encode_index(
     levels: Array,
     image_references: dict[str, str],
     names_with_choice: dict[bytes, str],
+    versions: VersionTable,
 ) -> bytes:
     """task_indices and levels are by row."""
     kept_rows, (id_hashes, directory_hashes) = np.flatnonzero(table.keep), _sort_hashes(table)
@@ -260,6 +279,7 @@ def encode_index(
         header.order or "makespan",
         image_references,
         names_with_choice,
+        versions,
     )
     return INDEX_FORMAT.encode(index)
 

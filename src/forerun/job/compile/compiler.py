@@ -224,22 +224,23 @@ def _compile_table(
             layout = partition_tasks(table.inputs, table.groups, forward, backward, partitions, executor, positions)
         else:
             layout = create_layout(np.arange(len(table), dtype=np.int32), np.array(partitions, np.int32))
-        stored_settings = structs.replace(decode_settings(settings), image_summaries=images.summaries)
-        file_blobs = dict(directory_blobs)
-        if table.variables:
-            digest, file_blobs[digest] = _pair_with_digest(VARIABLES_FORMAT.encode(table.variables))
-            variables_file = ExternalFile("variables", digest, len(file_blobs[digest]))
-            stored_settings = structs.replace(stored_settings, variables_file=variables_file)
+        versions = [*images.versions, *resolver.iterate_versions(base_directory)] if tail else []
         urls = dict([_pair_with_digest(SOURCE_URLS_FORMAT.encode(resolver.urls))] if resolver.urls else [])
         group_names_digest, group_names = _pair_with_digest(encode_group_names(table.group_names))
 
         def link_job(executor: Executor, tail: JobTail | None) -> CompiledJob:
             """Everything that depends on the earlier submissions."""
             indices, no_values = range(len(layout.starts) - 1), np.empty(0, np.int32)
-            linkage = Linkage(0, 0, no_values, no_values, table.steps.names, table.steps.indices)
+            linkage = Linkage(0, 0, no_values, no_values, table.steps.names, table.steps.indices, {}, {})
             if tail:
-                linkage = tail.link_tasks(table, content_digest.result(), len(indices))
+                linkage = tail.link_tasks(table, content_digest.result(), len(indices), versions)
                 tail.check_images(images.references)
+            stored_settings = structs.replace(decode_settings(settings), image_summaries=images.summaries)
+            file_blobs = dict(directory_blobs)
+            if variables := linkage.variables | table.variables:
+                digest, file_blobs[digest] = _pair_with_digest(VARIABLES_FORMAT.encode(variables))
+                variables_file = ExternalFile("variables", digest, len(file_blobs[digest]))
+                stored_settings = structs.replace(stored_settings, variables_file=variables_file)
             encoder, is_open = (
                 PartitionEncoder(table, layout, linkage),
                 tail.mark_shared_groups(header, table) if tail else False,
@@ -253,7 +254,13 @@ def _compile_table(
             if tail:
                 job_groups = tail.link_groups(header, table, groups.result())
                 index_blob = encode_index(
-                    header, table, encoder.task_indices, levels, images.references, images.names_with_choice
+                    header,
+                    table,
+                    encoder.task_indices,
+                    levels,
+                    images.references,
+                    images.names_with_choice,
+                    linkage.versions,
                 )
                 index_blobs = dict([_pair_with_digest(index_blob)])
             heights = backward.result().depths

@@ -13,6 +13,7 @@ from msgspec import msgpack, structs
 
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.job.arrays import RaggedArray
+from forerun.job.compile.external_versions import ExternalVersion, iterate_source_versions
 from forerun.job.compile.manifest_builder import HashedDirectory, build_file, merge_orders
 from forerun.job.compile.parser import FileItems
 from forerun.job.compile.sources import (
@@ -109,6 +110,11 @@ class FileResolver:
     def create_digest_lookup(self) -> DigestLookup:
         """The result keeps no reference to the task table."""
         return partial(_get_source_digests, self._listings, self._contents)
+
+    def iterate_versions(self, base_directory: Path) -> Iterator[ExternalVersion]:
+        for path in self._keys:
+            location = path if is_url(path) else os.path.abspath(os.path.join(base_directory, path))
+            yield from iterate_source_versions(location, self._listings[path])
 
     def _create_splicer(self) -> SpecSplicer:
         return SpecSplicer(self._unresolved_specs, [rows for _, rows in self._declarations])

@@ -1,5 +1,6 @@
 """Fetches and checks the images of a job, and hashes their archives."""
 
+import os
 from pathlib import Path
 
 import numpy as np
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from forerun.errors import ForerunError
 from forerun.images.summary import REGISTRY_PREFIX, ImageSummary
 from forerun.job.compile.appends import JobTail
+from forerun.job.compile.external_versions import ExternalVersion
 from forerun.job.compile.sources import FileContent, find_content, hash_file
 from forerun.job.compile.table import TaskTable
 from forerun.job.format.schema import LineError, ParsedHeader, quote_value
@@ -29,6 +31,7 @@ class ImagePinner:
     ) -> None:
         self.references: dict[str, str] = {}  # docker://NAME -> NAME@DIGEST
         self.names_with_choice: dict[bytes, str] = {}  # Of the images for which `entrypoint` has no default.
+        self.versions: list[ExternalVersion] = []  # Of the image files.
         self._tail = tail
         self.paths: dict[bytes, Path] = {}  # By SHA-256, for the stores.
         self.summaries: dict[bytes, ImageSummary] = {}
@@ -95,6 +98,10 @@ class ImagePinner:
             self.summaries[content.digest] = replace(summary, tag=tag or summary.tag)
             if declared.startswith(REGISTRY_PREFIX):
                 self.references[declared] = tag
+            else:
+                location = os.path.abspath(self._base_directory / parse_local_path("path", declared))
+                version = tag.rpartition("@")[2] if is_sif else sorted(summary.ids.items())
+                self.versions.append(ExternalVersion("image", location, version))
             if not is_sif:  # A SIF file runs as with `apptainer exec` by default.
                 self.names_with_choice[content.digest] = tag or str(path)
         return self._images[declared]

@@ -1,5 +1,6 @@
 """Merges parsed chunks into one table of tasks, with the checks that span lines."""
 
+import re
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import Executor
@@ -26,6 +27,8 @@ from forerun.resources import Resources
 
 T = TypeVar("T")
 Outputs = tuple[str | OutputRule, ...] | None  # As a command declares them. None for a synthetic task.
+
+_WILDCARD = re.compile(r"[*?]|\[.+\]")
 
 
 class TaskTable(Struct):
@@ -234,13 +237,25 @@ def validate_gates(table: TaskTable, kept_outputs: Mapping[str, Outputs]) -> Non
         for gate, row in dict(zip(gates.tolist(), rows, strict=True)).items():
             gate_id = table.ids.get_string(gate) if gate < len(table) else table.kept_inputs[gate - len(table)]
             outputs = table.get_outputs(gate) if gate < len(table) else kept_outputs.get(gate_id)
+            path = quote_value(rules.gate_file)
+            if outputs is not None and _is_pattern(outputs, rules.gate_file):
+                raise table.create_error(
+                    row,
+                    f"run_if.exists: {path} must name one file, and cannot be a pattern; make task "
+                    f'{quote_value(gate_id)} write a file of a fixed name, declared with "optional": true',
+                )
             if outputs is not None and not _can_output_path(outputs, rules.gate_file):
-                path = quote_value(rules.gate_file)
                 raise table.create_error(
                     row,
                     f"run_if.exists: {path} is not among the outputs of task {quote_value(gate_id)}; "
                     'declare it there as {"path": ..., "optional": true}',
                 )
+
+
+def _is_pattern(outputs: tuple[str | OutputRule, ...], path: str) -> bool:
+    """A wildcard is literal text only in a path that outputs declare literally."""
+    literal_paths = (rule.path for rule in list_output_rules(outputs) if not rule.is_pattern)
+    return bool(_WILDCARD.search(path)) and not any(f"{each}/".startswith(f"{path}/") for each in literal_paths)
 
 
 @lru_cache(maxsize=256)
