@@ -149,6 +149,7 @@ class Task:
         # What the checks have observed.
         self.failing_hosts = set()  # Those that reported an error, a wrong output, or two outputs for equal inputs.
         self.first_digests = {}  # By host and input digest.
+        self.hosts_without_sources = set()  # Those that could not find one of its sources.
         self.data_error_hosts = set()  # Those that reported exit status 65.
         self.omissions = defaultdict(dict)  # Run -> input's index -> the log index of its omission.
         self.is_omitted_by_commit = False
@@ -249,6 +250,7 @@ class Job:
         self.summaries = []
         self.pins = {}  # Of large files.
         self.trees = {}
+        self.repinned_epochs = []  # By partition: its epoch at the latest `retry --accept-changed-mounts`.
 
     def __getitem__(self, task_id):
         return self.tasks_by_id[task_id]
@@ -259,6 +261,11 @@ class Job:
     @property
     def is_running(self):
         return self.record.state == "running"
+
+    def rests_on_deleted_pins(self, attempt):
+        partition, epochs = attempt.task.partition, self.repinned_epochs
+        is_command = attempt.task.program.is_command
+        return is_command and partition < len(epochs) and bool(attempt.origin or attempt.epoch <= epochs[partition])
 
     def is_logged_superseded(self, attempt):
         return any(

@@ -188,12 +188,9 @@ class SchedulerProcess(Process):
         plan = REUSE_PLAN_FORMAT.decode(job.reuse_plans[index]) if index in job.reuse_plans else None
         seed = self._sink.read_cost_seed(claim.job)
         stored = StoredPartition(
-            manifest := job.find_manifest(index), job.graphs[index], batches, counters, omitted_tasks, plan, seed
+            job.find_manifest(index), job.graphs[index], batches, counters, omitted_tasks, plan, seed
         )
-        stored = stored._replace(
-            has_reused_commits=any(summaries[each].counters.reused_count for each in manifest.partitions),
-            partition_starts=job.manifest.partition_starts[: claim.job.partition_count + 1],
-        )
+        stored = stored._replace(partition_starts=job.manifest.partition_starts[: claim.job.partition_count + 1])
         partition = self.core.partitions.build_partition(claim, stored)
         self._deliver_event(self._add_partition, claim, partition)
 

@@ -5,6 +5,8 @@ from functools import partial
 
 from msgspec.structs import asdict, replace
 
+from forerun.client.reuse.graph import JobGraph
+from forerun.client.reuse.reliance import CommittedOutputs
 from forerun.errors import FencedError
 from forerun.sink.protocol import JobImage, LogEntry, Pins
 from forerun.sink.records import Assignment, Assignments, JobRecord, Ownership, PartitionSummary
@@ -176,9 +178,21 @@ class Sink:
         if job.record.key not in self.hidden_successes:
             self._execute_command(job, commands.CancelJob(job.record))
 
-    def retry_job(self, job):
+    def accept_changed_mounts(self, job):
+        """Returns False if the client refuses, or the job has succeeded."""
+        outputs = CommittedOutputs(JobGraph(job.manifest, job.blobs))
+        outputs.add_batches(batch for log in job.logs for batch in log)
+        if job.record.state == "succeeded" or outputs.list_needed_without_bytes():
+            self.counts["refused changes of pins"] += job.record.state != "succeeded"
+            return False
+        job.pins, job.repinned_epochs = {}, [each.epoch for each in job.owners]
+        self.retry_job(job, accept_changed_mounts=True)
+        self.counts["changes of pins"] += 1
+        return True
+
+    def retry_job(self, job, accept_changed_mounts=False):
         if (previous := job.record).state != "succeeded":
-            self._execute_command(job, commands.RetryJob(previous, accept_changed_mounts=False))
+            self._execute_command(job, commands.RetryJob(previous, accept_changed_mounts))
             self.counts["job retries"] += job.record.run - previous.run
             self.counts["retries of running jobs"] += job.record.continued_run_count - previous.continued_run_count
 

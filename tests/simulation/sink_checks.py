@@ -73,6 +73,7 @@ def _check_row(job, partition, rows, row):
     require(task.partition == partition and not job.is_logged_superseded(attempt), "P3", "{} is superseded", attempt)
     require(all(each.id <= attempt.id for each in task.attempts), "P3", "{} is logged after a replacement", attempt)
     require(epoch in attempt.verified_epochs, "P4", "{} is logged after its epoch ended", attempt)
+    require(not job.rests_on_deleted_pins(attempt), "one version", "{} is logged after a change of pins", attempt)
     require(rows.digests[columns] == attempt.expected_digest, "P2", "{} is logged with a wrong digest", attempt)
     if task.logged_attempt is None:
         task.logged_attempt, attempt.logged_epoch = attempt, epoch
@@ -104,8 +105,12 @@ def _check_summary(job, partition):
         each.committed_attempt.expected_output == SKIPPED_OUTPUT for each in tasks if each.committed_attempt
     )
     require(summary.counters.skipped_count == skipped_count, "summary", "skipped_count is not {}", skipped_count)
-    # A new owner counts a row once it has heard of the commits of the row's remote inputs.
-    require(summary.verified_count <= verified_count, "summary", "verified_count exceeds {}", verified_count)
+    require(summary.verified_count == verified_count, "summary", "verified_count is not {}", verified_count)
+    failed = [failure.task for each in job.logs[partition] if each.run == job.record.run for failure in each.failures]
+    require(len(set(failed)) == len(failed), "outcome", "a task has several failures among {}", failed)
+    settled_count = committed_count + verified_count + failed_count + summary.blocked_count
+    require(settled_count <= len(tasks), "outcome", "{} of {} tasks have an outcome", settled_count, len(tasks))
+    require(settled_count == len(tasks) or not summary.settled, "outcome", "partition {} settles early", partition)
     if job.compiled.manifest.is_open:
         _check_released_groups(job)
     require(not summary.counters.input_mismatch_count, "input mismatch", "partition {} raised the alarm", partition)

@@ -353,24 +353,6 @@ def test_reused_cut_is_copied_once_and_leaves_its_space_after_its_last_consumer(
     assert cluster.sink.storage.count_cut_bytes(job.record.key) == 0
 
 
-def test_new_pins_keep_the_plan_on_which_a_commit_without_bytes_relies():
-    lines = [make_command("align", [], Program(output_bytes=BLOB_BYTES, is_stamped=True))]
-    lines.append(make_command("call", ["align"], Program()))
-    cluster, first = run_first_night(lines)
-    submit_with_reuse(cluster, job := Job(lines, partitions=[0, 1]), [first], cached_fraction=0)
-    cluster.run_until(lambda: job["align"].committed_attempt)
-    cluster.sink.cancel_job(job)
-    assert not job["call"].committed_attempt
-    cluster.run_for(10)
-    lose_all_blobs(cluster)
-
-    job.trees, job.tools = {}, b"v2"  # As `retry --accept-changed-mounts` does after an upgrade.
-    cluster.sink.retry_job(job)
-
-    finish_job(cluster, job)
-    assert list_executed(job) == set()
-
-
 def test_partition_without_commands_learns_the_pins_that_its_plan_expects():
     lines = [make_synthetic("a"), make_command("b", ["a"], Program())]
     cluster, first = run_first_night(lines)

@@ -517,6 +517,10 @@ class Client:
         in a running job.
         """
         job = self._get_job(job_id)
+        if accept_changed_mounts:
+            from forerun.client.reuse.reliance import check_plans_are_dispensable
+
+            self._loop.run(check_plans_are_dispensable(self._sink, job_id))
         return self._loop.run(self._sink.retry_job(job_id, accept_changed_mounts)).run != job.run
 
     def delete(self, job_id: str, *, files_only: bool = False, dry_run: bool = False) -> DeletedJob:

@@ -326,11 +326,16 @@ class TaskTable:
         if not self.missing_counts[vertex] and self.states[vertex] == WAITING:
             self._runnable.append(vertex)
 
-    def mark_failed(self, vertices: list[int]) -> None:
-        for vertex in vertices:
-            self.states[vertex] = FAILED
+    def mark_failed(self, vertex: int) -> bool:
+        """Returns False for a BLOCKED task. It stays so, because its consumers and the counts already reflect that."""
+        if self.states[vertex] == BLOCKED:
+            return False
+        assert self.states[vertex] in (WAITING, SUPERSEDED, FAILED)
+        self.states[vertex] = FAILED
+        return True
 
     def mark_blocked(self, vertex: int) -> None:
+        assert self.states[vertex] in (WAITING, SUPERSEDED)
         self.states[vertex] = BLOCKED
 
     def remove_edges(self, edges: list[tuple[int, int]]) -> None:

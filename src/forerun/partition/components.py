@@ -55,7 +55,6 @@ class StoredPartition(NamedTuple):
     reuse_plan: ReusePlan | None = None
     cost_seed: bytes = b""  # CommitBatch.job_step_costs of the previous job with the same name.
     previous_turnover: float = 0  # Counters.turnover of that job.
-    has_reused_commits: bool = False  # In any partition of the submission.
     partition_starts: Sequence[int] = ()  # Of the whole job, if it has appends.
 
 
@@ -179,5 +178,5 @@ class Components:
         """Like TaskTable.take_runnable, but first fails those that must stay failed."""
         runnable = self.tasks.take_runnable()
         for failure in self.omissions.keep_omitted_tasks_failed(runnable):
-            self.commits.add_failure(failure)
+            self.commits.fail_task(failure)
         return runnable

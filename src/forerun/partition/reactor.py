@@ -26,7 +26,7 @@ from forerun.partition.activity import ShortExecutionMeter
 from forerun.partition.components import Components, StoredPartition
 from forerun.partition.edges.handler import apply_envelope
 from forerun.partition.failures.reboots import RebootChecks
-from forerun.partition.failures.retries import ATTEMPT_LIMITS, Site, TaskHistory
+from forerun.partition.failures.retries import Site, TaskHistory
 from forerun.partition.failures.sink_checks import CHECK_BATCH_ID
 from forerun.partition.failures.survey import StepSurvey
 from forerun.partition.forecast import Forecaster
@@ -58,7 +58,7 @@ class PartitionReactor:
         self._reboots = RebootChecks(self.parts.rollbacks)
         self._survey = StepSurvey(claim.partition, stored.manifest.partitions, self.parts, instructions)
         plan = stored.reuse_plan
-        self._reuse = ResultReuse(claim, plan, self.parts, instructions, stored.has_reused_commits) if plan else None
+        self._reuse = ResultReuse(claim, plan, self.parts, instructions) if plan else None
 
     # Launches
 
@@ -289,9 +289,7 @@ class PartitionReactor:
             parts.failures.handle_wrong_recomputation(attempt, site, digest)
 
     def accept_error(self, site: Site, execution: EndedExecution, failure: Failure) -> None:
-        if execution.role == HASH and self._reuse and failure.kind in ATTEMPT_LIMITS:
-            self._reuse.accept_digests(execution.attempt, site, b"")
-        elif any(self.parts.tools.remove_void_executions(site, [execution], [failure])):
+        if any(self.parts.tools.remove_void_executions(site, [execution], [failure])):
             self.parts.failures.handle_error(execution.attempt, execution.role, site, failure)
 
     def count_executions(self, started_count: int, stale_count: int, transferred_bytes: int = 0) -> None:
@@ -333,7 +331,7 @@ class PartitionReactor:
     def adopt_attempts(self, inventories: list[Inventory], now: float) -> None:
         """Open the attempts of earlier epochs that can continue. The caller then applies their executions."""
         parts = self.parts
-        parts.restoration.verify_rows(parts.tools.has_present_pins)
+        parts.restoration.verify_rows(parts.tools.has_trees)
         verified_count = parts.commits.committed_count + parts.commits.count_verified() + parts.tasks.live_count
         adopted = parts.adoption.adopt_attempts(inventories, parts.levels.tolist(), now)
         parts.commits.add_adopted([attempt.id for attempt in adopted])

@@ -32,10 +32,7 @@ async def read_partition(sink: SinkClient, claim: Claim, executor: Executor) -> 
         _read_submission(sink, claim, executor), _read_logs(sink, claim), _read_seeds(sink, claim.job)
     )
     counters = summaries[claim.partition].counters if summaries else Counters()
-    has_reused_commits = any(summaries[each].counters.reused_count for each in manifest.partitions if summaries)
-    return StoredPartition(
-        manifest, graph, batches, counters, omitted_tasks, plan, *seeds, has_reused_commits, partition_starts
-    )
+    return StoredPartition(manifest, graph, batches, counters, omitted_tasks, plan, *seeds, partition_starts)
 
 
 async def _read_seeds(sink: SinkClient, job: JobRecord) -> tuple[bytes, float]:

@@ -250,6 +250,10 @@ class JobRecord(Struct, frozen=True):
     # Of a job that was submitted as an open one: zlib-compressed, a uint16 for each group that is open or has tasks in
     # several partitions. It counts those partitions, plus OPEN_GROUP_BIT until an append has completed the group.
     shared_groups: bytes = b""
+    # The run that the latest `retry --accept-changed-mounts` started, and partition_count at that time. Revocable rows
+    # of earlier runs, and the reuse plans of those partitions, rest on deleted pins.
+    repinned_run: int = 0
+    repinned_partition_count: int = 0
 
     @property
     def submitter(self) -> str | None:
@@ -342,6 +346,7 @@ class StoreStatus(Struct, frozen=True):
     disk: DiskUsage = DiskUsage()
     set_aside_paths: list[str] = []  # On the store's machine: the copies that its history does not contain.
     bucket_problem: str = ""
+    set_aside_locations: dict[str, str] = {}  # HOST:PATH, for those of set_aside_paths that stand for a copy elsewhere.
 
     @property
     def is_serving(self) -> bool:

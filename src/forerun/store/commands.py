@@ -84,7 +84,8 @@ class ExtendJob(Struct, tag=True):
             return None
         if job.appends_digest == new.appends_digest:
             return job
-        if not (job.is_open and job.state == "running" and job.appends_digest == self.previous_digest):
+        # A state recurs after a retry, which may also have deleted the pins that the append was planned for.
+        if not job.is_open or (job.run, job.state, job.appends_digest) != (new.run, "running", self.previous_digest):
             return None
         if not _are_incarnations_current(transaction, self.acknowledgements):
             return None
@@ -172,6 +173,7 @@ class RetryJob(Struct, tag=True):
             put_log_state(transaction, job, partition, replace(log, summary=summary))
         if self.accept_changed_mounts:
             delete_pin_sets(transaction, job.key)
+            job = replace(job, repinned_run=job.run, repinned_partition_count=job.partition_count)
             current = Assignment(job, current.owners)
         put_assignment(transaction, current := replace(current, job=job, owners=_clear_owners(current.owners)))
         _end_settled_job(transaction, current)  # It may have no task.

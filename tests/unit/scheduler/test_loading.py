@@ -13,7 +13,7 @@ from forerun.job.format.codec import GRAPH_FORMAT, MANIFEST_FORMAT
 from forerun.partition.interfaces import Claim
 from forerun.scheduler.loading import read_partition
 from forerun.sink.formats import BATCH_FORMAT
-from forerun.sink.records import Counters, JobRecord, Ownership, PartitionSummary
+from forerun.sink.records import JobRecord, Ownership
 
 
 def test_graph_without_remote_levels_gets_them_from_the_other_partitions():
@@ -34,22 +34,6 @@ def test_graph_without_remote_levels_gets_them_from_the_other_partitions():
     stored = asyncio.run(read_partition(sink, Claim(record, 1, Ownership("s", 1, 1)), None))
 
     assert stored.graph.remote_levels.tolist() == [1, 0, 2]
-
-
-def test_partition_that_is_first_claimed_after_a_retry_learns_of_reused_commits():
-    job = compile_tasks([{"id": name, "command": "true"} for name in "ab"], partitions=[0, 1])
-    record = JobRecord("job", 5, "job", job.manifest_digest, b"", 2, 2, True, "running", 2, 0, 0)
-    summaries = [PartitionSummary(counters=Counters(reused_count=1)), PartitionSummary()]
-    sink = SimpleNamespace(
-        read_blobs=None,
-        read_blob=lambda digest: asyncio.sleep(0, job.blobs[digest]),
-        find_previous_job=lambda _: asyncio.sleep(0),
-        get_job=lambda _: asyncio.sleep(0, (record, summaries)),
-        read_logs=lambda *_: asyncio.sleep(0, {1: []}),
-        read_batches=lambda _: asyncio.sleep(0, []),
-    )
-
-    assert asyncio.run(read_partition(sink, Claim(record, 1, Ownership("s", 1, 1)), None)).has_reused_commits
 
 
 @pytest.mark.parametrize("version", [2, 3])

@@ -52,16 +52,17 @@ def plan_reuse(
     return attach_plans(compiled, job, sources, trees, selection), preview
 
 
+async def load_graph(sink: SinkClient, record: JobRecord) -> JobGraph:
+    manifest = merge_manifests(await read_manifests(record, sink.read_blobs))
+    blobs = await sink.blobs.read_blobs(manifest.graph_digests + manifest.names_digests)
+    return await asyncio.to_thread(JobGraph, manifest, blobs)
+
+
 async def _load_source(sink: SinkClient, record: JobRecord) -> SourceJob:
     image = await sink.get_job_image(record.id)
     if image.assignment.job.key != record.key:
         raise InvalidInputError(f"job {record.id!r} was deleted, or replaced by a restore, while it was being read")
     logs = await read_image_logs(sink, image, list(range(record.partition_count)))
-
-    async def load_graph() -> JobGraph:
-        manifest = merge_manifests(await read_manifests(record, sink.read_blobs))
-        blobs = await sink.blobs.read_blobs(manifest.graph_digests + manifest.names_digests)
-        return await asyncio.to_thread(JobGraph, manifest, blobs)
 
     async def load_revocable_rows() -> LogColumns:
         columns = LogColumns(record.id)
@@ -78,5 +79,5 @@ async def _load_source(sink: SinkClient, record: JobRecord) -> SourceJob:
         parts = [read_part(sink, record.id, digests[index::part_count]) for index in range(part_count)]
         return await asyncio.gather(*parts, load_revocable_rows())
 
-    graph, columns = await asyncio.gather(load_graph(), load_columns())
+    graph, columns = await asyncio.gather(load_graph(sink, record), load_columns())
     return await asyncio.to_thread(SourceJob, graph, columns)

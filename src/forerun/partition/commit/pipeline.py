@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from forerun.costs.estimates import CostEstimates
+from forerun.lineage.tags import make_attempt_id
 from forerun.lineage.tasks import TaskTable
 from forerun.partition.commit.cuts import CutTable
 from forerun.partition.commit.row_encoder import RowEncoder, extract_logs
@@ -70,6 +71,9 @@ class CommitPipeline:
         self._steps = steps
         self._instructions = instructions
         self._log_length = log.length
+        self._logged_row_ids = {  # The attempts of the revocable rows that apply, restored ones included.
+            make_attempt_id(*row) for rows in log.verified_rows for row in zip(rows.tasks, rows.attempts, strict=True)
+        }
         self._indexer = LogIndexer()
         self._min_attempt_number = log.min_attempt_number
         self._committed_at = log.committed_at
@@ -87,7 +91,8 @@ class CommitPipeline:
         self._uncommitted_executions: set[int] | None = None  # Computed on demand.
         self._is_adoption_logged = claim.ownership.epoch == 1
         self._is_settlement_recorded = False
-        self._record_failures(log.failures)
+        self._failed_tasks: set[int] = set()  # Those with a queued or logged failure.
+        self._record_failures(list(filter(self._mark_failed, log.failures)))
 
     @property
     def allows_launches(self) -> bool:
@@ -133,8 +138,16 @@ class CommitPipeline:
     def add_adopted(self, attempt_ids: list[int]) -> None:
         self._adopted_ids, self._is_urgent = attempt_ids, True
 
-    def add_failure(self, failure: TaskFailure) -> None:
-        self._failures.append(failure)
+    def fail_task(self, failure: TaskFailure) -> None:
+        """Queue the failure of a task without a live attempt, unless the task is blocked or already has one."""
+        if self._mark_failed(failure):
+            self._failures.append(failure)
+
+    def _mark_failed(self, failure: TaskFailure) -> bool:
+        if failure.task in self._failed_tasks or not self._tasks.mark_failed(failure.task - self._tasks.first_task):
+            return False
+        self._failed_tasks.add(failure.task)
+        return True
 
     def has_result(self, execution: int) -> bool:
         """Return whether an execution of a verified attempt supplied one of its two results, and no row has it yet."""
@@ -196,8 +209,11 @@ class CommitPipeline:
         self._logged_attempts = attempts + revocable + self._superseded
         if self._outputs.has_blobs or self._outputs.has_reused_results:
             self._logged_attempts = [each for each in self._logged_attempts if not (each.is_logged or each.reused_from)]
+        if self._logged_row_ids:
+            self._logged_row_ids.difference_update(each.id for each in attempts + self._superseded)
         for attempt in revocable:
             attempt.mark_logged()
+            self._logged_row_ids.add(attempt.id)
         self._reopened_vertices, self._durable_vertices = [each.vertex for each in self._superseded], published + stored
         self._failures, self._superseded, self._successes, self._adopted_ids = later_failures, [], [], None
         self._is_urgent = bool(later_failures or (self.rows.committing and len(attempts) < MAX_BATCH_TASKS))
@@ -212,7 +228,7 @@ class CommitPipeline:
             vertices,
             committed_count=self.committed_count,
             failed_count=self.failed_count,
-            verified_count=len(self._revocable) - len(self.rows.unlogged),
+            verified_count=len(self._logged_row_ids),
             is_settled=self._is_settlement_recorded,
         )
         index = self._indexer.add_batch(batch)
@@ -268,14 +284,14 @@ class CommitPipeline:
 
     def _record_failures(self, failures: list[TaskFailure]) -> None:
         """Only logged failures block, so that no failover can unblock a task."""
-        self._tasks.mark_failed([failure.task - self._tasks.first_task for failure in failures])
         self.failed_count += len(failures)
         self.propagate_losses({failure.task: failure.is_omissible for failure in failures})
 
     def propagate_losses(self, lost_tasks: dict[int, bool]) -> None:
         """Block or unblock the consumers of failed and blocked tasks, given as task index -> is_omissible."""
         losses = {self._tasks.get_vertex(task): is_omissible for task, is_omissible in lost_tasks.items()}
-        self._failures += self._omissions.propagate_losses(losses)
+        for failure in self._omissions.propagate_losses(losses):
+            self.fail_task(failure)
 
 
 def _count_fitting_failures(failures: list[TaskFailure]) -> int:

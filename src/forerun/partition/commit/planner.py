@@ -290,10 +290,7 @@ class CommitPlanner:
 
     def _fail_task(self, attempt: Attempt, message: str) -> None:
         self.revoke_attempt(attempt.vertex)
-        self._tasks.mark_failed([attempt.vertex])
-        self._commits.add_failure(
-            TaskFailure(self._tasks.get_task(attempt.vertex), attempt.id >> TASK_BITS, "", message)
-        )
+        self._commits.fail_task(TaskFailure(self._tasks.get_task(attempt.vertex), attempt.id >> TASK_BITS, "", message))
 
 
 def _add_to_segment(segment: _Segment, attempt: Attempt) -> bool:

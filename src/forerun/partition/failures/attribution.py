@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from msgspec.structs import astuple, replace
 
 from forerun.costs.estimates import CostEstimates
-from forerun.lineage.tasks import FAILED, TaskTable
+from forerun.lineage.tasks import BLOCKED, FAILED, TaskTable
 from forerun.partition.commit.pipeline import CommitPipeline
 from forerun.partition.failures.retries import MAX_COMMAND_MISMATCHES, CapableWorker, Site, TaskHistory
 from forerun.partition.failures.rollbacks import Rollbacks
@@ -112,12 +112,15 @@ class FailureAttribution:
         """is_exhausted says that, in the whole job, no task of step can run but the undecided ones."""
         self._capable_workers.clear()
         failures = self.undecided[step]
+        for vertex in [each for each in failures if self._tasks.states[each] in (FAILED, BLOCKED)]:
+            del failures[vertex]  # The failure of an input has decided it.
+            self._disagreeing_vertices[step].discard(vertex)
         vertices = (
             list(failures)
             if is_exhausted or step.has_verified_task
             else sorted(failures.keys() & self._unpinned_vertices)
         )
-        if is_exhausted and not step.has_verified_task and step not in self._last_failed_vertices:
+        if vertices and is_exhausted and not step.has_verified_task and step not in self._last_failed_vertices:
             candidates = [vertex for vertex in vertices if self._attempts.histories[vertex].has_retries]
             self._last_failed_vertices[step], is_exhausted = (candidates or vertices)[-1], not candidates
         for vertex in vertices:
@@ -230,8 +233,7 @@ class FailureAttribution:
         return failure
 
     def _fail_task(self, vertex: int, failure: TaskFailure) -> bool:
-        self._tasks.mark_failed([vertex])
-        self._commits.add_failure(failure)
+        self._commits.fail_task(failure)
         return True
 
 

@@ -85,6 +85,7 @@ class FailureHandler:
         self._comparisons: dict[int, _Comparison] = {}  # By vertex.
         self._deferred: list[tuple[float, int, Attempt, int]] = []  # Heap of (due time, sequence, attempt, role).
         self._sequence = count()
+        self._failed_hashes: list[Attempt] = []
 
     # Failed audits
 
@@ -287,7 +288,7 @@ class FailureHandler:
         has_result = bool(attempt.worker or attempt.auditor)
         may_retry = history.count_failed_attempt(kind, has_result)
         failure = _build_failure(attempt, site.worker, error.message, error.command)
-        if may_retry and (role == RECOMPUTE or (has_result and kind in (ErrorKind.TERMINATED, ErrorKind.TASK_FAILED))):
+        if may_retry and (role > AUDIT or (has_result and kind in (ErrorKind.TERMINATED, ErrorKind.TASK_FAILED))):
             self._reissue_execution(attempt, role)  # The other execution's result is still audited.
         elif kind is ErrorKind.TASK_FAILED and attempt.role == PRIMARY:
             self._rollbacks.supersede_attempt(attempt)
@@ -295,7 +296,7 @@ class FailureHandler:
         elif may_retry:
             self._rollbacks.supersede_attempt(attempt)
         elif attempt.role != PRIMARY:
-            self._abandon_recomputation(attempt.vertex, error.message)
+            self.fail_attempt(attempt, error.message)
         else:
             self._fail_task(attempt, failure)
 
@@ -363,8 +364,15 @@ class FailureHandler:
             self._abandon_recomputation(attempt.vertex, message)
         elif attempt.role == HASH:
             self._instructions.withdraw_executions([self._attempts.close_auxiliary(attempt.vertex)], None)
+            self._commits.fail_task(TaskFailure(attempt.id & TASK_MASK, 0, "", message))
+            self._failed_hashes.append(attempt)
         else:
             self._fail_task(attempt, _build_failure(attempt, "", message, None))
+
+    def take_failed_hashes(self) -> list[Attempt]:
+        """Return the attempts with the role HASH that have failed their tasks since the previous call."""
+        attempts, self._failed_hashes = self._failed_hashes, []
+        return attempts
 
     def _abandon_recomputation(self, vertex: int, cause: str) -> None:
         """A revocable task runs again instead, and fails as any other would."""
@@ -384,12 +392,12 @@ class FailureHandler:
                 self._fail_task(attempt, _build_failure(attempt, "", message, None))
 
     def _fail_task(self, attempt: Attempt, failure: TaskFailure) -> None:
-        self._stop_task(attempt)
-        self._commits.add_failure(failure)
+        self._rollbacks.supersede_attempt(attempt)
+        self._commits.fail_task(failure)
 
     def _stop_task(self, attempt: Attempt) -> None:
         self._rollbacks.supersede_attempt(attempt)
-        self._tasks.mark_failed([attempt.vertex])
+        self._tasks.mark_failed(attempt.vertex)
 
 
 def _build_failure(attempt: Attempt, worker: str, message: str, command: CommandRecord | None) -> TaskFailure:

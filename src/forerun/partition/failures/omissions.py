@@ -72,7 +72,7 @@ class Omissions:
                         edges.append((consumer, vertex))
                     else:
                         # A failure is logged. A blocked task could run after a failover that reorders the losses.
-                        tasks.mark_failed([consumer])
+                        tasks.mark_failed(consumer)
                         failures.append(TaskFailure(tasks.get_task(consumer), 0, "", NOT_OMISSIBLE_MESSAGE))
         if edges:
             tasks.remove_edges(edges)
@@ -87,13 +87,12 @@ class Omissions:
         return omissions
 
     def keep_omitted_tasks_failed(self, runnable: list[int]) -> list[TaskFailure]:
-        """Fail those of runnable that a committed consumer has omitted, and return their failures."""
+        """Return the failures of those of runnable that a committed consumer has omitted."""
         if not self._kept_failures:
             return []
         vertices = [
             each for each in sorted(self._kept_failures.keys() & runnable) if self._tasks.states[each] == WAITING
         ]
-        self._tasks.mark_failed(vertices)
         return list(map(self._kept_failures.pop, vertices))
 
     def list_omitted_tasks(self, vertex: int) -> list[int]:

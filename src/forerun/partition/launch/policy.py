@@ -167,6 +167,8 @@ class ReadyQueue:
         for vertex in dequeued:
             if missing_counts[vertex] or states[vertex] != WAITING:
                 continue
+            if not self._speculation and tasks.unverified_counts[vertex]:
+                continue  # An input was revoked after the task was queued. Its verification offers the task again.
             if self._has_network_tasks and tasks.flags[vertex] & NETWORK_FLAG and self._await_commits(vertex):
                 continue
             if vertex in suspect_inputs:

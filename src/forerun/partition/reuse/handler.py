@@ -30,11 +30,7 @@ BULK_SPEEDUP = 8  # This many tasks in bulk count as one match.
 
 
 class ResultReuse:
-    def __init__(
-        self, claim: Claim, plan: ReusePlan, parts: Components, instructions: Instructions, is_final: bool
-    ) -> None:
-        """is_final says that a reused result has committed, perhaps without its bytes, so the job relies on plan."""
-        self._is_final = is_final
+    def __init__(self, claim: Claim, plan: ReusePlan, parts: Components, instructions: Instructions) -> None:
         self._key = claim.key
         self._plan = plan
         self._parts = parts
@@ -47,21 +43,29 @@ class ResultReuse:
         # On irrevocable inputs, these need no live attempt: they need no copy, and no other partition reads them.
         self._is_simple = (candidates.row_counts == 1) & ~is_exported & (candidates.has_short_output | ~may_be_needed)
         self._is_undecoded = bytearray(len(parts.outputs.values))  # Verified in bulk, and without a value so far.
-        self._are_trees_pinned = False
+        self._awaited_trees = dict(plan.reuse_digests)  # No result may commit without its bytes before all are pinned.
         self._unmatched: list[int] = []  # Entries are validated when they are taken.
         self._is_offered = bytearray(parts.tasks.task_count)  # See offer_earlier_copies.
         self._rehasher = SourceRehasher(plan.source_digests, parts, instructions)
         parts.recovery.set_reuse_hooks(self)
         parts.commits.rows.set_attempt_factory(self._create_verified_attempts)
+        # The trees of an earlier release's plan cannot be compared.
+        if plan.mount_fingerprints or (plan.reuse_digests and claim.partition < claim.job.repinned_partition_count):
+            self._void_plan()
 
     def set_trees(self, pins: dict[str, TreePin]) -> None:
-        """Drop the plan if the job has pinned other trees than it expects. An earlier release's cannot be compared."""
-        expected = self._plan.reuse_digests
-        self._are_trees_pinned = expected.keys() <= pins.keys()
-        ids = ((name, each) for name in expected.keys() & pins.keys() for each in pins[name].ids)
-        is_void = self._plan.mount_fingerprints or any(each.reuse_digest not in expected[name] for name, each in ids)
-        if is_void and not self._is_final:
-            self._has_candidates = bytearray(len(self._has_candidates))
+        """Void the plan if the job has pinned other trees than it expects."""
+        for name in self._awaited_trees.keys() & pins.keys():
+            expected_digests = self._awaited_trees.pop(name)
+            if any(each.reuse_digest not in expected_digests for each in pins[name].ids):
+                return self._void_plan()
+
+    def _void_plan(self) -> None:
+        """Run every task that has no result yet. Any output may then be needed."""
+        self._has_candidates = bytearray(len(self._has_candidates))
+        self._awaited_trees = {}
+        self._parts.outputs.expect_reused_results(bytes(len(self._has_candidates)))
+        self._unmatched += self._rehasher.cancel_checks()
 
     def offer_tasks(self, runnable: list[int]) -> None:
         """Keep the tasks that have candidates for the next tick, and pass the others to the ready queue."""
@@ -70,7 +74,7 @@ class ResultReuse:
         self._offer_for_execution([vertex for vertex in runnable if not has_candidates[vertex]])
 
     def accept_digests(self, attempt: Attempt, site: Site, output: Output) -> None:
-        """Apply the end of an execution with the role HASH. output is empty after an error."""
+        """Apply the end of an execution with the role HASH."""
         self._rehasher.record_digests(attempt, site, output if isinstance(output, bytes) else b"")
 
     def _offer_for_execution(self, vertices: list[int]) -> None:
@@ -103,7 +107,7 @@ class ResultReuse:
         for vertex in changed:
             self.discard_candidates(vertex)
         self.offer_tasks(parts.take_runnable() + confirmed + changed)
-        while self._unmatched and budget > 0 and self._are_trees_pinned and parts.commits.allows_launches:
+        while self._unmatched and budget > 0 and not self._awaited_trees and parts.commits.allows_launches:
             vertices = self._unmatched[: budget * BULK_SPEEDUP]
             others = self._verify_in_bulk(vertices) if len(vertices) >= MIN_BULK_COUNT else vertices
             self._unmatched[: len(vertices)] = others[budget:]

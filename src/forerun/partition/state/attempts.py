@@ -174,6 +174,7 @@ class AttemptTable:
         return list(map(self.verified.pop, vertices))
 
     def open_auxiliary(self, vertex: int, role: int) -> Attempt:
+        assert vertex not in self.auxiliary
         attempt = Attempt(vertex, self._tasks.get_attempt_id(vertex), self._key, phase=AWAITS_PRIMARY, role=role)
         self.update_requirements(attempt)
         self.auxiliary[vertex] = attempt

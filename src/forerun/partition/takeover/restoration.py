@@ -25,6 +25,7 @@ class Restoration:
         rollbacks: Rollbacks,
         frontier: Frontier,
     ) -> None:
+        self._repinned_run = claim.job.repinned_run
         self._rollbacks = rollbacks
         self._frontier = frontier
         self._restored = [(batch, list(decode_rows(claim.key, tasks.first_task, batch))) for batch in rows]
@@ -37,13 +38,13 @@ class Restoration:
             tasks.mark_produced(vertices := [attempt.vertex for attempt in restored])
             tasks.mark_audited(vertices)
 
-    def verify_rows(self, has_present_pins: Callable[[CommitBatch], bool]) -> None:
-        """Verify the rows, apart from those that ran on other pins or omitted inputs, which a retry may now supply."""
+    def verify_rows(self, has_trees: Callable[[int], bool]) -> None:
+        """Verify the rows, except those that ran on deleted pins or omitted inputs, which a retry may now supply."""
         restored, self._restored = self._restored, []
         for batch, attempts in restored:
-            is_current = has_present_pins(batch)
             for task, attempt in zip(batch.tasks, attempts, strict=True):
-                if attempt.phase != CLOSED and (task in batch.omitted_inputs or (attempt.command and not is_current)):
+                is_outdated = batch.run < self._repinned_run and has_trees(attempt.vertex)
+                if attempt.phase != CLOSED and (is_outdated or task in batch.omitted_inputs):
                     self._rollbacks.supersede_attempt(attempt)
         live = [each.vertex for _, attempts in restored for each in attempts if each.phase != CLOSED]
         self._frontier.verify_attempts(live)

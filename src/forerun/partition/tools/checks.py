@@ -18,7 +18,7 @@ from forerun.partition.state.attempts import CLOSED, Attempt, EndedExecution
 from forerun.partition.state.specs import SpecTable
 from forerun.partition.tools.pins import JobPins
 from forerun.partition.tools.sources import SourceSpecs
-from forerun.sink.records import CommitBatch, TreePin
+from forerun.sink.records import TreePin
 from forerun.tools.names import describe_tool
 from forerun.tools.sets import decode_tool_set
 from forerun.trees.versions import SYSTEM
@@ -53,9 +53,8 @@ class ToolChecks:
     def get_task_pins(self, vertex: int) -> dict[str, TreePin]:
         return {name: self.pins.trees[name] for name in self._list_tree_names(vertex) if name in self.pins.trees}
 
-    def has_present_pins(self, batch: CommitBatch) -> bool:
-        pins = self.pins.trees
-        return all(name in pins and pins[name].versions == each.versions for name, each in batch.trees.items())
+    def has_trees(self, vertex: int) -> bool:
+        return bool(self._list_tree_names(vertex))
 
     def remove_void_executions(
         self, site: Site, executions: Sequence[EndedExecution | None], outcomes: Sequence[Result | Failure]

@@ -20,8 +20,8 @@ from forerun.store.ordering.position import Head, LegacyLog
 from forerun.store.ordering.table import Changes, DamagedRecordsError, Snapshot, apply_changes, verify_head
 from forerun.store.set_aside import set_copy_aside
 
-SNAPSHOT_FORMAT = StoredFormat("record-snapshot", 3, Snapshot, oldest_version=1)
-_CHANGES_FORMAT = StoredFormat("record-changes", 3, tuple[Head, Changes, dict[str, int]], oldest_version=1)
+SNAPSHOT_FORMAT = StoredFormat("record-snapshot", 4, Snapshot, oldest_version=1)
+_CHANGES_FORMAT = StoredFormat("record-changes", 4, tuple[Head, Changes, dict[str, int]], oldest_version=1)
 _PROMISE_FORMAT = StoredFormat("promised-generation", 1, int)
 
 _MARKER_BYTES = 8
