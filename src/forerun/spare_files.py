@@ -14,6 +14,7 @@ from forerun.atomic import open_atomically, sync_path
 
 DISK_FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 _FALLOC_FL_KEEP_SIZE = 1
+_FALLOC_FL_PUNCH_HOLE = 2
 _LIBC = ctypes.CDLL(None)
 
 
@@ -38,6 +39,12 @@ def replace_file(path: Path, content: bytes, min_size: int = 0, padding: bytes =
     for each in (spare_path, path):
         with suppress(OSError), _open_private_file(each) as file:
             _preallocate_bytes(file, 2 * size)
+
+
+def deallocate_range(file: BinaryIO, offset: int, byte_count: int) -> None:
+    """Replace a range with zeros and free its blocks. Does nothing if the file system cannot."""
+    mode = _FALLOC_FL_KEEP_SIZE | _FALLOC_FL_PUNCH_HOLE
+    _LIBC.fallocate(file.fileno(), mode, ctypes.c_int64(offset), ctypes.c_int64(byte_count))
 
 
 def _exchange_with_spare(path: Path, spare_path: Path, content: bytes, padding: bytes) -> None:

@@ -1,7 +1,9 @@
 """The deletion of a job's files on real stores."""
 
+import asyncio
 import os
 import time
+from contextlib import suppress
 from hashlib import sha256
 
 import pytest
@@ -10,14 +12,24 @@ from forerun.errors import InvalidInputError
 from forerun.job.compile.compiler import compile_tasks
 from forerun.sink.backup import back_up_sink
 from forerun.sink.formats import BATCH_FORMAT
+from forerun.store.maintenance.retries import REPAIR_INTERVAL_S
 from tests.cluster import test_store_space as space
 from tests.harness.backups import load_saved_jobs
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores, serve_worker_blobs
+from tests.harness.support import find_paths
 
 
 def count_copies(cluster, digests):
     return sum(len(cluster.list_blobs(name).intersection(digests)) for name in cluster.stores)
+
+
+def count_packed_bytes(disk):
+    byte_count = 0
+    for path in find_paths(disk.root, "**/*.pack"):
+        with suppress(FileNotFoundError):
+            byte_count += path.stat().st_blocks * 512
+    return byte_count
 
 
 @run_async
@@ -78,6 +90,37 @@ async def test_files_are_deleted_from_full_disks(tmp_path, require_mount_namespa
         assert await cluster.client.delete_run(job, files_only=True)
 
         await wait_until(lambda: not space.count_copies(disks, digest))
+        await writer.check_log()
+
+
+@pytest.mark.parametrize("is_pack_linked", [False, True])
+@run_async
+async def test_space_of_packed_files_is_freed_on_full_disks(tmp_path, require_mount_namespaces, is_pack_linked):
+    """A pack with a second link must stay whole, so its space is freed only once it can be copied."""
+    async with space.run_small_stores(tmp_path, 40) as (cluster, disks):
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        for _ in range(4):  # The batches share the packs with the files.
+            await space.append_blobs(cluster, writer, [500_000] * 10)
+        await wait_until(lambda: min(map(count_packed_bytes, disks)) > 20_000_000)
+        job = await cluster.client.cancel_job("job")
+        packs = [path for disk in disks for path in disk.root.glob("**/*.pack")]
+        contents = {path.with_suffix(".link"): path.read_bytes() for path in packs if is_pack_linked}
+        for link in contents:
+            os.link(link.with_suffix(".pack"), link)
+        for disk in disks:
+            disk.fill_space(0)
+
+        assert await cluster.client.delete_run(job, files_only=True)
+
+        if is_pack_linked:
+            await asyncio.sleep(3 * REPAIR_INTERVAL_S)  # The stores delete the blobs, and forget that in the restart.
+            await cluster.kill_stores(*cluster.stores)
+            for disk in disks:
+                disk.free_space()
+            cluster.start_nodes(*cluster.stores)
+            await cluster.wait_until_ready()
+        await wait_until(lambda: sum(map(count_packed_bytes, disks)) < 3 << 20)
+        assert all(link.read_bytes() == content for link, content in contents.items())
         await writer.check_log()
 
 

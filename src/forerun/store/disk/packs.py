@@ -7,14 +7,16 @@ import errno
 import fcntl
 import os
 import struct
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from hashlib import sha256
+from itertools import pairwise
 from pathlib import Path
 
 from forerun.atomic import sync_path
 from forerun.blobs.protocol import SEGMENT_BYTES
 from forerun.blobs.reads import iterate_chunks
+from forerun.spare_files import deallocate_range
 
 Extent = tuple[bytes, int, int]  # A blob's digest, and the offset and size of its content.
 
@@ -84,6 +86,18 @@ def _write_directly(descriptor: int, data: memoryview, offset: int) -> int:
         return 0
     finally:
         fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+
+
+def deallocate_gaps(path: Path, extents: Iterable[Extent], end_offset: int) -> None:
+    """Free the blocks before end_offset that belong to no entry of extents. Needs no free space."""
+    entries = sorted((offset - _HEADER.size, offset + size) for _, offset, size in extents)
+    with open(path, "r+b") as file:
+        if os.fstat(file.fileno()).st_nlink > 1:  # A set-aside copy has the other link, and keeps every blob.
+            return
+        for (_, start), (end, _) in pairwise([(0, 0), *entries, (end_offset, end_offset)]):
+            if end - start >= _BLOCK_BYTES:
+                deallocate_range(file, start, end - start)
+        os.fdatasync(file)  # Some file systems reuse the blocks only after their next commit.
 
 
 def scan_pack(path: Path, start_offset: int) -> list[Extent]:

@@ -267,6 +267,13 @@ class BlobStorage:
             await asyncio.sleep(HANG_CHECK_INTERVAL_S)  # An open file keeps its space.
         await self._save_index()
 
+    async def compact_bucket(self, bucket: str) -> bool:
+        """Free the space of every deleted blob of bucket. Returns False if that has to be tried again."""
+        async with self._indexing_lock:
+            await self._writes.run_write(bucket, lambda: self._writer.compact_bucket(bucket), timeout_s=None)
+        await self._save_index()
+        return not self._writer.has_sparse_packs(bucket)
+
     async def delete_migrated_files(self) -> None:
         async with self._indexing_lock:
             await self._writes.run_write(ROOT_BUCKET, self._writer.delete_migrated_files, timeout_s=None)

@@ -4,7 +4,7 @@ import os
 import secrets
 import shutil
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
@@ -15,7 +15,7 @@ from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.blobs.reads import forget_reads
 from forerun.store.disk.index import BlobIndex
 from forerun.store.disk.layout import NO_PACK, ROOT_BUCKET, Layout
-from forerun.store.disk.packs import Extent, append_entries, encode_entries, write_durably
+from forerun.store.disk.packs import Extent, append_entries, deallocate_gaps, encode_entries, write_durably
 
 MAX_PACK_BYTES = 64 << 20
 _PROBE_BYTES = 64 << 10
@@ -143,7 +143,19 @@ class BlobWriter:
         self._index.flush_log()
         for digest in by_pack.pop(NO_PACK, ()):
             self._layout.get_path(bucket, NO_PACK, digest).unlink(missing_ok=True)
-        self._sparse_packs[bucket].update(by_pack)
+        self._compact_packs(bucket, by_pack)
+
+    def compact_bucket(self, bucket: str) -> None:
+        """Free the space of the deleted blobs, including those that an earlier process deleted."""
+        self._sparse_packs.pop(bucket, None)
+        self._compact_packs(bucket, self._index.list_packs(bucket))
+
+    def has_sparse_packs(self, bucket: str) -> bool:
+        """Return whether the last deletion or compaction in bucket has left space to be freed."""
+        return bool(self._sparse_packs.get(bucket))
+
+    def _compact_packs(self, bucket: str, packs: Iterable[int]) -> None:
+        self._sparse_packs[bucket].update(packs)
         for pack in self._sparse_packs[bucket].copy():
             if self._compact_pack(bucket, pack):
                 self._sparse_packs[bucket].remove(pack)
@@ -162,8 +174,11 @@ class BlobWriter:
             return False  # A failed read has removed blobs from locations that were not deleted.
         if 2 * (live_bytes := sum(each.size for each in locations)) > indexed_size:
             return True
-        if 2 * live_bytes > shutil.disk_usage(self._layout.root).free:
-            return False
+        if not self._has_space(live_bytes):
+            with suppress(OSError):
+                deallocate_gaps(path, [(each.digest, each.offset, each.size) for each in locations], indexed_size)
+            if not self._has_space(live_bytes):
+                return False
         try:
             content = path.read_bytes() if locations else b""
         except OSError:  # A read or the scrub reports the damage, as it does that of a corrupt blob.
@@ -179,6 +194,9 @@ class BlobWriter:
         path.unlink(missing_ok=True)
         return True
 
+    def _has_space(self, byte_count: int) -> bool:
+        return 2 * byte_count <= shutil.disk_usage(self._layout.root).free
+
     def delete_migrated_files(self) -> None:
         """Delete the files of ROOT_BUCKET whose blobs are in another bucket by now."""
         if migrated := self._index.list_duplicated_digests(ROOT_BUCKET):
@@ -192,5 +210,6 @@ class BlobWriter:
             pack, size = self._idle_packs[bucket].pop()
             if self._layout.get_path(bucket, pack).stat().st_size == size:
                 return pack, size
+            self._open_packs.discard(pack)
         self.create_bucket(bucket)
         return secrets.randbits(47) + 1, 0

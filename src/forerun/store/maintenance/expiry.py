@@ -25,13 +25,20 @@ class ExpiredFiles:
         """
         expired = await self._list_references(replace(job, has_expired_files=False), sealed_digests, lost_digests)
         expired -= await self._list_references(job, sealed_digests, lost_digests)
-        result_bucket = get_result_bucket(job)
-        for bucket in await self._storage.select_existing_buckets([result_bucket, get_parent_bucket(result_bucket)]):
+        for bucket in await self._list_buckets(job):
             if digests := expired & await self._storage.list_digests(bucket):
                 async with self._replica.open_bucket(bucket), self._fence.fence_bucket(bucket):
                     # A later job with the same id can have the same submission bucket, but not while this one exists.
                     if job in await self._catalog.list_jobs():
                         await self._storage.delete_blobs(bucket, digests)
+
+    async def free_space(self, job: JobRecord) -> bool:
+        """Return whether the packs of job no longer hold the space of its deleted files."""
+        return all([await self._storage.compact_bucket(bucket) for bucket in await self._list_buckets(job)])
+
+    async def _list_buckets(self, job: JobRecord) -> list[str]:
+        result_bucket = get_result_bucket(job)
+        return await self._storage.select_existing_buckets([result_bucket, get_parent_bucket(result_bucket)])
 
     async def _list_references(self, job: JobRecord, sealed_digests: list[bytes], lost: set[bytes]) -> set[bytes]:
         references: set[bytes] = set()

@@ -117,8 +117,8 @@ class Repairer:
         async def repair_job(key: int) -> None:
             try:
                 with self.record_failed_writes():
-                    await self._repair_job(*self.jobs[key])
-                if self.has_ended(key):
+                    is_space_freed = await self._repair_job(*self.jobs[key])
+                if is_space_freed and self.has_ended(key):
                     self._incomplete_keys.remove(key)
             except (ForerunError, OSError) as error:
                 errors.append(error)
@@ -179,14 +179,15 @@ class Repairer:
         for table in (self._cursors, self._fingerprints, self._lost_digests, self._lost_cut_digests):
             table.pop(bucket, None)
 
-    async def _repair_job(self, job: JobRecord, sealed_digests: list[bytes]) -> None:
+    async def _repair_job(self, job: JobRecord, sealed_digests: list[bytes]) -> bool:
+        """Return False if expired files of job still take space."""
         bucket = get_result_bucket(job)
         has_ended = job.state != "running"
         fingerprint = sha256(
             b"%d:%b" % (job.run, b"".join(sealed_digests)) + b"expired" * job.has_expired_files
         ).digest()
         if has_ended and self._fingerprints.get(bucket) == fingerprint:
-            return
+            return True
         if bucket not in self._cursors:
             await self._storage.create_bucket(bucket)
             self._cursors[bucket] = ReferenceCursor(self._catalog, self._replica.read_blobs)
@@ -202,11 +203,14 @@ class Repairer:
         await cursor.visit_new_references(job, sealed_digests, repair_blobs)
         if has_undeleted_files:  # The repair has found out which of its lists are lost.
             await self._expired_files.delete_files(job, sealed_digests, self.get_lost_digests(job))
+        if job.has_expired_files and not await self._expired_files.free_space(job):
+            return False
         is_damaged = any(map(self._storage.damage.is_repair_requested, (bucket, get_parent_bucket(bucket))))
         if has_ended and not is_damaged:
             fingerprint += _LOSS_MARKER if bucket in self._lost_digests else b""
             await self._storage.write_fingerprint(bucket, fingerprint)
             self._fingerprints[bucket] = fingerprint
+        return True
 
     async def _forget_freed_losses(self, job: JobRecord, cursor: ReferenceCursor) -> None:
         bucket = get_result_bucket(job)
