@@ -88,6 +88,27 @@ def test_autoscaler_refuses_bad_options_and_backs_off_from_failing_workers(slurm
     assert {state for state, _ in slurm.list_ended_jobs(slurm_directory)} == {"FAILED"}
 
 
+def test_allocations_do_not_depend_on_the_callers_environment_or_on_a_banner(slurm_directory, empty_cluster, tmp_path):
+    for name in "sbatch", "squeue":
+        (tmp_path / name).write_text(f'#!/bin/sh\necho "== Research cluster =="\nexec {shutil.which(name)} "$@"\n')
+        (tmp_path / name).chmod(0o755)
+    variables = {"SQUEUE_STATES": "FAILED", "SBATCH_ARRAY_INX": "1-9", "SLURM_MEM_PER_NODE": "100"}
+    environment = os.environ | variables | {"PATH": f"{tmp_path}:{os.environ['PATH']}", "TMPDIR": str(slurm_directory)}
+    command = "autoscale", "slurm", "--cluster", empty_cluster.directory, "--max-workers=2"
+    command += "--worker-options", WORKER_OPTIONS, "--"
+    for option in "--arr=1-3", "-N2":
+        assert "omit the sbatch option" in run_forerun(*command, option, expected_status=2).stderr
+    job_file = write_job_file(tmp_path / "job.jsonl", [SHORT_TASK | {"cpus": 4, "memory_mb": 1500}])
+
+    with (
+        Client(empty_cluster.directory) as client,
+        start_forerun(*command, "--ntasks=4", "--mem-per-cpu=500", cwd=slurm_directory, env=environment),
+    ):
+        assert client.wait(client.submit(job_file), timeout_s=TIMEOUT_S).state == "succeeded"
+        assert {(worker.slots, worker.memory_mb) for worker in client.get_status().workers} == {(4, 1600)}
+        assert len(slurm.list_queued_states()) <= 2
+
+
 def test_idle_worker_exits_unless_work_waits_for_a_second_domain(empty_cluster, tmp_path):
     def start_worker(name, *options):
         paths = "--config", empty_cluster.directory, "--data-dir", tmp_path / name, "--listen-host=127.0.0.1"
