@@ -1,5 +1,7 @@
 # Changing the membership of a running cluster
 
+[membership-merging.md](membership-merging.md) replaced two rules of this entry: that the greatest version wins, and that silence means a stopped store.
+
 ## The problem
 
 The stores and schedulers were a list in four JSON files. A new address needed an edit of `authority.json`, new files on every machine and a full stop of about 20 s.

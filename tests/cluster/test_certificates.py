@@ -12,6 +12,7 @@ from forerun import Client
 from forerun.cluster import certificates, provision
 from forerun.cluster.local import LocalCluster
 from forerun.cluster.provision import PORTS_PER_STORE, issue_certificates
+from forerun.net.tls import Role
 from tests.harness.cluster import ProcessCluster
 from tests.harness.network import LoopbackNetwork
 from tests.harness.support import TIMEOUT_S, run_forerun, wait_until, write_job_file
@@ -75,6 +76,18 @@ def test_warning_names_the_nodes_that_use_an_expiring_certificate(cluster, tmp_p
     assert [scrape_remaining_days(cluster, name) for name in ("store-0", "scheduler-0")] == [61, 59]
     shutil.copy(cluster.config_directory / "worker.json", separate_file)
     wait_until(lambda: not list_expiring_nodes(cluster))
+
+
+def test_running_client_loads_its_renewed_certificate(cluster, tmp_path):
+    path = cluster.config_directory / "client.json"
+    valid_content = path.read_bytes()
+    with provision.lock_definition(cluster.config_directory) as definition:
+        provision.write_json_file(path, definition.create_config(Role.CLIENT, validity_days=-0.5))
+    cluster.start_nodes(*cluster.stores, bootstrap=True)
+    with Client(path) as client:
+        wait_until(lambda: all("expired" in store.detail for store in client.get_status().stores))
+        path.write_bytes(valid_content)
+        wait_until(lambda: all(store.state == "ready" for store in client.get_status().stores))
 
 
 @pytest.mark.parametrize("has_expired_authority", [False, True], ids=["certificates", "authorities"])

@@ -1,5 +1,6 @@
 """add-scheduler, remove-scheduler and move-store on a local cluster. tests/faults has several machines."""
 
+import asyncio
 import shutil
 from functools import partial
 
@@ -8,10 +9,12 @@ import pytest
 from forerun import Client
 from forerun.cluster import changes
 from forerun.cluster.ports import reserve_ports
-from forerun.cluster.provision import create_cluster_files
+from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files
 from forerun.config import load_cluster_config
 from forerun.errors import InvalidInputError
 from forerun.net.tls import Role
+from tests.cluster.test_store_space import run_small_stores
+from tests.harness.coroutines import run_async
 from tests.harness.support import run_forerun, wait_until, write_job_file
 
 
@@ -58,6 +61,18 @@ def test_local_cluster_changes_while_it_runs_and_while_it_is_stopped(start_clust
     check_cluster("third", ["extra"])
     with Client(unused_file) as client:
         assert client.get_report("first").state == "succeeded"
+
+
+@run_async
+async def test_store_is_moved_while_every_disk_is_full(tmp_path, require_mount_namespaces):
+    async with run_small_stores(tmp_path, 1) as (cluster, disks):
+        for disk in disks:
+            disk.fill_space(0)
+        address = f"127.0.0.1:{reserve_ports(tmp_path, PORTS_PER_STORE)[0]}"
+        arguments = "cluster", "move-store", "store-1", address, "--cluster", cluster.config_directory
+        await asyncio.to_thread(run_forerun, *arguments)
+        assert load_cluster_config(cluster.config_directory, Role.STORE).get_member("store-1").address == address
+        await asyncio.to_thread(cluster.wait_for_exits, "store-1")
 
 
 @pytest.mark.parametrize(

@@ -8,11 +8,13 @@ from itertools import count
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from forerun.cluster import changes
 from forerun.cluster.ports import reserve_ports
-from forerun.cluster.provision import PORTS_PER_STORE, issue_certificates
+from forerun.cluster.provision import PORTS_PER_STORE, lock_definition, write_membership_files
 from forerun.config import load_cluster_config
+from forerun.net.membership import decode_membership
 from forerun.net.rpc import RpcClient
 from forerun.net.tls import Role
 from forerun.sink.protocol import SaveMembership
@@ -21,7 +23,7 @@ from tests.faults.recorder import retry_operation
 from tests.faults.test_crashes import PROCESS_FAULTS, wait_until_used
 from tests.faults.test_partitions import partition_hosts
 from tests.harness.cluster import LaunchOptions
-from tests.harness.support import run_forerun, wait_until
+from tests.harness.support import run_forerun, wait_until, write_job_file
 
 
 class Operator:
@@ -36,6 +38,10 @@ class Operator:
     def run_command(self, *arguments, **options):
         with self._cluster.network.enter_host("operator"):
             return run_forerun("cluster", *arguments, "--cluster", self.directory, **options)
+
+    def renew_certificates(self):
+        with self._cluster.network.enter_host("operator"):
+            return run_forerun("cluster", "renew", self.directory)
 
     def define_process(self, name):
         """Return the name and the address of a process on a new host, which runs the node name with the new files."""
@@ -118,7 +124,11 @@ def test_interrupted_move_leaves_one_majority_and_is_completed_by_its_repetition
         successor, address = operator.define_process("store-0")
         informed = {"store-2", successor, "operator", "extra"}
 
+        save_membership = changes._save_membership
+
         async def inform_one_store(config):
+            if not config.get_membership().version:  # The change is not signed yet.
+                return await save_membership(config)
             partition_hosts(cluster, informed, {*cluster.nodes, *load.client_names, "observer"} - informed)
             with closing(RpcClient(config.get_member("store-2").address, config.credentials, Role.STORE)) as store:
                 await store.call(SaveMembership(), bytes, None)
@@ -127,10 +137,13 @@ def test_interrupted_move_leaves_one_majority_and_is_completed_by_its_repetition
         monkeypatch.setattr(changes, "_save_membership", inform_one_store)
         with cluster.network.enter_host("operator"), pytest.raises(KeyboardInterrupt):
             changes.change_membership(operator.directory, partial(changes.move_store, "store-0", address))
+        assert "no majority of stores answers" in operator.renew_certificates().stderr
         assert address not in (operator.directory / "store.json").read_text()
 
         # Even with the record and a copy of the disk, the successor and store-2 must not outvote the other two.
-        issue_certificates(operator.directory)
+        with lock_definition(operator.directory) as definition:
+            stores = decode_membership(pending := definition.pending_membership).stores
+            write_membership_files(operator.directory, replace(definition, stores=stores, signed_membership=pending))
         cluster.copy_disk("store-0").rename(cluster.get_data_dir(successor))
         cluster.start_nodes(successor)
         wait_until(lambda: cluster.count_messages(successor, "waiting for store-1"))
@@ -210,11 +223,87 @@ def test_offline_move_is_refused_while_a_store_is_paused(open_cluster):
         assert load_cluster_config(operator.directory).get_membership().version == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no packet distinguishes a partition from a power loss")
 def test_offline_move_of_a_majority_is_refused_while_it_is_cut_off(open_cluster):
     with open_cluster(namespaces=True, scheduler_count=1, worker_count=0) as cluster:
         operator = Operator(cluster)
         partition_hosts(cluster, {"operator"}, set(cluster.nodes))
-        for name, expected_status in ("store-0", 0), ("store-1", 2):
-            address = operator.define_process(name)[1]
-            operator.run_command("move-store", name, address, "--offline", expected_status=expected_status)
+        arguments = "move-store", "store-0", operator.define_process("store-0")[1], "--offline"
+        for options in [], ["--without=store-0", "--without=store-1"]:
+            assert "store-2 at" in operator.run_command(*arguments, *options, expected_status=2).stderr
+        assert load_cluster_config(operator.directory).get_membership().version == 0
+
+
+def test_stores_that_ran_during_their_offline_move_set_their_writes_aside(open_cluster):
+    with open_cluster(namespaces=True, scheduler_count=1, worker_count=0) as cluster:
+        operator, client = Operator(cluster), cluster.connect_client("extra")
+        retry_operation(client.submit_job, "before", generate_tasks("before"))
+        successors = {name: operator.define_process(name) for name in ("store-1", "store-2")}
+        processes = [process for process, _ in successors.values()]
+        cluster.kill_nodes("store-0")
+        partition_hosts(cluster, {"operator", "store-0", *processes}, {*successors, "extra", "observer", "scheduler-0"})
+        for name, (process, address) in successors.items():
+            operator.run_command("move-store", name, address, "--offline", "--without=store-1", "--without=store-2")
+            cluster.copy_disk(name).rename(cluster.get_data_dir(process))
+        retry_operation(client.submit_job, "forked", generate_tasks("forked"))
+        cluster.start_nodes("store-0", options=["--config", operator.directory])
+        cluster.start_nodes(*processes)
+        wait_until(lambda: all(cluster.count_messages(process, "ready as incarnation") for process in processes))
+        cluster.network.heal_partitions()
+        cluster.wait_for_exits(*successors)
+
+        for name in successors:
+            (copy,) = cluster.get_data_dir(name).glob("set-aside/*")
+            location = f"{cluster.network.get_address(name)}:{copy}"
+            wait_until(lambda: any(location in notice.text for notice in cluster.get_status().notices))  # noqa: B023
+            assert "forked" in run_forerun("salvage", copy).stdout
+
+
+def test_old_copy_of_the_authority_signs_nothing_without_the_stores_and_undoes_nothing(open_cluster, tmp_path):
+    with open_cluster(scheduler_count=1, worker_count=0) as cluster:
+        operator = Operator(cluster)
+        files = {
+            name: shutil.copy(operator.run_command("add-user", name, "--role=admin").stdout.strip(), tmp_path)
+            for name in ("alice", "bob")
+        }
+        backup = shutil.copytree(operator.directory, tmp_path / "backup")
+        operator.run_command("revoke", "alice")
+        cluster.kill_nodes(*cluster.nodes)
+        arguments = "cluster", "revoke", "bob", "--cluster", backup
+        assert "nothing has changed" in run_forerun(*arguments, expected_status=3).stderr
+        assert run_forerun(*arguments, "--offline").stdout.startswith("not yet in effect: before any store starts")
+        cluster.start_nodes(*cluster.nodes, options=["--config", backup])
+        cluster.wait_until_ready()
+        for file in files.values():
+            assert "has been revoked" in run_forerun("status", "--cluster", file, expected_status=2).stderr
+
+
+def test_files_from_an_old_copy_of_the_authority_have_the_membership_of_the_stores(open_cluster, tmp_path):
+    with open_cluster(scheduler_count=1, worker_count=0) as cluster:
+        operator = Operator(cluster)
+        renewed, extended = (shutil.copytree(operator.directory, tmp_path / name) for name in ("renewed", "extended"))
+        operator.run_command("add-user", "alice", "--role=reader")
+        operator.run_command("revoke", "alice")
+        operator.move_store("store-0")
+        cluster.wait_for_exits("store-0")
+        run_forerun("cluster", "renew", renewed)
+        assert load_cluster_config(renewed, Role.STORE).stores == load_cluster_config(operator.directory).stores
+        file = run_forerun("cluster", "add-user", "alice", "--role=reader", "--cluster", extended).stdout.strip()
+        run_forerun("status", "--cluster", file)
+
+
+def test_scheduler_and_earlier_file_follow_an_offline_move_of_every_store(open_cluster, tmp_path):
+    with open_cluster(scheduler_count=1, worker_count=2) as cluster:
+        operator, earlier_file = Operator(cluster), shutil.copy(cluster.config_directory / "client.json", tmp_path)
+        job_file = write_job_file(tmp_path / "job.jsonl", [{"id": "task", "synthetic": {}}])
+        cluster.kill_nodes(*cluster.stores)
+        successors = {name: operator.define_process(name) for name in cluster.stores}
+        for name, (process, address) in successors.items():
+            operator.run_command("move-store", name, address, "--offline")
+            cluster.get_data_dir(name).rename(cluster.get_data_dir(process))
+        cluster.start_nodes(*(process for process, _ in successors.values()))
+        wait_until(lambda: cluster.count_messages("scheduler-0", "adopted version") == 3)
+        cluster.wait_until_ready()
+
+        run_forerun("submit", job_file, "--job-id=job", "--cluster", operator.directory)
+        run_forerun("status", "job", "--cluster", earlier_file)
+        run_forerun("wait", "job", "--cluster", earlier_file)

@@ -1,6 +1,7 @@
 """forerun cluster: local clusters, and the configuration of multi-machine ones."""
 
 import asyncio
+import sys
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -21,7 +22,7 @@ from forerun.cluster import changes, users
 from forerun.cluster.certificates import DEFAULT_VALIDITY_DAYS
 from forerun.cluster.local import READY_TIMEOUT_S, LocalCluster
 from forerun.cluster.options import ClusterOptions
-from forerun.cluster.provision import add_bucket, create_cluster_files, issue_certificates
+from forerun.cluster.provision import AUTHORITY_FILE_NAME, add_bucket, create_cluster_files, issue_certificates
 from forerun.cluster.readiness import wait_for_rejoin
 from forerun.cluster.state import STATE_FILE_NAME
 from forerun.config import load_cluster_config
@@ -44,6 +45,10 @@ AddressArgument = Annotated[
     str | None, typer.Argument(metavar="[HOST[:PORT]]", help="Default in a local cluster: any free port.")
 ]
 OfflineOption = Annotated[bool, typer.Option("--offline", help="Every store is stopped: only write the files.")]
+WithoutOption = Annotated[
+    list[str] | None,
+    typer.Option("--without", metavar="STORE", help="With --offline: it is stopped, but its machine does not reply."),
+]
 ValidDaysOption = Annotated[int, typer.Option(min=1, max=3650, help="Days until the certificates expire.")]
 BucketOption = Annotated[
     str | None, typer.Option(metavar="s3://BUCKET/PREFIX", help="Keep large files there, instead of on the stores.")
@@ -133,34 +138,45 @@ def add_cluster_bucket(
 @app.command("renew")
 def renew_certificates(directory: Directory, valid_days: ValidDaysOption = DEFAULT_VALIDITY_DAYS) -> None:
     """Issue new certificates, also after their expiry. Running nodes load them from their files."""
+    _refresh_membership(directory)
     issue_certificates(directory, valid_days)
 
 
 @app.command("add-scheduler")
 def add_scheduler(
-    name: NameArgument, directory: AuthorityOption, address: AddressArgument = None, offline: OfflineOption = False
+    name: NameArgument,
+    directory: AuthorityOption,
+    address: AddressArgument = None,
+    offline: OfflineOption = False,
+    without: WithoutOption = None,
 ) -> None:
     """Add a scheduler while jobs run. A local cluster starts it; otherwise start it with the new scheduler.json."""
     address = _choose_address(directory, name, Role.SCHEDULER, address)
-    membership = _change_membership(directory, partial(changes.add_scheduler, name, address), offline)
-    _report_member(directory, membership, name, "scheduler.json")
+    membership = _change_membership(directory, partial(changes.add_scheduler, name, address), offline, without)
+    _report_member(directory, membership, name, "scheduler.json", offline)
 
 
 @app.command("remove-scheduler")
-def remove_scheduler(name: NameArgument, directory: AuthorityOption, offline: OfflineOption = False) -> None:
+def remove_scheduler(
+    name: NameArgument, directory: AuthorityOption, offline: OfflineOption = False, without: WithoutOption = None
+) -> None:
     """Remove a scheduler while jobs run. It exits, and the others take over its partitions."""
-    _change_membership(directory, partial(changes.remove_scheduler, name), offline)
-    print(f"removed {name}")
+    _change_membership(directory, partial(changes.remove_scheduler, name), offline, without)
+    print(_describe_remaining_steps(directory, offline) or f"removed {name}")
 
 
 @app.command("move-store")
 def move_store(
-    name: NameArgument, directory: AuthorityOption, address: AddressArgument = None, offline: OfflineOption = False
+    name: NameArgument,
+    directory: AuthorityOption,
+    address: AddressArgument = None,
+    offline: OfflineOption = False,
+    without: WithoutOption = None,
 ) -> None:
     """Give a store a new address while jobs run. Its process exits, and a local cluster starts it there."""
     address = _choose_address(directory, name, Role.STORE, address)
-    membership = _change_membership(directory, partial(changes.move_store, name, address), offline)
-    _report_member(directory, membership, name, "store.json and etcd/")
+    membership = _change_membership(directory, partial(changes.move_store, name, address), offline, without)
+    _report_member(directory, membership, name, "store.json and etcd/", offline)
 
 
 @app.command("add-user")
@@ -171,18 +187,22 @@ def add_user(
     valid_days: ValidDaysOption = DEFAULT_VALIDITY_DAYS,
 ) -> None:
     """Write a connection file for a named user, and print its path."""
+    _refresh_membership(directory)
     print(users.add_user(directory, name, role, valid_days))
 
 
 @app.command("revoke")
-def revoke_user(name: NameArgument, directory: AuthorityOption, offline: OfflineOption = False) -> None:
+def revoke_user(
+    name: NameArgument, directory: AuthorityOption, offline: OfflineOption = False, without: WithoutOption = None
+) -> None:
     """Make every node refuse a user's certificates. The name `client` revokes every copy of client.json."""
     users.check_user_exists(directory, name)
     try:
-        _change_membership(directory, partial(changes.revoke_user, name), offline)
-    finally:  # Without a majority of stores it takes effect too, and `recover` then needs the new client.json.
+        _change_membership(directory, partial(changes.revoke_user, name), offline, without)
+    finally:  # An interrupted change may take effect too, and `recover` then needs the new client.json.
         users.discard_revoked_file(directory, name)
-    print(f"revoked {name}" + f"; {directory / 'client.json'} has a new key" * (name == User().name))
+    outcome = _describe_remaining_steps(directory, offline) or f"revoked {name}"
+    print(outcome + f"; {directory / 'client.json'} has a new key" * (name == User().name))
 
 
 def _find_local_cluster(directory: Path) -> LocalCluster | None:
@@ -197,19 +217,43 @@ def _choose_address(directory: Path, name: str, role: Role, address: str | None)
     return address
 
 
-def _change_membership(directory: Path, edit: changes.Edit, is_offline: bool) -> Membership:
+def _refresh_membership(directory: Path) -> None:
+    """Certificates must be issuable before the first start, and after the stores' own have expired."""
+    if not changes.refresh_membership(directory) and not _find_local_cluster(directory):
+        print(
+            f"no majority of stores answers, so this uses the membership in {directory / AUTHORITY_FILE_NAME}. "
+            "If that is from before a move-store or a revoke, repeat this command once the stores run",
+            file=sys.stderr,
+        )
+
+
+def _change_membership(directory: Path, edit: changes.Edit, is_offline: bool, excluded: list[str] | None) -> Membership:
+    if excluded and not is_offline:
+        raise InvalidInputError("--without needs --offline")
     if cluster := _find_local_cluster(directory):
         return cluster.change_membership(edit)
     if is_offline:
-        changes.check_stores_stopped(directory)
+        changes.check_stores_stopped(directory, excluded or ())
     return changes.change_membership(directory, edit, is_offline)
 
 
-def _report_member(directory: Path, membership: Membership, name: str, file_names: str) -> None:
+def _describe_remaining_steps(directory: Path, is_offline: bool) -> str:
+    """Return an empty string if the change is in effect. A local cluster's nodes read the files in directory."""
+    if not is_offline or _find_local_cluster(directory):
+        return ""
+    return (
+        f"not yet in effect: before any store starts, copy store.json and etcd/ from {directory} to every store, "
+        "and scheduler.json to every scheduler"
+    )
+
+
+def _report_member(directory: Path, membership: Membership, name: str, file_names: str, is_offline: bool) -> None:
     member = membership.find_member(name)
     assert member
     print(name, member.address)
     if (cluster := _find_local_cluster(directory)) is None:
+        if steps := _describe_remaining_steps(directory, is_offline):
+            print(steps)
         print(f"copy the new {file_names} from {directory} to that machine, and start {name} there")
     elif cluster.get_node(name).pid:
         cluster.wait_until_listening(name)

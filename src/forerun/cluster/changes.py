@@ -4,8 +4,8 @@ import asyncio
 import socket
 import sys
 import time
-from collections.abc import Callable
-from contextlib import closing, suppress
+from collections.abc import Callable, Collection
+from contextlib import closing
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -27,14 +27,15 @@ from forerun.config import ClusterConfig, check_member_counts
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.net.access import User
 from forerun.net.address import format_address, parse_address
-from forerun.net.membership import MEMBERSHIP_FORMAT, SIGNED_FORMAT, Member, Membership
+from forerun.net.membership import MEMBERSHIP_FORMAT, SIGNED_FORMAT, Member, Membership, merge_records
 from forerun.net.tls import Role
 from forerun.sink.client import SinkClient
-from forerun.sink.pool import OUTAGE_TIMEOUT_S, STORE_RETRY_INTERVAL_S, StorePool, retry_operation
+from forerun.sink.pool import OUTAGE_TIMEOUT_S, STORE_RETRY_INTERVAL_S, StorePool, exchange_membership, retry_operation
 from forerun.sink.protocol import SaveMembership
 from forerun.sink.quorum import compute_majority
 
 _CONNECTION_TIMEOUT_S = 2.5
+_OUTAGE_ADVICE = "Repeat this later, or stop every store and pass --offline"
 
 # Receives the present record with the next version. Returning it unchanged means that there is nothing to do.
 Edit = Callable[[Membership], Membership]
@@ -82,45 +83,95 @@ def revoke_user(name: str, membership: Membership) -> Membership:
 def change_membership(directory: Path, edit: Edit, is_offline: bool = False) -> Membership:
     """Return the new membership once a majority of stores has saved it. With is_offline, only write the files.
 
-    authority.json is written first, so no version is signed twice, and any later call completes an interrupted one.
     The nodes' files are written last, so no store starts at a new address before a majority refuses the old one.
+    Any later call completes an interrupted one.
     """
     with lock_definition(directory) as definition:
-        config = definition.create_config(Role.CLIENT, user=User(version=sys.maxsize))  # No change revokes this key.
-        config.credentials.tracker.adopt_record(definition.signed_membership)
+        config = _create_admin_config(definition)
         signed = asyncio.run(_sign_change(definition, config, edit, is_offline))
         config.credentials.tracker.adopt_record(signed)
-        membership = config.get_membership()
-        definition = replace(
-            definition, stores=membership.stores, schedulers=membership.schedulers, signed_membership=signed
-        )
-        write_definition(directory, definition)
         if not is_offline:
-            asyncio.run(_save_membership(config))
-        write_membership_files(directory, definition)
-        return membership
+            write_definition(directory, replace(definition, pending_membership=config.credentials.tracker.signed))
+            try:
+                asyncio.run(_save_membership(config))
+            except ClusterUnavailableError as error:
+                raise ClusterUnavailableError(f"the change is not complete; repeat this command: {error}") from None
+        _write_membership(directory, definition, config)
+        if is_offline:  # They may know no store's new address.
+            asyncio.run(exchange_membership(config))
+        return config.get_membership()
 
 
-def check_stores_stopped(directory: Path) -> None:
-    """The kernel accepts connections for a store that is paused or overloaded, although that answers no request."""
+def refresh_membership(directory: Path) -> bool:
+    """Write the membership of the stores' majority to the files. Return False if no majority answers."""
+    with lock_definition(directory) as definition:
+        try:
+            asyncio.run(_save_membership(config := _create_admin_config(definition), timeout_s=0))
+        except ClusterUnavailableError:
+            return False
+        _write_membership(directory, definition, config)
+        return True
+
+
+def check_stores_stopped(directory: Path, excluded: Collection[str]) -> None:
+    """Only a refused connection shows that a store is stopped. The operator states it for the stores in excluded.
+
+    The kernel accepts connections for a store that is paused or overloaded, although that answers no request.
+    """
     with lock_definition(directory) as definition:
         stores = definition.stores
+    if unknown := set(excluded).difference(names := [store.name for store in stores]):
+        raise InvalidInputError(f"unknown store {min(unknown)!r}; the stores are {', '.join(names)}")
+    silent = []
     for store in stores:
-        with suppress(OSError), socket.create_connection(parse_address(store.address), _CONNECTION_TIMEOUT_S):
+        try:
+            socket.create_connection(parse_address(store.address), _CONNECTION_TIMEOUT_S).close()
+        except ConnectionRefusedError:
+            continue
+        except OSError:
+            silent.append(store)
+        else:
             raise InvalidInputError(f"--offline needs every store to be stopped, but {store.name} answers")
+    if unconfirmed := [f"{store.name} at {store.address}" for store in silent if store.name not in excluded]:
+        raise InvalidInputError(
+            f"no reply from the machine of {', '.join(unconfirmed)}, which may be running behind a network partition; "
+            "nothing has changed. If a majority of stores still runs, the jobs and results that it acknowledges from "
+            "now on may be absent afterwards. Make sure that each is stopped, and then add "
+            + " ".join(f"--without {store.name}" for store in silent)
+        )
+
+
+def _create_admin_config(definition: ClusterDefinition) -> ClusterConfig:
+    config = definition.create_config(Role.CLIENT, user=User(version=sys.maxsize))  # No change revokes this key.
+    config.credentials.tracker.adopt_record(merge_records(definition.signed_membership, definition.pending_membership))
+    return config
+
+
+def _write_membership(directory: Path, definition: ClusterDefinition, config: ClusterConfig) -> None:
+    membership = config.get_membership()
+    definition = replace(definition, stores=membership.stores, schedulers=membership.schedulers, pending_membership=b"")
+    definition = replace(definition, signed_membership=config.credentials.tracker.signed)
+    write_definition(directory, definition)
+    write_membership_files(directory, definition)
 
 
 async def _sign_change(definition: ClusterDefinition, config: ClusterConfig, edit: Edit, is_offline: bool) -> bytes:
     deadline = time.monotonic() + OUTAGE_TIMEOUT_S
     async with SinkClient(config) as sink:
         while True:
-            # The connections relay the stores' record, which is newer if authority.json comes from a backup.
+            if not is_offline:
+                try:
+                    await _save_membership(config)
+                except ClusterUnavailableError as error:
+                    raise ClusterUnavailableError(f"nothing has changed. {_OUTAGE_ADVICE}: {error}") from None
             statuses = await sink.get_store_statuses()
             if is_offline and (running := [each.name for each in statuses if each.state != "unreachable"]):
                 raise InvalidInputError(f"--offline needs every store to be stopped, but {running[0]} answers")
             current = config.get_membership()
-            if (edited := edit(unedited := replace(current, version=current.version + 1))) == unedited:
-                return config.credentials.tracker.signed
+            # Versions grow without the clock. It puts an offline change after those that an old authority.json lacks.
+            unedited = replace(current, version=max(current.version + 1, time.time_ns() // 1000))
+            if (edited := edit(unedited)) == unedited:
+                return b""
             check_member_counts(len(edited.stores), len(edited.schedulers))
             check_ports(edited.stores + edited.schedulers)
             # A store that serves has rejoined since its own move, so two moves cannot leave an old majority behind.
@@ -133,21 +184,27 @@ async def _sign_change(definition: ClusterDefinition, config: ClusterConfig, edi
                 states = ", ".join(f"{each.name} is {each.state}" for each in failed)
                 raise ClusterUnavailableError(
                     f"cannot move {moved[0]}: a majority of stores must serve without it, but {states}; "
-                    "nothing has changed. Repeat this later, or stop every store and pass --offline"
+                    f"nothing has changed. {_OUTAGE_ADVICE}"
                 )
             await asyncio.sleep(STORE_RETRY_INTERVAL_S)
 
 
-async def _save_membership(config: ClusterConfig) -> None:
-    rank = config.credentials.tracker.rank
+async def _save_membership(config: ClusterConfig, timeout_s: float = OUTAGE_TIMEOUT_S) -> None:
+    """Return once a majority of stores has saved the record of config, and that has all of their changes.
+
+    The connections relay the records in both directions.
+    """
     with closing(StorePool(config)) as pool:
-        save = partial(pool.run_on_majority, lambda link: link.call(SaveMembership(), bytes))
-        try:
-            ranks = await retry_operation(save, OUTAGE_TIMEOUT_S, STORE_RETRY_INTERVAL_S)
-        except ClusterUnavailableError as error:
-            raise ClusterUnavailableError(f"the change is not complete; repeat this command: {error}") from None
-    if set(ranks.values()) != {rank}:
-        raise ClusterUnavailableError("another copy of authority.json has changed the cluster; repeat this command")
+
+        async def save_record() -> None:
+            try:
+                await pool.run_on_majority(lambda link: link.call(SaveMembership(), bytes))
+            except ClusterUnavailableError:  # The stores may have moved, and any other node knows where to.
+                await asyncio.gather(pool.open_connections(_CONNECTION_TIMEOUT_S), exchange_membership(config))
+                await pool.run_on_majority(lambda link: link.call(SaveMembership(), bytes))
+
+        save = partial(config.credentials.tracker.repeat_until_current, save_record)
+        await retry_operation(save, timeout_s, STORE_RETRY_INTERVAL_S)
 
 
 def _choose_scheduler_port(membership: Membership) -> int:

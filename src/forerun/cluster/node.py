@@ -8,6 +8,7 @@ import sys
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from pkgutil import resolve_name
+from typing import cast
 
 import uvloop
 from msgspec import Struct
@@ -29,6 +30,7 @@ _SERVERS = {
     Role.SCHEDULER: "forerun.scheduler.server:run_scheduler",
     Role.WORKER: "forerun.worker.server:run_worker",
 }
+_MOVED_STORE_HANDLER = "forerun.store.recovery.moved_store:set_own_writes_aside"
 
 
 class LaunchRequest(Struct):
@@ -80,10 +82,22 @@ class _RemovalListener:
                 connection.close()
 
 
+async def _serve_until_removal(config: ClusterConfig, node: NodeConfig) -> None:
+    if node.role == Role.WORKER:
+        await resolve_name(_SERVERS[node.role])(config, node)
+        return
+    member, server = config.get_member(node.name), asyncio.create_task(resolve_name(_SERVERS[node.role])(config, node))
+    config.credentials.tracker.add_listener(_listener := _RemovalListener(config, node.name, server))
+    try:
+        await server
+    except asyncio.CancelledError:
+        if node.role != Role.STORE or cast(asyncio.Task[None], asyncio.current_task()).cancelling():
+            raise
+        await resolve_name(_MOVED_STORE_HANDLER)(config, member, node.data_dir)
+
+
 async def _serve_until_signal(config: ClusterConfig, node: NodeConfig) -> None:
-    task = asyncio.create_task(resolve_name(_SERVERS[node.role])(config, node))
-    if node.role != Role.WORKER:
-        config.credentials.tracker.add_listener(_listener := _RemovalListener(config, node.name, task))
+    task = asyncio.create_task(_serve_until_removal(config, node))
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
     renewals = asyncio.create_task(follow_renewals(config))

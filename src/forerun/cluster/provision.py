@@ -32,7 +32,7 @@ from forerun.errors import InvalidInputError
 from forerun.locks import hold_lock_file
 from forerun.net.access import User
 from forerun.net.address import format_address, parse_address
-from forerun.net.membership import Member, Membership, decode_membership
+from forerun.net.membership import Member, Membership, decode_membership, merge_records
 from forerun.net.tls import Credentials, Role
 
 FIRST_STORE_PORT = 7400
@@ -52,19 +52,25 @@ class ClusterDefinition(Struct, kw_only=True):
     authority: Authority
     etcd_authority: Authority
     bucket: str = ""
-    signed_membership: bytes = b""  # As in ClusterConfig.
+    signed_membership: bytes = b""  # As in ClusterConfig. A majority of stores has saved it, but may have a later one.
+    pending_membership: bytes = b""  # Of an interrupted change. It enters no other file until a majority has saved it.
     users: dict[str, User] = {}  # By name, apart from that of client.json. Revoked ones stay.
 
     def get_membership(self) -> Membership:
         signed = self.signed_membership
         return decode_membership(signed) if signed else Membership(0, self.stores, self.schedulers)
 
+    def get_user_version(self) -> int:
+        """Return the version for a new certificate. A pending revocation may have reached some nodes."""
+        signed = merge_records(self.signed_membership, self.pending_membership)
+        return decode_membership(signed).version if signed else 0
+
     def create_config(
         self, role: Role, validity_days: float = DEFAULT_VALIDITY_DAYS, user: User | None = None
     ) -> ClusterConfig:
         """Return a configuration with a new key. The user of a client defaults to that of client.json."""
         if role == Role.CLIENT:
-            user = user or User(version=self.get_membership().version)
+            user = user or User(version=self.get_user_version())
         return ClusterConfig(
             cluster_id=self.cluster_id,
             role=role,

@@ -1,4 +1,4 @@
-"""Lets a running node take over a renewed certificate or a newer membership from its configuration file."""
+"""Lets a running process take over a renewed certificate or a newer membership from its configuration file."""
 
 import asyncio
 import logging
@@ -15,7 +15,7 @@ logger = logging.getLogger(__name__)
 
 async def follow_renewals(config: ClusterConfig) -> None:
     """Run until cancelled. Ignores a file that is missing or incomplete, or belongs to another cluster or role."""
-    while config.path:
+    while config.path and not config.path.is_fifo():  # A pipe can be read only once.
         await asyncio.sleep(RENEWAL_POLL_INTERVAL_S)
         with suppress(InvalidInputError):
             latest = await asyncio.to_thread(load_cluster_config, config.path, config.role)

@@ -19,7 +19,7 @@ def add_user(directory: Path, name: str, role: UserRole, validity_days: int = DE
         membership, existing = definition.get_membership(), definition.users.get(name)
         if existing and existing.role != role and not existing.is_revoked(membership):
             raise InvalidInputError(f"user {name!r} has the role {existing.role}; to change it, revoke the user first")
-        user = User(name, role, membership.version)
+        user = User(name, role, definition.get_user_version())
         write_definition(directory, replace(definition, users=definition.users | {name: user}))
         return write_user_file(directory, definition, user, validity_days)
 
@@ -33,8 +33,7 @@ def check_user_exists(directory: Path, name: str) -> None:
 def discard_revoked_file(directory: Path, name: str) -> None:
     """Delete the file of a revoked user. client.json gets a new key instead, because `--cluster DIR` uses it."""
     with lock_definition(directory) as definition:
-        membership = definition.get_membership()
         if name == User().name:
-            write_user_file(directory, definition, User(version=membership.version), DEFAULT_VALIDITY_DAYS)
-        elif definition.users[name].is_revoked(membership):
+            write_user_file(directory, definition, User(version=definition.get_user_version()), DEFAULT_VALIDITY_DAYS)
+        elif definition.users[name].is_revoked(definition.get_membership()):
             get_user_path(directory, name).unlink(missing_ok=True)

@@ -27,7 +27,7 @@ from forerun.net.framing import (
     encode_frame,
     encode_membership_frame,
 )
-from forerun.net.membership import Membership, MembershipTracker, compute_rank
+from forerun.net.membership import Membership, MembershipTracker, compute_digest
 from forerun.net.reader_set import ReaderSet
 
 T = TypeVar("T")
@@ -74,17 +74,17 @@ class Connection:
         self._closed_event = asyncio.Event()
         self._flushed_event = asyncio.Event()
         self._on_close: Callable[[], object] | None = None
-        self._peer_rank = b""  # Of the newest membership record that the peer has, or has been sent.
+        self._peer_digest = b""  # Of the membership record that was last sent or received.
 
-    def share_membership(self, peer_rank: bytes) -> None:
-        """From now on, send the tracker's record whenever the peer lacks it."""
-        self._peer_rank = peer_rank
+    def share_membership(self, peer_digest: bytes) -> None:
+        """From now on, send the tracker's record whenever the peer may lack it."""
+        self._peer_digest = peer_digest
         self.tracker.connections.add(self)
         self.apply_membership(self.tracker.membership)
 
     def apply_membership(self, membership: Membership | None) -> None:
-        if self._peer_rank < self.tracker.rank:
-            self._peer_rank = self.tracker.rank
+        if self.tracker.digest not in (b"", self._peer_digest):
+            self._peer_digest = self.tracker.digest
             self.send_frame(encode_membership_frame(self.tracker.signed))
 
     def start(
@@ -291,7 +291,7 @@ class Connection:
         if payload[:1] != MEMBERSHIP_MARKER or len(payload) == 1:
             return self._reject_frame(decode_error)
         try:
-            self._peer_rank = max(self._peer_rank, compute_rank(signed := bytes(payload[1:])))
+            self._peer_digest = compute_digest(signed := bytes(payload[1:]))
             self.tracker.adopt_record(signed)
         except InvalidInputError as error:
             self._reject_frame(error)

@@ -12,7 +12,7 @@ from forerun.net.tls import Credentials, create_context
 
 T = TypeVar("T")
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 HANDSHAKE_TIMEOUT_S = 30.0
 LINK_TIMEOUT_S = 12
 
@@ -20,7 +20,7 @@ _GREETING_FORMAT = struct.Struct(">8sI")
 _MAX_GREETING_BYTES = 16 << 10
 _MAGIC = b"forerun\0"
 GREETING = _GREETING_FORMAT.pack(_MAGIC, PROTOCOL_VERSION)  # Begins the first TLS record in each direction.
-_RANK_MARKER = b"\0"  # Follows it with the rank of the membership record. Without a record, the list of stores does.
+_DIGEST_MARKER = b"\0"  # Follows it with the membership record's digest. Without a record, the list of stores does.
 
 
 class ProtocolVersionError(ConnectionError):
@@ -45,8 +45,8 @@ async def perform_handshake(
             await _complete_operation(sock, session, session.tls.do_handshake, step_limit)
             tracker = credentials.tracker
             connection = Connection(sock, session, peer_address, tracker)  # Refuses a certificate without a role.
-            store_list = "" if tracker.rank else credentials.store_list
-            session.tls.write(GREETING + (_RANK_MARKER + tracker.rank if tracker.rank else store_list.encode()))
+            store_list = "" if tracker.digest else credentials.store_list
+            session.tls.write(GREETING + (_DIGEST_MARKER + tracker.digest if tracker.digest else store_list.encode()))
             greeting = await _complete_operation(
                 sock, session, lambda: session.tls.read(_MAX_GREETING_BYTES), step_limit
             )
@@ -110,7 +110,7 @@ async def _wait_readable(sock: socket.socket) -> None:
 
 
 def _parse_greeting(greeting: bytes, store_list: str) -> bytes:
-    """Return the rank of the peer's membership record."""
+    """Return the digest of the peer's membership record."""
     if len(greeting) < _GREETING_FORMAT.size or not greeting.startswith(_MAGIC):
         raise ConnectionError(f"invalid greeting {greeting[:32]!r}")
     _, version = _GREETING_FORMAT.unpack_from(greeting)
@@ -118,8 +118,8 @@ def _parse_greeting(greeting: bytes, store_list: str) -> bytes:
         raise ProtocolVersionError(
             f"the peer uses wire protocol version {version}; this release uses version {PROTOCOL_VERSION}"
         )
-    if greeting.startswith(GREETING + _RANK_MARKER):
-        return greeting.removeprefix(GREETING + _RANK_MARKER)
+    if greeting.startswith(GREETING + _DIGEST_MARKER):
+        return greeting.removeprefix(GREETING + _DIGEST_MARKER)
     peer_list = greeting[_GREETING_FORMAT.size :].decode(errors="replace")
     if peer_list and store_list and peer_list != store_list:
         raise StoreListError(

@@ -1,13 +1,14 @@
 """The membership record: who the stores and schedulers are, and which users are revoked.
 
-The cluster's CA signs each version, so any process may relay it, and the greatest version wins. On every connection,
-a process sends a record that its peer lacks before any further frame. journal/membership.md has the design.
+The cluster's CA signs each version, so any process may relay it. A version replaces another only if it contains all of
+its changes; otherwise both are kept and merged. On every connection, a process sends a record that its peer may lack
+before any further frame. journal/membership.md has the design.
 """
 
 import asyncio
 import logging
 import threading
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
@@ -16,10 +17,11 @@ from weakref import WeakSet
 
 from msgspec import Meta, Struct
 
-from forerun.atomic import open_atomically
 from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
+from forerun.locks import hold_lock_file
 from forerun.net.address import format_address, parse_address
+from forerun.spare_files import replace_file
 
 T = TypeVar("T")
 
@@ -52,31 +54,87 @@ class Membership(Struct, frozen=True):
 
 
 MEMBERSHIP_FORMAT = StoredFormat("membership", 1, Membership)
-SIGNED_FORMAT = StoredFormat("signed-membership", 1, tuple[bytes, bytes])  # An encoded Membership and its signature.
+# Each encoded Membership is followed by its signature. Format version 1 has exactly one.
+SIGNED_FORMAT = StoredFormat("signed-membership", 2, tuple[bytes, ...], oldest_version=1)
+
+_END_MARKER = b"end of the membership record"  # In a file, padding may follow the record.
+_RESERVED_BYTES = 16 << 10
+
+_SignedVersion = tuple[bytes, bytes]  # An encoded Membership and its signature.
 
 
 def decode_membership(signed: bytes) -> Membership:
-    """Does not verify the signature."""
-    return MEMBERSHIP_FORMAT.decode(SIGNED_FORMAT.decode(signed)[0])
+    """Does not verify the signatures."""
+    return _merge_memberships([MEMBERSHIP_FORMAT.decode(content) for content, _ in _split_record(signed)])
 
 
-def compute_rank(signed: bytes) -> bytes:
-    """Return a key that orders all records, even two that copies of authority.json have signed with one version."""
-    return signed and decode_membership(signed).version.to_bytes(8) + sha256(signed).digest()
+def merge_records(*records: bytes) -> bytes:
+    """Return the record with the changes of all records, whatever their order. Does not verify the signatures."""
+    versions = {each: MEMBERSHIP_FORMAT.decode(each[0]) for record in records for each in _split_record(record)}
+    kept: list[_SignedVersion] = []
+    for each in sorted(versions, key=lambda each: (versions[each].version, each), reverse=True):
+        if not any(_contains_changes(versions[other], versions[each]) for other in kept):
+            kept.append(each)
+    return SIGNED_FORMAT.encode(tuple(part for each in kept for part in each)) if kept else b""
 
 
-def verify_signature(signed: bytes, ca_certificate: str) -> None:
+def compute_digest(signed: bytes) -> bytes:
+    return signed and sha256(signed).digest()
+
+
+def _split_record(signed: bytes) -> list[_SignedVersion]:
+    if not signed:
+        return []
+    if not (parts := SIGNED_FORMAT.decode(signed)) or len(parts) % 2:
+        raise InvalidInputError(f"the membership record has {len(parts)} parts; expected pairs of them")
+    return list(zip(parts[::2], parts[1::2], strict=True))
+
+
+def _list_node_changes(membership: Membership) -> dict[str, tuple[int, str]]:
+    """Return the version of each node's last change, and its address. A removal has the record's version."""
+    members = membership.stores + membership.schedulers
+    removals = dict.fromkeys(membership.removed_schedulers, (membership.version, ""))
+    return removals | {member.name: (member.version, member.address) for member in members}
+
+
+def _contains_changes(membership: Membership, other: Membership) -> bool:
+    nodes, revoked_users = _list_node_changes(membership), membership.revoked_users
+    return all(nodes.get(name, (-1, "")) >= change for name, change in _list_node_changes(other).items()) and all(
+        revoked_users.get(name, 0) >= version for name, version in other.revoked_users.items()
+    )
+
+
+def _merge_memberships(memberships: list[Membership]) -> Membership:
+    """Take the latest change of each node and user. The first of memberships is the newest."""
+    changes = sorted(item for each in memberships for item in _list_node_changes(each).items())
+    latest = dict(changes)
+
+    def select_latest(members: list[Member]) -> list[Member]:
+        selected = {each.name: each for each in members if latest[each.name] == (each.version, each.address)}
+        return [selected[name] for name in dict.fromkeys(each.name for each in members) if name in selected]
+
+    return Membership(
+        memberships[0].version,
+        select_latest([store for each in memberships for store in each.stores]),
+        # Two copies of authority.json may each have removed the last scheduler of the other.
+        select_latest([member for each in memberships for member in each.schedulers]) or memberships[0].schedulers,
+        sorted({name for each in memberships for name in each.removed_schedulers}),
+        dict(sorted(item for each in memberships for item in each.revoked_users.items())),
+    )
+
+
+def _verify_signatures(versions: Collection[_SignedVersion], ca_certificate: str) -> None:
     # Imported on demand, so that nodes start sooner.
     from cryptography import x509
     from cryptography.exceptions import InvalidSignature
     from cryptography.hazmat.primitives.asymmetric import ec
     from cryptography.hazmat.primitives.hashes import SHA256
 
-    content, signature = SIGNED_FORMAT.decode(signed)
     key = x509.load_pem_x509_certificate(ca_certificate.encode()).public_key()
     assert isinstance(key, ec.EllipticCurvePublicKey)
     try:
-        key.verify(signature, content, ec.ECDSA(SHA256()))
+        for content, signature in versions:
+            key.verify(signature, content, ec.ECDSA(SHA256()))
     except InvalidSignature:
         raise InvalidInputError("the membership record has no valid signature of this cluster's CA") from None
 
@@ -90,17 +148,17 @@ class MembershipRelay(MembershipListener, Protocol):
 
 
 class MembershipTracker:
-    """The newest record that the user of one configuration has seen. Use it from one event loop at a time."""
+    """Merges the records that the user of one configuration sees. Use it from one event loop at a time."""
 
     def __init__(self, ca_certificate: str) -> None:
         self.membership: Membership | None = None  # None until a record is known.
         self.signed = b""
-        self.rank = b""
+        self.digest = b""
         self.connections = WeakSet[MembershipRelay]()
         self._listeners = WeakSet[MembershipListener]()
         self._ca_certificate = ca_certificate
         self._path: Path | None = None
-        self._saved = b""
+        self._saved: bytes | None = None  # What this process has written.
         self._save_lock = threading.Lock()
         self._waiters: set[asyncio.Future[None]] = set()
 
@@ -109,22 +167,16 @@ class MembershipTracker:
         self._listeners.add(listener)
 
     def restore_record(self, configured: bytes, path: Path) -> None:
-        """Start with the newer of configured and the record at path, and save every later one there."""
-        self._set_record(configured)
+        """Start with the changes of configured and of the record at path, and save every later one there."""
+        self._set_record(merge_records(configured))
         with suppress(OSError, InvalidInputError):  # The peers replace a missing or damaged file.
-            saved = path.read_bytes()
-            if compute_rank(saved) > self.rank:
-                verify_signature(saved, self._ca_certificate)
-                self._set_record(saved)
-            self._saved = saved
+            self._merge_record(path.read_bytes().partition(_END_MARKER)[0])
         self._path = path
 
     def adopt_record(self, signed: bytes) -> None:
-        """Apply and relay signed if it is newer. Raises InvalidInputError if it is malformed or forged."""
-        if compute_rank(signed) <= self.rank:
+        """Apply and relay any new changes of signed. Raises InvalidInputError if it is malformed or forged."""
+        if not self._merge_record(signed):
             return
-        verify_signature(signed, self._ca_certificate)
-        self._set_record(signed)
         assert self.membership
         logger.info("adopted version %d of the membership", self.membership.version)
         threading.Thread(target=self._save_or_log).start()
@@ -135,14 +187,14 @@ class MembershipTracker:
                 waiter.set_result(None)
 
     def save_record(self) -> bytes:
-        """Return a rank that is durable, and at least that at the time of the call. Blocks, and raises OSError."""
+        """Make the changes up to this call durable, and return the saved record's digest. Blocks; raises OSError."""
         with self._save_lock:
             if self._path and (signed := self.signed) != self._saved:
                 self._path.parent.mkdir(parents=True, exist_ok=True)
-                with open_atomically(self._path) as file:
-                    file.write(signed)
+                with hold_lock_file(self._path.with_suffix(".lock"), None, keeps_file=True):  # Clients share the file.
+                    replace_file(self._path, signed + _END_MARKER, _RESERVED_BYTES)
                 self._saved = signed
-            return compute_rank(self._saved)
+            return compute_digest(self._saved or b"")
 
     async def wait_for_change(self) -> None:
         self._waiters.add(waiter := asyncio.get_running_loop().create_future())
@@ -154,17 +206,25 @@ class MembershipTracker:
     async def repeat_until_current(self, query: Callable[[], Awaitable[T]]) -> T:
         """Return the result of a query of the members during which no newer record arrived."""
         while True:
-            rank = self.rank
+            digest = self.digest
             result = await query()
-            if rank == self.rank:
+            if digest == self.digest:
                 return result
+
+    def _merge_record(self, signed: bytes) -> bool:
+        """Return whether signed has new changes."""
+        if (merged := merge_records(self.signed, signed)) == self.signed:
+            return False
+        _verify_signatures(set(_split_record(merged)).difference(_split_record(self.signed)), self._ca_certificate)
+        self._set_record(merged)
+        return True
 
     def _set_record(self, signed: bytes) -> None:
         if signed:
-            self.membership, self.signed, self.rank = decode_membership(signed), signed, compute_rank(signed)
+            self.membership, self.signed, self.digest = decode_membership(signed), signed, compute_digest(signed)
 
     def _save_or_log(self) -> None:
         try:
             self.save_record()
-        except OSError as error:
+        except (OSError, InvalidInputError) as error:
             logger.info("cannot save the membership to %s: %s", self._path, error)

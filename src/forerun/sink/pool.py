@@ -7,6 +7,7 @@ import math
 import random
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
+from contextlib import closing, suppress
 from typing import Any, TypeVar, overload
 
 from msgspec import Struct
@@ -14,6 +15,7 @@ from msgspec import Struct
 from forerun.concurrency import BackgroundTasks, discard_tasks
 from forerun.config import ClusterConfig
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError, InvalidInputError
+from forerun.messages.certificates import GetCertificateExpiries
 from forerun.net.membership import Member, Membership
 from forerun.net.rpc import InternalError, PeerUnreachableError, RpcClient
 from forerun.net.tls import Credentials, Role
@@ -32,6 +34,7 @@ _MIN_SUSPICION_TIMEOUT_S = 0.3
 _MAX_SUSPICION_TIMEOUT_S = 2.0
 MAX_LAGGING_OPERATIONS = 32  # For each store: operations that continue after a majority has finished them.
 _DISCONNECTION_TIMEOUT_S = 5.0
+_DISCOVERY_INTERVAL_S = 2.5
 # A long poll or an upload can run for hours between two failures. Those further apart than this are separate outages.
 _MAX_FAILURE_INTERVAL_S = 60.0
 
@@ -120,6 +123,8 @@ class StorePool:
         self._outage_timeout_s = outage_timeout_s
         self._preference = random.sample(list(self.links.values()), len(self.links))  # Spreads callers over stores.
         self._lagging = {name: BackgroundTasks() for name in self.links}
+        self._config = config
+        self._discovery = BackgroundTasks()
         config.credentials.tracker.add_listener(self)
 
     def apply_membership(self, membership: Membership) -> None:
@@ -130,7 +135,7 @@ class StorePool:
                 link.client.change_address(member.address)
 
     def close(self) -> None:
-        for tasks in self._lagging.values():
+        for tasks in (*self._lagging.values(), self._discovery):
             tasks.close()
         for link in self.links.values():
             link.close()
@@ -170,6 +175,7 @@ class StorePool:
         try:
             while True:
                 if all(link.is_suspected for link in attempts.values()):
+                    self._discover_stores()
                     now = time.monotonic()
                     if now > deadline and not any(map(self._may_reply, attempts.values())):
                         raise _create_outage_error(failures.items())
@@ -220,6 +226,13 @@ class StorePool:
         finally:
             discard_tasks(tasks.values())
 
+    def _discover_stores(self) -> None:
+        """Every store that a client knows may have moved."""
+        is_cut_off = all(link.is_suspected for link in self.links.values())
+        if is_cut_off and self._config.role is Role.CLIENT and not len(self._discovery):
+            self._discovery.add_task(asyncio.create_task(exchange_membership(self._config)))
+            self._discovery.add_task(asyncio.create_task(asyncio.sleep(_DISCOVERY_INTERVAL_S)))
+
     def _may_reply(self, link: StoreLink) -> bool:
         """A store that is only slow is no outage."""
         return link.is_transferring or time.monotonic() - link.served_at < self._outage_timeout_s
@@ -253,6 +266,17 @@ class StorePool:
                 else:
                     results[name] = task.result()
         return results
+
+
+async def exchange_membership(config: ClusterConfig) -> None:
+    """Relay the membership record to and from the schedulers that answer."""
+
+    async def call_scheduler(member: Member) -> None:
+        client = RpcClient(member.address, config.credentials, Role.SCHEDULER)
+        with closing(client), suppress(ForerunError):
+            await client.call(GetCertificateExpiries(), dict[str, float], _DISCOVERY_INTERVAL_S)
+
+    await asyncio.gather(*map(call_scheduler, config.get_membership().schedulers))
 
 
 def is_transient(error: BaseException | None) -> bool:

@@ -47,7 +47,7 @@ class GetStoreTime(Struct, tag=True):
 
 
 class SaveMembership(Struct, tag=True):
-    """Answered by the rank of the store's membership record, once that is durable. The connection relays the record."""
+    """Answered by the digest of the store's membership record, once that is durable. The connection relays it."""
 
 
 class ListJobs(Struct, tag=True):

@@ -64,6 +64,8 @@ async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
     program = await asyncio.to_thread(find_etcd)
     with suppress(OSError):
         await asyncio.to_thread(MemberDirectories(node.data_dir).vacate_full_disk)
+    with suppress(OSError):  # Reserves the space for later records.
+        await asyncio.to_thread(config.credentials.tracker.save_record)
     async with AsyncExitStack() as stack:
         bucket = await stack.enter_async_context(open_bucket(config))
         load_legacy = partial(load_legacy_copy, MemberDirectories(node.data_dir))
@@ -299,6 +301,7 @@ class _Store:
             self._blobs.space.get_usage(),
             self._recovery.set_aside_paths,
             self._objects.describe_problem() if self._objects else "",
+            self._recovery.set_aside_locations,
         )
 
     async def _get_job(self, request: protocol.GetJob) -> protocol.JobProgress:

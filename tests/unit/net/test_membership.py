@@ -1,14 +1,25 @@
 import asyncio
 from contextlib import nullcontext
+from functools import partial, reduce
+from itertools import permutations, product
 
 import pytest
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+from forerun.cluster import changes
 from forerun.cluster.certificates import create_authority, issue_credentials, sign_content
 from forerun.errors import AccessDeniedError
 from forerun.net.access import READERS, User, UserRole
-from forerun.net.membership import MEMBERSHIP_FORMAT, SIGNED_FORMAT, Member, Membership, MembershipTracker
+from forerun.net.membership import (
+    MEMBERSHIP_FORMAT,
+    SIGNED_FORMAT,
+    Member,
+    Membership,
+    MembershipTracker,
+    decode_membership,
+    merge_records,
+)
 from forerun.net.rpc import PeerUnreachableError, RpcClient, RpcServer
 from forerun.net.tls import Role
 
@@ -18,7 +29,7 @@ class GetVersion(Struct, tag=True):
 
 
 def sign_record(authority, version, address="127.0.0.1:1", **fields):
-    content = MEMBERSHIP_FORMAT.encode(Membership(version, [Member("store-0", address)], [], **fields))
+    content = MEMBERSHIP_FORMAT.encode(Membership(version, [Member("store-0", address, version=version)], [], **fields))
     return SIGNED_FORMAT.encode((content, sign_content(authority, content)))
 
 
@@ -51,6 +62,49 @@ async def test_two_records_with_one_version_converge(network):
     assert trackers[0].membership == trackers[1].membership
 
 
+async def test_later_record_of_another_copy_of_the_authority_undoes_no_revocation(network):
+    *trackers, client = start_service(network)
+    trackers[0].adopt_record(sign_record(network.authority, 1, revoked_users={"alice": 1}))
+    trackers[1].adopt_record(sign_record(network.authority, 2, revoked_users={"bob": 2}))
+    await client.call(GetVersion(), int, None)
+    assert [tracker.membership.revoked_users for tracker in trackers] == [{"alice": 1, "bob": 2}] * 2
+
+
+def test_every_order_of_every_three_changes_on_any_branches_gives_one_record_with_all_of_them():
+    edits = [
+        partial(changes.move_store, "store-0", "127.0.0.2:7400"),
+        partial(changes.move_store, "store-1", "127.0.0.3:7400"),
+        partial(changes.add_scheduler, "added", "127.0.0.1:7430"),
+        partial(changes.remove_scheduler, "scheduler-0"),
+        partial(changes.revoke_user, "alice"),
+        partial(changes.revoke_user, "bob"),
+    ]
+    stores = [Member(f"store-{index}", f"127.0.0.1:{7400 + 3 * index}") for index in range(3)]
+    initial = Membership(0, stores, [Member(f"scheduler-{index}", f"127.0.0.1:{7420 + index}") for index in range(2)])
+
+    def encode_record(membership):
+        return SIGNED_FORMAT.encode((MEMBERSHIP_FORMAT.encode(membership), b"signature"))
+
+    for selected, parents in product(permutations(edits, 3), product(range(1), range(2), range(3))):
+        history, expected = [initial], initial
+        for version, (edit, parent) in enumerate(zip(selected, parents, strict=True), 1):
+            history.append(edit(replace(history[parent], version=version)))
+            expected = edit(replace(expected, version=version))
+        (merged,) = {reduce(merge_records, order, b"") for order in permutations(map(encode_record, history[1:]))}
+        membership = decode_membership(merged)
+        assert replace(membership, schedulers=[]) == replace(expected, schedulers=[])
+        assert set(membership.schedulers) == set(expected.schedulers)
+        successor = encode_record(replace(membership, version=4))
+        assert merge_records(merged, successor) == successor
+
+
+def test_record_of_format_version_1_is_restored(network, tmp_path):
+    signed = sign_record(network.authority, 1, revoked_users={"alice": 1})
+    (tmp_path / "membership").write_bytes(msgpack.encode(("signed-membership", 1, SIGNED_FORMAT.decode(signed))))
+    (tracker := MembershipTracker(network.authority.certificate)).restore_record(b"", tmp_path / "membership")
+    assert tracker.signed == signed
+
+
 async def test_record_of_another_authority_closes_the_connection(network, tmp_path):
     store_tracker, client_tracker, client = start_service(network)
     store_tracker.adopt_record(sign_record(network.authority, 1))
@@ -68,7 +122,7 @@ def test_saved_record_is_restored_unless_any_byte_is_damaged(network, tmp_path):
         return tracker
 
     (tracker := restore_tracker()).adopt_record(saved := sign_record(network.authority, 2))
-    assert tracker.save_record() == tracker.rank == restore_tracker().rank
+    assert tracker.save_record() == tracker.digest == restore_tracker().digest
     for index in range(len(saved)):
         path.write_bytes(saved[:index] + bytes([saved[index] ^ 0x10]) + saved[index + 1 :])
         assert restore_tracker().signed == configured

@@ -151,7 +151,11 @@ def _list_space_notices(stores: Sequence[StoreStatus]) -> Iterator[Notice]:
 def _list_set_aside_notices(stores: Sequence[StoreStatus]) -> Iterator[Notice]:
     for store in stores:
         for path in store.set_aside_paths:
-            text = f"{store.name} has set aside writes that this history lacks; on its machine: forerun salvage"
+            if location := store.set_aside_locations.get(path):
+                text = f"a store that has moved has set aside writes that this history lacks in {location}; "
+                text += f"run forerun salvage there, and then, on the machine of {store.name}: rm -r"
+            else:
+                text = f"{store.name} has set aside writes that this history lacks; on its machine: forerun salvage"
             yield Notice("set-aside", f"{text} {shlex.quote(path)}", [store.name])
 
 

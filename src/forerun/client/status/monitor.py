@@ -20,6 +20,7 @@ from forerun.client.status.failures import FailureLog, summarize_causes
 from forerun.client.status.notices import CLIENT_NAME, describe_incidents
 from forerun.client.status.report import Report, build_report
 from forerun.client.status.steps import read_step_summaries
+from forerun.cluster.renewal import follow_renewals
 from forerun.concurrency import discard_tasks, run_until_first
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
@@ -33,6 +34,7 @@ from forerun.net.membership import Membership
 from forerun.net.rpc import RpcClient
 from forerun.net.tls import Role
 from forerun.sink.client import SinkClient
+from forerun.sink.pool import exchange_membership
 from forerun.sink.quorum import compute_majority
 from forerun.sink.records import Action, JobRecord, PartitionSummary, StoreStatus
 
@@ -66,6 +68,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
         self._repeat_until_current = config.credentials.tracker.repeat_until_current
         self.apply_membership(config.get_membership())
         config.credentials.tracker.add_listener(self)
+        self._renewals = asyncio.create_task(follow_renewals(config))
 
     def apply_membership(self, membership: Membership) -> None:
         previous = {client.address: client for client in self.schedulers.values()}
@@ -80,6 +83,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
         await self.close()
 
     async def close(self) -> None:
+        self._renewals.cancel()
         for scheduler in self.schedulers.values():
             scheduler.close()
         await self.sink.close()
@@ -89,7 +93,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
     async def open_connections(self) -> None:
         """If every store has moved since the connection file was written, a scheduler relays their addresses."""
         if all(store.state == "unreachable" for store in await self.sink.get_store_statuses()):
-            await self.call_schedulers(GetStatus(job_key=0), SchedulerStatus)
+            await exchange_membership(self._config)
 
     async def call_schedulers(self, request: Struct, reply_type: type[T]) -> list[T]:
         """Return the replies of the schedulers that answer in time."""

@@ -1,4 +1,4 @@
-"""The requests of `forerun recover`. A store answers them in every state."""
+"""The requests of `forerun recover`, which a store answers in every state, and those of a store that has moved."""
 
 import os
 
@@ -23,3 +23,15 @@ class OverrideStart(Struct, tag=True):
     excluded_stores: list[str]
     chosen_head: Head | None = None
     request_id: str = field(default_factory=lambda: os.urandom(16).hex())
+
+
+class CheckHistory(Struct, tag=True):
+    """Answered by whether the history of the stores' majority has every change of the copy with head."""
+
+    head: Head
+
+
+class ReportSetAsideCopy(Struct, tag=True):
+    """Answered once the store has durably noted a copy that a moved store has set aside."""
+
+    location: str  # HOST:PATH

@@ -9,14 +9,15 @@ from typing import NoReturn
 from forerun.errors import ClusterUnavailableError
 from forerun.net.access import ADMINS, User
 from forerun.net.rpc import RpcServer
+from forerun.net.tls import Role
 from forerun.store import tables
 from forerun.store.actions import create_action
 from forerun.store.blob_service import BlobService
 from forerun.store.commands import RecordRecovery
 from forerun.store.ordering.service import OrderingService
 from forerun.store.ordering.table import RecordReader, Snapshot
-from forerun.store.recovery.protocol import CopySummary, DescribeCopy, OverrideStart
-from forerun.store.set_aside import list_set_aside_copies
+from forerun.store.recovery.protocol import CheckHistory, CopySummary, DescribeCopy, OverrideStart, ReportSetAsideCopy
+from forerun.store.set_aside import list_set_aside_copies, read_copy_locations, write_copy_location
 from forerun.text import format_quantity
 
 _LISTING_INTERVAL_S = 2.0
@@ -25,6 +26,7 @@ _LISTING_INTERVAL_S = 2.0
 class RecoveryService:
     def __init__(self, data_dir: Path, ordering: OrderingService, blobs: BlobService) -> None:
         self.set_aside_paths: list[str] = []
+        self.set_aside_locations: dict[str, str] = {}
         self._data_dir = data_dir
         self._ordering = ordering
         self._blobs = blobs
@@ -33,11 +35,14 @@ class RecoveryService:
     def register_handlers(self, server: RpcServer) -> None:
         server.register(DescribeCopy, lambda _: self._describe_copy(), ADMINS)
         server.register_with_user(OverrideStart, self._override_start, ADMINS)
+        server.register(CheckHistory, self._check_history, {Role.STORE})
+        server.register(ReportSetAsideCopy, self._record_copy_location, {Role.STORE})
 
     async def list_copies_continuously(self) -> NoReturn:
         """`status` must not wait for the disk, and the operator may delete a copy at any time."""
         while True:
             with suppress(OSError):
+                self.set_aside_locations = await asyncio.to_thread(read_copy_locations, self._data_dir)
                 self.set_aside_paths = list(map(str, await asyncio.to_thread(list_set_aside_copies, self._data_dir)))
             await asyncio.sleep(_LISTING_INTERVAL_S)
 
@@ -49,6 +54,18 @@ class RecoveryService:
                     await self._ordering.records.run_command(self._unrecorded[0])
                     del self._unrecorded[0]
             await asyncio.sleep(_LISTING_INTERVAL_S)
+
+    async def _check_history(self, request: CheckHistory) -> bool:
+        """A copy of the running generation may be ahead of this store, but only by commands that etcd has ordered."""
+        await self._ordering.records.read_records()
+        head = self._ordering.records.take_snapshot(self._ordering.exchange.report.generation).head
+        return head.generation_id == request.head.generation_id or head.contains_changes(request.head)
+
+    async def _record_copy_location(self, request: ReportSetAsideCopy) -> None:
+        try:
+            await asyncio.to_thread(write_copy_location, self._data_dir, request.location)
+        except OSError as error:
+            raise ClusterUnavailableError(f"cannot record the copy at {request.location}: {error}") from error
 
     async def _describe_copy(self) -> CopySummary:
         report, snapshot = await self._ordering.inspect_copy()
