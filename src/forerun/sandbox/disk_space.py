@@ -9,7 +9,6 @@ from forerun.sandbox import linux
 from forerun.sandbox.deleted_files import DeletedFiles
 
 SPACE_ERRORS = (errno.EDQUOT, errno.ENOSPC)
-MARKER_NAME = "disk-full"  # Beside the scratch directory. A supervisor that finds the disk full sets its mtime.
 
 # Each pair is for bytes and inodes. The disk counts as full below a share of what was free at the command's start.
 _RESERVE_FRACTION = 1 / 16
@@ -20,6 +19,7 @@ _MIN_SAMPLE_INTERVAL_S, _MAX_SAMPLE_INTERVAL_S = 0.001, 0.1
 _UNLIMITED = 1 << 62
 
 _SHARED_MEMORY = "/dev/shm"
+_MARKER_PREFIX = "forerun-disk-full-"
 _PROBE_NAME = "probe"
 _MIN_PROBE_BYTES = 128 << 10
 _MAX_PROBE_BYTES = 4 << 20  # A filesystem may refuse this much of a write at once, and leave that quota unused.
@@ -33,6 +33,18 @@ def measure_free_space(path: int | str | os.PathLike[str]) -> tuple[int, int]:
         status.f_bavail * status.f_frsize if status.f_blocks else _UNLIMITED,
         status.f_favail if status.f_files else _UNLIMITED,
     )
+
+
+def _open_marker(parent: str, device: int) -> int:
+    """Open the directory whose mtime a supervisor of any worker and user sets when it finds device full."""
+    path = f"{parent}/{_MARKER_PREFIX}{device}"
+    with suppress(FileExistsError):
+        os.mkdir(path)
+    fd = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+    if os.fstat(fd).st_mode & 0o777 != 0o777:
+        with suppress(PermissionError):  # Its creator is about to.
+            os.chmod(fd, 0o1777)
+    return fd
 
 
 class _SpaceGauge:
@@ -61,9 +73,12 @@ class DiskMonitor:
     """A disk stays full until something frees space. So check_space precedes whatever does, and sets is_full."""
 
     def __init__(self, execution_directory: str) -> None:
-        scratch_directory = os.path.dirname(execution_directory)
-        os.makedirs(path := f"{os.path.dirname(scratch_directory)}/{MARKER_NAME}", exist_ok=True)
-        self._fd = os.open(path, os.O_RDONLY)
+        data_directory = os.path.dirname(os.path.dirname(execution_directory))
+        self._fd = os.open(data_directory, os.O_RDONLY)
+        try:
+            self._marker_fd = _open_marker(_SHARED_MEMORY, os.fstat(self._fd).st_dev)
+        except OSError:
+            self._marker_fd = _open_marker(data_directory, 0)
         self._directory_fd = os.open(execution_directory, os.O_PATH)
         self._may_have_quota = linux.may_have_quota(self._fd)
         self._memory_gauge: _SpaceGauge | None = None
@@ -81,7 +96,7 @@ class DiskMonitor:
         self.is_over_quota = False
         self.refused_bytes = 0
         self._is_marked = False
-        self._marked_at_ns = os.stat(self._fd).st_mtime_ns
+        self._marked_at_ns = os.stat(self._marker_fd).st_mtime_ns
         self._disk_gauge = _SpaceGauge(self._fd)
         self._probed_at = time.monotonic()
         self.check_space(skips_probe=True)
@@ -94,12 +109,12 @@ class DiskMonitor:
             if is_disk_full := disk_remaining_s < 0 or (not skips_probe and self._is_write_refused()):
                 self.is_over_quota = disk_remaining_s >= 0
                 with suppress(OSError):  # A copy-on-write filesystem may lack the space even for this.
-                    os.utime(self._fd, ns=(time.time_ns(),) * 2)
+                    os.utime(self._marker_fd)
             memory_remaining_s = self._memory_gauge.measure_remaining_s() if self._memory_gauge else _UNLIMITED
             if memory_remaining_s < 0:
                 self.full_directory = _SHARED_MEMORY
             remaining_s = min(remaining_s, disk_remaining_s, memory_remaining_s)
-            self._is_marked = is_disk_full or os.stat(self._fd).st_mtime_ns != self._marked_at_ns
+            self._is_marked = is_disk_full or os.stat(self._marker_fd).st_mtime_ns != self._marked_at_ns
             self.is_full |= bool(self.full_directory) or self._is_marked
         self.next_sample_at = time.monotonic() + max(remaining_s, _MIN_SAMPLE_INTERVAL_S)
         if not (skips_probe or self.is_full):

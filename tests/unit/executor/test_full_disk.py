@@ -6,6 +6,7 @@ import os
 import shlex
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -14,7 +15,7 @@ from forerun.messages.worker import ErrorKind
 from forerun.worker.command import share_lock
 from forerun.worker.request import ExecutionError
 from tests.images import create_base_layer, create_image
-from tests.unit.executor.harness import create_command
+from tests.unit.executor.harness import WAIT_FOR_TEST, create_command
 from tests.unit.executor.test_ignored_signals import I386_PROGRAM
 
 NAMESPACE_VARIABLE = "FORERUN_TEST_NAMESPACE"
@@ -89,6 +90,21 @@ def test_execution_beside_one_that_fills_the_disk_yields_no_result_and_gets_no_b
     assert worker.get_error(f"{FILL_BLOCKS}; rm filler; touch out").kind == ErrorKind.OUT_OF_SPACE
     harness.wait_until(other.done)
     assert other.exception().kind == ErrorKind.WORKER_FAULT
+
+
+@use_small_disk
+def test_disk_that_a_command_of_another_worker_has_filled_briefly_yields_no_result(harness, monkeypatch):
+    patch_launcher(monkeypatch, DISABLE_SAMPLING)
+    disk = mount_disk(harness)
+    first, second = (harness.start_worker(disk / name) for name in ("first", "second"))
+    task = harness.start_task(first.executor.run_request(create_command(f"{WAIT_FOR_TEST}; touch out")))
+    harness.wait_until(first.find_marker)
+    assert second.get_error(f"{FILL_BLOCKS}; rm filler; touch out").kind == ErrorKind.OUT_OF_SPACE
+    if marker := first.find_marker():
+        with suppress(FileNotFoundError):  # The supervisor may just have stopped the command.
+            marker.write_bytes(b"")
+    harness.wait_until(task.done)
+    assert task.exception().kind == ErrorKind.WORKER_FAULT
 
 
 @use_small_disk
