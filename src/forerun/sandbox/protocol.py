@@ -85,6 +85,7 @@ class Launch(NamedTuple):
     system_key: tuple[int, ...] = ()  # As in Root.
     directory_order: int = 0  # Listings are by name (1), the reverse (-1), or in the filesystem's order.
     devices: tuple[str, ...] = ()  # Of the host. They are added to /dev under their base names.
+    digests: tuple[tuple[str, bytes], ...] = ()  # By path in the sandbox. The script starts only if these files match.
 
 
 class ProcessResult(NamedTuple):

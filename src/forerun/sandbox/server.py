@@ -30,6 +30,7 @@ from forerun.sandbox.protocol import (
     encode_message,
 )
 from forerun.sandbox.spawning import CannotSuperviseError
+from forerun.sandbox.staged_files import check_digests
 from forerun.sandbox.supervisor import Supervisor
 from forerun.sandbox.trees import copy_tree
 
@@ -166,10 +167,12 @@ class _Session:
         )
         cleanup.callback(supervisor.kill_processes)
         supervisor.load_script()
-        if self._exchange_messages(END) and self._exchange_messages(result := self._run_script(supervisor)):
+        if self._exchange_messages(END) and self._exchange_messages(result := self._run_script(supervisor, launch)):
             self._exchange_messages(collector.collect_outputs(result))
 
-    def _run_script(self, supervisor: Supervisor) -> ProcessResult:
+    def _run_script(self, supervisor: Supervisor, launch: Launch) -> ProcessResult:
+        self._error_outcome = "io-error"
+        check_digests(launch, self._raise_if_closed)
         self._error_outcome, self._supervisor = "lost", supervisor
         try:
             return supervisor.run_script()

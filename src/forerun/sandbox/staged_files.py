@@ -75,5 +75,14 @@ class StagedFiles:
         return b""
 
 
+def check_digests(launch: Launch, check_cancellation: Callable[[], None]) -> None:
+    """In the sandbox, raise OSError unless the disk has the files of launch.digests intact."""
+    for path, digest in launch.digests:
+        with FileIO(path) as file:  # Cached pages would hide damage that the command may read after their eviction.
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        if hash_file(path, check_cancellation) != digest:
+            raise OSError(f"the staged file {path!r} is damaged")
+
+
 def _get_version(status: os.stat_result) -> tuple[int, ...]:
     return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns

@@ -90,7 +90,7 @@ class Executor:
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address, private_paths)
         self.sources = SourceResolver(self._config, self._cache, self._fetcher, self._hold_files, private_paths)
         self.small_tasks = SmallTaskRunner(self._cache, self.holds, self._fetcher, self._address)
-        self._command_runner = CommandRunner(self._cache, scratch_root)
+        self._command_runner = CommandRunner(self._cache, scratch_root, self._config.cluster_id)
         self._synthetic_runner = SyntheticTaskRunner(self._cache)
         self._background_tasks.start_task(self.holds.maintain_log())
         self._background_tasks.start_task(self.trees.release_idle_trees())

@@ -73,12 +73,12 @@ class _CopyRefusedError(Exception):
 class CommandRunner:
     """The commands of one worker have directories below root."""
 
-    def __init__(self, cache: BlobCache, root: Path) -> None:
+    def __init__(self, cache: BlobCache, root: Path, cluster_id: str) -> None:
         self.startup_window = StartupWindow()
         self._cache = cache
         self._root = root
         self._trees = SharedTrees(cache.directory, root)
-        self._stager = Stager(cache, self._trees)
+        self._stager = Stager(cache, self._trees, cluster_id)
         self._disk_shares = DiskShares(cache)
         self._sharing_jobs = LruCache[int, bool](_MAX_SHARING_JOB_COUNT)  # Those that had a _CopyRefusedError.
         self._changed_suffixes = LruCache[tuple[int, int], set[str]](_MAX_STEP_COUNT)  # By job and step.
@@ -290,6 +290,7 @@ class CommandRunner:
             link_names=tuple(spec.links),
             inline_bytes=request.inline_bytes,
             shared_paths=staging.shared_paths,
+            digests=staging.digests,
             directory_order=1 if DIRECTORY_ORDER in settings.filters else request.directory_order,
             copied_root=image.root if image and not method.has_overlay else "",
         )

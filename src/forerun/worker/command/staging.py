@@ -32,6 +32,7 @@ from forerun.sandbox.trees import (
 from forerun.worker.cache.blobs import MAX_FILES_ON_LOOP, BlobCache
 from forerun.worker.cache.disk import MOUNT_REMEDY
 from forerun.worker.command.copy_policy import CopyPolicy
+from forerun.worker.command.external_keys import KeyFilter
 from forerun.worker.command.layout import (
     DIRECTORY_MODE,
     DirectoryLayout,
@@ -80,12 +81,14 @@ class Staging(NamedTuple):
     entries: list[Entry]
     layers: list[str]
     shared_paths: tuple[str, ...] = ()
+    digests: tuple[tuple[str, bytes], ...] = ()
 
 
 class Stager:
     """Turns the files of one worker's executions into the entries and layers of their Launch."""
 
-    def __init__(self, cache: BlobCache, trees: SharedTrees) -> None:
+    def __init__(self, cache: BlobCache, trees: SharedTrees, cluster_id: str) -> None:
+        self._key_filter = KeyFilter(cache.directory, cluster_id)
         self._cache = cache
         self._trees = trees
         self._blob_prefix = f"{cache.directory.root}/"
@@ -128,6 +131,9 @@ class Stager:
         file_count = len(spec.files) + len(spec.links) + sum(len(each.files) + 1 for each in inputs)
         is_small = file_count + sum(len(each.files) for each in layouts) <= MAX_FILES_ON_LOOP
         files, layers, latest_input_ns = list_files() if is_small else await run_blocking(list_files)
+        files = await self._key_filter.remove_keys(files, spec.declared_files)
+        # What leaves through the network does so before an audit could notice that this worker's disk has damaged it.
+        digests = tuple((_get_path(file), file.digest) for file in files if file.digest) if spec.network else ()
         await wait_until_past(latest_input_ns)
         shared_files = {file for layer in layers for file in layer.files if _get_path(file) not in policy.changed_paths}
         optional_copies = self._select_optional_copies(shared_files, method, policy, holds)
@@ -144,7 +150,7 @@ class Stager:
         if size >= MIN_LAYER_BYTES:
             await self._make_room(size, policy.disk_share, request.slot, holds, preparation)
         layer_names = [await self._hold_layer(layer, method, holds) for layer in layers]
-        return Staging(entries, layer_names, tuple(map(_get_path, shared_files)))
+        return Staging(entries, layer_names, tuple(map(_get_path, shared_files)), digests)
 
     def _select_optional_copies(
         self, files: set[StagedFile], method: StagingMethod, policy: CopyPolicy, holds: AsyncExitStack
