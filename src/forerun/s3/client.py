@@ -281,11 +281,11 @@ class S3Client:
         return await self._presign("GET", location, headers, query, expires_s)
 
     async def presign_put(
-        self, location: S3Location, expires_s: int = _DEFAULT_EXPIRY_S, if_absent: bool = True
+        self, location: S3Location, expires_s: int = _DEFAULT_EXPIRY_S, content_md5: str | None = None
     ) -> PresignedRequest:
-        """With if_absent, the request replaces nothing, and its object has is_write_once."""
-        headers = {"If-None-Match": "*", _WRITE_ONCE_HEADER: "true"} if if_absent else {}
-        return await self._presign("PUT", location, headers, {}, expires_s)
+        """The request replaces nothing, unless content_md5 fixes its content."""
+        headers = {"Content-MD5": content_md5} if content_md5 else {"If-None-Match": "*"}
+        return await self._presign("PUT", location, headers | {_WRITE_ONCE_HEADER: "true"}, {}, expires_s)
 
     async def _put_data(self, location: S3Location, data: bytes, headers: _Fields, query: _Fields) -> str:
         if len(data) <= CHUNK_BYTES:

@@ -4,6 +4,7 @@ A store keeps each blob in a *bucket*, the unit of deletion. A job has two: its 
 the job has a key, and its *result bucket*. A blob in a submission bucket counts as present in its result buckets.
 A result bucket may have a *retained bucket* for the blobs of its cuts, which goes when the job succeeds.
 So does the *staging bucket* of a restored job, whose blobs count as present in its retained bucket.
+An append is uploaded to a submission bucket without a job, from which the stores link its blobs once they accept it.
 """
 
 from collections.abc import Iterable
@@ -53,6 +54,7 @@ class BlobSet(Struct):
         None  # One of inline that later jobs may adopt. That copies nothing if it has its own file.
     )
     staging: "BlobSet | None" = None  # The retained blobs of a restored job, for its staging bucket.
+    upload_bucket: Bucket | None = None  # Where an append was uploaded. This write makes that bucket garbage.
 
     @property
     def has_worker_sources(self) -> bool:
@@ -64,6 +66,7 @@ class PrepareUpload(Struct, tag=True):
 
     bucket: Bucket
     digests: DigestBatch
+    job_bucket: Bucket | None = None  # Of the job that an append extends. Its blobs are neither added nor reported.
 
 
 class HoldUploads(Struct, tag=True):

@@ -42,6 +42,7 @@ from forerun.sink.blob_protocol import (
 )
 from forerun.sink.objects.names import MIN_OBJECT_BYTES
 from forerun.sink.objects.reader import ObjectReader
+from forerun.sink.objects.repair import ObjectRepairer
 from forerun.sink.objects.submission import ObjectUpload, is_large_file
 from forerun.sink.objects.uploader import BlobLocations, ObjectUploader
 from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool, retry_operation, retry_write
@@ -76,6 +77,7 @@ class SinkBlobs:
         self._blob_client = BlobClient(credentials, Role.STORE, _BLOB_STALL_TIMEOUT_S)
         self._chains = UploadChains(credentials)
         self.objects = ObjectReader(self._blob_client, self._list_sources, self._has_bucket, outage_timeout_s)
+        self.object_repairer = ObjectRepairer(pool, self.objects, outage_timeout_s)
 
     def close(self) -> None:
         self._blob_client.close()
@@ -162,12 +164,13 @@ class SinkBlobs:
         blobs: Mapping[bytes, bytes | Path],
         reused_digests: Sequence[bytes] = (),
         retained: Mapping[bytes, bytes | Path] | None = None,
+        job_bucket: str | None = None,
     ) -> BlobSet:
         """reused_digests are blobs of other jobs that this one refers to as well. Only a restored job has retained."""
         bucket = get_submission_bucket(job_id, bucket_key)
 
         async def adopt_batch(digests: list[bytes]) -> None:
-            request = PrepareUpload(bucket, digests)
+            request = PrepareUpload(bucket, digests, job_bucket)
             replies = await self._pool.run_on_majority(lambda link: link.call(request, list[bytes]))
             # A committed blob is on a majority, so one of these stores has it, and supplies the others.
             if missing := set(digests).intersection(*replies.values()):
@@ -180,8 +183,18 @@ class SinkBlobs:
             await retry_write(self._outage_timeout_s, partial(adopt_batch, digests))
 
         await run_for_each(adopt_with_retries, split_batches(reused_digests, MAX_BATCH_BLOBS), _STREAM_COUNT)
-        staged = await self._stage_blobs(bucket, blobs, reused_digests)
+        staged = await self._stage_blobs(bucket, blobs, reused_digests, job_bucket)
         staged.staging = await self._stage_blobs(get_staging_bucket(bucket), retained) if retained else None
+        return staged
+
+    async def stage_append(
+        self, job: JobRecord, bucket_key: bytes, blobs: Mapping[bytes, bytes | Path], reused_digests: Sequence[bytes]
+    ) -> BlobSet:
+        """Like stage_submission. Writes nothing to the buckets of job, because the stores may refuse the append."""
+        job_bucket = get_submission_bucket(job.id, job.bucket_key)
+        staged = await self.stage_submission(job.id, bucket_key, blobs, reused_digests, job_bucket=job_bucket)
+        if staged.uploaded or staged.upload_lists:
+            staged.upload_bucket = get_submission_bucket(job.id, bucket_key)
         return staged
 
     async def restore_lost_blobs(
@@ -361,7 +374,11 @@ class SinkBlobs:
         return [link.address for link in self._pool.rank_links()]
 
     async def _stage_blobs(
-        self, bucket: str, blobs: Mapping[bytes, bytes | Path], adopted: Sequence[bytes] = ()
+        self,
+        bucket: str,
+        blobs: Mapping[bytes, bytes | Path],
+        adopted: Sequence[bytes] = (),
+        job_bucket: str | None = None,
     ) -> BlobSet:
         """Return blobs inline if they are small, and otherwise upload them to a majority. That has adopted already."""
         is_staging = bucket == get_staging_bucket(bucket)  # A full store refuses inline blobs even if it has them.
@@ -371,11 +388,14 @@ class SinkBlobs:
         if len(digests) > MAX_LISTED_UPLOADS:
             contents = map(UPLOAD_LIST_FORMAT.encode, split_batches(digests, MAX_LISTED_UPLOADS))
             lists = {sha256(data).digest(): data for data in contents}
-        await retry_write(self._outage_timeout_s, partial(self._upload_blobs, bucket, {**blobs, **lists}, ""))
+        upload = partial(self._upload_blobs, bucket, {**blobs, **lists}, "", job_bucket)
+        await retry_write(self._outage_timeout_s, upload)
         return BlobSet(upload_lists=list(lists)) if lists else BlobSet(uploaded=digests)
 
-    async def _upload_blobs(self, bucket: str, blobs: Mapping[bytes, bytes | Path], result_bucket: str) -> None:
-        """A store skips the blobs of which the job of result_bucket has an intact copy."""
+    async def _upload_blobs(
+        self, bucket: str, blobs: Mapping[bytes, bytes | Path], result_bucket: str, job_bucket: str | None = None
+    ) -> None:
+        """A store skips the blobs of which the job of result_bucket has an intact copy, and those in job_bucket."""
         # The first majority to answer receives the upload, and another store replaces one that fails.
         upload_limit = asyncio.Semaphore(self._pool.majority)
         preferred_links = self._pool.rank_links()[: self._pool.majority]  # An EarlyUploader has supplied these.
@@ -387,7 +407,7 @@ class SinkBlobs:
             async def prepare_batch(digests: list[bytes]) -> None:
                 if result_bucket:
                     digests = await link.call(VerifyBlobs(result_bucket, digests), list[bytes])
-                missing.extend(await link.call(PrepareUpload(bucket, digests), list[bytes]))
+                missing.extend(await link.call(PrepareUpload(bucket, digests, job_bucket), list[bytes]))
 
             async def send_blobs(digests: list[bytes]) -> None:
                 if digests:

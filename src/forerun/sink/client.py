@@ -112,18 +112,21 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         """Replace job with extended, which has compiled as its last append. Returns False if job is outdated."""
         blobs: dict[bytes, bytes | Path] = {**compiled.files, **compiled.blobs, extended.appends_digest: append_list}
         reused_digests = [digest for digest in compiled.manifest.file_digests if digest not in blobs]
-        if upload and (names := await upload.stage_objects(blobs, reused_digests)):
+        if upload and (names := await upload.stage_objects(blobs, reused_digests, job.key)):
             earlier = OBJECT_LIST_FORMAT.decode(await self.read_blob(job.objects.list_digest)) if job.objects else []
             objects, object_list = upload.encode_names(names, earlier)
             extended = replace(extended, objects=objects)
             blobs = {digest: each for digest, each in blobs.items() if digest not in names} | object_list
             reused_digests = [digest for digest in reused_digests if digest not in names]
-        staged = await self.blobs.stage_submission(job.id, job.bucket_key, blobs, reused_digests)
-        request = protocol.ExtendJob(extended, job.appends_digest, staged, deletion_revision, compiled.pin_sets)
-        try:
-            is_extended: bool = await self._pool.call_any(request, bool)
-        except MissingUploadError:
-            return False
+        bucket_key = compiled.manifest.content_digest  # Each try of this append has the same.
+        is_inline = can_send_inline(blobs) and not reused_digests
+        with nullcontext() if is_inline else self.blobs.hold_uploads(job.id, bucket_key):
+            staged = await self.blobs.stage_append(job, bucket_key, blobs, reused_digests)
+            request = protocol.ExtendJob(extended, job.appends_digest, staged, deletion_revision, compiled.pin_sets)
+            try:
+                is_extended: bool = await self._pool.call_any(request, bool)
+            except MissingUploadError:
+                return False
         if is_extended and upload:
             await upload.confirm_job(extended)
         return is_extended

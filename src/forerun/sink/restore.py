@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from forerun.concurrency import split_batches
 from forerun.errors import AccessDeniedError, BlobUnavailableError, InvalidInputError
 from forerun.sink.backup_archive import BackupArchive, DamagedBackupError, Index, SavedJob, identify_job
 from forerun.sink.backup_directory import BackupDirectory
@@ -17,9 +18,12 @@ from forerun.sink.blob_protocol import StoreFullError
 from forerun.sink.client import SinkClient
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.manifests import list_manifest_digests
+from forerun.sink.objects.names import parse_digests, parse_name
 from forerun.sink.protocol import JobVersion, LogEntry, Segment
 from forerun.sink.records import JobRecord
 from forerun.sink.retained import RetainedBlobFollower
+
+_OBJECTS_PER_CHECK = 128  # In an outage of the bucket, the first repair ends the restore.
 
 
 class _JobVersion(NamedTuple):
@@ -134,9 +138,10 @@ async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) 
             )
             if _is_extension(existing_version := _JobVersion(existing, digests, existing_logs), saved_version):
                 # Its log is readable, so it needs none of the saved segments.
-                is_written |= await restorer.restore_lost_blobs(existing, metadata | files)
+                is_written |= await restorer.restore_lost_blobs(existing, metadata)  # It names the objects.
+                is_written |= await restorer.restore_lost_files(existing, files)
                 if not existing.is_final and cuts:
-                    is_written |= await restorer.restore_lost_blobs(
+                    is_written |= await restorer.restore_lost_files(
                         existing, await _select_unfreed(sink, existing, cuts), True
                     )
                 return is_written
@@ -163,8 +168,20 @@ class _JobRestorer:
     files: set[bytes]
     cuts: set[bytes]
 
+    async def restore_lost_files(self, job: JobRecord, digests: Collection[bytes], are_retained: bool = False) -> bool:
+        """Repair each file where job refers to it, in the bucket or on the stores. Return whether one was lost."""
+        repairer, is_written = self.sink.blobs.object_repairer, False
+        names = await repairer.list_names(job.key, digests)
+        for checked_names in split_batches(names, _OBJECTS_PER_CHECK):
+            damaged = {name: parse_name(name).digest for name in await repairer.select_damaged(checked_names)}
+            for batch in await self.archive.split_blobs(set(damaged.values())):
+                async with self.archive.open_blobs(batch) as paths:
+                    await repairer.repair_objects({name: paths[key] for name, key in damaged.items() if key in paths})
+            is_written |= bool(damaged)
+        return await self.restore_lost_blobs(job, set(digests) - parse_digests(names), are_retained) or is_written
+
     async def restore_lost_blobs(self, job: JobRecord, digests: Collection[bytes], are_retained: bool = False) -> bool:
-        """Upload those of digests that the sink lacks, and return whether a majority lacked one."""
+        """Upload those of digests that the stores lack, and return whether a majority lacked one."""
         incomplete, _ = await self.sink.blobs.find_incomplete_blobs(job, dict.fromkeys(digests))
         is_written = False
         for batch in await self.archive.split_blobs(incomplete):

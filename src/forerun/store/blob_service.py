@@ -74,7 +74,6 @@ class BlobService:
         self._describe_record_problem = describe_record_problem
         self._delayed_operations = BackgroundTasks()
         self._pool = pool
-        self._objects: ObjectService | None = None
         self._catalog = catalog
         self._storage = BlobStorage(node.data_dir / "blobs")
         self.space = self._storage.space
@@ -103,7 +102,6 @@ class BlobService:
         self._checks = asyncio.create_task(self._storage.run_checks())  # Blobs are served in every state.
 
     def use_bucket(self, objects: ObjectService) -> None:
-        self._objects = objects
         self._checkpoints.write_object = objects.write_checkpoint
 
     @property
@@ -177,7 +175,7 @@ class BlobService:
             server, storage.temporary_directory, replica.open_bucket, writers, run, storage.window.admit_write
         )
         self.receivers.register_handlers(server, run)
-        register(PrepareUpload, lambda request: run(replica.prepare_upload, request.bucket, request.digests), writers)
+        register(PrepareUpload, lambda request: run(self._prepare_upload, request), writers)
         register(CheckSpace, lambda request: run(self._check_space, request), SUBMITTERS)
         register(HoldUploads, lambda request: self._maintenance.collector.hold_bucket(request.bucket), SUBMITTERS)
         freed_blobs = self._maintenance.freed_blobs
@@ -237,7 +235,16 @@ class BlobService:
     async def _store_blobs(self, bucket: str, blobs: BlobSet) -> int:
         digests = [*blobs.inline, *blobs.uploaded, *blobs.published, *blobs.retained]
         with self._repairer.record_failed_writes(), self._track_write(bucket, digests):
-            return await self._run_while_disk_works(self._replica.store_blobs, bucket, blobs)
+            incarnation = await self._run_while_disk_works(self._replica.store_blobs, bucket, blobs)
+        if blobs.upload_bucket:
+            self._maintenance.collector.release_bucket(blobs.upload_bucket)
+        return incarnation
+
+    async def _prepare_upload(self, request: PrepareUpload) -> list[bytes]:
+        digests = request.digests
+        if request.job_bucket:
+            digests = await self._storage.find_missing_digests(request.job_bucket, digests)
+        return await self._replica.prepare_upload(request.bucket, digests)
 
     async def _pull_outputs(self, request: PullOutputs) -> list[bytes]:
         if not self.has_caught_up:  # Uncommitted blobs must not take the space that its repair needs.
@@ -264,10 +271,7 @@ class BlobService:
 
     async def _verify_blobs(self, request: VerifyBlobs) -> set[bytes]:
         missing = await self._storage.verify_blobs(request.bucket, request.digests)
-        missing = await self._storage.verify_blobs(get_retained_bucket(request.bucket), missing)
-        if missing and self._objects:
-            missing -= await self._objects.select_present_digests(get_bucket_job_key(request.bucket), missing)
-        return missing
+        return await self._storage.verify_blobs(get_retained_bucket(request.bucket), missing)
 
     async def _check_space(self, request: CheckSpace) -> None:
         try:

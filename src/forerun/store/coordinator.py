@@ -41,7 +41,14 @@ class Coordinator:
         return await self._metadata.create_job(job, request.pin_sets, request.deletion_revision, acknowledgements)
 
     async def extend_job(self, request: ExtendJob) -> bool:
-        acknowledgements = await self._blobs.replicate_submission(request.job, request.blobs)
+        """Adds blobs only to a job that can accept the append, because they stay until the job is deleted."""
+        job = await self._metadata.prepare_submission(request.job.id, 0)
+        if not isinstance(job, JobRecord) or job.key != request.job.key:
+            return False
+        is_expected = job.is_open and job.state == "running" and job.appends_digest == request.previous_digest
+        if not is_expected and job.appends_digest != request.job.appends_digest:
+            return False
+        acknowledgements = await self._blobs.replicate_submission(job, request.blobs)
         return await self._metadata.extend_job(request, acknowledgements)
 
     async def restore_job(self, request: RestoreJob, user: User) -> JobRecord | None:

@@ -10,7 +10,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 from forerun.s3 import receivers
-from forerun.s3.client import _MAX_THREAD_COUNT, S3Client
+from forerun.s3.client import _MAX_THREAD_COUNT, S3Client, _hash_md5
 from forerun.s3.errors import PermanentS3Error, TransientS3Error
 from forerun.s3.locations import ObjectPart, S3Location
 from forerun.s3.transfer import create_tls_context, download_range, read_range, send_chunks
@@ -36,7 +36,7 @@ def client(s3_proxy):
 
 @pytest.mark.parametrize("kind", ["down", "throttle", "conflict", "drop_request", "drop_response"])
 def test_a_failed_transfer_is_transient_and_its_message_has_no_signature(client, location, s3_proxy, kind):
-    put, get = run(client.presign_put(location, if_absent=False)), run(client.presign_get(location))
+    put, get = run(client.presign_put(location, content_md5=_hash_md5(DATA))), run(client.presign_get(location))
     send_chunks(put, len(DATA), [DATA])
     s3_proxy.add_fault(kind)
     for transfer in (lambda: send_chunks(put, len(DATA), [DATA]), lambda: list(read_range(get, 0, len(DATA)))):

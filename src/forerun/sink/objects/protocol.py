@@ -71,10 +71,29 @@ class CheckObject(Struct, tag=True):
 
 
 class ShareObjects(Struct, tag=True):
-    """Like FindObjects, for those that a submission may name if no job has been deleted since before this request."""
+    """Like FindObjects, for those that a submission may name if no job has been deleted since before this request.
+
+    Each is hashed first, unless it is in checked_names or the job with job_key names it already.
+    """
 
     digests: DigestBatch
-    checks_presence: bool  # The client could upload the blobs again.
+    can_upload: bool  # The client has the blobs, so an object that the bucket fails to serve is skipped.
+    checked_names: list[str]  # From the earlier replies to this submission.
+    job_key: int  # Of the job that an append extends, or 0.
+
+
+class ListJobObjects(Struct, tag=True):
+    """Answered by the names of the objects with these digests that the job refers to."""
+
+    job_key: int
+    digests: DigestBatch
+
+
+class SignRepair(Struct, tag=True):
+    """Answered by a PresignedRequest that replaces each chunk, and only with content that has the given MD5."""
+
+    name: str
+    chunk_md5s: list[str]  # As in Content-MD5.
 
 
 class SignUpload(Struct, tag=True):

@@ -61,6 +61,11 @@ class ObjectReader:
         with _translate_errors(digest):
             await read_chunks(await sign_reads(), size, consume, self._outage_timeout_s, sign_reads, offset)
 
+    async def hash_object(self, name: str) -> bytes:
+        hasher = sha256()
+        await self.read_object(name, hasher.update)
+        return hasher.digest()
+
     async def download_blobs(self, paths: Mapping[bytes, Sequence[Path]], fetch_from_stores: StoreFetcher) -> None:
         """Write each digest's blob to its paths. A path appears only when it is complete and checked."""
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
@@ -31,6 +31,7 @@ from forerun.sink.records import JobRecord, SubmittedObjects
 from forerun.sink.uploads import hold_request
 
 _CONCURRENT_FILES = 16
+_CONCURRENT_SHARE_REQUESTS = 4
 _MIN_TRY_COUNT = 3  # One try of a large file can take longer than outage_timeout_s.
 
 
@@ -41,6 +42,7 @@ class ObjectUpload:
         self._reader = reader
         self._outage_timeout_s = outage_timeout_s
         self._uploaded_names: dict[bytes, str] = {}
+        self._shared_names: dict[bytes, str] = {}  # The stores have hashed them for this submission.
         self._hold: asyncio.Task[None] | None = None
 
     @property
@@ -71,12 +73,15 @@ class ObjectUpload:
         self.owner, self._uploaded_names, self._hold = create_upload_owner(), {}, None
 
     async def stage_objects(
-        self, files: Mapping[bytes, bytes | Path], reused_digests: Collection[bytes]
+        self, files: Mapping[bytes, bytes | Path], reused_digests: Collection[bytes], job_key: int = 0
     ) -> dict[bytes, str]:
-        """Return the names of the objects. Call this again for each deletion_revision, which fences the shared ones."""
+        """Return the names of the objects. Call this again for each deletion_revision, which fences the shared ones.
+
+        job_key is that of the job that an append extends.
+        """
         sizes = await run_blocking(_measure_large_files, files)
-        names = await self._share_objects(reused_digests, False)
-        names |= await self._share_objects(sizes.keys() - self._uploaded_names.keys(), True)
+        names = await self._share_objects(reused_digests, False, job_key)
+        names |= await self._share_objects(sizes.keys() - self._uploaded_names.keys(), True, job_key)
         await self.upload_files({digest: files[digest] for digest in sizes.keys() - names.keys()})
         return names | self._uploaded_names
 
@@ -97,37 +102,54 @@ class ObjectUpload:
         await run_for_each(upload_file, sorted(missing, key=lambda digest: -sizes[digest]), _CONCURRENT_FILES)
         return set(sizes)
 
-    async def _share_objects(self, digests: Collection[bytes], checks_presence: bool) -> dict[bytes, str]:
+    async def _share_objects(self, digests: Collection[bytes], can_upload: bool, job_key: int) -> dict[bytes, str]:
         names: dict[bytes, str] = {}
-        for batch in split_batches(digests, MAX_BATCH_BLOBS):
-            reply = await self._pool.call_any(ShareObjects(batch, checks_presence), dict[bytes, str])
+
+        async def share_batch(batch: list[bytes]) -> None:
+            checked_names = [self._shared_names[digest] for digest in batch if digest in self._shared_names]
+            request = ShareObjects(batch, can_upload, checked_names, job_key)
+            reply = await self._pool.call_any(request, dict[bytes, str])
             names.update((parse_name(name).digest, name) for name in reply.values())
+
+        await run_for_each(share_batch, split_batches(digests, MAX_BATCH_BLOBS), _CONCURRENT_SHARE_REQUESTS)
+        self._shared_names |= names
         return names
 
     async def _upload_file(self, digest: bytes, path: Path, size: int) -> str:
         """The client reads the object back itself, because a cluster need not have a worker yet."""
-        outage_started_at, try_count = None, 0
-        while True:
-            name: str
-            request = SignUpload(self.owner, digest, size)
-            name, requests = await self._pool.call_any(request, tuple[str, list[PresignedRequest]])
-            try:
-                await write_chunks(requests, size, partial(read_file_range, path))
-                hasher = sha256()
-                await self._reader.read_object(name, hasher.update)
-                if hasher.digest() == digest:
-                    return name
-                await _check_file(digest, path)
-                failure = f"the bucket returned other bytes than those of {path} for {requests[0].name}"
-            except (TransientS3Error, BlobUnavailableError) as error:
-                failure = str(error)
-            except PermanentS3Error:
-                await _check_file(digest, path)
-                raise
-            outage_started_at, try_count = outage_started_at or time.monotonic(), try_count + 1
-            if try_count >= _MIN_TRY_COUNT and time.monotonic() - outage_started_at >= self._outage_timeout_s:
-                raise BucketUnavailableError(failure)
-            await wait_before_retry(outage_started_at)
+
+        async def sign_upload() -> tuple[str, list[PresignedRequest]]:
+            return await self._pool.call_any(SignUpload(self.owner, digest, size), tuple[str, list[PresignedRequest]])
+
+        return await write_object(self._reader, sign_upload, path, self._outage_timeout_s)
+
+
+async def write_object(
+    reader: ObjectReader,
+    sign_writes: Callable[[], Awaitable[tuple[str, list[PresignedRequest]]]],
+    path: Path,
+    outage_timeout_s: float,
+) -> str:
+    """Upload the file at path until it is read back intact. sign_writes returns the name and requests of each try."""
+    outage_started_at, try_count = None, 0
+    while True:
+        name, requests = await sign_writes()
+        _, digest, size = parse_name(name)
+        try:
+            await write_chunks(requests, size, partial(read_file_range, path))
+            if await reader.hash_object(name) == digest:
+                return name
+            await _check_file(digest, path)
+            failure = f"the bucket returned other bytes than those of {path} for {requests[0].name}"
+        except (TransientS3Error, BlobUnavailableError) as error:
+            failure = str(error)
+        except PermanentS3Error:
+            await _check_file(digest, path)
+            raise
+        outage_started_at, try_count = outage_started_at or time.monotonic(), try_count + 1
+        if try_count >= _MIN_TRY_COUNT and time.monotonic() - outage_started_at >= outage_timeout_s:
+            raise BucketUnavailableError(failure)
+        await wait_before_retry(outage_started_at)
 
 
 def is_large_file(content: bytes | Path) -> bool:

@@ -31,7 +31,7 @@ class Collector:
 
     A store creates the result bucket of every job that it sees, and a submission bucket outlives its result buckets.
     One that has neither a result bucket nor a tombstone holds an upload that is not a job. It stays while its client
-    holds it, and afterwards until it expires or its space is needed.
+    holds it, and afterwards until it expires, its space is needed or a job has linked its blobs.
     """
 
     def __init__(
@@ -44,6 +44,7 @@ class Collector:
         self._tombstone_times: dict[str, float] = {}  # By bucket: when this process first saw its latest tombstone.
         self._held_buckets = HeldKeys()
         self._hold_times: dict[str, float] = {}  # By bucket: when its latest hold began.
+        self._release_times: dict[str, float] = {}  # By bucket: when an append last linked its blobs into a job.
         self._unreferenced_buckets: set[str] = set()
         self._has_unexpired_uploads = False
         self._checked_bucket_count: int | None = None  # created_bucket_count at the last pass, if it found no garbage.
@@ -53,6 +54,10 @@ class Collector:
         """Keep a submission bucket until cancelled."""
         self._hold_times[bucket] = time.monotonic()
         await self._held_buckets.hold_key(bucket)
+
+    def release_bucket(self, bucket: str) -> None:
+        """Let the upload of an append expire once it is no longer held."""
+        self._release_times[bucket] = time.monotonic()
 
     def has_reclaimable_buckets(self) -> bool:
         """Return whether uploads or garbage may take space. After a refusal for space, only held uploads remain."""
@@ -69,7 +74,7 @@ class Collector:
         # Only the current ones count, because the store may have set another history aside.
         times = {bucket: self._tombstone_times.get(bucket, now) for bucket in map(get_result_bucket, tombstones)}
         self._tombstone_times = times | {get_parent_bucket(bucket): seen_at for bucket, seen_at in times.items()}
-        if not await self._find_garbage():
+        if not (garbage := await self._find_garbage()):
             self._checked_bucket_count = bucket_count
             self._clean_bucket_count = None if self._has_unexpired_uploads else bucket_count
             return
@@ -77,15 +82,18 @@ class Collector:
         # A write that began before the fence can no longer commit with this store's acknowledgement, and a later one
         # updates the use time of its bucket. What is garbage below thus stays garbage.
         fenced_at = time.monotonic()
-        await self._renew_incarnation()
-        for bucket in await self._find_garbage():
+        if garbage - self._release_times.keys():  # No acknowledgement covers the upload of an append.
+            await self._renew_incarnation()
+            garbage = await self._find_garbage()
+        for bucket in garbage:
             is_held = get_owning_bucket(bucket) in self._held_buckets
             if not is_held and await self._replica.delete_bucket(bucket, unused_since=fenced_at):
                 self._hold_times.pop(bucket, None)
                 logger.info("deleted the blobs of bucket %s", bucket)
 
     async def _find_garbage(self) -> set[str]:
-        buckets = set(await self._storage.list_buckets())
+        listed_at, buckets = time.monotonic(), set(await self._storage.list_buckets())
+        self._release_times = {key: at for key, at in self._release_times.items() if key in buckets or at >= listed_at}
         staging = {bucket for bucket in buckets if bucket == get_staging_bucket(bucket)}
         result_buckets = {bucket for bucket in buckets - staging if bucket != get_parent_bucket(bucket)}
         garbage = {bucket for bucket in result_buckets if get_owning_bucket(bucket) in self._tombstone_times}
@@ -108,6 +116,7 @@ class Collector:
     def _has_expired(self, bucket: str) -> bool:
         if bucket in self._held_buckets:
             return False
-        needed_at = max(self._tombstone_times.get(bucket, -math.inf), self._storage.space.refused_at)
+        ended_at = max(self._tombstone_times.get(bucket, -math.inf), self._release_times.get(bucket, -math.inf))
+        needed_at = max(ended_at, self._storage.space.refused_at)
         idle_s = time.monotonic() - self._replica.get_use_time(bucket)
         return needed_at > self._hold_times.get(bucket, -math.inf) or idle_s > ABANDONED_UPLOAD_TIMEOUT_S

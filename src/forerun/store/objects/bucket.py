@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from contextlib import asynccontextmanager, closing, contextmanager, suppress
 from typing import TYPE_CHECKING
 
@@ -76,6 +76,11 @@ class Bucket:
         lifetime_s = compute_lifetime_s(parse_name(name).size)
         with _convert_errors():
             return [await self._client.presign_put(each.location, lifetime_s) for each in self._locate(name)]
+
+    async def sign_repair(self, name: str, chunk_md5s: Sequence[str]) -> list[PresignedRequest]:
+        lifetime_s, chunks = compute_lifetime_s(parse_name(name).size), zip(self._locate(name), chunk_md5s, strict=True)
+        with _convert_errors():
+            return [await self._client.presign_put(each.location, lifetime_s, md5) for each, md5 in chunks]
 
     async def has_object(self, name: str) -> bool:
         with _convert_errors():

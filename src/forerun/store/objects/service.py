@@ -1,7 +1,7 @@
 """Serves the requests for objects. A store without a bucket finds none, and refuses to write any."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import NoReturn, Protocol
@@ -12,7 +12,7 @@ from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.lru import LruCache
 from forerun.metrics import Sample
-from forerun.net.access import EVERYONE, READERS, SUBMITTERS
+from forerun.net.access import ADMINS, EVERYONE, READERS, SUBMITTERS
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.s3.locations import PresignedRequest
@@ -98,6 +98,8 @@ class ObjectService:
         register(protocol.StoreObject, self._store_object, {Role.SCHEDULER})
         register(protocol.CheckObject, self._check_object, {Role.SCHEDULER})
         register(protocol.ShareObjects, self._share_objects, SUBMITTERS)
+        register(protocol.ListJobObjects, self._list_job_objects, ADMINS)
+        register(protocol.SignRepair, lambda each: self._bucket.sign_repair(each.name, each.chunk_md5s), ADMINS)
         register(protocol.SignUpload, self._sign_upload, SUBMITTERS)
         register(protocol.HoldObjectUpload, self._hold_upload, SUBMITTERS)
         register(protocol.ConfirmUpload, lambda request: self._bucket.write_receipt(request.owner), SUBMITTERS)
@@ -135,12 +137,10 @@ class ObjectService:
             return await self._writer.write_object(origin, digest, size, sources, find_no_copies)
         return None
 
-    async def select_present_digests(self, job_key: int, digests: Collection[bytes]) -> set[bytes]:
-        """Return those of digests for which the job names an object that the bucket has."""
+    async def _list_job_objects(self, request: protocol.ListJobObjects) -> list[str]:
         await self._index.update_index()
-        found = await self._index.find_objects(digests)
-        names = {digest: each.name for digest in found for each in found[digest] if each.job_key == job_key}
-        return set(await self._select_present(names))
+        found = await self._index.find_objects(request.digests)
+        return [each.name for objects in found.values() for each in objects if each.job_key == request.job_key]
 
     async def _update_index_continuously(self) -> NoReturn:
         while True:
@@ -178,7 +178,9 @@ class ObjectService:
         if not self._index.has_job(job_key):
             await self._index.update_index()
         for each in (await self._index.find_objects([digest])).get(digest, ()):
-            if each.job_key == job_key and not _is_temporary(each.name):  # It stays as long as the job's results.
+            is_kept = each.job_key == job_key and not _is_temporary(each.name)  # As long as the job's results.
+            # Without sources, this is a reused result, whose object the submission has hashed.
+            if is_kept and (not request.sources or await self._is_intact(each.name, True, request.sources)):
                 return each.name
         find_copies = partial(self._find_copies, digest)
         if name := await self._writer.write_object(origin, digest, request.size, request.sources, find_copies):
@@ -209,23 +211,32 @@ class ObjectService:
         job_keys = {each.job_key for objects in found.values() for each in objects}
         assignments = filter(None, (tables.get_assignment(records, key) for key in job_keys))
         job_keys = {each.job.key for each in assignments if not each.job.has_expired_files}
-        names = {
-            digest: each.name
-            for digest, objects in found.items()
-            for each in reversed(objects)
-            if each.job_key in job_keys and not _is_temporary(each.name)
-        }
-        return await self._select_present(names) if request.checks_presence else names
+        names, checked_names = {}, set(request.checked_names)
+        own_names = {each.name for objects in found.values() for each in objects if each.job_key == request.job_key}
 
-    async def _select_present(self, names: Mapping[bytes, str]) -> dict[bytes, str]:
-        present = {}
+        async def is_usable(name: str) -> bool:
+            if name in own_names:  # Otherwise each append of a night would read its reference genome.
+                return await self._bucket.has_object(name)
+            return name in checked_names or await self._is_intact(name, request.can_upload)
 
-        async def check_presence(digest: bytes) -> None:
-            if await self._bucket.has_object(names[digest]):
-                present[digest] = names[digest]
+        async def share_object(digest: bytes) -> None:
+            candidates = dict.fromkeys(each.name for each in found[digest] if each.job_key in job_keys)
+            for name in sorted(candidates, key=lambda each: each not in own_names and each not in checked_names):
+                if not _is_temporary(name) and await is_usable(name):
+                    names[digest] = name
+                    return
 
-        await run_for_each(check_presence, names, _CONCURRENT_CHECKS)
-        return present
+        await run_for_each(share_object, found, _CONCURRENT_CHECKS)
+        return names
+
+    async def _is_intact(self, name: str, can_upload: bool, readers: Sequence[str] = ()) -> bool:
+        """Hash the object. A server that has lost a disk can fail its reads forever, while it accepts uploads."""
+        try:
+            return await self._writer.check_object(name, readers)
+        except protocol.BucketUnavailableError:
+            if can_upload:
+                return False
+            raise
 
     async def _sign_upload(self, request: protocol.SignUpload) -> tuple[str, list[PresignedRequest]]:
         origin = ObjectOrigin(request.owner, "file", self._records.get_start_revision())
@@ -245,6 +256,7 @@ def register_refusals(server: RpcServer, store_name: str) -> None:
         raise protocol.BucketUnavailableError(f"{store_name} has no bucket; restart it with the new store.json")
 
     server.register(protocol.FindObjects, lambda _: {}, EVERYONE)
+    server.register(protocol.ListJobObjects, lambda _: [], EVERYONE)
     for request_type in (
         protocol.SignReads,
         protocol.RequestRead,
@@ -252,6 +264,7 @@ def register_refusals(server: RpcServer, store_name: str) -> None:
         protocol.StoreObject,
         protocol.CheckObject,
         protocol.ShareObjects,
+        protocol.SignRepair,
         protocol.SignUpload,
         protocol.HoldObjectUpload,
         protocol.ConfirmUpload,

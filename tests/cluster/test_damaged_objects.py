@@ -1,0 +1,94 @@
+"""An object of the cluster's bucket is shared, or counts as restored, only once it has been hashed."""
+
+from hashlib import sha256
+
+import pytest
+
+from forerun import Client, InvalidInputError
+from forerun.sink.objects.reader import ObjectReader
+from tests.harness.objects import BucketView, create_content, create_producer, list_large_store_files
+from tests.harness.support import TIMEOUT_S, wait_until, write_job_file
+
+
+@pytest.fixture
+def view(s3_server, s3_bucket):
+    return BucketView(s3_server, s3_bucket)
+
+
+@pytest.fixture
+def cluster(start_cluster, s3_proxy, view):
+    return start_cluster(workers=2, schedulers=1, bucket=view.url)
+
+
+def find_keys(view, label):
+    return [key for key, name in view.list_objects().items() if name.digest == sha256(create_content(label)).digest()]
+
+
+def run_job(client, directory, job_id, tasks, **keywords):
+    client.submit(write_job_file(directory / f"{job_id}.jsonl", tasks), job_id=job_id, **keywords)
+    assert client.wait(job_id, timeout_s=TIMEOUT_S).state == "succeeded"
+
+
+def read_outputs(client, job_id):
+    return {each.id: each.read_bytes() for each in client.iterate_results(job_id)}
+
+
+def damage_objects(view):
+    view.server.client.delete_object(Bucket=view.name, Key=find_keys(view, "lost")[0])
+    view.server.write_object(view.name, find_keys(view, "altered")[0], create_content("Altered"))
+
+
+def test_restore_repairs_objects_in_place_and_reuse_needs_intact_ones(cluster, view, s3_proxy, tmp_path, monkeypatch):
+    labels = "lost", "altered", "unreadable", "intact"
+    tasks = list(map(create_producer, labels))
+    with Client(cluster.directory) as client:
+        run_job(client, tmp_path, "monday", tasks)
+        client.backup(tmp_path / "backup")
+        keys = set(view.list_objects())
+        damage_objects(view)
+        for label in "lost", "altered":
+            with pytest.raises(InvalidInputError, match="its files are lost"):
+                run_job(client, tmp_path, "refused", [create_producer(label)], reuse="monday")
+
+        def hash_object(reader, name):
+            if any(each.method == "PUT" and each.key == unreadable_key for each in s3_proxy.requests):
+                fault.remove()  # As on a server that has lost a disk.
+            reader._outage_timeout_s = 0 if name in unreadable_key and not fault.removed.is_set() else TIMEOUT_S
+            return original_hash_object(reader, name)
+
+        (unreadable_key,), original_hash_object = find_keys(view, "unreadable"), ObjectReader.hash_object
+        fault = s3_proxy.add_fault("throttle", "GET", unreadable_key)
+        monkeypatch.setattr(ObjectReader, "hash_object", hash_object)
+        s3_proxy.requests.clear()
+        s3_proxy.add_fault("flip_upload", count=1)
+        s3_proxy.add_fault("late_upload", count=1)
+        assert client.restore(tmp_path / "backup", job_ids="monday").unchanged_count == 0
+        assert s3_proxy.deliver_late_uploads() == [400]
+        assert {each.key for each in s3_proxy.requests if each.method == "PUT"} == keys - {*find_keys(view, "intact")}
+        assert set(view.list_objects()) == keys and not list_large_store_files(cluster.directory)
+        assert client.restore(tmp_path / "backup", job_ids="monday").unchanged_count == 1
+
+        run_job(client, tmp_path, "tuesday", tasks, reuse="monday")
+        client.delete("monday")
+        assert read_outputs(client, "tuesday") == {label: create_content(label) for label in labels}
+
+
+def test_intact_file_is_uploaded_if_an_equal_object_is_damaged(cluster, view, tmp_path):
+    labels = "lost", "altered"
+    for label in labels:
+        (tmp_path / label).write_bytes(create_content(label))
+    task = {"id": "sum", "files": {label: label for label in labels}, "outputs": ["output"]}
+    task["command"] = "cat lost altered | sha256sum > output"
+    with Client(cluster.directory) as client:
+        run_job(client, tmp_path, "monday", [task])
+        damage_objects(view)
+        client.submit(write_job_file(tmp_path / "tuesday.jsonl", [task]), job_id="tuesday", open=True)
+        assert [len(find_keys(view, label)) for label in labels] == [1, 2]
+
+        # A result that equals a damaged object of its own job is uploaded too.
+        wait_until(lambda: client.get_report("tuesday").committed_count)
+        for key in find_keys(view, "altered"):
+            view.server.write_object(view.name, key, create_content("Altered"))
+        client.submit(write_job_file(tmp_path / "append.jsonl", [create_producer("altered")]), append="tuesday")
+        client.close_job("tuesday")
+        assert read_outputs(client, "tuesday")["altered"] == create_content("altered")
