@@ -100,7 +100,7 @@ def time_filters(directory: Path, size_mb: int) -> None:
 
     run_case("copy with SHA-256", ["x.vcf"], lambda workspace: workspace.write_blob(read_chunks(directory / "x.vcf")))
     for label, names in CASES.items():
-        run_case(label, names, partial(apply_filters, filters=AUTO_FILTERS, input_digests=(), required_paths=()))
+        run_case(label, names, partial(apply_filters, filters=AUTO_FILTERS, input_digests=(), selectors=()))
 
 
 def time_tasks() -> None:

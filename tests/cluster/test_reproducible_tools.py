@@ -95,8 +95,8 @@ def test_ledger_names_the_filters_and_reuse_compares_their_versions(client, tmp_
     assert (report.state, report.audit_failure_count) == ("succeeded", 0)
     results = {each.id: (each.record.tools.filters, each.read_text()) for each in client.iterate_results(report.job_id)}
     assert results == {
-        "header": (dict.fromkeys(AUTO_FILTERS, 1), "##fileformat=VCFv4.2\n#CHROM\n"),
-        "own": ({"vcf": 1}, "##fileformat=VCFv4.2\n#CHROM\n"),
+        "header": (dict.fromkeys(AUTO_FILTERS, 1), "##fileformat=VCFv4.2\n##fileDate=20000101\n#CHROM\n"),
+        "own": ({"vcf": 1}, "##fileformat=VCFv4.2\n##fileDate=20000101\n#CHROM\n"),
         "none": ({}, "##fileformat=VCFv4.2\n##fileDate=7\n#CHROM\n"),
     }
     client.export_results(report.job_id, ledger=tmp_path / "ledger", output_directory=tmp_path / "results")

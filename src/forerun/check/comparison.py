@@ -9,12 +9,14 @@ from tempfile import TemporaryDirectory
 from typing import IO
 
 from forerun.check.report import FileDifference
+from forerun.job.format.spec import OutputRule
 from forerun.normalize.edits import NormalizationError
 from forerun.normalize.names import AUTO_FILTERS, COMMAND_LINES
 from forerun.normalize.outputs import apply_filters
 from forerun.normalize.reports import find_report, iterate_report_edits
 from forerun.normalize.workspace import FORMAT_ERRORS, HEAD_BYTES, OpenFile, Workspace, open_content
 from forerun.outputs import OutputFile
+from forerun.worker.command.filters import list_selectors
 from forerun.worker.difference import EXCERPT_HEADING, describe_file_difference, list_differing_files
 
 SCANNED_BYTES = 1 << 16  # At the start of each file, for the date.
@@ -34,7 +36,7 @@ class Comparison:
     directory: Path  # For temporary files.
     filters: Collection[str]  # Those that the task has.
     input_digests: Container[bytes]
-    required_paths: Container[object]
+    outputs: Collection[str | OutputRule]
     date_pattern: re.Pattern[bytes]
     is_given: Callable[[bytes], bool]  # Whether a date occurs in the task's definition or inputs.
 
@@ -49,7 +51,7 @@ class Comparison:
             with TemporaryDirectory(dir=self.directory) as directory, suppress(NormalizationError):
                 workspaces = [Workspace(each, self.open_file, Path(directory)) for each in outputs]
                 for workspace in workspaces:
-                    apply_filters(workspace, {*names, *self.filters}, self.input_digests, self.required_paths)
+                    apply_filters(workspace, {*names, *self.filters}, self.input_digests, list_selectors(self.outputs))
                 remaining = self._describe_files(workspaces)
                 remainders = remainders or remaining
                 for path in descriptions.keys() - remaining.keys() - fixes.keys():

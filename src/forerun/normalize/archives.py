@@ -1,26 +1,32 @@
-"""The filters `gzip`, `tar` and `zip`, which remove times, and the edit of a zip archive's member."""
+"""The filters `gzip`, `tar` and `zip`, which overwrite times, and the edit of a zip archive's member."""
 
 import io
 import os
 import re
 import struct
+import time
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
 from typing import IO, NamedTuple
 
 from forerun.blocking import CHUNK_BYTES, raise_if_cancelled
 from forerun.normalize.compression import GZIP_HEADER, GZIP_WBITS, HEADER_CRC_FLAG, deflate_member, read_gzip_header
-from forerun.normalize.edits import Edit, MalformedFileError, iterate_chunks, read_exactly, read_fields
+from forerun.normalize.edits import Edit, MalformedFileError, compute_crc, iterate_chunks, read_exactly, read_fields
 
 ZIP_MAGIC = b"PK\3\4"
 TAR_MAGIC, TAR_MAGIC_OFFSET = b"ustar", 257
+
+# All members get one time, so that an index is not older than its file. It depends on their content, because rsync
+# takes two files of one size and time for equal. gzip refuses the time 0, and zip any before 1980.
+_FIRST_TIME, _TIME_COUNT = 946_684_800, 1 << 28  # From 2000-01-01 to 2017, in steps of 2 s.
 
 _DATED_GZIP_HEADER = re.compile(rb"\x1f\x8b\x08[\0-\x1f](?!\0{4})....[\0\2\4][\0-\x14\xff]", re.DOTALL)
 _INFLATED_READ_BYTES = 1 << 16
 
 _TAR_BLOCK_BYTES = 512
-_TAR_SIZE, _TAR_MTIME, _TAR_CHECKSUM, _GNU_TIMES = slice(124, 136), slice(136, 148), slice(148, 156), slice(345, 369)
+_TAR_SIZE, _TAR_MTIME, _TAR_CHECKSUM = slice(124, 136), slice(136, 148), slice(148, 156)
+_GNU_TIMES = slice(345, 357), slice(357, 369)
 _TAR_TYPE_OFFSET, _GNU_SPARSE_EXTENSION_OFFSET = 156, 482
 _PAX_RECORD = re.compile(rb"([1-9]\d{0,9}) ([^=\n]+)=")
 _PAX_TIMES = (b"mtime", b"atime", b"ctime", b"LIBARCHIVE.creationtime")
@@ -29,15 +35,13 @@ _ZIP_END_MAGIC, _ZIP_END_BYTES, _ZIP64_LOCATOR_BYTES = b"PK\5\6", 22, 20
 _ZIP_LOCAL_BYTES, _ZIP_CENTRAL_BYTES = 30, 46
 _ZIP64_MARKER, _ZIP64_FIELD = 0xFFFF_FFFF, 1
 _ENCRYPTED_FLAG, _DESCRIPTOR_FLAG, _DEFLATED_METHOD = 1, 8, 8
-_DOS_TIME = struct.pack("<HH", 0, 0x21)  # 1980-01-01 00:00, the earliest.
-_UNIX_TIME = struct.pack("<I", 315_532_800)
-# By the id of an extra field: the offset of its times, their largest number, and what replaces each.
-_ZIP_TIME_FIELDS = {
-    0x000A: (8, 3, struct.pack("<Q", 119_600_064_000_000_000)),  # NTFS.
-    0x000D: (0, 2, _UNIX_TIME),
-    0x5455: (1, 3, _UNIX_TIME),
-    0x5855: (0, 2, _UNIX_TIME),
-}
+_NTFS_FIELD, _NTFS_EPOCH_OFFSET_S = 0x000A, 11_644_473_600
+# By the id of an extra field: the offset of its times, and their largest number.
+_ZIP_TIME_FIELDS = {_NTFS_FIELD: (8, 3), 0x000D: (0, 2), 0x5455: (1, 3), 0x5855: (0, 2)}
+
+
+def _derive_time(chunks: Iterable[bytes]) -> int:
+    return _FIRST_TIME + 2 * (compute_crc(chunks) % _TIME_COUNT)
 
 
 def iterate_gzip_edits(file: IO[bytes]) -> Iterator[Edit]:
@@ -78,35 +82,72 @@ def _inflate_member(file: IO[bytes], offset: int, limit: int) -> int:
     return file.tell() - len(inflater.unused_data)
 
 
-def iterate_tar_edits(file: IO[bytes]) -> Iterator[Edit]:
+class _TarEntry(NamedTuple):
+    offset: int
+    header: bytes
+    size: int
+    records: list[tuple[bytes, bytes, bytes]] | None  # Of a pax header.
+
+
+def compute_tar_time(file: IO[bytes]) -> int:
+    def iterate_content() -> Iterator[bytes]:
+        for entry in _iterate_tar_entries(file):
+            if entry.records is None:
+                yield entry.header[: _TAR_MTIME.start]
+                yield from iterate_chunks(file, entry.size)
+
+    return _derive_time(iterate_content())
+
+
+def iterate_tar_edits(file: IO[bytes], mtime: int) -> Iterator[Edit]:
+    """Every member keeps its offset. A time of 0 stands for none, and stays."""
+    for offset, header, size, records in _iterate_tar_entries(file):
+        edited = header
+        for field in (_TAR_MTIME, *(_GNU_TIMES if header.startswith(b"ustar  \0", TAR_MAGIC_OFFSET) else ())):
+            if header[field].strip(b"0 \0"):
+                edited = _set_tar_field(edited, field, b"%011o\0" % mtime)
+        if records and (data := _edit_pax_records(records, mtime, size)) != b"".join(each[2] for each in records):
+            edited = _set_tar_field(edited, _TAR_SIZE, b"%011o\0" % len(data)) + data.ljust(_pad_size(size), b"\0")
+        if edited != header:
+            yield Edit(offset, len(edited), edited)
+
+
+def _iterate_tar_entries(file: IO[bytes]) -> Iterator[_TarEntry]:
+    """While an entry without records is yielded, file is at its data."""
     offset, pax_size = 0, None
     while any(header := read_exactly(file, _TAR_BLOCK_BYTES)):
         if _parse_tar_number(header[_TAR_CHECKSUM]) != _compute_tar_checksum(header):
             raise MalformedFileError(f"the header at offset {offset:,} has a wrong checksum")
-        entry_type, size = chr(header[_TAR_TYPE_OFFSET]), _parse_tar_number(header[_TAR_SIZE])
+        entry_type, size, records = chr(header[_TAR_TYPE_OFFSET]), _parse_tar_number(header[_TAR_SIZE]), None
         if entry_type == "S" and header[_GNU_SPARSE_EXTENSION_OFFSET]:
             raise MalformedFileError("it has an extended sparse header")
         if entry_type not in "xgLK":  # Those describe the next member.
             size, pax_size = 0 if entry_type in "123456" else size if pax_size is None else pax_size, None
-        padded_size = size + -size % _TAR_BLOCK_BYTES
-        edited = _remove_tar_times(header)
         if entry_type in "xg":
             records = list(_iterate_pax_records(read_exactly(file, size)))
             sizes = [int(value) for key, value, _ in records if key == b"size" and value.isdigit()]
             pax_size = sizes[-1] if sizes else pax_size
-            if len(data := b"".join(record for key, _, record in records if key not in _PAX_TIMES)) < size:
-                edited = _set_tar_field(edited, _TAR_SIZE, b"%011o\0" % len(data)) + data if data else b""
-                yield Edit(offset, len(header) + padded_size, edited + bytes(-len(edited) % _TAR_BLOCK_BYTES))
-                edited = header
-        if edited != header:
-            yield Edit(offset, len(header), edited)
-        file.seek(offset := offset + len(header) + padded_size)
+        yield _TarEntry(offset, header, size, records)
+        file.seek(offset := offset + len(header) + _pad_size(size))
 
 
-def _remove_tar_times(header: bytes) -> bytes:
-    if header.startswith(b"ustar  \0", TAR_MAGIC_OFFSET) and any(header[_GNU_TIMES]):
-        header = _set_tar_field(header, _GNU_TIMES, bytes(_GNU_TIMES.stop - _GNU_TIMES.start))
-    return _set_tar_field(header, _TAR_MTIME, b"%011o\0" % 0) if header[_TAR_MTIME].strip(b"0 \0") else header
+def _edit_pax_records(records: list[tuple[bytes, bytes, bytes]], mtime: int, size: int) -> bytes:
+    """Return records that fill as many blocks as size bytes do. Failing that, the member's header has the time."""
+    data = b"".join(_format_pax_record(key, b"%d" % mtime) if key in _PAX_TIMES else each for key, _, each in records)
+    if _pad_size(len(data)) == _pad_size(size):
+        return data
+    data = b"".join(record for key, _, record in records if key not in _PAX_TIMES)
+    gap = _pad_size(size) - len(data)
+    return data if gap < _TAR_BLOCK_BYTES else data + (b"%d comment=" % gap).ljust(gap - 1) + b"\n"
+
+
+def _format_pax_record(key: bytes, value: bytes) -> bytes:
+    """The record of a time has 10 to 99 bytes."""
+    return b"%d %s=%s\n" % (len(key) + len(value) + 5, key, value)
+
+
+def _pad_size(size: int) -> int:
+    return size + -size % _TAR_BLOCK_BYTES
 
 
 def _set_tar_field(header: bytes, field: slice, value: bytes) -> bytes:
@@ -146,15 +187,20 @@ class _ZipEntry(NamedTuple):
 
 
 def iterate_zip_edits(file: IO[bytes]) -> Iterator[Edit]:
+    mtime = _derive_time(entry.name + entry.header[16:20] for entry in _iterate_zip_entries(file))  # With each CRC.
+    year, month, day, hour, minute, second, *_ = time.gmtime(mtime)
+    dos_time = struct.pack("<HH", hour << 11 | minute << 5 | second // 2, year - 1980 << 9 | month << 5 | day)
+    unix_time, ntfs_time = struct.pack("<I", mtime), struct.pack("<Q", (mtime + _NTFS_EPOCH_OFFSET_S) * 10**7)
     local_offsets = sorted(entry.local_offset for entry in _iterate_zip_entries(file))
     local_headers = ((offset, _read_local_header(file, offset), 10, 26) for offset in local_offsets)
     central_headers = ((entry.offset, entry.header, 12, 28) for entry in _iterate_zip_entries(file))
     for offset, header, time_offset, sizes_offset in chain(local_headers, central_headers):
         edited = bytearray(header)
-        edited[time_offset : time_offset + 4] = _DOS_TIME
+        edited[time_offset : time_offset + 4] = dos_time
         for field_id, start, end in _iterate_extra_fields(header, sizes_offset):
             if field_id in _ZIP_TIME_FIELDS:
-                first_offset, max_count, value = _ZIP_TIME_FIELDS[field_id]
+                first_offset, max_count = _ZIP_TIME_FIELDS[field_id]
+                value = ntfs_time if field_id == _NTFS_FIELD else unix_time
                 times = value * min((end - start - first_offset) // len(value), max_count)
                 edited[start + first_offset : start + first_offset + len(times)] = times
         if edited != header:

@@ -47,7 +47,7 @@ class _ChunkStream(io.RawIOBase):
         return size
 
 
-def open_chunks(chunks: Iterable[bytes]) -> IO[bytes]:
+def open_chunks(chunks: Iterable[bytes]) -> io.BufferedReader:
     return io.BufferedReader(_ChunkStream(chunks))
 
 
@@ -69,6 +69,8 @@ def read_bgzf_block(file: IO[bytes]) -> bytes:
 
 def compress_bgzf_block(content: bytes) -> bytes:
     body = bytes(deflate_compress(content, _LEVEL)) + struct.pack("<II", zlib.crc32(content), len(content))
+    if _BGZF_HEADER_BYTES + len(body) > MAX_BGZF_BLOCK_BYTES:
+        raise MalformedFileError("the content of a block is incompressible")
     return BGZF_END[: _BGZF_HEADER_BYTES - 2] + struct.pack("<H", _BGZF_HEADER_BYTES + len(body) - 1) + body
 
 

@@ -8,12 +8,14 @@ from typing import IO
 
 from forerun.normalize.compression import compress_gzip
 from forerun.normalize.edits import MAX_FIELD_BYTES, Edit, MalformedFileError, apply_edits, read_exactly, read_fields
-from forerun.normalize.headers import edit_sam_text, mask_temporary_names
+from forerun.normalize.headers import edit_sam_text
+from forerun.normalize.values import mask_temporary_names
 from forerun.normalize.workspace import open_content
 
 CRAM_MAGICS = (b"CRAM\2", b"CRAM\3")
 
 _RAW, _GZIP = 0, 1  # The methods of compression that a header block may have.
+_MIN_PADDING_BYTES = 10_000
 _ITF8_LIMIT, _LTF8_LIMIT = 4, 8  # The most bytes that follow the first one of an integer.
 
 
@@ -31,6 +33,10 @@ def find_cram_edit(file: IO[bytes], filters: Container[str]) -> Edit | None:
 
     def add_checksum(data: bytes) -> bytes:
         return data + struct.pack("<I", zlib.crc32(data)) if has_checksums else data
+
+    def encode_block(method: int, content: bytes) -> bytes:
+        data = b"".join(compress_gzip([content])) if method == _GZIP else content
+        return add_checksum(bytes([method, 0, 0]) + _encode_integer(len(data)) + _encode_integer(len(content)) + data)
 
     container_start, (container_size,) = file.tell(), read_fields(file, "I")
     for limit in (*[_ITF8_LIMIT] * 4, _LTF8_LIMIT, _LTF8_LIMIT, _ITF8_LIMIT):
@@ -50,12 +56,21 @@ def find_cram_edit(file: IO[bytes], filters: Container[str]) -> Edit | None:
     if not (header.edits or has_temporary_id):
         return None
     text = b"".join(apply_edits(io.BytesIO(text[: header.end]), header.edits))
-    data = b"".join(compress_gzip([text])) if method == _GZIP else text
-    block = add_checksum(bytes([method, 0, 0]) + _encode_integer(len(data)) + _encode_integer(len(text)) + data)
-    # The container has no records, one block and one landmark. The padding is dropped, because its size varies too.
-    container = add_checksum(struct.pack("<I", len(block)) + bytes([0, 0, 0, 0, 0, 0, 1, 1, 0]))
+    # The header keeps at least the padding that htslib gives it for `samtools reheader -i`, whose size varies too. That
+    # is a second block in version 3, and follows the text before.
+    padding = bytes(max(_MIN_PADDING_BYTES, len(text) // 2))
+    blocks = (
+        [encode_block(method, text), encode_block(_RAW, padding)]
+        if has_checksums
+        else [encode_block(method, text + padding)]
+    )
+    landmarks = [0, len(blocks[0])][: len(blocks)]
+    fields = bytes([0, 0, 0, 0, 0, 0, len(blocks), len(blocks)]) + b"".join(
+        map(_encode_integer, landmarks)
+    )  # No records.
+    container = add_checksum(struct.pack("<I", sum(map(len, blocks))) + fields)
     definition = struct.pack("<4sBB20s", magic, major_version, minor_version, b"" if has_temporary_id else file_id)
-    return Edit(0, block_start + container_size, definition + container + block)
+    return Edit(0, block_start + container_size, definition + container + b"".join(blocks))
 
 
 def _read_integer(file: IO[bytes], limit: int = _ITF8_LIMIT) -> int:

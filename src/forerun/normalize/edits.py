@@ -2,6 +2,7 @@
 
 import math
 import struct
+import zlib
 from collections.abc import Iterable, Iterator
 from itertools import chain
 from typing import IO, Any, NamedTuple
@@ -54,6 +55,13 @@ def iterate_chunks(file: IO[bytes], size: float = math.inf) -> Iterator[bytes]:
         yield chunk
     if 0 < size < math.inf:
         raise MalformedFileError("it is truncated")
+
+
+def compute_crc(chunks: Iterable[bytes]) -> int:
+    crc = 0
+    for chunk in chunks:
+        crc = zlib.crc32(chunk, crc)
+    return crc
 
 
 def read_exactly(file: IO[bytes], size: int) -> bytes:

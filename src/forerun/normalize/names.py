@@ -6,7 +6,8 @@ AUTO = "auto"
 COMMAND_LINES = "command-lines"
 DIRECTORY_ORDER = "directory-order"  # The sandbox applies this one, while the command runs.
 
-# Raise a version with any change to the bytes that its filter writes, as by another version of libdeflate.
+# Jobs store these, and a running job must survive an upgrade. So a change to the bytes that a filter writes, as by
+# another version of libdeflate, raises SANDBOX_VERSION instead, which each execution records and reuse compares.
 FILTER_VERSIONS = {
     COMMAND_LINES: 1,
     "cutadapt": 1,

@@ -5,8 +5,10 @@ from collections.abc import Callable, Collection, Container
 
 from msgspec.structs import replace
 
-from forerun.normalize.companions import update_checksums, update_indexes
+from forerun.normalize.checksums import ChecksumUpdater
+from forerun.normalize.companions import update_indexes
 from forerun.normalize.formats import filter_file
+from forerun.normalize.offsets import OffsetFinder
 from forerun.normalize.reports import MULTIQC_JSON_NAME, MULTIQC_PARQUET_NAME
 from forerun.normalize.workspace import Workspace
 from forerun.outputs import OutputFile
@@ -16,32 +18,57 @@ def apply_filters(
     workspace: Workspace,
     filters: Collection[str],
     input_digests: Container[bytes],
-    required_paths: Container[object],
+    selectors: Collection[Callable[[str], bool]],
     has_mounted_file: Callable[[bytes, int], bool] = lambda digest, size: False,
 ) -> None:
-    """Raises NormalizationError.
+    """Raises NormalizationError. Each of selectors tests whether one entry of the task's `outputs` matches a path.
 
     A copy of an input is reproducible, and its index may be elsewhere, so no filter applies to a file with one of
-    input_digests, or with the digest and the size of a mounted file. None removes one of required_paths.
+    input_digests, or with the digest and the size of a mounted file. A file that such a copy describes is reproducible
+    too.
     """
-    relocations = {}
-    for path, file in workspace.originals.items():
-        directory, name = posixpath.split(path)
-        if not file.size or file.digest in input_digests:
-            continue
-        if name == MULTIQC_PARQUET_NAME and "multiqc" in filters and path not in required_paths:
-            if posixpath.join(directory, MULTIQC_JSON_NAME) in workspace.files:  # That has the same data.
+
+    def is_input(digest: bytes, size: int) -> bool:
+        return digest in input_digests or has_mounted_file(digest, size)
+
+    limits: dict[str, set[str]] = {}  # By path, the only filters that may apply.
+    while True:
+        relocations, offsets = {}, OffsetFinder(workspace)
+        for path, file in workspace.originals.items():
+            if not file.size or file.digest in input_digests:
+                continue
+            names = limits[path].intersection(filters) if path in limits else filters
+            if "multiqc" in names and _is_redundant(workspace, path, selectors):
                 del workspace.files[path]
                 workspace.filter_names[path].add("multiqc")
-            continue
-        relocation = filter_file(workspace, path, filters)
-        if path in workspace.filter_names and has_mounted_file(file.digest, file.size):  # Few tasks get this far.
-            workspace.restore_file(path)
-        elif relocation:
-            relocations[path] = relocation
-    if workspace.filter_names:
-        update_indexes(workspace, relocations)
-        update_checksums(workspace, lambda digest, size: digest in input_digests or has_mounted_file(digest, size))
+                continue
+            relocation = filter_file(workspace, path, names, offsets)
+            if path in workspace.filter_names and has_mounted_file(file.digest, file.size):  # Few tasks get this far.
+                workspace.restore_file(path)
+            elif relocation:
+                relocations[path] = relocation
+        if not workspace.filter_names:
+            return
+        data_paths = update_indexes(workspace, relocations)
+        checksums = ChecksumUpdater(workspace, is_input)
+        new_limits = {path: {"gzip"} if each else set() for path, each in checksums.find_fixed_files().items()}
+        for path, data_path in data_paths.items():
+            if path in new_limits or is_input(workspace.originals[path].digest, workspace.originals[path].size):
+                new_limits[data_path] = set()
+        if not any(workspace.filter_names.get(path, set()) - names for path, names in new_limits.items()):
+            checksums.update_listings()
+            return checksums.check_other_checksums()
+        limits |= new_limits
+        workspace.restore_files()
+
+
+def _is_redundant(workspace: Workspace, path: str, selectors: Collection[Callable[[str], bool]]) -> bool:
+    """Return whether path is MultiQC's Parquet file, and was only collected along with its equal JSON data."""
+    directory, name = posixpath.split(path)
+    json_path = posixpath.join(directory, MULTIQC_JSON_NAME)
+    if name != MULTIQC_PARQUET_NAME or json_path not in workspace.files:
+        return False
+    return all(matches(json_path) for matches in selectors if matches(path))
 
 
 def list_output_files(workspace: Workspace, inline_bytes: int) -> list[OutputFile]:

@@ -5,6 +5,7 @@ from array import array
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import repeat, takewhile
 from typing import IO, Literal
 
 from forerun.normalize.compression import (
@@ -86,7 +87,8 @@ class Relocation:
 def rewrite_bgzf(file: IO[bytes], header: HeaderEdits, relocation: Relocation) -> Iterator[bytes]:
     """Yield the edited file, and complete relocation.
 
-    The blocks after the header's are copied, unless their boundaries depend on the length of what the edits remove.
+    The blocks after the header's are copied, unless their boundaries depend on the length of what the edits overwrite.
+    A header of fixed size keeps the boundaries of its own blocks too.
     """
     old_blocks, new_blocks = relocation.old_blocks, relocation.new_blocks
     relocation.header_end, relocation.position_change = header.end, header.size_change
@@ -101,9 +103,19 @@ def rewrite_bgzf(file: IO[bytes], header: HeaderEdits, relocation: Relocation) -
             old_blocks.add_block(file.tell() - address, len(block))
             yield block
 
-    content, header_size = open_chunks(apply_edits(open_chunks(read_blocks()), header.edits)), header.end
-    header_size += header.size_change  # The records start a block, so that the next edit of the header can copy them.
-    while block := content.read(min(BGZF_BLOCK_BYTES, max(header_size - new_blocks.positions[-1], 0) or 1 << 30)):
+    def iterate_block_sizes() -> Iterator[int]:
+        if header.has_fixed_size:
+            while content.peek(1):  # This reads the next of old_blocks.
+                position = new_blocks.positions[-1]
+                yield old_blocks.positions[bisect_right(old_blocks.positions, position)] - position
+            return
+        # The records start a block, so that the next edit of the header can copy them.
+        block_count, remainder = divmod(header.end + header.size_change, BGZF_BLOCK_BYTES)
+        yield from [BGZF_BLOCK_BYTES] * block_count + [remainder] * bool(remainder)
+        yield from repeat(BGZF_BLOCK_BYTES)
+
+    content = open_chunks(apply_edits(open_chunks(read_blocks()), header.edits))
+    for block in takewhile(bool, map(content.read, iterate_block_sizes())):
         yield (compressed := compress_bgzf_block(block))
         new_blocks.add_block(len(compressed), len(block))
     relocation.old_end, relocation.new_end = old_blocks.addresses[-1], new_blocks.addresses[-1]

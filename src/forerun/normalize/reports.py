@@ -9,7 +9,7 @@ from typing import IO, NamedTuple
 
 from forerun.blocking import CHUNK_BYTES, raise_if_cancelled
 from forerun.normalize.edits import Edit, apply_edits
-from forerun.normalize.headers import mask_temporary_names
+from forerun.normalize.values import JAVA_DATE, mask_temporary_names
 
 FASTQC_MEMBER_SUFFIX = b"/fastqc_report.html"
 MULTIQC_JSON_NAME, MULTIQC_PARQUET_NAME = "multiqc_data.json", "multiqc.parquet"
@@ -30,8 +30,18 @@ class Report(NamedTuple):
     file_name: str | None = None
 
 
-def _create_rule(pattern: bytes, replace: Callable[[bytes], bytes] = lambda _: b"") -> _Rule:
-    return _Rule(re.compile(pattern, re.MULTILINE), replace)
+def _create_rule(pattern: bytes, value: bytes | Callable[[bytes], bytes]) -> _Rule:
+    return _Rule(re.compile(pattern, re.MULTILINE), value if callable(value) else lambda _: value)
+
+
+def _mask_numbers(text: bytes) -> bytes:
+    return re.sub(rb"\d+(\.\d+)?", lambda match: b"0" + re.sub(rb"\d", b"0", match[1] or b""), text)
+
+
+def _mask_multiqc_time(text: bytes) -> bytes:
+    if not re.fullmatch(_MULTIQC_TIME, text):
+        return b"2000-01-01T00:00:00+00:00"
+    return b"2000-01-01, 00:00" + b" UTC" * (text.count(b" ") > 1)
 
 
 def _remove_encoded_gzip_time(text: bytes) -> bytes:
@@ -41,7 +51,7 @@ def _remove_encoded_gzip_time(text: bytes) -> bytes:
 _FASTQC_REPORT = Report(
     "fastqc",
     re.compile(rb"\A<.*<title>[^<]* FastQC Report</title>", re.DOTALL),
-    [_create_rule(rb'<div id="header_filename">([^<]{1,99})<br/>')],
+    [_create_rule(rb'<div id="header_filename">([^<]{1,99})<br/>', b"Sat 01 Jan 2000")],
 )
 _REPORTS = [
     _FASTQC_REPORT,
@@ -49,38 +59,37 @@ _REPORTS = [
         "picard",
         re.compile(rb"\A## [\w.]+\.metrics\.StringHeader\n"),
         [
-            # htsjdk refuses the line with the class unless a value follows it.
-            _create_rule(rb"(## [\w.]{1,99}\.StringHeader\n# Started on: .{0,99}\n)"),
+            _create_rule(rb"\.StringHeader\n# Started on: (.{1,99})\n", JAVA_DATE),
             _create_rule(rb"TMP_DIR([ =]\S{1,999})", mask_temporary_names),  # MultiQC names samples by the other paths.
         ],
     ),
     Report(
         "cutadapt",
         re.compile(rb"^This is cutadapt \d", re.MULTILINE),
-        [_create_rule(rb"\n(Finished in [\d.]{1,19} s \(.{0,99}\n)")],
+        [_create_rule(rb"\n(Finished in [\d.]{1,19} s \(.{0,99})\n", _mask_numbers)],
     ),
     Report(
         "multiqc",
         re.compile(rb'\A<.*<meta name="author" content="MultiQC">', re.DOTALL),
         [
-            _create_rule(rb"Report\s{1,99}(generated on %s)" % _MULTIQC_TIME),
-            _create_rule(rb'reportUuid = "([0-9a-f-]{36})"'),
-            _create_rule(rb'configCreationDate = "([^"\n]{1,99})"'),
+            _create_rule(rb"Report\s{1,99}generated on (%s)" % _MULTIQC_TIME, _mask_multiqc_time),
+            _create_rule(rb'reportUuid = "([0-9a-f-]{36})"', b"00000000-0000-4000-8000-000000000000"),
+            _create_rule(rb'configCreationDate = "([^"\n]{1,99})"', _mask_multiqc_time),
             _create_rule(rb'id="mqc_compressed_plotdata">(H4sI[A-Za-z0-9+/]{8})', _remove_encoded_gzip_time),
         ],
     ),
     Report(
         "multiqc",
         re.compile(rb"\A\{"),
-        [_create_rule(rb'\n    "(?:config|report)_creation_date": "([^"\n]{1,99})"')],
+        [_create_rule(rb'\n    "(?:config|report)_creation_date": "([^"\n]{1,99})"', _mask_multiqc_time)],
         MULTIQC_JSON_NAME,
     ),
     Report(
         "multiqc",
         re.compile(rb"\A\[\d{4}-"),
         [
-            _create_rule(rb"^(\[\d{4}-\d\d-\d\d \d\d:\d\d:\d\d,\d{3}\] )"),
-            _create_rule(rb"/(tmp[a-z0-9_]{8})\b", lambda _: b"tmp*"),
+            _create_rule(rb"^(\[\d{4}-\d\d-\d\d \d\d:\d\d:\d\d,\d{3}\] )", b"[2000-01-01 00:00:00,000] "),
+            _create_rule(rb"/(tmp[a-z0-9_]{8})\b", b"tmpXXXXXXXX"),
         ],
         "multiqc.log",
     ),

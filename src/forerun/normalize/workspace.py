@@ -18,6 +18,7 @@ from forerun.normalize.edits import MalformedFileError
 from forerun.outputs import OutputFile
 
 HEAD_BYTES = 4096
+MAX_TEXT_BYTES = 4 << 20
 FORMAT_ERRORS = (MalformedFileError, gzip.BadGzipFile, zlib.error, struct.error, EOFError)
 
 OpenFile = Callable[[OutputFile], IO[bytes]]
@@ -42,8 +43,16 @@ class Workspace:
         return self._open_original(file)
 
     def read_head(self, path: str) -> bytes:
+        raise_if_cancelled()
         with self.open_file(self.files[path]) as file:
             return file.read(HEAD_BYTES)
+
+    def read_text(self, path: str) -> bytes:
+        """Return no bytes for a large or binary file."""
+        if self.files[path].size > MAX_TEXT_BYTES or b"\0" in self.read_head(path):
+            return b""
+        with self.open_file(self.files[path]) as file:
+            return b"" if b"\0" in (text := file.read()) else text
 
     def replace_content(self, path: str, chunks: Iterable[bytes], filter_names: Iterable[str]) -> None:
         """If chunks raises an exception, the file keeps its content."""
@@ -55,6 +64,10 @@ class Workspace:
     def restore_file(self, path: str) -> None:
         self.files[path] = self.originals[path]
         self.filter_names.pop(path, None)
+
+    def restore_files(self) -> None:
+        self.files = dict(self.originals)
+        self.filter_names.clear()
 
     def write_blob(self, chunks: Iterable[bytes]) -> tuple[bytes, int]:
         hasher, partial_path = sha256(), self._directory / "normalized"

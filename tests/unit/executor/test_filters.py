@@ -5,6 +5,7 @@ from shlex import quote
 import pytest
 from msgspec.structs import replace
 
+from forerun.job.format.spec import OutputRule
 from forerun.messages.worker import ErrorKind
 from forerun.normalize.names import resolve_filters
 from forerun.outputs import MAX_INLINE_BYTES
@@ -13,7 +14,7 @@ from tests.unit.executor.harness import create_command
 
 FILTERS = resolve_filters(["auto"])
 WRITE_VCF = "{ printf '##fileformat=VCFv4.2\\n##fileDate=%%s\\n#CHROM\\n' %s; head -c %d /dev/zero; } > %s"
-HEADER = b"##fileformat=VCFv4.2\n#CHROM\n"
+HEADER = b"##fileformat=VCFv4.2\n##fileDate=20000101\n#CHROM\n"
 NAMES = sorted(f"{index * 7919 % 3001:04}{'x' * (index % 40)}" for index in range(3000))
 LIST_WHILE_DELETING = """
 import ctypes, os, threading
@@ -67,6 +68,22 @@ def test_same_files_are_inline_whatever_the_filters_removed(worker):
 
     assert first == second and [file.data is None for file in first.files] == [False, True, False]
     assert worker.read_file(second.files[1]).split()[-1] == b"99"
+
+
+@pytest.mark.parametrize(
+    ("outputs", "is_kept"),
+    [
+        (["d"], False),
+        ([OutputRule("d/*", is_pattern=True)], False),
+        (["d/multiqc_data.json", "d/multiqc.parquet"], True),
+        (["d/multiqc_data.json", OutputRule("d/multiqc.parquet", is_optional=True)], True),
+        (["d/multiqc_data.json", OutputRule("**/*.parquet", is_pattern=True)], True),
+    ],
+)
+def test_parquet_file_of_multiqc_is_kept_if_outputs_names_it(worker, outputs, is_kept):
+    script = "mkdir d; echo {} > d/multiqc_data.json; echo PAR1 > d/multiqc.parquet"
+
+    assert ("d/multiqc.parquet" in worker.read_outputs(script, outputs=outputs, filters=FILTERS)) == is_kept
 
 
 def test_error_names_the_file_and_the_remedy(worker):

@@ -5,6 +5,7 @@ import hashlib
 import io
 import random
 import tarfile
+import time
 import zipfile
 import zlib
 from contextlib import suppress
@@ -71,15 +72,16 @@ def create_tar(members):
 @require_programs("zip", "unzip", "python3")
 def test_archives_of_two_dates_become_equal_and_extract_to_the_same_files(tmp_path):
     originals = [tmp_path / "a", tmp_path / "b"]
-    for directory, time in zip(originals, ("1700000000.5", "1800000002.123456"), strict=True):
-        run_script(directory, CREATE_ARCHIVES, TIME=time, VCF=DATED_VCF.decode())
+    for directory, mtime in zip(originals, ("1700000000.5", "1800000002.123456"), strict=True):
+        run_script(directory, CREATE_ARCHIVES, TIME=mtime, VCF=DATED_VCF.decode())
 
     first, second = map(filter_directory, originals)
 
     assert read_tree(first) == read_tree(second)
     assert run_script(first, EXTRACT_ARCHIVES) == run_script(originals[0], EXTRACT_ARCHIVES)
     with open(first / "tar.gz", "rb") as file, tarfile.open(fileobj=file, mode="r|gz") as archive:
-        assert [member.mtime for member in archive] == [0] * 7
+        times = [time.gmtime(member.mtime) for member in archive]
+    assert times == times[:1] * 7 and 2000 <= times[0].tm_year <= 2017
 
 
 @require_programs("zip")
@@ -114,8 +116,8 @@ def test_compressed_content_is_one_member_whatever_its_chunks(seed):
     assert gzip.decompress(b"".join(compress_bgzf([text]))) == text
 
 
-def test_compressed_bytes_are_those_of_version_1_and_need_no_deflater_of_the_host(monkeypatch):
-    """If this fails after an upgrade of `deflate`, raise the version of every filter that compresses."""
+def test_compressed_bytes_are_those_of_this_sandbox_version_and_need_no_deflater_of_the_host(monkeypatch):
+    """If this fails after an upgrade of `deflate`, raise SANDBOX_VERSION."""
     text = create_text(1, 1_000_000)
     files = {
         "gzip": b"\x1f\x8b\x08\0\1\2\3\4\0\3" + gzip.compress(DATED_VCF + text, 1)[10:],
@@ -125,7 +127,7 @@ def test_compressed_bytes_are_those_of_version_1_and_need_no_deflater_of_the_hos
     monkeypatch.delattr(zlib, "compress")
     monkeypatch.delattr(zlib, "compressobj")
 
-    assert hashlib.sha256(b"".join(filter_files(files).values())).hexdigest()[:16] == "f190a224586d763e"
+    assert hashlib.sha256(b"".join(filter_files(files).values())).hexdigest()[:16] == "433d2a2e4d7655f4"
 
 
 def test_report_in_an_archive_changes_only_for_fastqc():
@@ -135,7 +137,7 @@ def test_report_in_an_archive_changes_only_for_fastqc():
     filtered = filter_files({"zip": create_zip(members), "tar": create_tar(members)})
 
     with zipfile.ZipFile(io.BytesIO(filtered["zip"])) as archive:
-        expected = members | {"r/fastqc_report.html": FASTQC_REPORT % (b"", b"x")}
+        expected = members | {"r/fastqc_report.html": FASTQC_REPORT % (b"Sat 01 Jan 2000", b"x")}
         assert {name: archive.read(name) for name in archive.namelist()} == expected
     with tarfile.open(fileobj=io.BytesIO(filtered["tar"])) as archive:
         assert {each.name: archive.extractfile(each).read() for each in archive} == members
@@ -150,9 +152,10 @@ def test_report_of_a_recent_multiqc_is_edited_at_the_boundary_of_a_window(distan
     files = {"report.html": head + dated, "data/multiqc.parquet": b"PAR1", "other/multiqc.parquet": b"PAR1"}
 
     assert filter_files(files | {path: text % b"2027-01-10, 04:55 UTC" for path, text in data.items()}) == {
-        "report.html": head + body % (b"", b"AAAAAAAA", b""),
+        "report.html": head
+        + body % (b"00000000-0000-4000-8000-000000000000", b"AAAAAAAA", b"generated on 2000-01-01, 00:00 UTC"),
         "other/multiqc.parquet": b"PAR1",
-        **{path: text % b"" for path, text in data.items()},
+        **{path: text % b"2000-01-01, 00:00 UTC" for path, text in data.items()},
     }
 
 
@@ -166,7 +169,7 @@ def test_checksums_of_every_layout_follow_the_files_that_they_describe(tmp_path)
         sha1sum calls/* md5 > a-list; md5sum a-list calls/* > 0-list
     """
     run_script(tmp_path / "a", script, VCF=DATED_VCF.decode())
-    run_script(tmp_path / "b", script, VCF=DATED_VCF.replace(b"##fileDate=20270110\n", b"").decode())
+    run_script(tmp_path / "b", script, VCF=DATED_VCF.replace(b"=20270110", b"=20000101").decode())
 
     assert filter_files(read_tree(tmp_path / "a")) == read_tree(tmp_path / "b")
 

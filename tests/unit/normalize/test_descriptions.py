@@ -1,71 +1,129 @@
 """Outputs in unknown formats that describe a file which a filter changes."""
 
 import gzip
+import io
 import struct
+import zlib
 from contextlib import suppress
 
 import pytest
 
-from forerun.normalize.compression import compress_bgzf
+from forerun.normalize.compression import compress_bgzf, read_bgzf_block
 from forerun.normalize.edits import NormalizationError
 from tests.unit.normalize.support import filter_files, read_tree, run_script
 
-HEADER = b"##fileformat=VCFv4.2\n##fileDate=20270110\n#CHROM\n"
-VCF = HEADER + b"chr1\t7\nchr1\t9\n"
+HEADER = b"##fileformat=VCFv4.2\n##fileDate=%s\n#CHROM\n"
+RECORDS = b"chr1\t7\nchr1\t9\n"
+VCF, VARIABLE_VCF = (HEADER % date + RECORDS for date in (b"20270110", b"10 January 2027"))
 COMPRESSED_VCF = b"".join(compress_bgzf([VCF]))
+SIZE_SCRIPTS = {
+    "wc": "wc -c calls/$NAME > manifest",
+    "suffix": "wc -c < calls/$NAME > calls/$NAME.size",
+    "bare": "wc -c < calls/$NAME > size",
+    "csv": 'echo "$NAME,$(md5sum < calls/$NAME | cut -c -32),$(wc -c < calls/$NAME)" > manifest.csv',
+    "json": """stat --printf '{\n"path": "%n",\n"bytes": %s\n}' calls/$NAME > manifest.json""",
+}
 
 
-@pytest.mark.parametrize(("name", "content"), [("x.vcf", VCF), ("x.vcf.gz", COMPRESSED_VCF)], ids=["plain", "bgzf"])
+def describe_file(directory, name, content, script):
+    (directory / "calls").mkdir(parents=True)
+    (directory / "calls" / name).write_bytes(content)
+    run_script(directory, script, NAME=name)
+    return read_tree(directory)
+
+
+@pytest.mark.parametrize("script", SIZE_SCRIPTS.values(), ids=SIZE_SCRIPTS)
+def test_old_size_of_a_compressed_file_is_an_error(tmp_path, script):
+    with pytest.raises(NormalizationError, match=r"'calls/x.vcf.gz'.*old size.*in a later task"):
+        filter_files(describe_file(tmp_path, "x.vcf.gz", COMPRESSED_VCF, script))
+
+
+@pytest.mark.parametrize("content", [VCF, VARIABLE_VCF], ids=["fixed", "variable"])
 @pytest.mark.parametrize(
     "script",
     [
-        "wc -c calls/$NAME > manifest",
-        "wc -c < calls/$NAME > calls/$NAME.size",
-        'echo "$NAME,$(md5sum < calls/$NAME | cut -c -32),$(wc -c < calls/$NAME)" > manifest.csv',
-        """stat --printf '{\n"path": "%n",\n"bytes": %s\n}' calls/$NAME > manifest.json""",
+        *SIZE_SCRIPTS.values(),
+        "grep -b ^chr calls/$NAME | cut -d : -f 1 | gzip -n > offsets.gz",
+        "echo $(($(grep -b '9$' calls/$NAME | cut -d : -f 1) + 1)) > start",
     ],
-    ids=["wc", "suffix", "csv", "json"],
+    ids=[*SIZE_SCRIPTS, "offsets", "one_based"],
 )
-def test_old_size_of_a_changed_file_is_an_error(tmp_path, name, content, script):
-    (tmp_path / "calls").mkdir()
-    (tmp_path / "calls" / name).write_bytes(content)
-    run_script(tmp_path, script, NAME=name)
+def test_sizes_and_offsets_of_a_text_file_stay_valid(tmp_path, content, script):
+    filtered = filter_files(describe_file(tmp_path / "original", "x.vcf", content, script))
 
-    with pytest.raises(NormalizationError, match=f"'calls/{name}'.*old size.*in a later task"):
-        filter_files(read_tree(tmp_path))
+    assert b"2027" not in filtered["calls/x.vcf"]
+    assert filtered == describe_file(tmp_path / "filtered", "x.vcf", filtered["calls/x.vcf"], script)
 
 
-@pytest.mark.parametrize(("name", "content"), [("x.vcf", VCF), ("x.vcf.gz", COMPRESSED_VCF)], ids=["plain", "bgzf"])
+@pytest.mark.parametrize("content", [VCF, VARIABLE_VCF], ids=["fixed", "variable"])
 @pytest.mark.parametrize(
-    ("suffix", "index"),
-    [
-        (".sbi", b"SBI\1" + struct.pack("<Q", len(HEADER) + 7)),
-        (".own", gzip.compress(struct.pack("<Q", len(HEADER) + 7), mtime=1)),
-        (".offsets", b"chr1\t7\t%d\n" % len(HEADER)),
-    ],
-    ids=["binary", "compressed", "text"],
+    "compress", [gzip.compress, lambda each: b"".join(compress_bgzf([each]))], ids=["gzip", "bgzf"]
 )
-def test_index_of_an_unknown_format_is_an_error(name, content, suffix, index):
-    with pytest.raises(NormalizationError, match=f"'{name}'.*'{name}{suffix}'.*not supported"):
-        filter_files({name: content, name + suffix: index})
+def test_offsets_into_compressed_content_stay_valid(content, compress):
+    offset = content.index(b"chr1\t9")
+
+    filtered = gzip.decompress(filter_files({"x.gz": compress(content), "offset": b"%d" % offset})["x.gz"])
+
+    assert b"2027" not in filtered and filtered[offset:] == content[offset:]
+
+
+def test_virtual_offsets_in_the_first_block_stay_valid():
+    filtered = filter_files({"x.vcf.gz": COMPRESSED_VCF})["x.vcf.gz"]
+
+    assert read_bgzf_block(io.BytesIO(filtered)) == HEADER % b"20000101" + RECORDS
+
+
+@pytest.mark.parametrize(
+    ("name", "content"), [("x.vcf", VARIABLE_VCF), ("x.vcf.gz", COMPRESSED_VCF)], ids=["plain", "bgzf"]
+)
+@pytest.mark.parametrize("compress", [bytes, lambda each: gzip.compress(each, mtime=1)], ids=["binary", "compressed"])
+def test_index_of_an_unknown_format_is_an_error_if_its_file_has_moved(name, content, compress):
+    index = compress(b"SBI\1" + struct.pack("<Q", 57))
+
+    with pytest.raises(NormalizationError, match=f"'{name}'.*'{name}.sbi'.*not supported"):
+        filter_files({name: content, f"{name}.sbi": index})
+    assert filter_files({"x.vcf": VCF, "x.vcf.sbi": index})["x.vcf"] == HEADER % b"20000101" + RECORDS
 
 
 def test_reports_and_other_data_beside_a_changed_file_are_kept():
     others = {
-        "x.vcf.stats": b"x.vcf has 2 records, and a mean depth of %d.%d\n" % (len(VCF), len(HEADER)),
+        "x.vcf.stats": b"x.vcf has 2 records, and a mean depth of %d.5\n" % len(VARIABLE_VCF),
         "x.vcf.done": b"",
         "depth.tsv": b"".join(b"chr1\t%d\n" % position for position in range(999)),
         "x.png": b"\x89PNG\0",
     }
 
-    assert filter_files(others | {"x.vcf": VCF, "x.vcf.gz": COMPRESSED_VCF}).items() > others.items()
+    assert filter_files(others | {"x.vcf": VARIABLE_VCF, "x.vcf.gz": COMPRESSED_VCF}).items() > others.items()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any number may describe the original bytes")
-@pytest.mark.parametrize("is_same_task", [True, False], ids=["same_task", "other_task"])
-def test_unrecognized_description_of_a_filtered_file_stays_valid(is_same_task):
-    """The other task has extracted the offset from the archive that this one has extracted the file from."""
+def test_dates_of_different_lengths_become_equal_beside_numbers_that_are_no_offsets():
+    log = {
+        "log": b"2 records, 99999999999999999999999 bases, 60 s\n",
+        "depths": b"\n".join(b"%d" % each for each in range(99)),
+    }
+    dates = b"9 May 2027", b"10 January 2027"
+
+    first, second = (filter_files(log | {"x.vcf": HEADER % date + RECORDS}) for date in dates)
+
+    assert first == second
+
+
+def test_offset_that_another_task_has_extracted_stays_valid():
     offset = VCF.index(b"chr1\t9")
+
+    assert filter_files({"x.vcf": VCF})["x.vcf"][offset:] == VCF[offset:]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any bytes may describe the original")
+@pytest.mark.parametrize(
+    ("content", "describe"),
+    [
+        (COMPRESSED_VCF, lambda data: struct.pack("<Q", len(data))),
+        (VCF, lambda data: b"adler32=%x" % zlib.adler32(data)),
+    ],
+    ids=["compressed_size", "checksum"],
+)
+def test_unrecognized_description_of_a_filtered_file_stays_valid(content, describe):
     with suppress(NormalizationError):
-        filtered = filter_files({"x.vcf": VCF} | ({"offset": b"%d" % offset} if is_same_task else {}))
-        assert filtered["x.vcf"][offset:] == VCF[offset:]
+        filtered = filter_files({"x": content, "description": describe(content)})
+        assert filtered["description"] == describe(filtered["x"])

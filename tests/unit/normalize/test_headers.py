@@ -24,24 +24,31 @@ KEPT_VCF_LINES = [
 VCF_COLUMNS = "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\n"
 GATK_LINE = '##GATKCommandLine=<ID=Caller,CommandLine="Caller --note ,Date=kept --tmp-dir %s",Version="4.5"%s>\n'
 FIXED_VCF_LINES = [
-    ("##fileDate=20270110\n", "##fileDate=20280229\n", ""),
+    ("##fileDate=20270110\n", "##fileDate=20280229\n", "##fileDate=20000101\n"),
     (
         "##bcftools_normCommand=norm -m-; Date=Sun Jan 10 04:53:27 2027\n",
         "##bcftools_normCommand=norm -m-; Date=Tue Feb  2 14:03:00 2027\n",
-        "##bcftools_normCommand=norm -m-\n",
+        "##bcftools_normCommand=norm -m-; Date=Sat Jan  1 00:00:00 2000\n",
     ),
 ]  # Each has the line of two executions, and the expected one.
 VARIABLE_VCF_LINES = [
     (
         GATK_LINE % ("/tmp/tmp.Ab3dEf7hIj/x", ',Date="May 9, 2027 at 9:59:59 AM UTC"'),
         GATK_LINE % ("/tmp/tmp.0123456789/x", ',Date="September 10, 2027 at 10:00:00 AM UTC"'),
-        GATK_LINE % ("/tmp/*/x", ""),
+        GATK_LINE % ("/tmp/tmp.XXXXXXXXXX/x", ',Date="January 1, 2000 at 12:00:00 AM UTC"'),
     ),
-    ('##VEP="v110" time="2027-01-10 04:53:27" a=1\n', '##VEP="v110" time="2027-1-2" a=1\n', '##VEP="v110" a=1\n'),
+    (
+        '##VEP="v110" time="2027-01-10 04:53:27" a=1\n',
+        '##VEP="v110" time="2027-1-2" a=1\n',
+        '##VEP="v110" time="2000-01-01 00:00:00" a=1\n',
+    ),
 ]
 READ_GROUP = "@RG\tID:a\tSM:s1\tDT:2026-03-04T05:06:07+0000\tDS:/tmp/kept\n@CO\tcollected on 2026-03-01 in /tmp/kept\n"
 PROGRAM_LINE = "@PG\tID:p\tPN:p%s\tCL:p -R @RG\\tID:a\\tDT:2026-03-04 -T %s/part -1 a.fq\tVN:1\n"
-PROGRAM_LINES = PROGRAM_LINE % ("\tDT:2027-01-10", "/tmp/7"), PROGRAM_LINE % ("\tDT:2027-01-11T10:00", "/tmp/31415")
+PROGRAM_LINES = (
+    PROGRAM_LINE % ("\tDT:2027-01-10T9:00", "/tmp/7"),
+    PROGRAM_LINE % ("\tDT:2027-01-11T10:00", "/tmp/31415"),
+)
 QUERY_SOURCE = Path(__file__).with_name("Query.java")
 
 
@@ -150,7 +157,7 @@ def test_alignments_become_equal_and_keep_their_read_groups(tmp_path, seed):
     first, second = map(filter_directory, originals)
 
     assert read_tree(first) == read_tree(second)
-    expected = create_sam(seed, PROGRAM_LINE % ("", "/tmp/*"))
+    expected = create_sam(seed, PROGRAM_LINE % ("\tDT:2000-01-01T00:00:00+0000", "/tmp/*"))
     for name in "x.sam", "x.sam.gz", "a.bam", "unaligned-blocks.bam", "2.1.cram", "3.0.cram", "3.1.cram":
         assert run_script(first, f"samtools view --no-PG -h {name}") == expected
         if name != "x.sam":
@@ -184,12 +191,12 @@ def test_htsjdk_finds_the_same_records_through_the_indexes_that_it_wrote(tmp_pat
     assert run_script(first, "md5sum < x.bam")[:32] == first_files["x.bam.md5"]
 
 
-def test_command_lines_are_removed_only_by_their_own_filter():
+def test_command_lines_are_overwritten_only_by_their_own_filter():
     files = {"sam": create_sam(1, PROGRAM_LINES[0]), "vcf": create_vcf(1, ["##fileDate=1\n", "##commandline=a 7\n"])}
 
     assert filter_files(files, ["command-lines"]) == {
-        "sam": create_sam(1, "@PG\tID:p\tPN:p\tDT:2027-01-10\tVN:1\n"),
-        "vcf": create_vcf(1, ["##fileDate=1\n"]),
+        "sam": create_sam(1, "@PG\tID:p\tPN:p\tDT:2027-01-10T9:00\tCL:*\tVN:1\n"),
+        "vcf": create_vcf(1, ["##fileDate=1\n", "##commandline=*\n"]),
     }
     assert filter_files(files, ["gzip", "tar", "zip", "picard", "multiqc"]) == files
 
@@ -215,7 +222,7 @@ def indexed_files(tmp_path_factory):
     ],
 )
 def test_companion_that_cannot_be_updated_is_an_error(indexed_files, name, message):
-    content = indexed_files["x.vcf.gz.tbi"] if message == "under another name" else b"?"
+    content = indexed_files["x.vcf.gz.tbi"] if message == "under another name" else b"0" * 32 if "md5" in name else b"?"
     with pytest.raises(NormalizationError, match=f"'x.vcf.gz'.*'{name}'.*{message}"):
         filter_files({"x.vcf.gz": indexed_files["x.vcf.gz"], name: content})
 

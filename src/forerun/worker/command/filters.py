@@ -1,10 +1,12 @@
 """Applies a task's filters to the files that its supervisor has collected."""
 
 import errno
+from collections.abc import Callable, Iterable
 from itertools import chain
 from pathlib import Path
 
-from forerun.job.format.spec import CommandSpec
+from forerun.job.format.patterns import PathPattern
+from forerun.job.format.spec import CommandSpec, OutputRule, list_output_rules
 from forerun.messages.worker import ErrorKind
 from forerun.normalize.edits import NormalizationError
 from forerun.normalize.names import FILTER_VERSIONS
@@ -29,7 +31,7 @@ def filter_outputs(
     input_digests.update(file.digest for file in chain(spec.files, *(each.sources for each in layouts)))
     workspace = Workspace(files, lambda file: open(directory / file.digest.hex(), "rb"), directory)  # noqa: SIM115
     try:
-        apply_filters(workspace, filters, input_digests, spec.outputs, request.has_mounted_file)
+        apply_filters(workspace, filters, input_digests, list_selectors(spec.outputs), request.has_mounted_file)
         return list_output_files(workspace, request.inline_bytes)
     except NormalizationError as error:
         raise ExecutionError(ErrorKind.TASK_FAILED, str(error)) from error
@@ -37,3 +39,10 @@ def filter_outputs(
         if error.errno in (errno.ENOSPC, errno.EDQUOT):
             raise ExecutionError(ErrorKind.OUT_OF_SPACE, f"normalize: {error.strerror}") from error
         raise
+
+
+def list_selectors(outputs: Iterable[str | OutputRule]) -> list[Callable[[str], bool]]:
+    """Return for each of outputs a test of whether it matches a path itself, and not one of its directories."""
+    return [
+        PathPattern(each.path).matches if each.is_pattern else each.path.__eq__ for each in list_output_rules(outputs)
+    ]
