@@ -442,6 +442,11 @@ CLEANUPS = {
     "compression": "find {} -name index -exec gzip {{}} +",
     "modes": "find {} -name index -exec chmod 755 {{}} + ; find {} -type d -exec chmod go= {{}} +",
     "move": "mv {0} {0}.old",
+    "overwrite": "find {} -name index -exec sh -c 'echo edited > $0' {{}} ';'",
+    "overwrite_with_time": (
+        'for f in $(find {} -name index); do t=$(stat -c %y $f); printf GG > $f; touch -d "$t" $f; done'
+    ),
+    "file_mode": "find {} -name index -exec chmod 755 {{}} +",
 }
 
 
@@ -465,12 +470,28 @@ def test_selective_cleanup_of_the_cache_reaches_no_result(harness, start_host, t
     assert tree.read_stdout(worker) == expected
 
 
-def test_file_that_is_deleted_from_an_unfinished_copy_is_not_missed(start_host, tree, monkeypatch):
+@pytest.mark.parametrize("directory_count", [0, 200])  # `find` searches the larger copy.
+def test_file_that_is_overwritten_while_no_worker_runs_is_not_used(harness, start_host, tmp_path, directory_count):
+    tree = Tree(tmp_path / "opt", is_mount=True)
+    for index in range(directory_count):
+        (tree.root / str(index)).mkdir()
+    tree.pin(donor := start_host())
+    shutil.rmtree(tree.root)
+    (worker := start_host()).hold_trees(tree.trees, [donor])
+    harness.runner.run(harness.workers.pop().executor.close())
+    (path,) = worker.cache_directory.rglob("data")
+    path.write_text("TTTT")
+    (restarted := harness.start_worker()).hold_trees(tree.trees, [donor])
+    assert tree.read_stdout(restarted, "cat {}/share/tool/data") == "ACGT"
+
+
+@pytest.mark.parametrize("action", [["-delete"], ["-exec", "truncate", "-s", "1", "{}", "+"]])
+def test_file_that_is_changed_in_an_unfinished_copy_is_not_missed(start_host, tree, monkeypatch, action):
     create_entries = builder.PartBuilder.create_entries
 
     def create_and_delete(*arguments):
         entry_count = create_entries(*arguments)
-        subprocess.run(["find", arguments[1], "-name", "data", "-type", "f", "-delete"], check=True)
+        subprocess.run(["find", arguments[1], "-name", "data", "-type", "f", *action], check=True)
         return entry_count
 
     tree.pin(donor := start_host())
@@ -630,6 +651,7 @@ def test_check_of_a_copy_reports_progress_for_each_directory(harness, start_host
         write_file(tmp_path / "opt" / str(index) / "file")
     Tree(tmp_path / "opt", is_mount=True).pin(donor := start_host())
     copy, events = cache.PartCopy(max(list_copies(donor), key=lambda path: len(list(path.rglob("*"))))), []
+    (copy.path / "verified").unlink()  # Otherwise the donor's check would stand for this one.
     monkeypatch.setattr(change_flag.ChangeFlag, "watch_entries", lambda *_: events.append("read") or True)
     monkeypatch.setattr(calls._Call, "record_progress", lambda _: events.append("progress"))
     assert harness.runner.run(calls.BlockingCalls().run_call(copy.check_directories))

@@ -101,7 +101,8 @@ class PartBuilder:
             status = os.lstat(file.source)
             expected = stat.S_IFREG | entry.mode & 0o777, entry.size, entry.mtime_ns
             is_unchanged = (status.st_mode, status.st_size, status.st_mtime_ns) == expected
-            if is_unchanged and (file.is_valid or hash_file(file.source)[0] == entry.digest):
+            is_checked = file.is_valid and status.st_ctime_ns < file.copy.checked_at_ns
+            if is_unchanged and (is_checked or hash_file(file.source)[0] == entry.digest):
                 os.link(file.source, self._get_path(entry))
                 return True
         return False

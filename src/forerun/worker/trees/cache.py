@@ -27,6 +27,7 @@ from forerun.trees.manifest import Entry, Manifest, Part, decode_entries, decode
 from forerun.worker.cache.page_cache import WRITEBACK_SEGMENT_BYTES, write_back_file
 from forerun.worker.trees.calls import observe_progress, report_progress
 from forerun.worker.trees.change_flag import ChangeFlag
+from forerun.worker.trees.copy_check import CopyTimes, check_files
 from forerun.worker.trees.filesystems import LOCAL_FILESYSTEMS, list_filesystems, read_filesystems
 from forerun.worker.trees.walk import CACHE_MARKER
 
@@ -58,7 +59,8 @@ _flag_lock = threading.Lock()
 class PartCopy:
     """The copy of one part. No worker deletes it while this object exists, and any other change is detected.
 
-    Its directory has `content`, with the part's `root` and `listing`, and `times`, from _read_directory_times.
+    Its directory has `content`, with the part's `root` and `listing`, and `times`, from _read_directory_times. The link
+    `verified` is as old as the last check of its files, and its target is the id of a flag that has watched them since.
     """
 
     def __init__(self, path: Path) -> None:
@@ -71,20 +73,52 @@ class PartCopy:
         self.root = bytes(path / "content" / "root")
         self.flag: ChangeFlag | None = None  # While it is not set, the result of check_directories holds.
         self._fd = fd
+        self.checked_at_ns = 0  # A file with an earlier ctime is as it was written.
+        with suppress(OSError):  # An unfinished copy has no times.
+            self._load_check()
 
     def check_directories(self) -> bool:
-        """Return whether no entry has been added, deleted or renamed since the copy was created."""
+        """Return whether no entry has been added, deleted, renamed or changed since the copy was created."""
         with suppress(OSError, InvalidInputError), open(os.open("times", os.O_RDONLY, dir_fd=self._fd), "rb") as file:
             flag, prefix = _get_flag(self.path.parent.parent), bytes(self.path / "content")
+            if self._load_check() == flag.id:
+                self.flag = flag
+                return True
             is_watched = flag.watch_location(self.path)
-            for path, *times in _TIMES_FORMAT.decode(file.read()):
+            for path, *times in (directories := _TIMES_FORMAT.decode(file.read())):
                 report_progress()
                 is_watched = is_watched and flag.watch_entries(prefix + path)
                 if [(status := os.lstat(prefix + path)).st_mtime_ns, status.st_ctime_ns] != times:
                     return False
-            self.flag = flag if is_watched else None
-            return True
+            if is_watched:  # One worker then checks the files for all.
+                _wait_for_lock(file.fileno())
+            if self._load_check() == flag.id or self._check_files(len(directories), flag.id if is_watched else "none"):
+                self.flag = flag if is_watched else None
+                return True
         return False
+
+    def _load_check(self) -> str:
+        """Update checked_at_ns, and return the target of `verified`. Raises OSError."""
+        with suppress(FileNotFoundError):
+            self.checked_at_ns = os.lstat("verified", dir_fd=self._fd).st_mtime_ns
+            return os.readlink("verified", dir_fd=self._fd)
+        self.checked_at_ns = os.lstat("times", dir_fd=self._fd).st_mtime_ns
+        return ""
+
+    def _check_files(self, directory_count: int, flag_id: str) -> bool:
+        """Raises OSError."""
+        name = _PARTIAL_PREFIX + os.urandom(8).hex()
+        with suppress(OSError):  # On a full disk, the check is only repeated.
+            os.symlink(flag_id, name, dir_fd=self._fd)
+        try:
+            times = CopyTimes(os.lstat(self.path / "content" / "listing").st_mtime_ns, self.checked_at_ns)
+            if is_intact := check_files(self.root, directory_count, times, self.read_entries):
+                with suppress(OSError):
+                    os.replace(name, "verified", src_dir_fd=self._fd, dst_dir_fd=self._fd)
+            return is_intact
+        finally:
+            with suppress(OSError):
+                os.unlink(name, dir_fd=self._fd)
 
     def write_back_files(self, part: Part) -> None:
         """Otherwise the kernel would later write gigabytes at once, and stall the disk's other users."""
@@ -94,7 +128,11 @@ class PartCopy:
                 write_back_file(Path(os.fsdecode(self.root + entry.path.removeprefix(part.path))))
 
     def read_entries(self) -> list[Entry]:
-        return decode_entries((self.path / "content" / "listing").read_bytes())
+        """Raises OSError."""
+        try:
+            return decode_entries((self.path / "content" / "listing").read_bytes())
+        except (zlib.error, InvalidInputError) as error:
+            raise OSError(f"the listing of {self.path} is damaged") from error
 
 
 def are_known_intact(copies: Iterable[PartCopy]) -> bool:

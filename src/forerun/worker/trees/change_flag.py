@@ -1,4 +1,4 @@
-"""Tells with one system call that no program has changed the directories of any copy. See journal/copy-integrity.md.
+"""Tells with one system call that no program has changed any copy. See journal/copy-integrity.md.
 
 A ChangeFlag is an inotify instance whose events are never read. The system tree needs 14,000 watches, and a user has
 only enough for a few instances of that size, so the workers of a host share one.
@@ -18,6 +18,7 @@ _IN_MOVE_SELF, _IN_MASK_ADD = 0x800, 0x2000_0000
 _SYS_PIDFD_OPEN, _SYS_PIDFD_GETFD = 434, 438
 _FLOCK = struct.Struct("hhqqi4x")  # Type, whence, start, length and process id.
 _NO_EVENTS = bytes(4)
+_ID_BYTES = 16
 
 _LIBC = ctypes.CDLL(None)
 
@@ -29,15 +30,23 @@ class ChangeFlag:
         """Take the unset flag of another process, or else create one."""
         fds: list[int] = []
         weakref.finalize(self, _close_descriptors, fds)
-        self._fd = _take_descriptor(path)
+        self.id = os.urandom(_ID_BYTES).hex()  # Equal in the processes that share it.
+        self._fd = -1
+        with suppress(OSError):
+            fds.append(os.open(path, os.O_RDWR))  # The lock must end before the descriptor.
+            self._fd = _take_descriptor(fds[0])
         if is_new := self.is_set():
-            _close_descriptors([self._fd])
+            _close_descriptors([*fds, self._fd])
+            fds.clear()
             self._fd = _LIBC.inotify_init1(os.O_CLOEXEC)
         fds.append(self._fd)
         with suppress(OSError):  # On a full disk, it is only not shared.
             if is_new:
                 path.unlink(missing_ok=True)
-            fds.insert(0, os.open(path, os.O_RDWR | os.O_CREAT, 0o600))  # The lock must end before the descriptor.
+                fds.insert(0, os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600))
+                with suppress(OSError):
+                    os.write(fds[0], bytes.fromhex(self.id))
+            self.id = os.pread(fds[0], _ID_BYTES, 0).hex() or self.id
             fcntl.lockf(fds[0], fcntl.LOCK_SH | fcntl.LOCK_NB, 1, self._fd)
 
     def is_set(self) -> bool:
@@ -56,15 +65,15 @@ class ChangeFlag:
         )
 
 
-def _take_descriptor(path: Path) -> int:
-    """Return a duplicate of the descriptor that another process has announced in path, or -1."""
+def _take_descriptor(file_fd: int) -> int:
+    """Return a duplicate of the descriptor that another process has announced in the file of file_fd, or -1."""
 
     def find_holder() -> tuple[int, int]:
         query = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
-        _, _, start, _, pid = _FLOCK.unpack(fcntl.fcntl(file, fcntl.F_GETLK, query))
+        _, _, start, _, pid = _FLOCK.unpack(fcntl.fcntl(file_fd, fcntl.F_GETLK, query))
         return pid, start
 
-    with suppress(OSError), path.open("rb") as file:
+    with suppress(OSError):
         pid, number = find_holder()
         pid_fd = _LIBC.syscall(_SYS_PIDFD_OPEN, pid, 0)
         fd: int = _LIBC.syscall(_SYS_PIDFD_GETFD, pid_fd, number, 0)

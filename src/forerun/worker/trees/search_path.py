@@ -5,15 +5,15 @@ See journal/search-path-stubs.md. Everything blocks.
 """
 
 import os
+import stat
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from hashlib import sha256
 
 from forerun.job.format.paths import is_reserved_mount, normalize_mount
 from forerun.messages.worker import ErrorKind
 from forerun.sandbox.root import Root, is_inside
-from forerun.trees.manifest import Part
+from forerun.trees.manifest import Entry, Part, encode_entries
 from forerun.worker.request import ExecutionError
 from forerun.worker.trees.cache import PartCopy, TreeCache
 from forerun.worker.trees.calls import report_progress
@@ -62,7 +62,9 @@ def _list_programs(directory: str) -> list[bytes]:
 
 
 def _open_stubs(names: list[bytes], cache: TreeCache) -> PartCopy:
-    part = Part(b"", b"", sha256(b"/".join(names)).digest(), 4096 * len(names), 0, False)
+    entries = [Entry(b"/" + name, stat.S_IFREG | 0o111, 0, 0, b"") for name in names]
+    listing = cache.save_object(encode_entries([Entry(b"", stat.S_IFDIR | 0o755, 0, 0, b""), *entries]))
+    part = Part(b"", b"", listing, 4096 * len(names), 0, False)
     if not (copy := cache.find_copy(_TREE_NAME, part)):
         cache.create_copy(_TREE_NAME, part, partial(_create_stubs, names))
     if not (copy := copy or cache.find_copy(_TREE_NAME, part)):
@@ -76,5 +78,6 @@ def _create_stubs(names: list[bytes], root: bytes) -> int:
         with open(root + b"/" + name, "xb") as file:
             file.write(b"#!/bin/sh\n")
             os.fchmod(file.fileno(), 0o111)
+        os.utime(root + b"/" + name, (0, 0))
     os.utime(root, (0, 0))
     return len(names) + 1
