@@ -219,6 +219,18 @@ def test_job_without_tasks_succeeds_when_it_is_closed(shared_cluster, client, tm
         client.submit(job.write_file([]), append=client.submit(job.write_file([create_task("task")])))
 
 
+def test_append_with_reuse_can_be_repeated_after_the_earlier_job_is_deleted(client, tmp_path):
+    earlier = OpenJob(client, tmp_path, tasks := [create_task("sample")])
+    earlier.finish()
+    job = OpenJob(client, tmp_path, [], reuse=earlier.id)
+    job.append(tasks)
+    client.delete(earlier.id)
+
+    job.append(tasks)
+
+    assert job.finish().append_count == 1
+
+
 def test_results_are_reused_between_open_and_closed_jobs(client, tmp_path):
     parts = [
         [create_command("reference", "echo reference > output", keep=True)],

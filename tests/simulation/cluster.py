@@ -50,6 +50,7 @@ class Cluster:
         self.early_jobs = {}  # By job id: those whose sources were started early, submitted or not.
         self.workers_with_lost_blobs = set()
         self.workers_with_full_disks = set()
+        self.workers_without_sources = set()  # Their hosts have not mounted the shared filesystem.
         self.drained_workers = set()
         self.cached_blobs = set()  # (worker name, digest) of the blobs that ended jobs have left.
         self._blob_servers = {}  # The latest worker at each blob address.

@@ -44,7 +44,6 @@ class Executor:
         self.missing_versions = set()  # A command with such a Program.version exits with status 1 at once.
         self.misreports_files = False  # It flips a bit in what it says about its outputs.
         self.source_fault_rate = 0  # Of reads that flip a bit, and likewise of those that find the source down.
-        self.lacks_sources = False  # Its host has not mounted the shared filesystem.
         self.trees = HostTrees(cluster, worker_name)
         self._cluster = cluster
         self._rng = cluster.loop.rng
@@ -137,7 +136,7 @@ class Executor:
         for source in spec.sources:
             yield COLLECTION_DURATION_S + self._cluster.network.draw_delay()
             path = next(file.shared_path for file in spec.files if file.name == source.name)
-            if self.lacks_sources or not Path(path).exists():
+            if self._worker_name in self._cluster.workers_without_sources or not Path(path).exists():
                 host = self._cluster.worker_options[self._worker_name].host
                 self._cluster.sink.jobs[request.job_key][spec.id].hosts_without_sources.add(host)
                 raise ExecutionError(ErrorKind.BAD_IN_PLACE_FILE, f"{path} does not exist")

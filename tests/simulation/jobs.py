@@ -250,6 +250,7 @@ class Job:
         self.summaries = []
         self.pins = {}  # Of large files.
         self.trees = {}
+        self.deleted_trees = []  # A worker uses them until it hears of the next run. No such result may be logged.
         self.repinned_epochs = []  # By partition: its epoch at the latest `retry --accept-changed-mounts`.
 
     def __getitem__(self, task_id):

@@ -3,11 +3,14 @@
 from dataclasses import replace
 from functools import partial
 from math import inf
+from pathlib import Path
 from random import Random
+from tempfile import TemporaryDirectory
 
 from tests.simulation import internals
 from tests.simulation.appends import submit_and_append
 from tests.simulation.cluster import Cluster, ClusterOptions
+from tests.simulation.combinations import draw_job_with_sources, schedule_changes
 from tests.simulation.early_start import draw_submission
 from tests.simulation.faults import RandomFaults, find_largest_pair
 from tests.simulation.graphs import UNFIT_CPUS, draw_job, draw_layout
@@ -21,12 +24,13 @@ from tests.simulation.worker import WorkerOptions
 
 LONG_NIGHT_INTERVAL_S = 25
 FIRST_OPEN_SEED = 10**9
+FIRST_COMBINED_SEED = 10**12
 
 
 def run_seed(seed, is_tracing=False):
     """Return the cluster at the end of the run, or raise ViolationError or an error of the production code.
 
-    From FIRST_OPEN_SEED on, most jobs are open ones.
+    From FIRST_OPEN_SEED on, most jobs are open ones. From FIRST_COMBINED_SEED on, they have sources and change pins.
     """
     rng = Random(seed)
     turnover_rng = Random(f"turnover {seed}")
@@ -44,6 +48,10 @@ def run_seed(seed, is_tracing=False):
             return seed >= FIRST_OPEN_SEED and open_rng.random() < 0.8
 
         cluster.sink.submit_job = partial(submit_and_append, cluster, open_rng, cluster.sink.submit_job)
+        if seed >= FIRST_COMBINED_SEED:
+            with TemporaryDirectory() as directory:
+                _run_combined_nights(cluster, rng, Path(directory))
+            return cluster
         has_faults = _run_with_faults(
             cluster, rng, turnover_rng, partial(_submit_new_jobs, draw_is_open, feature_rng, Random(f"early {seed}"))
         )
@@ -59,6 +67,31 @@ def run_seed(seed, is_tracing=False):
         elif (skip_rng := Random(f"skips {seed}")).random() < 0.25:
             _run_nights_with_skips(cluster, skip_rng, has_faults, draw_is_open)
     return cluster
+
+
+def _run_combined_nights(cluster, rng, directory):
+    """Each later night reuses earlier ones."""
+    jobs, change_ends = [], []
+
+    def draw_is_open():
+        return rng.random() < 0.4
+
+    def submit_night(cluster, rng, is_slow, interval_s):
+        if jobs:
+            _submit_next_night(draw_is_open, jobs, cluster, rng, is_slow, interval_s)
+        else:
+            max_cpus = cluster.worker_options[find_largest_pair(cluster.worker_options)[0]].slots
+            jobs.append(draw_job_with_sources(rng, directory, max_cpus, is_slow, draw_is_open()))
+            cluster.sink.submit_job(jobs[0])
+        change_ends.append(schedule_changes(cluster, rng, jobs[-1], interval_s))
+        RandomFaults(cluster).schedule_disk_losses(rng, interval_s)
+
+    for _ in range(rng.choice([2, 2, 3])):
+        for name in list(cluster.nodes):
+            cluster.start_node(name)
+        _run_with_faults(cluster, rng, rng, submit_night)
+        cluster.run_for(max(change_ends[-1] - cluster.loop.now, 0) + 0.001)
+        _run_to_completion(cluster, has_faults=True)
 
 
 def _draw_stores(rng, sink):

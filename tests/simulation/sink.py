@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.reliance import CommittedOutputs
 from forerun.errors import FencedError
+from forerun.job.format.spec import SOURCE_PIN_PREFIX
 from forerun.sink.protocol import JobImage, LogEntry, Pins
 from forerun.sink.records import Assignment, Assignments, JobRecord, Ownership, PartitionSummary
 from forerun.store import commands, tables
@@ -185,7 +186,9 @@ class Sink:
         if job.record.state == "succeeded" or outputs.list_needed_without_bytes():
             self.counts["refused changes of pins"] += job.record.state != "succeeded"
             return False
-        job.pins, job.repinned_epochs = {}, [each.epoch for each in job.owners]
+        job.pins = {name: pin for name, pin in job.pins.items() if name.startswith(SOURCE_PIN_PREFIX)}
+        job.repinned_epochs = [each.epoch for each in job.owners]
+        job.deleted_trees.append(job.trees)
         self.retry_job(job, accept_changed_mounts=True)
         self.counts["changes of pins"] += 1
         return True

@@ -57,8 +57,7 @@ def submit_pairs_again(tmp_path, lacking_count):
         lines += [make_stamped(f"{name}/normal"), make_stamped(f"{name}/tumour", files=declare_source(tmp_path / name))]
         lines.append(make_stamped(f"{name}/call", [f"{name}/normal", f"{name}/tumour"], output_bytes=32))
     finish_job(cluster, first := cluster.submit_job(lines))
-    for worker in cluster.list_workers()[:lacking_count]:
-        worker.executor.lacks_sources = True
+    cluster.workers_without_sources.update(list(cluster.worker_options)[:lacking_count])
     submit_with_reuse(cluster, job := Job(lines, day=1), [first], cached_fraction=0)
     return cluster, job
 
@@ -76,7 +75,7 @@ def test_source_that_no_worker_can_read_fails_its_task_until_a_retry(tmp_path):
     finish_job(cluster, job, "failed")
     assert job.get_failures() == {f"{name}/tumour": f"{tmp_path / name} does not exist" for name in ("s1", "s2", "s3")}
 
-    cluster.list_workers()[0].executor.lacks_sources = False
+    cluster.workers_without_sources.remove("worker-0")
     cluster.sink.retry_job(job)
 
     finish_job(cluster, job)
@@ -104,7 +103,8 @@ def test_summary_of_a_new_owner_counts_the_rows_whose_remote_inputs_it_has_yet_t
     job = cluster.submit_job(lines, partitions=[0, 1, 1])
     wait_for_rows(cluster, [job["align"]])
 
-    cluster.kill_node(get_owner_name(job, "align"))
+    cluster.network.cut_links([(get_owner_name(job, "index"), get_owner_name(job, "align"))], 3)
+    cluster.restart_node(get_owner_name(job, "align"))
     cluster.run_until(lambda: job.logs[1][-1].adoption_epoch)
 
     assert job.summaries[1].verified_count == 1
@@ -113,7 +113,7 @@ def test_summary_of_a_new_owner_counts_the_rows_whose_remote_inputs_it_has_yet_t
 def test_queued_task_waits_for_the_audit_of_a_replaced_input_if_speculation_is_off():
     cluster, licence = start_cluster(tick_interval_s=0.1), {"resources": {"licence": 2}}
     lines = [
-        make_stamped("align", audit_delay_ms=3000),
+        make_stamped("align", audit_delay_ms=6000),
         make_wide_consumer("align"),
         make_command("call", ["align"], Program(output_bytes=BLOB_BYTES), **licence),
         make_command("holder", [], Program(duration_s=4), **licence),
@@ -128,3 +128,28 @@ def test_queued_task_waits_for_the_audit_of_a_replaced_input_if_speculation_is_o
 
     finish_job(cluster, job)
     assert len(job["call"].attempts) == 1 and len(job["align"].attempts) == 2
+
+
+@pytest.mark.parametrize("has_candidate", [False, True], ids=["new sample", "edited sample"])
+def test_reused_sample_is_released_while_another_one_runs(has_candidate):
+    """The bytes of s1/call are gone, and the cohort step may need them."""
+
+    def make_night(durations_s):
+        lines = []
+        for name, duration_s in durations_s.items():
+            lines.append(
+                make_command(f"{name}/call", [], Program(duration_s=duration_s, output_bytes=BLOB_BYTES), group=name)
+            )
+            lines.append(make_command(f"{name}/report", [f"{name}/call"], Program(), group=name))
+        return [*lines, make_command("cohort", [f"{name}/call" for name in durations_s], Program())]
+
+    cluster = start_cluster(tick_interval_s=0.1)
+    finish_job(
+        cluster, first := cluster.submit_job(make_night({"s1": 0.1} | {"s2": 0.1} if has_candidate else {"s1": 0.1}))
+    )
+    submit_with_reuse(cluster, job := Job(make_night({"s1": 0.1, "s2": 100}), day=1), [first], cached_fraction=0)
+
+    cluster.run_until(lambda: job["s1/report"].committed_attempt, timeout_s=30)
+
+    finish_job(cluster, job)
+    assert job["s1/report"].committed_attempt.origin is first

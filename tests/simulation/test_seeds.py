@@ -7,7 +7,7 @@ from collections import Counter
 
 import pytest
 
-from tests.simulation.seeds import FIRST_OPEN_SEED, run_seed
+from tests.simulation.seeds import FIRST_COMBINED_SEED, FIRST_OPEN_SEED, run_seed
 
 SEEDS_PER_TEST = 100
 REGRESSION_SEEDS = [
@@ -46,6 +46,12 @@ def test_random_runs_keep_every_promise(first_seed):
 def test_random_runs_of_open_jobs_keep_every_promise(first_seed):
     counts = _run_seeds(first_seed)
     assert counts.keys() >= {"appends", "retries of running jobs", "rolled back descendants", "reused results"}
+
+
+def test_random_runs_with_sources_reuse_and_changed_pins_keep_every_promise():
+    counts = _run_seeds(FIRST_COMBINED_SEED)
+    assert all(counts[name] for name in ("appends", "changes of pins", "hashes of sources", "reused results"))
+    assert all(counts[name] for name in ("job retries", "revoked attempts", "takeovers", "failed tasks"))
 
 
 @pytest.mark.parametrize("seed", REGRESSION_SEEDS)

@@ -57,9 +57,10 @@ class HostTrees:
     def observe_tools(self, request, role):
         """Return the ToolSet of a command, which must have been given the trees that the sink has pinned."""
         assert isinstance(request.spec, CommandSpec)
-        names, pins = [SYSTEM, *request.settings.mounts], self._cluster.sink.jobs[request.job_key].trees
+        names, job = [SYSTEM, *request.settings.mounts], self._cluster.sink.jobs[request.job_key]
         for name in names:
-            is_pinned = name in pins and request.trees.get(name) == pins[name].ids[role == AUDIT]
+            pins = (each[name] for each in (job.trees, *job.deleted_trees) if name in each)
+            is_pinned = any(request.trees.get(name) == pin.ids[role == AUDIT] for pin in pins)
             require(is_pinned, "invariant 16", "{} starts without the pinned tree {}", request.spec.id, name)
         files = [name_large_file(mount, b"/genome") for mount in names[1:] if self.large_file_version]
         return ToolSet(dict.fromkeys(files, self.large_file_version), {}, {name: request.trees[name] for name in names})

@@ -246,13 +246,13 @@ class Client:
         def prepare_with_tail(tail: JobTail | None) -> PreparedJob:
             return job if isinstance(job, PreparedJob) else prepare_job(job, self.scheduler_count, tail=tail)
 
-        sources = self._prepare_reuse(reuse)
         if append is None:
+            sources = self._prepare_reuse(reuse)
             return self._plan_reuse(prepare_with_tail(JobTail() if open else None), sources)[1]
         with (appender := self._get_appender(append)).lock, suppress(RepeatedAppendError):
             record = appender.read_job()
             compiled = appender.link_tasks(record, prepare_with_tail(appender.tail).compiled)
-            return self._plan_reuse(PreparedJob(compiled, 0), sources, appender.tail)[1]
+            return self._plan_reuse(PreparedJob(compiled, 0), self._prepare_reuse(reuse), appender.tail)[1]
         return ReusePreview(0, 0, 0, 0, 0, [])
 
     def _append_tasks(
@@ -266,13 +266,15 @@ class Client:
         from forerun.job.compile.appends import RepeatedAppendError
 
         def add_reuse(compiled: "CompiledJob") -> "CompiledJob":
-            if sources:
+            if reuse:
+                sources = self._prepare_reuse(reuse)  # A repeated append does not need them, so they may be deleted.
                 compiled, preview = self._plan_reuse(replace(prepared, compiled=compiled), sources, appender.tail)
                 if on_preview:
                     on_preview(preview)
             return compiled
 
-        sources = self._prepare_reuse(reuse) if reuse else []
+        if reuse:
+            fix_mmap_threshold()
         with (appender := self._get_appender(job_id)).lock, suppress(RepeatedAppendError):
             record = appender.read_job()
             prepared = (

@@ -1,11 +1,13 @@
 """Messages between schedulers. A frame is a list of messages, applied in order."""
 
 from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 from msgspec import Raw, Struct, msgpack
 
 from forerun.messages.worker import Cause, Message, PartitionKey, Ping
 from forerun.outputs import Output
+from forerun.resources import Resources
 
 MAX_MESSAGE_BYTES = 4 << 20  # A message or a frame ends with the item that takes it above this.
 
@@ -128,10 +130,17 @@ class Progress(Message):
     weights: list[float]  # Likewise, see compute_weight.
 
 
+class TaskSize(NamedTuple):
+    cpus: int
+    memory_mb: int
+    resources: Resources
+
+
 class Offer(Message):
     """Invites the receiver to claim one of the sender's partitions."""
 
     partition_key: PartitionKey
+    misfit_sizes: tuple[TaskSize, ...] = ()  # If set, the partition is idle, and the sender lacks such workers.
 
 
 class Leaving(Message):

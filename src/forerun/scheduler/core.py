@@ -70,6 +70,7 @@ from forerun.scheduler.costs import CostExchange
 from forerun.scheduler.effects import SchedulerEffects
 from forerun.scheduler.forecasts import ForecastCache
 from forerun.scheduler.handover import HandoverPlanner
+from forerun.scheduler.misfits import fits_two_domains, list_misfit_offers
 from forerun.scheduler.ownership import MIN_WORKER_COUNT, OwnershipTracker
 from forerun.scheduler.partitions import OwnedPartitions
 from forerun.scheduler.reports import apply_inventory, apply_report
@@ -336,11 +337,17 @@ class Scheduler:
         job_key, index = offer.partition_key
         for assignment in self.partitions.assignments.jobs:
             is_known = assignment.job.key == job_key and index < len(assignment.owners)
-            if is_known and assignment.owners[index].scheduler == scheduler:
-                is_settled = not self._pending_claims and len(self._active) == len(self.partitions.claims)
-                has_workers = self._ownership.has_enough_workers(self._count_pairable_workers())
-                if is_settled and has_workers and self._handover.accept_offer(self.effects.get_time()):
-                    self._claim_partition(Claim(assignment.job, index, assignment.owners[index]))
+            if is_known and assignment.owners[index].scheduler == scheduler and self._decide_offer(scheduler, offer):
+                self._claim_partition(Claim(assignment.job, index, assignment.owners[index]))
+
+    def _decide_offer(self, scheduler: str, offer: Offer) -> bool:
+        if not self._ownership.has_enough_workers(worker_count := self._count_pairable_workers()):
+            return False
+        if offer.misfit_sizes:
+            return any(fits_two_domains(self.tables.registry, each) for each in offer.misfit_sizes)
+        is_settled = not self._pending_claims and len(self._active) == len(self.partitions.claims)
+        has_equal_reach = worker_count >= self._ownership.get_worker_count(scheduler)
+        return is_settled and has_equal_reach and self._handover.accept_offer(self.effects.get_time())
 
     # The sink
 
@@ -540,6 +547,8 @@ class Scheduler:
         self._handover.record_progress(movable, now)  # One scheduler owns all partitions of a job with limits.
         if move := self._handover.plan_move(self.tables.progress.by_scheduler, now):
             self._peers.queue_message(move[0], Offer(move[1]))
+        for offer in list_misfit_offers(self.tables, self._active, self._list_waiting_keys()):
+            self._peers.broadcast_message(offer)
 
     def _update_quarantines(self) -> None:
         for worker, record in self.tables.registry.update_quarantines(

@@ -123,6 +123,10 @@ class OwnershipTracker:
         """Return whether the peers would leave a partition with a scheduler that reaches worker_count workers."""
         return worker_count >= self._compute_min_worker_count()
 
+    def get_worker_count(self, peer: str) -> int:
+        heartbeat = self._peers[peer].heartbeat
+        return heartbeat.worker_count if heartbeat else 0
+
     def _compute_min_worker_count(self) -> float:
         heartbeats = [self._heartbeat, *(peer.heartbeat for peer in self._peers.values() if not peer.expired)]
         best_count = max(each.worker_count for each in heartbeats if each)

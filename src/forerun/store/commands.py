@@ -172,7 +172,7 @@ class RetryJob(Struct, tag=True):
             summary = replace(log.summary, settled=False, failed_count=0, blocked_count=0)
             put_log_state(transaction, job, partition, replace(log, summary=summary))
         if self.accept_changed_mounts:
-            delete_pin_sets(transaction, job.key)
+            delete_pin_sets(transaction, job.key, keeps_sources=True)
             job = replace(job, repinned_run=job.run, repinned_partition_count=job.partition_count)
             current = Assignment(job, current.owners)
         put_assignment(transaction, current := replace(current, job=job, owners=_clear_owners(current.owners)))

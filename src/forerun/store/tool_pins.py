@@ -1,25 +1,28 @@
-"""The records of each job's pins of large mounted files (journal/donors.md). Performs no I/O.
+"""The records of each job's pins of large mounted files and sources (journal/donors.md). Performs no I/O.
 
-They may be many, so they lie in the buckets of *pin sets*. A job adds to its own set. One from an earlier release has
-pins of its hosts' files there too, and further sets, which it may share with other jobs.
+They may be many, so they lie in the buckets of *pin sets*. A job adds to two sets of its own, one for large files
+and one for sources. One from an earlier release has pins of its hosts' files too, and further sets, which it may share
+with other jobs.
 """
 
 import zlib
+from collections import defaultdict
 from collections.abc import Collection
-from itertools import chain, count, islice
+from itertools import chain, count
 
 from forerun.errors import InvalidInputError
-from forerun.sink.records import MAX_PIN_SET_SIZE, Assignment, JobRecord, PinSet
+from forerun.job.format.spec import SOURCE_PIN_PREFIX
+from forerun.sink.records import Assignment, JobRecord, PinSet
 from forerun.store.ordering.table import RecordReader, Table, Transaction
 from forerun.store.tables import format_job_key
-from forerun.tools.names import ABSENT, EARLIER_FILE, PIN_KEY_BYTES, compute_pin_key
-from forerun.tools.sets import count_packed_entries, pack_pins, unpack_pins
+from forerun.tools.names import ABSENT, EARLIER_FILE, PIN_KEY_BYTES, SOURCE_SET_NAME, compute_pin_key
+from forerun.tools.sets import pack_pins, unpack_pins
 from forerun.trees.versions import SYSTEM
 
 _PIN_BUCKET_COUNT = 256  # A pin's bucket is the first byte of its key.
 _OWN_SET_NAME = ""
 _WORKER_SET_NAME = "workers"  # An earlier release's pins of generated files. Nothing reads them.
-_LOST = b"lost"  # The id of a set that a backup lacks. Also the version that it gives every tool, and no worker has.
+_LOST = b"lost"  # The id of a set that an earlier release's backup lacks. Also the version that it gives every tool.
 _LOST_NAMES = "list of the job's pinned files"  # No worker has this tool.
 
 _JOB_PIN_SETS = Table("job-pin-sets", dict[str, bytes])  # By format_job_key: the id of each pin set.
@@ -36,14 +39,16 @@ class FilePins:
 
     def pin_versions(self, proposals: list[dict[str, bytes | None]]) -> dict[str, bytes]:
         """See protocol.PinTools."""
-        added_pins = {}
+        added_pins = defaultdict[str, dict[bytes, bytes]](dict)  # By the name of their set.
         for proposal in proposals:
             if all(self.get_pin(file) in (None, version) for file, version in proposal.items()):
                 for file, version in proposal.items():
                     if version is not None and self.get_pin(file) is None:
                         key = compute_pin_key(file, self._assignment.mount_fingerprints)
-                        self._buckets[key[0]][key] = added_pins[key] = version
-        _add_pins(self._transaction, self._assignment.job.key, added_pins)
+                        set_name = SOURCE_SET_NAME if file.startswith(SOURCE_PIN_PREFIX) else _OWN_SET_NAME
+                        self._buckets[key[0]][key] = added_pins[set_name][key] = version
+        for set_name, pins in added_pins.items():
+            _add_pins(self._transaction, self._assignment.job.key, set_name, pins)
         return {file: pin for file in chain(*proposals) if (pin := self.get_pin(file)) is not None}
 
     def read_earlier_pins(self, names: Collection[str]) -> dict[str, bytes]:
@@ -63,28 +68,32 @@ class FilePins:
     def get_pin(self, file: str) -> bytes | None:
         if (key := compute_pin_key(file, self._assignment.mount_fingerprints))[0] not in self._buckets:
             self._buckets[key[0]] = _read_pins(self._transaction, self._set_ids, key[0])
-        return self._buckets[key[0]].get(key, _LOST if _LOST in self._set_ids else None)
+        is_lost = _LOST in self._set_ids and not file.startswith(SOURCE_PIN_PREFIX)  # A source's name has its version.
+        return self._buckets[key[0]].get(key, _LOST if is_lost else None)
 
 
 def export_pin_sets(records: RecordReader, job_key: int) -> dict[str, PinSet]:
-    """If the pins exceed their limit, return a lost set, so that the restored job matches no version of any file."""
-    if not (set_ids := [each for name, each in _get_set_ids(records, job_key).items() if name != _WORKER_SET_NAME]):
-        return {}
-    buckets = (_read_pins(records, set_ids, index).items() for index in range(_PIN_BUCKET_COUNT))
-    pins = dict(islice(chain.from_iterable(buckets), MAX_PIN_SET_SIZE + 1))
-    is_lost = _LOST in set_ids or count_packed_entries(pins.values()) > MAX_PIN_SET_SIZE
-    return {_OWN_SET_NAME: PinSet(None if is_lost else pack_pins(pins))}
+    ids_by_name = defaultdict[str, list[bytes]](list)
+    for name, set_id in _get_set_ids(records, job_key).items():
+        if name != _WORKER_SET_NAME:
+            ids_by_name[name if name == SOURCE_SET_NAME else _OWN_SET_NAME].append(set_id)
+
+    def pack_sets(set_ids: list[bytes]) -> bytes:
+        return b"".join(pack_pins(_read_pins(records, set_ids, index)) for index in range(_PIN_BUCKET_COUNT))
+
+    return {name: PinSet(None if _LOST in set_ids else pack_sets(set_ids)) for name, set_ids in ids_by_name.items()}
 
 
 def select_pin_sets(pin_sets: dict[str, PinSet]) -> dict[str, PinSet]:
-    """Return those of a backup that still apply. They fit into one command."""
+    """Return those of a backup that still apply."""
     return {name: each for name, each in pin_sets.items() if name != _WORKER_SET_NAME}
 
 
 def import_pin_sets(transaction: Transaction, job_key: int, pin_sets: dict[str, PinSet]) -> None:
     if any(each.pins is None for each in pin_sets.values()):
         transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), {_LOST.decode(): _LOST})
-    _add_pins(transaction, job_key, unpack_pins(each.pins for each in pin_sets.values()))
+    for name, each in pin_sets.items():
+        _add_pins(transaction, job_key, name if name == SOURCE_SET_NAME else _OWN_SET_NAME, unpack_pins([each.pins]))
 
 
 def extend_pin_sets(transaction: Transaction, job: JobRecord, pin_sets: dict[str, PinSet]) -> None:
@@ -99,18 +108,20 @@ def extend_pin_sets(transaction: Transaction, job: JobRecord, pin_sets: dict[str
     import_pin_sets(transaction, job.key, pin_sets)
 
 
-def delete_pin_sets(transaction: Transaction, job_key: int) -> None:
-    for set_id in _get_set_ids(transaction, job_key).values():
+def delete_pin_sets(transaction: Transaction, job_key: int, keeps_sources: bool = False) -> None:
+    set_ids = dict(_get_set_ids(transaction, job_key))
+    kept_ids = {SOURCE_SET_NAME: set_ids.pop(SOURCE_SET_NAME)} if keeps_sources and SOURCE_SET_NAME in set_ids else None
+    for set_id in set_ids.values():
         reference_count = (transaction.get_record(_REFERENCE_COUNTS, set_id.hex()) or 1) - 1
         transaction.put_record(_REFERENCE_COUNTS, set_id.hex(), reference_count or None)
         for index in () if reference_count else range(_PIN_BUCKET_COUNT):
             if transaction.get_record(_BUCKETS, bucket_key := _format_bucket_key(set_id, index)) is not None:
                 transaction.delete_records(bucket_key, _BUCKETS)
-    transaction.delete_records(format_job_key(job_key), _JOB_PIN_SETS)
+    transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), kept_ids)
 
 
-def _add_pins(transaction: Transaction, job_key: int, pins: dict[bytes, bytes]) -> None:
-    set_id, buckets = job_key.to_bytes(PIN_KEY_BYTES), {}
+def _add_pins(transaction: Transaction, job_key: int, set_name: str, pins: dict[bytes, bytes]) -> None:
+    set_id, buckets = job_key.to_bytes(PIN_KEY_BYTES) + set_name.encode(), {}
     for key, version in pins.items():
         if (bucket_key := _format_bucket_key(set_id, key[0])) not in buckets:
             buckets[bucket_key] = transaction.get_record(_BUCKETS, bucket_key) or {}
@@ -118,7 +129,7 @@ def _add_pins(transaction: Transaction, job_key: int, pins: dict[bytes, bytes]) 
     for bucket_key, bucket in buckets.items():
         transaction.put_record(_BUCKETS, bucket_key, bucket)
     if pins:
-        set_ids = _get_set_ids(transaction, job_key) | {_OWN_SET_NAME: set_id}
+        set_ids = _get_set_ids(transaction, job_key) | {set_name: set_id}
         transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), set_ids)
 
 

@@ -8,6 +8,7 @@ from forerun.trees.versions import SYSTEM
 
 ABSENT = b""  # The version of a file that is missing or unreadable.
 VERSION_BYTES = 8
+SOURCE_SET_NAME = "sources"  # Of the pin set that outlasts `retry --accept-changed-mounts`.
 PIN_KEY_BYTES = 8
 
 LARGE_FILE = "mounted file "

@@ -52,10 +52,6 @@ def pack_pins(pins: dict[bytes, bytes]) -> bytes:
     )
 
 
-def count_packed_entries(versions: Iterable[bytes]) -> int:
-    return sum(len(version) // VERSION_BYTES or 1 for version in versions)
-
-
 def unpack_pins(packed_sets: Iterable[bytes | None]) -> dict[bytes, bytes]:
     """Undo pack_pins for each of packed_sets, and merge the results."""
     pins = {}

@@ -34,3 +34,11 @@ def test_only_the_latest_epoch_counts_and_only_the_sink_commits():
     assert report.wait_reasons == ["No scheduler that answers has loaded partition 1."]
     assert build_report(JOB, summaries, [create_status(2, 0, 0)]).execution_count == 16
     assert build_report(replace(JOB, state="cancelled"), summaries, schedulers).running_count == 0
+
+
+def test_job_that_no_scheduler_loads_for_lack_of_workers_says_so():
+    def list_reasons(*workers):
+        return build_report(JOB, [PartitionSummary()], [SchedulerStatus("s", [], list(workers), [], 0)]).wait_reasons
+
+    assert list_reasons("worker-0") == ["The job waits for workers in two failure domains; the cluster has 1."]
+    assert list_reasons("worker-0", "worker-1") == ["No scheduler that answers has loaded partition 0."]

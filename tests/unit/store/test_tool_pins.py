@@ -76,14 +76,25 @@ def test_pins_outlast_a_retry_unless_it_accepts_changed_mounts():
     assert propose_changes(accepted) == Pins({SYSTEM: LATER_TREE}, dict.fromkeys(PINS, V2))
 
 
-@pytest.mark.parametrize("max_count", [2, 1])
-def test_restored_job_has_its_pins_or_matches_no_version(monkeypatch, max_count):
-    monkeypatch.setattr(tool_pins, "MAX_PIN_SET_SIZE", max_count)
+def test_restored_job_has_every_pin_and_keeps_those_of_sources_when_it_accepts_changed_mounts():
+    source_pins = {f"source {index}": V1 for index in range(91_000)}
     job = create_pinned_job(records := JobRecords())
+    pin_files(records, job, source_pins)
+
     restored = (other := JobRecords()).create_job("first", tool_pins.export_pin_sets(records.transaction, job.key))
-    expected = PINS if max_count == 2 else dict.fromkeys(PINS, b"lost")
-    assert pin_files(other, restored, dict.fromkeys(PINS, V2)) == expected
-    assert (tool_pins.export_pin_sets(other.transaction, restored.key) == {"": PinSet(None)}) == (max_count == 1)
+
+    proposal = dict.fromkeys([*PINS, "source 0", "source 90999", "source unread"])
+    assert pin_files(other, restored, proposal) == PINS | {"source 0": V1, "source 90999": V1}
+    accepted = other.run_command(commands.RetryJob(restored, True))
+    assert pin_files(other, accepted, proposal) == {"source 0": V1, "source 90999": V1}
+    delete_job(other, accepted)
+    assert list_pin_records(other) == []
+
+
+def test_backup_that_has_lost_its_pins_matches_no_large_file_but_any_source():
+    restored = (records := JobRecords()).create_job("first", {"": PinSet(None)})
+    assert pin_files(records, restored, {FILE: V2}, {"source 0": V1}) == {FILE: b"lost", "source 0": V1}
+    assert tool_pins.export_pin_sets(records.transaction, restored.key)[""] == PinSet(None)
 
 
 def pack_earlier_pins(pins):

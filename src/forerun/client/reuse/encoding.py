@@ -20,6 +20,7 @@ from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.job.format.reuse import REUSE_PLAN_FORMAT, SHORT_OUTPUT_TYPE, ReusePlan
 from forerun.outputs import SKIPPED_OUTPUT, FileSet, Output
 from forerun.sink.records import PinSet
+from forerun.tools.names import SOURCE_SET_NAME
 from forerun.tools.sets import pack_pins
 from forerun.worker.synthetic.outputs import wrap_as_file
 
@@ -34,9 +35,8 @@ def attach_plans(
     """Return compiled with one ReusePlan per partition, or unchanged if every task will run."""
     if selection.preview.run_count == selection.preview.task_count:
         return compiled
-    compiled = replace_fields(
-        compiled, pin_sets={"": PinSet(pack_pins(trees.file_pins | selection.source_checks.pins))}
-    )
+    pins = {"": trees.file_pins, SOURCE_SET_NAME: selection.source_checks.pins}
+    compiled = replace_fields(compiled, pin_sets={name: PinSet(pack_pins(each)) for name, each in pins.items()})
 
     def encode_plan(partition: int) -> tuple[bytes, bytes]:
         blob = REUSE_PLAN_FORMAT.encode(_build_plan(job, partition, sources, trees, selection))

@@ -191,7 +191,7 @@ def build_report(
             key=lambda rollback: rollback.invalidated_count,
             default=Rollback(0, 0, 0, 0, 0.0),
         ),
-        wait_reasons=_list_wait_reasons(summaries, live) + load_errors if job.state == "running" else [],
+        wait_reasons=_list_wait_reasons(summaries, live, schedulers) + load_errors if job.state == "running" else [],
     )
 
 
@@ -209,11 +209,16 @@ def count_released_groups(summaries: Sequence[PartitionSummary], job: JobRecord 
     return count
 
 
-def _list_wait_reasons(summaries: Sequence[PartitionSummary], live: dict[int, PartitionStatus]) -> list[str]:
+def _list_wait_reasons(
+    summaries: Sequence[PartitionSummary], live: dict[int, PartitionStatus], schedulers: Sequence[SchedulerStatus]
+) -> list[str]:
     unsettled = [partition for partition, summary in enumerate(summaries) if not summary.settled]
     reasons = [reason for partition in unsettled if partition in live for reason in live[partition].wait_reasons]
     if unowned := [str(partition) for partition in unsettled if partition not in live]:
-        reasons.insert(0, f"No scheduler that answers has loaded partition {', '.join(unowned)}.")
+        if schedulers and not live and (worker_count := max(each.worker_count for each in schedulers)) < 2:
+            reasons.insert(0, f"The job waits for workers in two failure domains; the cluster has {worker_count}.")
+        else:
+            reasons.insert(0, f"No scheduler that answers has loaded partition {', '.join(unowned)}.")
     return list(dict.fromkeys(map(remove_terminal_codes, reasons)))
 
 

@@ -127,6 +127,11 @@ class PendingCommits:
         was_forced, commit.is_forced = commit.is_forced, True
         return [] if was_forced else commit.blockers
 
+    def collect_awaited_cuts(self, roots: Iterable[int]) -> set[int]:
+        """Return the uncopied outputs for which the commits of roots wait."""
+        commits = self._collect_ancestry(filter(self.by_vertex.__contains__, roots), {})
+        return {vertex for commit in commits for vertex in commit.uncopied}
+
     def may_avoid_copy(self, vertex: int) -> bool:
         return not (self._is_always_copied(vertex) or vertex in self._unmergeable)
 

@@ -82,6 +82,7 @@ class CommitPlanner:
         self._instructions = instructions
         self._segments: dict[int, _Segment] = {}  # By number.
         self._roots: set[int] = set()  # The revocable ones.
+        self._overdue_results: set[int] = set()  # Those of them that are published, and past their deadline.
         self._root_deadlines: deque[tuple[float, Attempt]] = deque()
         self._open_deadlines: deque[tuple[float, Attempt]] = deque()
         self._urgent_roots: list[Attempt] = []
@@ -168,7 +169,9 @@ class CommitPlanner:
     def _force_due_roots(self, now: float) -> None:
         roots, self._urgent_roots = self._urgent_roots, []
         while self._root_deadlines and self._root_deadlines[0][0] <= now:
-            roots.append(self._root_deadlines.popleft()[1])
+            roots.append(root := self._root_deadlines.popleft()[1])
+            if self._tasks.flags[root.vertex] & PUBLISH_FLAG and self._revocable.get(root.vertex) is root:
+                self._overdue_results.add(root.vertex)
         queue = [root.vertex for root in roots if self._revocable.get(root.vertex) is root]
         for vertex in filter(self._revocable.__contains__, queue):
             if vertex not in self._pending.by_vertex:
@@ -191,6 +194,7 @@ class CommitPlanner:
     def _remove_revocable(self, vertices: list[int]) -> list[Attempt]:
         attempts = self._attempts.remove_verified(vertices)
         self._roots.difference_update(vertices)
+        self._overdue_results.difference_update(vertices)
         self._pending.remove_tasks(vertices)
         return attempts
 
@@ -280,12 +284,15 @@ class CommitPlanner:
         self._pending.avoid_copies(blocked)
         # While other tasks can be verified, the consumers of a blocked output may yet join its commit.
         is_required = bool(blocked) and not is_settling and self._tasks.is_frontier_idle()
+        awaited = self._pending.collect_awaited_cuts(self._overdue_results) if copier.stalled else set()
         for vertex in () if is_settling else filter(revocable.__contains__, blocked):
             may_wait = self._pending.may_avoid_copy(vertex) and not is_required
             if vertex in copier.errors and not may_wait:
                 self._fail_task(revocable[vertex], copier.errors[vertex])
-            elif vertex in copier.stalled and not (may_wait and revocable[vertex].reused_from):
-                self._recovery.request_output(vertex)
+            elif vertex in copier.stalled:
+                delays_result = vertex in awaited and not self._recovery.may_match_consumers(vertex)
+                if delays_result or not (may_wait and revocable[vertex].reused_from):
+                    self._recovery.request_output(vertex)
         copier.retry_copies(is_required)
 
     def _fail_task(self, attempt: Attempt, message: str) -> None:

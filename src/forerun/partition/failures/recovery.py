@@ -25,6 +25,9 @@ class ReuseHooks(Protocol):
     def offer_earlier_copies(self, vertex: int) -> bool:
         """Offer, once, what an earlier job may have left of an output. Returns whether that is anything."""
 
+    def may_match_consumers(self, vertex: int) -> bool:
+        """Return whether every consumer has a candidate, and checks of candidates are in progress."""
+
     def discard_candidates(self, vertex: int) -> None:
         """Run the task from now on, because the bytes of its reused result are gone."""
 
@@ -68,6 +71,9 @@ class Recovery:
 
     def offer_reused_output(self, vertex: int) -> bool:
         return self._reuse is not None and self._reuse.offer_earlier_copies(vertex)
+
+    def may_match_consumers(self, vertex: int) -> bool:
+        return self._reuse is not None and self._reuse.may_match_consumers(vertex)
 
     def request_output(self, vertex: int) -> None:
         if vertex not in self.missing:

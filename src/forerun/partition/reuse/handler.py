@@ -13,7 +13,7 @@ from forerun.job.arrays import Array
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.job.format.reuse import DIGEST_TYPE, UNNEEDED_FLAG, VERIFIED_INPUTS_FLAG, ReusePlan
 from forerun.lineage.tags import TASK_BITS
-from forerun.lineage.tasks import VERIFIED, WAITING
+from forerun.lineage.tasks import COMMITTED, VERIFIED, WAITING
 from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
 from forerun.partition.components import Components
 from forerun.partition.failures.retries import Site
@@ -80,7 +80,8 @@ class ResultReuse:
     def _offer_for_execution(self, vertices: list[int]) -> None:
         parts = self._parts
         parts.queue.offer_tasks(vertices)
-        inputs = [each for vertex in dict.fromkeys(vertices) for each in parts.tasks.get_inputs(vertex)]
+        uncommitted = (each for each in dict.fromkeys(vertices) if parts.tasks.states[each] != COMMITTED)
+        inputs = [each for vertex in uncommitted for each in parts.tasks.get_inputs(vertex)]
         self._store_undecoded(inputs)
         for vertex in dict.fromkeys(inputs):
             if (
@@ -246,6 +247,13 @@ class ResultReuse:
                 self._is_offered[vertex] = True
             return parts.outputs.is_available(vertex)
         return False
+
+    def may_match_consumers(self, vertex: int) -> bool:
+        tasks, has_candidates = self._parts.tasks, self._has_candidates
+        is_matching = bool(self._unmatched or self._rehasher.is_hashing)
+        return is_matching and all(
+            has_candidates[each] or tasks.has_output(each) for each in tasks.get_consumers(vertex)
+        )
 
     def discard_candidates(self, vertex: int) -> None:
         self._has_candidates[vertex] = 0

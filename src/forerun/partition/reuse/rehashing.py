@@ -32,6 +32,10 @@ class SourceRehasher:
         self._waiting: dict[bytes, set[int]] = {}  # Vertices by the key that they wait for.
         self._proposed_keys: dict[str, bytes] = {}  # By the name of the awaited pin.
 
+    @property
+    def is_hashing(self) -> bool:
+        return bool(self._due or self._waiting)
+
     def select_confirmed(self, vertices: list[int]) -> list[int]:
         """Return those of vertices that may be matched. take_decided returns the others later."""
         if not self._expected:
