@@ -35,8 +35,8 @@ def read_outputs(client, job_id):
     return {each.id: each.read_bytes() for each in client.iterate_results(job_id)}
 
 
-def count_moved_bytes(proxy):
-    return sum(request.body_bytes + request.response_bytes for request in proxy.requests)
+def count_uploaded_bytes(proxy):
+    return sum(request.body_bytes for request in proxy.requests)
 
 
 @pytest.mark.parametrize("source_has_bucket", [False, True])
@@ -114,7 +114,7 @@ def test_objects_are_copied_inside_the_server_unless_one_was_replaced(
         s3_proxy.requests.clear()
         client.export_results("done", ledger=ledger, output_directory=f"s3://{s3_bucket}/out")
         client.backup(f"s3://{s3_bucket}/backup")
-        assert count_moved_bytes(s3_proxy) < SIZE
+        assert count_uploaded_bytes(s3_proxy) < SIZE
         assert verify_ledger(ledger, f"s3://{s3_bucket}/out").file_count == 4
         assert verify_ledger(ledger, f"s3://{s3_bucket}/out").passed
 
@@ -127,7 +127,7 @@ def test_objects_are_copied_inside_the_server_unless_one_was_replaced(
             for skip, kind in enumerate(["error_in_200", "down"])
         ]
         client.export_results("huge", ledger=tmp_path / "huge", output_directory=f"s3://{s3_bucket}/huge")
-        assert count_moved_bytes(s3_proxy) < SIZE and all(fault.hit_count for fault in faults)
+        assert count_uploaded_bytes(s3_proxy) < SIZE and all(fault.hit_count for fault in faults)
         with monkeypatch.context() as patch:  # The proxy would hold the object in memory.
             patch.setenv("AWS_ENDPOINT_URL", s3_server.endpoint_url)
             assert verify_ledger(tmp_path / "huge", f"s3://{s3_bucket}/huge").passed

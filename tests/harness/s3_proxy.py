@@ -19,6 +19,7 @@ FAULT_KINDS = {
     "throttle": "answers 503 SlowDown",
     "conflict": "answers 409 ConditionalRequestConflict",
     "error_in_200": "answers 200 with an InternalError in the body, as S3 may for a copy",
+    "empty_200": "answers 200 without a body, as S3 may if it fails after it has sent the status",
     "drop_request": "resets the connection after half of the request's body",
     "drop_response": "forwards the request, and resets the connection after half of the response's body",
     "flip_upload": "flips a bit of the request's body",
@@ -162,6 +163,9 @@ class _Handler(BaseHTTPRequestHandler):
         if "late_upload" in faults:
             proxy.late_uploads.append((self.command, self.path, headers, body))
             self.reset_connection()
+        if "empty_200" in faults:
+            self.send_reply(200, [], 0, b"")
+            return
         for kind in faults.keys() & _ERRORS.keys():
             status, code = _ERRORS[kind]
             body = f"<Error><Code>{code}</Code><Message>injected</Message></Error>".encode()

@@ -1,5 +1,6 @@
 """forerun backup and restore."""
 
+import time
 from typing import Annotated
 
 import typer
@@ -23,6 +24,10 @@ def create_backup(directory: DirectoryArgument, cluster: ClusterOption) -> None:
         f"wrote backup {summary.number} with {summary.job_count:,} jobs; "
         f"copied {summary.copied_blob_count:,} blobs, {summary.copied_bytes:,} bytes"
     )
+    if summary.oldest_check_time == 0:
+        print("some blobs have never been read back; each backup reads the least recently checked ones")
+    elif summary.oldest_check_time:
+        print(f"every blob has been read back within {(time.time() - summary.oldest_check_time) / 86400:.1f} days")
 
 
 def restore_backup(

@@ -15,13 +15,12 @@ from contextlib import contextmanager, suppress
 from datetime import datetime
 from email.utils import parsedate_to_datetime
 from functools import partial
+from operator import itemgetter
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import parse_qs, quote, urlencode
 
 import botocore.exceptions
-import botocore.parsers
 import botocore.session
-import urllib3.exceptions
 from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from botocore.config import Config
@@ -30,6 +29,7 @@ from botocore.credentials import RefreshableCredentials
 from forerun.blocking import CHUNK_BYTES, ThreadPool, run_blocking
 from forerun.concurrency import run_for_each, split_batches
 from forerun.s3.errors import (
+    ExpiredRequestError,
     PermanentS3Error,
     S3Error,
     TransientS3Error,
@@ -74,8 +74,6 @@ _NETWORK_ERRORS = (
     botocore.exceptions.HTTPClientError,
     botocore.exceptions.IncompleteReadError,
     botocore.exceptions.CredentialRetrievalError,
-    botocore.parsers.ResponseParserError,
-    urllib3.exceptions.HTTPError,
 )
 
 logging.getLogger("botocore").setLevel(logging.WARNING)  # Its debug messages contain signatures.
@@ -85,6 +83,16 @@ class _Bucket(NamedTuple):
     client: Any
     url: str  # A slash and the key follow it.
     region: str  # For signatures.
+
+
+class _Listing(NamedTuple):
+    objects: list[ObjectInfo]
+    prefixes: list[str]
+    next_token: str | None
+
+
+class _IncompleteReplyError(TransientS3Error):
+    """A reply with status 200 lacks a mandatory field. botocore does not repeat such a request."""
 
 
 async def open_client(endpoint_url: str | None = None, credentials: Credentials | None = None) -> "S3Client":
@@ -132,7 +140,8 @@ class S3Client:
 
     def freeze_credentials(self) -> Credentials:
         """Blocks. For a child process, which could not prompt for a token."""
-        frozen = self._credentials.get_frozen_credentials()
+        with self._translate_errors("use", "the credentials for S3"):
+            frozen = self._credentials.get_frozen_credentials()
         return frozen.access_key, frozen.secret_key, frozen.token
 
     def describe_overdue_request(self, timeout_s: float) -> str:
@@ -153,7 +162,13 @@ class S3Client:
 
     async def check_bucket(self, location: S3Location) -> None:
         """Raise an error unless the endpoint answers, the bucket exists and location may be listed."""
-        await self._call("list", location, "list_objects_v2", Prefix=location.key, MaxKeys=1)
+        await self._call("list", location, "list_objects_v2", _parse_listing, Prefix=location.key, MaxKeys=1)
+
+    def identify_first_object(self, prefix: S3Location) -> tuple[str, int] | None:
+        """Blocks. Return the ETag and the modification time of the first object under prefix."""
+        with self._translate_errors("list", prefix):
+            reply = self._default_client.list_objects_v2(Bucket=prefix.bucket, Prefix=prefix.key, MaxKeys=1)
+            return next(((each.etag, each.modified_ns) for each in _parse_listing(reply).objects), None)
 
     async def head_object(self, location: S3Location, version_id: str | None = None) -> ObjectInfo:
         with self._track_request("find", location):
@@ -171,34 +186,30 @@ class S3Client:
             )
         except (KeyError, ValueError):
             description = describe_request("find", location, self.endpoint_url)
-            raise PermanentS3Error(f"{description}: the response lacks a size or a modification time") from None
+            raise TransientS3Error(f"{description}: the response lacks a size or a modification time") from None
 
     async def list_objects(self, prefix: S3Location, page_size: int = 1000) -> AsyncIterator[list[ObjectInfo]]:
         """Yield every object whose key starts with prefix.key. Pages can be empty, and are no snapshot."""
-        async for reply in self._list_pages(prefix, MaxKeys=page_size):
-            yield [
-                ObjectInfo(
-                    entry["Key"], entry["Size"], entry.get("ETag", ""), None, _convert_time(entry["LastModified"])
-                )
-                for entry in reply.get("Contents", ())
-            ]
+        async for page in self._list_pages(prefix, MaxKeys=page_size):
+            yield page.objects
 
     async def list_prefixes(self, prefix: S3Location) -> list[str]:
         """Return the distinct keys under prefix, each cut after its next slash. Keys without one are left out."""
-        pages = self._list_pages(prefix, Delimiter="/")
-        return [entry["Prefix"] async for reply in pages for entry in reply.get("CommonPrefixes", ())]
+        return [each async for page in self._list_pages(prefix, Delimiter="/") for each in page.prefixes]
 
-    async def _list_pages(self, prefix: S3Location, **parameters: object) -> AsyncIterator[Any]:
+    async def _list_pages(self, prefix: S3Location, **parameters: object) -> AsyncIterator[_Listing]:
+        parameters["Prefix"] = prefix.key
         while True:
             with self._track_request("list", prefix):
-                reply = await self._call("list", prefix, "list_objects_v2", Prefix=prefix.key, **parameters)
-            yield reply
-            if not reply.get("IsTruncated"):
+                page = await self._call("list", prefix, "list_objects_v2", _parse_listing, **parameters)
+            yield page
+            if page.next_token is None:
                 return
-            parameters["ContinuationToken"] = reply["NextContinuationToken"]
+            parameters["ContinuationToken"] = page.next_token
 
-    async def read_object(self, location: S3Location, etag: str | None = None) -> bytes:
-        return (await self._send("read", "GET", location, {"If-Match": etag} if etag else {}))[1]
+    async def read_object(self, location: S3Location, etag: str | None = None, max_bytes: int | None = None) -> bytes:
+        """Raises PreconditionFailedError if the object has another ETag, or more than max_bytes."""
+        return (await self._send("read", "GET", location, {"If-Match": etag} if etag else {}, max_bytes=max_bytes))[1]
 
     async def put_object(self, location: S3Location, data: bytes, if_absent: bool = False, sha256: str = "") -> None:
         """With if_absent, PreconditionFailedError can also mean that an earlier try succeeded."""
@@ -208,14 +219,24 @@ class S3Client:
     async def copy_object_once(self, source: S3Location, destination: S3Location) -> None:
         """Return only if a single request has written destination, so that no late one can replace it."""
         action, parameters = f"copy {source} to", {"CopySource": {"Bucket": source.bucket, "Key": source.key}}
-        reply = await self._call(action, destination, "copy_object", Key=destination.key, **parameters)
-        if reply["ResponseMetadata"]["RetryAttempts"]:
-            raise TransientS3Error(f"{describe_request(action, destination, self.endpoint_url)}: the first try failed")
+        client = (await self._locate_bucket(action, destination)).client
+
+        def copy_once() -> None:
+            reply = client.copy_object(Bucket=destination.bucket, Key=destination.key, **parameters)
+            if reply["ResponseMetadata"]["RetryAttempts"] or not reply["CopyObjectResult"]["ETag"]:
+                description = describe_request(action, destination, self.endpoint_url)
+                raise TransientS3Error(f"{description}: the first try failed")
+
+        await self._run(action, destination, copy_once)
 
     async def copy_object(self, parts: Sequence[ObjectPart], destination: S3Location, sha256: str = "") -> None:
-        """Write the concatenation of parts, inside the server. All but the last need at least MIN_PART_BYTES."""
+        """Write the concatenation of parts, inside the server. All but the last need at least MIN_PART_BYTES.
+
+        It replaces nothing. PreconditionFailedError can also mean that an earlier try succeeded.
+        """
         if len(parts) == 1 and parts[0].size <= MAX_PART_BYTES:
-            headers = {"x-amz-metadata-directive": "REPLACE"} | ({_DIGEST_HEADER: sha256} if sha256 else {})
+            headers = {"x-amz-metadata-directive": "REPLACE", "If-None-Match": "*"}
+            headers |= {_DIGEST_HEADER: sha256} if sha256 else {}
             await self._copy_part(parts[0], destination, headers, {})
             return
         ranges = [(part, byte_range) for part in parts for byte_range in _split_range(part.size)]
@@ -229,45 +250,51 @@ class S3Client:
 
         try:
             await run_for_each(copy_range, range(len(ranges)), _COPY_CONCURRENCY)
-            await self.complete_upload(destination, upload_id, etags)
+            await self.complete_upload(destination, upload_id, etags, if_absent=True)
         except BaseException:
             await self.abort_upload(destination, upload_id)
             raise
 
     async def list_uploads(self, prefix: S3Location) -> list[tuple[str, str]]:
         """Return the key and id of the first 1,000 multipart uploads that are neither completed nor aborted."""
-        reply = await self._call("list", prefix, "list_multipart_uploads", Prefix=prefix.key)
-        return [(upload["Key"], upload["UploadId"]) for upload in reply.get("Uploads", ())]
+        return await self._call("list", prefix, "list_multipart_uploads", _parse_uploads, Prefix=prefix.key)
 
     async def start_upload(self, location: S3Location, sha256: str = "") -> str:
         """Return the id of a multipart upload. Its object appears only with complete_upload."""
         parameters = {"Key": location.key, "Metadata": {"sha256": sha256} if sha256 else {}}
-        return str((await self._call("write", location, "create_multipart_upload", **parameters))["UploadId"])
+        return str(await self._call("write", location, "create_multipart_upload", itemgetter("UploadId"), **parameters))
 
     async def upload_part(self, location: S3Location, upload_id: str, index: int, data: bytes) -> str:
         """Return the part's ETag."""
         return await self._put_data(location, data, {}, _describe_part(upload_id, index))
 
-    async def complete_upload(self, location: S3Location, upload_id: str, etags: Sequence[str]) -> None:
+    async def complete_upload(
+        self, location: S3Location, upload_id: str, etags: Sequence[str], if_absent: bool = False
+    ) -> None:
         parts = {"Parts": [{"PartNumber": number, "ETag": etag} for number, etag in enumerate(etags, start=1)]}
         parameters = {"Key": location.key, "UploadId": upload_id, "MultipartUpload": parts}
-        await self._call("write", location, "complete_multipart_upload", **parameters)
+        parameters |= {"IfNoneMatch": "*"} if if_absent else {}
+        await self._call("write", location, "complete_multipart_upload", itemgetter("ETag"), **parameters)
 
     async def abort_upload(self, location: S3Location, upload_id: str) -> None:
         """Free the parts if the server answers."""
         with suppress(S3Error):
-            await self._call("write", location, "abort_multipart_upload", Key=location.key, UploadId=upload_id)
+            await self._call("write", location, "abort_multipart_upload", bool, Key=location.key, UploadId=upload_id)
+
+    async def delete_object(self, location: S3Location, etag: str) -> None:
+        """Raises PreconditionFailedError if the object has another ETag."""
+        await self._call("delete", location, "delete_object", bool, Key=location.key, IfMatch=etag)
 
     async def delete_objects(self, bucket: str, keys: Iterable[str]) -> None:
         """Keys that do not exist count as deleted."""
         for batch in split_batches(keys, _MAX_DELETED_KEYS):
-            objects = {"Objects": [{"Key": key} for key in batch], "Quiet": True}
+            objects = {"Objects": [{"Key": key} for key in batch]}
             with self._track_request("delete", location := S3Location(bucket, batch[0])):
-                reply = await self._call("delete", location, "delete_objects", Delete=objects)
-            for error in reply.get("Errors", ()):  # The status is 200 even if no key was deleted.
-                if error["Code"] != "NoSuchKey":
-                    description = describe_request("delete", S3Location(bucket, error["Key"]), self.endpoint_url)
-                    raise build_response_error(description, 200, error["Code"], "")
+                errors = await self._call("delete", location, "delete_objects", _parse_deletion, Delete=objects)
+            for key, code in errors:  # The status is 200 even if no key was deleted.
+                if code != "NoSuchKey":
+                    description = describe_request("delete", S3Location(bucket, key), self.endpoint_url)
+                    raise build_response_error(description, 200, code, "")
 
     async def presign_get(
         self,
@@ -322,11 +349,13 @@ class S3Client:
         headers: _Fields,
         query: _Fields | None = None,
         body: bytes | None = None,
+        max_bytes: int | None = None,
     ) -> tuple[Mapping[str, str], bytes]:
         """This takes about a fifth of the CPU time of _call."""
 
         async def send_once() -> tuple[Mapping[str, str], bytes]:
-            return await send_request(action, method, await self._presign(method, location, headers, query or {}), body)
+            request = await self._presign(method, location, headers, query or {})
+            return await send_request(action, method, request, body, max_bytes)
 
         await self._locate_bucket(action, location)
         return await try_repeatedly(send_once)
@@ -342,7 +371,8 @@ class S3Client:
         if isinstance(self._credentials, RefreshableCredentials) and self._credentials.refresh_needed():
             credentials = await self._run(action, location, freeze_credentials)
         else:
-            credentials = freeze_credentials()
+            with self._translate_errors(action, location):
+                credentials = freeze_credentials()
         url = f"{bucket.url}/{quote(location.key)}" + (f"?{urlencode(query, quote_via=quote)}" if query else "")
         request = AWSRequest(method, url, headers)
         if method == "HEAD":  # A submission sends one for each object, and signing the query takes twice as long.
@@ -351,9 +381,15 @@ class S3Client:
         S3SigV4QueryAuth(credentials, "s3", bucket.region, expires_s).add_auth(request)
         return PresignedRequest(request.url, headers, str(location))
 
-    async def _call(self, action: str, location: S3Location, operation: str, **parameters: object) -> Any:
+    async def _call(
+        self, action: str, location: S3Location, operation: str, parse_reply: Callable[[Any], T], **parameters: object
+    ) -> T:
+        """parse_reply raises KeyError for a missing field, because botocore takes an empty body for an empty result."""
         call = getattr((await self._locate_bucket(action, location)).client, operation)
-        return await self._run(action, location, partial(call, Bucket=location.bucket, **parameters))
+        call_once = partial(
+            self._run, action, location, lambda: parse_reply(call(Bucket=location.bucket, **parameters))
+        )
+        return await try_repeatedly(call_once, _IncompleteReplyError)
 
     async def _locate_bucket(self, action: str, location: S3Location) -> _Bucket:
         if location.bucket not in self._buckets:
@@ -361,17 +397,34 @@ class S3Client:
         return self._buckets[location.bucket]
 
     async def _run(self, action: str, location: S3Location, function: Callable[[], T]) -> T:
+        def call_function() -> T:
+            with self._translate_errors(action, location):
+                return function()
+
+        return await _THREAD_POOL.start_call(call_function)
+
+    @contextmanager
+    def _translate_errors(self, action: str, name: object) -> Iterator[None]:
+        """Turn every exception into an S3Error. Only a refusal by the server or a wrong configuration is permanent."""
         try:
-            return await _THREAD_POOL.start_call(function)
-        except botocore.exceptions.ClientError as error:
-            description = describe_request(action, location, self.endpoint_url)
-            status, fields = error.response["ResponseMetadata"]["HTTPStatusCode"], error.response.get("Error", {})
-            code = "NoSuchBucket" if (error.operation_name, status) == ("HeadBucket", 404) else fields.get("Code")
-            raise build_response_error(description, status, code or "", fields.get("Message") or "") from None
-        except (botocore.exceptions.BotoCoreError, *_NETWORK_ERRORS) as error:
-            is_transient = isinstance(error, _NETWORK_ERRORS) and not isinstance(error, botocore.exceptions.SSLError)
-            message = f"{describe_request(action, location, self.endpoint_url)}: {type(error).__name__}"
-            raise (TransientS3Error if is_transient else PermanentS3Error)(message) from None
+            yield
+        except S3Error:
+            raise
+        except Exception as error:
+            description = describe_request(action, name, self.endpoint_url)
+            if isinstance(error, botocore.exceptions.ClientError):
+                status, fields = error.response["ResponseMetadata"]["HTTPStatusCode"], error.response.get("Error", {})
+                code = "NoSuchBucket" if (error.operation_name, status) == ("HeadBucket", 404) else fields.get("Code")
+                raise build_response_error(description, status, code or "", fields.get("Message") or "") from None
+            if isinstance(error, KeyError):
+                raise _IncompleteReplyError(f"{description}: the response lacks {error}") from None
+            if isinstance(self._credentials, RefreshableCredentials) and self._credentials.refresh_needed(0):
+                raise ExpiredRequestError(f"{description}: the credentials have expired") from None
+            is_permanent = isinstance(error, botocore.exceptions.SSLError) or (
+                isinstance(error, botocore.exceptions.BotoCoreError) and not isinstance(error, _NETWORK_ERRORS)
+            )
+            error_type = PermanentS3Error if is_permanent else TransientS3Error
+            raise error_type(f"{description}: {type(error).__name__}") from None
 
     def _resolve_bucket(self, name: str) -> None:
         """botocore follows a redirect to the bucket's region in requests, but not in presigned URLs."""
@@ -394,12 +447,34 @@ class S3Client:
                 self._buckets[name] = _Bucket(client, url, parse_qs(query)["X-Amz-Credential"][0].split("/")[-3])
 
 
-async def try_repeatedly(operation: Callable[[], Awaitable[T]]) -> T:
+async def try_repeatedly(operation: Callable[[], Awaitable[T]], error_type: type[S3Error] = TransientS3Error) -> T:
     for max_delay_s in _RETRY_DELAYS_S:
-        with suppress(TransientS3Error):
+        with suppress(error_type):
             return await operation()
         await asyncio.sleep(max_delay_s * random.random())
     return await operation()
+
+
+def _parse_listing(reply: Any) -> _Listing:
+    objects = [
+        ObjectInfo(entry["Key"], entry["Size"], entry.get("ETag", ""), None, _convert_time(entry["LastModified"]))
+        for entry in reply.get("Contents", ())
+    ]
+    prefixes = [entry["Prefix"] for entry in reply.get("CommonPrefixes", ())]
+    return _Listing(objects, prefixes, reply["NextContinuationToken"] if reply["IsTruncated"] else None)
+
+
+def _parse_uploads(reply: Any) -> list[tuple[str, str]]:
+    if "IsTruncated" not in reply:
+        raise KeyError("IsTruncated")
+    return [(upload["Key"], upload["UploadId"]) for upload in reply.get("Uploads", ())]
+
+
+def _parse_deletion(reply: Any) -> list[tuple[str, str]]:
+    """Return the key and the code of each error."""
+    if not (reply.get("Deleted") or reply.get("Errors")):
+        raise KeyError("Deleted")
+    return [(error["Key"], error["Code"]) for error in reply.get("Errors", ())]
 
 
 def _hash_md5(data: bytes) -> str:

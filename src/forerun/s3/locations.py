@@ -36,6 +36,11 @@ class S3Location(Struct, frozen=True, order=True):
     def is_prefix(self) -> bool:
         return not self.key or self.key.endswith("/")
 
+    def normalize(self) -> "S3Location":
+        """Remove the empty and "." directories from key, as in a path."""
+        *directories, name = self.key.split("/")
+        return S3Location(self.bucket, "".join(f"{each}/" for each in directories if each not in ("", ".")) + name)
+
     def join(self, relative_key: str) -> "S3Location":
         """Append relative_key, after a slash unless this is a prefix already. join("") returns the prefix."""
         return S3Location(self.bucket, self.key + ("" if self.is_prefix else "/") + relative_key)

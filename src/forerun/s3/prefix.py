@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import io
 import random
 import re
 import time
@@ -10,6 +11,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from copy import copy
 from functools import partial
+from http import HTTPStatus
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
@@ -17,7 +19,7 @@ from forerun.blocking import CHUNK_BYTES, run_blocking
 from forerun.concurrency import run_until_all
 from forerun.errors import ForerunError
 from forerun.s3.client import MAX_PART_COUNT, S3Client
-from forerun.s3.errors import ObjectNotFoundError, PermanentS3Error, PreconditionFailedError, TransientS3Error
+from forerun.s3.errors import ObjectNotFoundError, PermanentS3Error, PreconditionFailedError, S3Error, TransientS3Error
 from forerun.s3.locations import ObjectInfo, ObjectPart, S3Location
 from forerun.s3.transfer import download_range
 
@@ -29,21 +31,29 @@ CONCURRENT_REQUESTS = 16
 
 _MAX_RETRY_DELAY_S = 5.0
 _MAX_DAMAGED_READS = 3  # The network may have caused the damage.
+_MAX_DAMAGED_WRITES = 3
+_UNREADABLE_TIMEOUT_S = 10.0  # An object that is found but not served for this long is written again.
 _CONCURRENT_PARTS = 3  # Of one file.
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
+_ALIAS_PATTERN = re.compile(r"\\|(^|/)\.{0,2}/")  # Some servers store such a key as a normalized path.
 
 
 class S3Prefix:
     """Paths are relative to the prefix. Only check_access fails at once; other methods outlast OUTAGE_TIMEOUT_S.
 
-    An object appears only when it is complete and the server has checked the MD5 of what it received. Its SHA-256 is
-    in its metadata, which a write by another program drops.
+    A write returns once the object has been read back with its digest, which is also in its metadata. No request can
+    replace a later write: it either requires an absent key, or belongs to a multipart upload that has ended by then.
     """
 
     def __init__(self, location: S3Location) -> None:
-        """Blocks while it resolves the credentials."""
-        self.location = location.join("")
+        """Blocks. location is normalized like a path, unless the server lists other objects under its literal key."""
         self._client = S3Client(None)
+        self.location = (literal := location.join("")).normalize()
+        if self.location != literal:
+            identify_first = self._client.identify_first_object
+            self.location = (
+                self.location if identify_first(literal) in (None, identify_first(self.location)) else literal
+            )
         self._earlier_uploads: defaultdict[str, list[str]] = defaultdict(list)  # Ids by key.
 
     def __str__(self) -> str:
@@ -80,13 +90,26 @@ class S3Prefix:
         except ObjectNotFoundError:
             return None
 
-    async def has_file(self, path: str, digest: bytes) -> bool:
-        """Return whether path was written with digest. Reads no content."""
-        if is_present := (info := await self.find_file(path)) is not None and info.sha256 == digest.hex():
-            await self._abort_earlier_uploads(path)
-        return is_present
+    async def has_file(self, path: str, digest: bytes, size: int | None = None) -> bool:
+        """Hash the object at path, and return whether it has digest. size saves requests."""
+        await self._check_key(path)
+        while await self._has_digest(path, digest, size, _UNREADABLE_TIMEOUT_S):
+            if not await self._abort_earlier_uploads(path):  # One of them may have been completed since the read.
+                return True
+        return False
 
-    async def read_file(self, info: ObjectInfo, file: BinaryIO | None = None) -> bytes:
+    async def has_content(self, info: ObjectInfo, digest: bytes, timeout_s: float = _UNREADABLE_TIMEOUT_S) -> bool:
+        """Hash an object once. Return False if it has changed since info, or is not served for timeout_s."""
+        try:
+            return await self.read_file(info, None, timeout_s) == digest
+        except (ObjectNotFoundError, PreconditionFailedError):
+            return False
+        except TransientS3Error:
+            if timeout_s >= OUTAGE_TIMEOUT_S:
+                raise
+            return False
+
+    async def read_file(self, info: ObjectInfo, file: BinaryIO | None = None, timeout_s: float | None = None) -> bytes:
         """Return the SHA-256 of an object, and write its content to file."""
         location, hasher, offset = S3Location(self.location.bucket, info.key), hashlib.sha256(), 0
 
@@ -107,9 +130,9 @@ class S3Prefix:
                     raise
 
         if 0 < info.size <= CHUNK_BYTES:
-            consume_chunk(memoryview(await _retry(partial(self._client.read_object, location, info.etag))))
+            consume_chunk(memoryview(await _retry(partial(self._client.read_object, location, info.etag), timeout_s)))
         while max(offset, CHUNK_BYTES) < info.size:
-            await _retry(read_remainder)
+            await _retry(read_remainder, timeout_s)
         return hasher.digest()
 
     async def read_checked_file(self, info: ObjectInfo, digest: bytes, file: BinaryIO | None = None) -> bool:
@@ -132,98 +155,164 @@ class S3Prefix:
         return True
 
     async def write_bytes(self, path: str, data: bytes, if_absent: bool = False) -> None:
-        """With if_absent, raise PreconditionFailedError if path has other content."""
-        digest = hashlib.sha256(data).digest()
-        try:
-            await _retry(partial(self._client.put_object, self.location.join(path), data, if_absent, digest.hex()))
-        except PreconditionFailedError:
-            if not await self.has_file(path, digest):
-                raise
+        """With if_absent, raise PreconditionFailedError if path was written with other content."""
+        if path.endswith("/"):  # The marker of a directory is always empty.
+            await _retry(partial(self._client.put_object, self.location.join(path), data))
+        else:
+            await self._write_file(path, io.BytesIO(data), hashlib.sha256(data).digest(), False, if_absent)
 
     async def upload_file(self, path: str, source: Path, digest: bytes, is_mutable: bool = False) -> None:
-        """Write the content of source, unless it no longer has digest.
-
-        With is_mutable, other writes of path have other content. It is then always a multipart upload, whose late
-        requests have no effect once it is completed or aborted.
-        """
-        size, hasher = source.stat().st_size, hashlib.sha256()
-        location, part_bytes = self.location.join(path), max(PART_BYTES, -(-size // MAX_PART_COUNT))
-        etags = [""] * max(-(-size // part_bytes), 1)
-        indices, read_lock = iter(range(len(etags))), asyncio.Lock()
-
-        def read_part(file: BinaryIO) -> bytes:
-            hasher.update(data := file.read(part_bytes))
-            return data
-
-        def check_digest() -> None:
-            if hasher.digest() != digest:
-                raise ForerunError(f"cannot write {location}: its temporary copy {str(source)!r} was damaged")
-
-        async def send_parts(file: BinaryIO, upload_id: str) -> None:
-            for index in indices:
-                async with read_lock:  # It is fair, so parts are read in the order of their indices.
-                    data = await run_blocking(read_part, file)
-                etags[index] = await _retry(partial(self._client.upload_part, location, upload_id, index, data))
-
-        async def upload_parts(file: BinaryIO) -> None:
-            upload_id = await _retry(partial(self._client.start_upload, location, digest.hex()))
-            try:
-                await run_until_all(*(send_parts(file, upload_id) for _ in range(_CONCURRENT_PARTS)))
-                check_digest()
-                await _retry(partial(self._client.complete_upload, location, upload_id, etags))
-            except BaseException:
-                await self._client.abort_upload(location, upload_id)
-                raise
-
+        """Write the content of source, unless it no longer has digest. is_mutable expects path to exist."""
         if is_mutable:
             await self._abort_earlier_uploads(path)
         with open(source, "rb") as file:
-            if is_mutable or size > part_bytes:
-                await self._write_object(path, digest, upload_parts(file))
-            else:
-                data = read_part(file) if size <= CHUNK_BYTES else await run_blocking(read_part, file)
-                check_digest()
-                await _retry(partial(self._client.put_object, location, data, False, digest.hex()))
+            await self._write_file(path, file, digest, is_mutable, False)
 
-    async def copy_parts(self, path: str, parts: Sequence[ObjectPart], digest: bytes) -> None:
-        """Concatenate write-once objects, which were found to have digest, inside the server.
+    async def copy_parts(self, path: str, parts: Sequence[ObjectPart], digest: bytes) -> bool:
+        """Try to concatenate write-once objects inside the server, and return whether the copy has digest.
 
-        Raises PreconditionFailedError if one has been replaced.
+        A copy is unchecked when it appears. It therefore replaces nothing, and is deleted unless it passes the check.
         """
-        fixed_parts = []
-        for part in parts:
-            info = await _retry(partial(self._client.head_object, part.location))
-            if not info.is_write_once or info.size != part.size:
-                raise PreconditionFailedError(f"another program has replaced {part.location}")
-            fixed_parts.append(ObjectPart(part.location, part.size, info.etag))
-        copy_once = partial(self._client.copy_object, fixed_parts, self.location.join(path), digest.hex())
-        await self._write_object(path, digest, _retry(copy_once))
+        location, fixed_parts = self.location.join(path), []
+        if _ALIAS_PATTERN.search(location.key) or await self.find_file(path):
+            return False
+        try:
+            for part in parts:
+                source = await _retry(partial(self._client.head_object, part.location))
+                if not source.is_write_once or source.size != part.size:  # Another program has replaced it.
+                    return False
+                fixed_parts.append(ObjectPart(part.location, part.size, source.etag))
+        except PermanentS3Error:  # Another endpoint, no permission to read the source, or a lost object.
+            return False
+        with suppress(S3Error):  # It may have succeeded nonetheless. An upload outlasts an outage.
+            await self._client.copy_object(fixed_parts, location, digest.hex())
+        await self._abort_earlier_uploads(path)
+        if (info := await self.find_file(path)) is None:
+            return False
+        is_intact = False
+        try:
+            is_intact = await self.has_content(info, digest, OUTAGE_TIMEOUT_S)
+        finally:
+            if not is_intact:
+                await self._delete_object(info)
+        return is_intact
 
     async def delete_files(self, paths: Iterable[str]) -> None:
         keys = [self.location.join(path).key for path in paths]
         await _retry(partial(self._client.delete_objects, self.location.bucket, keys))
 
-    async def _write_object(self, path: str, digest: bytes, write: Awaitable[None]) -> None:
+    async def _write_file(self, path: str, file: BinaryIO, digest: bytes, replaces: bool, if_absent: bool) -> None:
+        location, size = self.location.join(path), file.seek(0, io.SEEK_END)
+        await self._check_key(path)
+        if not replaces and (size <= PART_BYTES or if_absent):
+            file.seek(0)
+            data = file.read() if size <= CHUNK_BYTES else await run_blocking(file.read)
+            hasher = hashlib.sha256(data) if size <= CHUNK_BYTES else await run_blocking(hashlib.sha256, data)
+            _check_source(location, hasher.digest(), digest)
+            try:
+                await _retry(partial(self._client.put_object, location, data, True, digest.hex()))
+                if await self._confirm_write(path, digest, size):
+                    return
+            except PreconditionFailedError:
+                if await self.has_file(path, digest, size):
+                    return
+                if if_absent and not ((info := await self.find_file(path)) and info.sha256 == digest.hex()):
+                    raise
+            except PermanentS3Error as error:
+                if if_absent or error.status != HTTPStatus.NOT_IMPLEMENTED:  # The server lacks conditional writes.
+                    raise
+        for _ in range(_MAX_DAMAGED_WRITES):
+            with suppress(ObjectNotFoundError):  # An upload ends when a lost try, or another writer, completes it.
+                await self._upload_parts(location, file, size, digest)
+            if await self._confirm_write(path, digest, size):
+                return
+        if (info := await self.find_file(path)) and info.sha256 == digest.hex():
+            await self._delete_object(info)
+        raise TransientS3Error(f"cannot write {location}: {_MAX_DAMAGED_WRITES} uploads were not read back intact")
+
+    async def _upload_parts(self, location: S3Location, file: BinaryIO, size: int, digest: bytes) -> None:
+        hasher, part_bytes = hashlib.sha256(), max(PART_BYTES, -(-size // MAX_PART_COUNT))
+        etags = [""] * max(-(-size // part_bytes), 1)
+        indices, read_lock = iter(range(len(etags))), asyncio.Lock()
+
+        def read_part() -> bytes:
+            hasher.update(data := file.read(part_bytes))
+            return data
+
+        async def send_parts() -> None:
+            for index in indices:
+                async with read_lock:  # It is fair, so parts are read in the order of their indices.
+                    data = await run_blocking(read_part)
+                etags[index] = await _retry(partial(self._client.upload_part, location, upload_id, index, data))
+
+        file.seek(0)
+        upload_id = await _retry(partial(self._client.start_upload, location, digest.hex()))
         try:
-            await write
-        except ObjectNotFoundError:  # An upload ends when a lost try, or another writer, completes its object.
-            if not await self.has_file(path, digest):
-                raise
-        await self._abort_earlier_uploads(path)
-
-    async def _abort_earlier_uploads(self, path: str) -> None:
-        location = self.location.join(path)
-        for upload_id in self._earlier_uploads.pop(location.key, ()):
+            await run_until_all(*(send_parts() for _ in range(_CONCURRENT_PARTS)))
+            _check_source(location, hasher.digest(), digest)
+            await _retry(partial(self._client.complete_upload, location, upload_id, etags))
+        except BaseException:
             await self._client.abort_upload(location, upload_id)
+            raise
+
+    async def _confirm_write(self, path: str, digest: bytes, size: int) -> bool:
+        await self._abort_earlier_uploads(path)
+        await self._check_key(path, is_written=True)
+        return await self._has_digest(path, digest, size, OUTAGE_TIMEOUT_S)
+
+    async def _has_digest(self, path: str, digest: bytes, size: int | None, timeout_s: float) -> bool:
+        if size is not None and size <= CHUNK_BYTES:  # One request, as for most files.
+            try:
+                return (
+                    hashlib.sha256(await self._client.read_object(self.location.join(path), None, size)).digest()
+                    == digest
+                )
+            except (ObjectNotFoundError, PreconditionFailedError):
+                return False
+            except TransientS3Error:
+                pass
+        info = await self.find_file(path)
+        return info is not None and size in (None, info.size) and await self.has_content(info, digest, timeout_s)
+
+    async def _check_key(self, path: str, is_written: bool = False) -> None:
+        """Refuse a path whose object the server lists under another key. With is_written, delete that object."""
+        location = self.location.join(path)
+
+        async def is_listed() -> bool:
+            return any(
+                [location.key == each.key async for page in self._client.list_objects(location) for each in page]
+            )
+
+        if _ALIAS_PATTERN.search(location.key) and (info := await self.find_file(path)) and not await _retry(is_listed):
+            if is_written:
+                await self._delete_object(info)
+            raise PermanentS3Error(f"cannot write {str(location)!r}: the server stores this key under another name")
+
+    async def _delete_object(self, info: ObjectInfo) -> None:
+        """Needs a permission of its own. The caller then replaces the object, or fails."""
+        with suppress(S3Error):
+            await self._client.delete_object(S3Location(self.location.bucket, info.key), info.etag)
+
+    async def _abort_earlier_uploads(self, path: str) -> bool:
+        """Return whether path had any."""
+        location = self.location.join(path)
+        for upload_id in (upload_ids := self._earlier_uploads.pop(location.key, ())):
+            await self._client.abort_upload(location, upload_id)
+        return bool(upload_ids)
 
 
-async def _retry(operation: Callable[[], Awaitable[T]]) -> T:
+def _check_source(location: S3Location, digest: bytes, expected_digest: bytes) -> None:
+    if digest != expected_digest:
+        raise ForerunError(f"cannot write {location}: its temporary copy was damaged")
+
+
+async def _retry(operation: Callable[[], Awaitable[T]], timeout_s: float | None = None) -> T:
     first_failed_at = None
     while True:
         try:
             return await operation()
         except TransientS3Error:
             first_failed_at = first_failed_at or time.monotonic()
-            if (outage_s := time.monotonic() - first_failed_at) >= OUTAGE_TIMEOUT_S:
+            if (outage_s := time.monotonic() - first_failed_at) >= (timeout_s or OUTAGE_TIMEOUT_S):
                 raise
         await asyncio.sleep(min(0.1 + outage_s, _MAX_RETRY_DELAY_S) * random.random())

@@ -7,7 +7,13 @@ import aiohttp
 from yarl import URL
 
 from forerun.concurrency import cancel_tasks
-from forerun.s3.errors import PermanentS3Error, TransientS3Error, describe_request, parse_response_error
+from forerun.s3.errors import (
+    PermanentS3Error,
+    PreconditionFailedError,
+    TransientS3Error,
+    describe_request,
+    parse_response_error,
+)
 from forerun.s3.locations import PresignedRequest
 from forerun.s3.transfer import CONNECT_TIMEOUT_S, IDLE_TIMEOUT_S, create_tls_context
 
@@ -15,7 +21,7 @@ _sessions: dict[asyncio.AbstractEventLoop, tuple[aiohttp.ClientSession, asyncio.
 
 
 async def send_request(
-    action: str, method: str, request: PresignedRequest, body: bytes | None = None
+    action: str, method: str, request: PresignedRequest, body: bytes | None = None, max_bytes: int | None = None
 ) -> tuple[Mapping[str, str], bytes]:
     """Return the headers and the body of a response with status 200. action is for error messages."""
     url = URL(request.url, encoded=True)
@@ -24,6 +30,9 @@ async def send_request(
         async with _get_session().request(
             method, url, headers=request.headers, data=body, allow_redirects=False, ssl=tls_context
         ) as response:
+            if response.status == 200 and max_bytes is not None and (response.content_length or 0) > max_bytes:
+                description = describe_request(action, request.name, request.url)
+                raise PreconditionFailedError(f"{description}: it has more than {max_bytes:,} bytes")
             content = await response.read()
     except (aiohttp.ClientError, TimeoutError) as error:  # Its text can contain the URL.
         is_permanent = isinstance(error, aiohttp.ClientConnectorCertificateError)

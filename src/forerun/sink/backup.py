@@ -15,6 +15,7 @@ from forerun.sink.backup_archive import (
     BackupArchive,
     DamagedBackupError,
     Index,
+    JobIdentity,
     SavedJob,
     identify_job,
     list_direct_digests,
@@ -51,6 +52,8 @@ class BackupSummary:
     job_count: int = 0
     copied_blob_count: int = 0
     copied_bytes: int = 0
+    # The Unix time since which every blob has been hashed. None if this call has hashed all, and 0 if some never were.
+    oldest_check_time: float | None = None
 
 
 async def back_up_sink(sink: BackupSource, root: Path | BackupArchive) -> BackupSummary:
@@ -69,27 +72,19 @@ async def back_up_sink(sink: BackupSource, root: Path | BackupArchive) -> Backup
                 "restore the backup first, or choose another directory"
             )
         writer = _BackupWriter(sink, archive, BackupSummary(last_number + 1))
-        previous_digests = {identify_job(job): digest for job, digest in previous}
-        index: Index = []
-        errors = []
-        pending = deque({identify_job(job): job for job in jobs}.values())
-        while pending:
-            job = pending.popleft()
-            previous_digest = previous_digests.get(identify_job(job))
-            try:
-                index.append((job, await writer.save_job(job, previous_digest)))
-            except (InvalidInputError, BlobUnavailableError) as error:
-                # The job may have been deleted, or have lost its files. `restore` replaces it by deleting its key.
-                is_deleted = any(each.key == job.key for each in await sink.list_jobs(deleted=True))
-                current = [each for each in await sink.list_jobs() if identify_job(each) == identify_job(job)]
-                if is_deleted or any(each.has_expired_files != job.has_expired_files for each in current):
-                    pending.extendleft(current)
-                else:
-                    errors.append(f"job {job.id!r}: {error}")
-                    index += [(job, previous_digest)] if previous_digest else []
+        index, errors = await writer.save_jobs(jobs, previous)
+        new_jobs = {identify_job(job) for job, _ in index} - {identify_job(job) for job, _ in previous}
+        damaged_jobs, writer.summary.oldest_check_time = await archive.reread_blobs(
+            index, new_jobs, writer.summary.copied_bytes
+        )
+        if damaged_jobs:
+            repeated_jobs = [job for job, _ in index if identify_job(job) in damaged_jobs]
+            repaired, repair_errors = await writer.save_jobs(repeated_jobs, index)
+            entries = {identify_job(job): (job, digest) for job, digest in index + repaired}
+            index, errors = list(entries.values()), errors | repair_errors
         await archive.write_index(last_number + 1, index)
-    if errors:
-        raise BlobUnavailableError(f"backup {last_number + 1} could not copy {len(errors)} jobs; {errors[0]}")
+    if first_error := next(iter(errors.values()), None):
+        raise BlobUnavailableError(f"backup {last_number + 1} could not copy {len(errors)} jobs; {first_error}")
     writer.summary.job_count = len(index)
     return writer.summary
 
@@ -99,15 +94,42 @@ class _BackupWriter:
         self.summary = summary
         self._sink = sink
         self._archive = archive
-        self._intact_digests: set[bytes] = set()  # Of the job that is being saved.
+        # Of the job that is being saved.
+        self._intact_digests: set[bytes] = set()
+        self._previous_digests: set[bytes] = set()  # The blobs of its previous backup.
+
+    async def save_jobs(self, jobs: list[JobRecord], previous: Index) -> tuple[Index, dict[JobIdentity, str]]:
+        """Return the index, and the error of each job that could not be copied. Such a job keeps its previous entry."""
+        sink, previous_digests = self._sink, {identify_job(job): digest for job, digest in previous}
+        index: Index = []
+        errors = {}
+        pending = deque({identify_job(job): job for job in jobs}.values())
+        while pending:
+            job = pending.popleft()
+            previous_digest = previous_digests.get(identify_job(job))
+            try:
+                index.append((job, await self.save_job(job, previous_digest)))
+            except (InvalidInputError, BlobUnavailableError) as error:
+                # The job may have been deleted, or have lost its files. `restore` replaces it by deleting its key.
+                is_deleted = any(each.key == job.key for each in await sink.list_jobs(deleted=True))
+                current = [each for each in await sink.list_jobs() if identify_job(each) == identify_job(job)]
+                if is_deleted or any(each.has_expired_files != job.has_expired_files for each in current):
+                    pending.extendleft(current)
+                else:
+                    errors[identify_job(job)] = f"job {job.id!r}: {error}"
+                    index += [(job, previous_digest)] if previous_digest else []
+        return index, errors
 
     async def save_job(self, job: JobRecord, previous_digest: bytes | None) -> bytes:
         """Return the digest of the SavedJob."""
         archive, image = self._archive, await self._sink.get_job_image(job.id)
-        self._intact_digests.clear()
+        self._intact_digests, self._previous_digests = set(), set()
         with suppress(DamagedBackupError):
-            if previous_digest is not None and await self._is_saved_completely(previous_digest, image):
-                return previous_digest
+            if previous_digest is not None:
+                saved, blobs = await archive.load_job_blobs(previous_digest)
+                self._previous_digests = blobs.list_digests()
+                if saved.image == image and not await self._select_missing(self._previous_digests):
+                    return previous_digest
         unavailable: set[bytes] = set()
         with ExitStack() as stack:
             while True:
@@ -136,16 +158,10 @@ class _BackupWriter:
         await self._copy_blobs(set(await list_manifest_digests(job, self._archive.read_blobs)))
         return logs
 
-    async def _is_saved_completely(self, digest: bytes, image: JobImage) -> bool:
-        """Return whether the SavedJob with digest has image, and even its optional blobs."""
-        saved, logs = await self._archive.load_logs(digest)
-        if saved.image != image:
-            return False
-        metadata, files, retained = await self._archive.list_job_blobs(image.assignment.job, logs)
-        return not await self._select_missing(metadata.union(files, retained.partitions))
-
     async def _select_missing(self, digests: Set[bytes]) -> set[bytes]:
-        missing = await self._archive.select_damaged(digests - self._intact_digests)
+        unknown = digests - self._intact_digests
+        missing = await self._archive.select_missing(unknown & self._previous_digests)
+        missing |= await self._archive.select_damaged(unknown - self._previous_digests)
         self._intact_digests.update(digests - missing)
         return missing
 

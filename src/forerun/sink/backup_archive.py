@@ -1,7 +1,7 @@
 """The format of a series of backups: blobs by digest, and one numbered index for each backup."""
 
 from abc import ABC, abstractmethod
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Collection, Set
 from contextlib import AbstractAsyncContextManager
 from hashlib import sha256
 from pathlib import Path
@@ -34,7 +34,9 @@ class SavedJob(Struct, frozen=True):
 
 Index = list[tuple[JobRecord, bytes]]  # Each job, and the digest of its SavedJob.
 
-SAVED_JOB_FORMAT = StoredFormat("backup-job", 2, SavedJob, oldest_version=1)
+JobIdentity = tuple[str, float]
+
+SAVED_JOB_FORMAT = StoredFormat("backup-job", 3, SavedJob, oldest_version=1)
 _INDEX_FORMAT = StoredFormat("backup-index", 1, Index)
 
 
@@ -44,6 +46,14 @@ class JobBlobs(NamedTuple):
     metadata: set[bytes]
     files: set[bytes]  # Stored inputs and published files.
     retained: RetainedBlobs
+
+    def list_digests(self) -> set[bytes]:
+        return self.metadata.union(self.files, self.retained.partitions)
+
+
+class RereadResult(NamedTuple):
+    damaged_jobs: set[JobIdentity]  # select_missing now reports their damaged blobs.
+    oldest_check_time: float | None  # As in BackupSummary.
 
 
 class BackupArchive(ABC):
@@ -60,7 +70,15 @@ class BackupArchive(ABC):
 
     @abstractmethod
     async def select_damaged(self, digests: Collection[bytes]) -> set[bytes]:
-        """Return those of digests that are missing or damaged. A backup checks every blob that it refers to."""
+        """Hash the blobs, and return those of digests that are missing or damaged."""
+
+    async def select_missing(self, digests: Collection[bytes]) -> set[bytes]:
+        """Like select_damaged, for blobs that an earlier backup has hashed. It may leave damage to reread_blobs."""
+        return await self.select_damaged(digests)
+
+    async def reread_blobs(self, index: Index, new_jobs: Set[JobIdentity], added_bytes: int) -> RereadResult:
+        """Hash some of the blobs that select_missing has not. Every blob of new_jobs has just been hashed."""
+        return RereadResult(set(), None)
 
     @abstractmethod
     async def select_present(self, digests: Collection[bytes]) -> set[bytes]: ...
@@ -111,6 +129,10 @@ class BackupArchive(ABC):
             logs.append([entry for data in contents for entry in SEGMENT_FORMAT.decode(data)])
         return saved, logs
 
+    async def load_job_blobs(self, digest: bytes) -> tuple[SavedJob, JobBlobs]:
+        saved, logs = await self.load_logs(digest)
+        return saved, await self.list_job_blobs(saved.image.assignment.job, logs)
+
     async def list_job_blobs(self, job: JobRecord, logs: list[list[LogEntry]]) -> JobBlobs:
         """The blobs of list_direct_digests and the manifests must be present."""
         digests = await list_manifest_digests(job, self.read_blobs)
@@ -139,6 +161,6 @@ def list_direct_digests(job: JobRecord, logs: list[list[LogEntry]]) -> set[bytes
     return {job.manifest_digest, *filter(None, [job.appends_digest, *digests])}
 
 
-def identify_job(job: JobRecord) -> tuple[str, float]:
+def identify_job(job: JobRecord) -> JobIdentity:
     """Return what identifies a job across clusters. Its key does not, because a restored job gets a new one."""
     return job.id, job.submitted_at

@@ -2,7 +2,7 @@
 
 import io
 import tempfile
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Collection, Set
 from contextlib import asynccontextmanager
 from hashlib import sha256
 from pathlib import Path
@@ -13,7 +13,15 @@ from forerun.concurrency import run_for_each
 from forerun.errors import InvalidInputError
 from forerun.s3.errors import PreconditionFailedError
 from forerun.s3.prefix import CONCURRENT_REQUESTS, S3Prefix
-from forerun.sink.backup_archive import BackupArchive, DamagedBackupError, get_blob_path
+from forerun.sink.backup_archive import (
+    BackupArchive,
+    DamagedBackupError,
+    Index,
+    JobIdentity,
+    RereadResult,
+    get_blob_path,
+)
+from forerun.sink.backup_checks import BlobChecker
 from forerun.sink.blob_copies import copy_blobs
 from forerun.sink.client import SinkClient
 from forerun.sink.downloads import BlobDownloader, CopyRecorder
@@ -29,6 +37,7 @@ class BackupPrefix(BackupArchive):
         self.name = str(prefix)
         self._prefix = prefix
         self._sink = sink
+        self._checker = BlobChecker(prefix, self)
 
     @asynccontextmanager
     async def open_for_writing(self) -> AsyncIterator[None]:
@@ -36,6 +45,7 @@ class BackupPrefix(BackupArchive):
         if not (has_blobs or await self.list_numbers()) and set(await self._prefix.list_files()) - {""}:
             raise InvalidInputError(f"{self.name} is neither empty nor a backup")
         await self._prefix.find_earlier_uploads()
+        await self._checker.load_record()
         yield
 
     async def list_numbers(self) -> list[int]:
@@ -43,15 +53,13 @@ class BackupPrefix(BackupArchive):
         return sorted(map(int, filter(str.isdecimal, await self._prefix.join("indexes").list_files())))
 
     async def select_damaged(self, digests: Collection[bytes]) -> set[bytes]:
-        """Reads only the metadata of the objects."""
-        damaged = set(digests)
+        return await self._checker.select_damaged(digests)
 
-        async def check_blob(digest: bytes) -> None:
-            if await self._prefix.has_file(get_blob_path(digest), digest):
-                damaged.remove(digest)
+    async def select_missing(self, digests: Collection[bytes]) -> set[bytes]:
+        return await self._checker.select_missing(digests)
 
-        await run_for_each(check_blob, digests, CONCURRENT_REQUESTS)
-        return damaged
+    async def reread_blobs(self, index: Index, new_jobs: Set[JobIdentity], added_bytes: int) -> RereadResult:
+        return await self._checker.reread_blobs(index, new_jobs, added_bytes)
 
     async def select_present(self, digests: Collection[bytes]) -> set[bytes]:
         return {digest for digest, size in (await self._measure_blobs(digests)).items() if size is not None}
@@ -59,18 +67,23 @@ class BackupPrefix(BackupArchive):
     async def copy_blobs(
         self, digests: Collection[bytes], download_blobs: BlobDownloader, record: CopyRecorder
     ) -> None:
+        def record_copy(digest: bytes, size: int) -> None:
+            self._checker.mark_intact(digest)
+            record(digest, size)
+
         await copy_blobs(
             self._sink,
             self._prefix,
             {get_blob_path(each): each for each in digests},
             download_blobs,
             _BLOBS_PER_DOWNLOAD,
-            record,
+            record_copy,
         )
 
     async def write_blob(self, data: bytes) -> bytes:
         if await self.select_damaged([digest := sha256(data).digest()]):
             await self._prefix.write_bytes(get_blob_path(digest), data)
+            self._checker.mark_intact(digest)
         return digest
 
     async def read_blobs(self, digests: Collection[bytes]) -> list[bytes]:
@@ -115,6 +128,8 @@ class BackupPrefix(BackupArchive):
             await self._prefix.write_bytes(path, data, if_absent=True)
         except PreconditionFailedError:
             raise InvalidInputError(f"another backup has written {self.name}{path}; run this command again") from None
+        if int(path.rpartition("/")[2]) not in await self.list_numbers():
+            raise InvalidInputError(f"the server does not list {self.name}{path}; choose another prefix")
 
     async def _measure_blobs(self, digests: Collection[bytes]) -> dict[bytes, int | None]:
         sizes: dict[bytes, int | None] = dict.fromkeys(digests)

@@ -7,7 +7,6 @@ from pathlib import Path
 from forerun.blocking import run_blocking
 from forerun.concurrency import run_for_each, split_batches
 from forerun.errors import BlobUnavailableError
-from forerun.s3.errors import PermanentS3Error
 from forerun.s3.prefix import CONCURRENT_REQUESTS, S3Prefix
 from forerun.sink.client import SinkClient
 from forerun.sink.downloads import BlobDownloader, CopyRecorder
@@ -27,9 +26,9 @@ async def copy_blobs(
 ) -> None:
     """Write the blob of each path, and call record_copy with its digest and size.
 
-    A blob in the cluster's bucket is copied inside the server, if that has the very objects that were hashed before
-    the commit. The others pass through temporary files, in batches of batch_size. A BlobUnavailableError that lists
-    lost blobs is raised after the rest are written.
+    A blob in the cluster's bucket is first copied inside the server. If that copy lacks the digest, the blob passes
+    through a temporary file like the others, in batches of batch_size. A BlobUnavailableError that lists lost blobs is
+    raised after the rest are written.
     """
     names = await sink.blobs.objects.find_objects(set(digests.values())) if sink.config.bucket else {}
     remaining_paths = [path for path, digest in digests.items() if digest not in names]
@@ -37,12 +36,10 @@ async def copy_blobs(
 
     async def copy_blob(path: str) -> None:
         parts = list_chunks(get_root(sink.config), names[digests[path]])
-        try:
-            await prefix.copy_parts(path, parts, digests[path])
-        except PermanentS3Error:  # Another endpoint, no permission to read the source, or a replaced object.
-            remaining_paths.append(path)
-        else:
+        if await prefix.copy_parts(path, parts, digests[path]):
             record_copy(digests[path], sum(part.size for part in parts))
+        else:
+            remaining_paths.append(path)
 
     async def upload_blobs(paths: list[str]) -> None:
         directory = tempfile.TemporaryDirectory(prefix="forerun-")

@@ -12,7 +12,7 @@ from forerun.client.export.ledger_file import get_lock_path
 from forerun.client.export.locations import LedgerLocation
 from forerun.concurrency import run_for_each
 from forerun.job.format.paths import STAGING_DIRECTORY_NAME, iterate_ancestors
-from forerun.s3.locations import S3Location
+from forerun.s3.locations import S3Location, is_url, parse_location
 
 # The path of a directory ends in "/". An expected file that is present has the way in which it differs, or "".
 _Findings = dict[str, str]
@@ -46,7 +46,9 @@ async def _inspect_prefix(location: S3Location, ledger_url: str, expected_files:
 
     prefix = S3Prefix(location)
     await prefix.check_access()
-    objects = {path: info for path, info in (await prefix.list_files()).items() if f"{prefix}{path}" != ledger_url}
+    objects = await prefix.list_files()
+    if is_url(ledger_url):
+        objects.pop(str(parse_location(ledger_url).normalize()).removeprefix(str(prefix.location.normalize())), None)
     findings = dict.fromkeys(filter(None, objects), "")
 
     async def hash_object(path: str) -> None:

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 from forerun.blocking import run_blocking
-from forerun.client.export.files import Destination, open_file_exporter
+from forerun.client.export.files import Destination, needs_released_groups, open_file_exporter
 from forerun.client.export.ledger import LINE_PREFIX, LedgerEntry, encode_entries
 from forerun.client.export.ledger_file import LedgerAppender, append_to_ledger
 from forerun.client.export.locations import LedgerLocation, LedgerTarget
@@ -60,8 +60,9 @@ async def export_results(
     chunks: list[bytes] = []  # Lines that wait until their files are durable.
     existing_lines: set[bytes] = set()
     released_groups: list[str] = []
-    is_bucket = output_directory is not None and isinstance(output_directory.get_location(), str)
-    unreleased_files = _UnreleasedFiles() if is_bucket and follow and ledger is None else None
+    unreleased_files = (
+        _UnreleasedFiles() if needs_released_groups(output_directory, ledger is not None, follow) else None
+    )
     async with AsyncExitStack() as stack:
         exporter = None
         if output_directory:

@@ -122,6 +122,11 @@ async def open_file_exporter(
         exporter.check_lost_files()
 
 
+def needs_released_groups(destination: Destination | None, has_ledger: bool, follow: bool) -> bool:
+    """Return whether a group's files must wait for its release, because their reader has only a bucket to follow."""
+    return follow and not has_ledger and destination is not None and isinstance(destination.get_location(), str)
+
+
 def check_inline_data(file: OutputFile, data: bytes) -> bytes:
     if sha256(data).digest() != file.digest:
         raise ForerunError(f"the inline content of {file.path!r} does not match its digest {file.digest.hex()}")

@@ -1,4 +1,4 @@
-"""A prefix in a bucket as the destination of an export. It needs no lock: all writes of a result's key are equal."""
+"""A prefix in a bucket as the destination of an export. It has no lock, and S3Prefix fences late writes."""
 
 import tempfile
 from collections.abc import AsyncIterator
@@ -44,7 +44,7 @@ class PrefixDestination:
 
             async def write_inline_file(path: str) -> None:
                 file = files[path]
-                if has_objects and await prefix.has_file(path, file.digest):
+                if has_objects and await prefix.has_file(path, file.digest, file.size):
                     return
                 if file.data is None:
                     digests[path] = file.digest

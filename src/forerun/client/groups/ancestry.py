@@ -27,6 +27,10 @@ class GroupLedger:
     uncommitted_count: int  # Of the group's own tasks.
     is_open: bool = False  # The group may get further tasks.
 
+    @property
+    def is_released(self) -> bool:
+        return not (self.uncommitted_count or self.is_open)
+
 
 async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
     """Return the committed part of a group's ledger at one revision of the sink."""

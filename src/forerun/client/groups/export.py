@@ -6,7 +6,7 @@ from contextlib import AsyncExitStack
 from pathlib import Path
 
 from forerun.client.expiry import check_files_kept
-from forerun.client.export.files import Destination, open_file_exporter
+from forerun.client.export.files import Destination, needs_released_groups, open_file_exporter
 from forerun.client.export.ledger import decode_entry, encode_entries
 from forerun.client.export.ledger_file import get_lock_path
 from forerun.client.export.locations import LedgerLocation, LedgerTarget
@@ -30,7 +30,7 @@ async def write_group(
 ) -> None:
     """A ledger file is replaced atomically after the files are durable. It may lie in output_directory.
 
-    With resume, one that holds anything else is refused.
+    resume is for a follower: a ledger that holds anything else is refused, and needs_released_groups applies.
     """
     if resume and isinstance(ledger, LedgerLocation):
         async with ledger.directory.fetch_file(ledger.name) as path:
@@ -44,7 +44,8 @@ async def write_group(
     async with AsyncExitStack() as stack:
         if isinstance(ledger, LedgerLocation):
             ledger = await stack.enter_async_context(ledger.directory.replace_ledger(ledger.name))
-        if output_directory:
+        is_withheld = needs_released_groups(output_directory, ledger is not None, resume) and not content.is_released
+        if output_directory and not is_withheld:
             async with open_file_exporter(sink, job, output_directory) as exporter:
                 await exporter.add_files(content.published_files)
         if ledger:
@@ -54,7 +55,7 @@ async def write_group(
 
 async def write_crate(sink: SinkClient, job: JobRecord, content: GroupLedger, directory: Destination) -> None:
     """The ledger is written first and marks the directory as this group's. The metadata file, last, completes it."""
-    if content.uncommitted_count or content.is_open:
+    if not content.is_released:
         reason = "it is open" if content.is_open else f"{content.uncommitted_count:,} of its tasks are not committed"
         raise ForerunError(f"cannot write an RO-Crate: group {content.group!r} is not released; {reason}")
     check_files_kept(job, "write an RO-Crate")

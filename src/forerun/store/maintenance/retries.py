@@ -26,3 +26,7 @@ class ErrorLog:
             if str(error) != self.last_error:
                 logger.warning("blob maintenance will be retried: %s", error)
             self.last_error = str(error)
+        except Exception as error:  # Every store would meet it, so an exit would end the quorum.
+            if repr(error) != self.last_error:
+                logger.exception("blob maintenance will be retried")
+            self.last_error = repr(error)

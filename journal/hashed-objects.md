@@ -1,0 +1,36 @@
+# An object counts only once it has been hashed where it is
+
+## Problem
+
+Five tests stood for "the bucket has these bytes": the index, a HEAD, the `sha256` metadata, the mark of a single write, and a hash. A model-run check broke the first four:
+[a copy from an encrypted bucket](bugs/encrypted-bucket-exports-wrong-bytes.md) was wrong without any fault, and [exports](bugs/bucket-export-releases-damaged-object.md),
+[backups](bugs/bucket-backup-keeps-damaged-blob.md), [`restore`](bugs/restore-skips-unreadable-object.md), [`--reuse`](bugs/reuse-commits-lost-object.md) and
+[`submit`](bugs/submit-shares-damaged-object.md) each accepted a damaged or lost object. [The earlier decision](s3-outputs.md) had guessed that a server copies faithfully within itself.
+
+## Exports
+
+| Option | Through the client, for 4 TB | Verdict |
+| --- | --- | --- |
+| Hash the source, then copy | 4 TB | Misses the wrong copy from an encrypted bucket. |
+| Copy to a temporary key, hash it, and copy it again | 4 TB | The second copy is unchecked. |
+| Download, upload with `Content-MD5`, and read back | 12 TB | Never shows a wrong object. It is the fallback, and the path of files on the stores. |
+| **Copy to the final key, read it back, and delete it if it is wrong** | 4 TB | Chosen. |
+
+A wrong copy is visible until its check ends, and after a kill until the next export. No ledger line, announcement or backup index precedes the check.
+A copy is written only to an absent key, because it could otherwise replace the last intact blob of a backup.
+
+Uploads are read back too. `Content-MD5` was an assumption about the server, and does not notice a write that was acknowledged and dropped.
+
+## Backups
+
+Thirty nights are 120 TB, so a backup cannot hash everything. It hashes each blob that a job's previous backup did not have, even if an object exists: a killed backup may have left that unchecked.
+The others are read in turn. A time for each blob would be a record of 3.6 million entries, and whole jobs as units would make an hourly backup read 4 TB. So each job has a time and a
+position in its sorted digests. The budget is what the backup adds, and at least 8 GiB. A series that adds a night each night thus reads all of thirty nights within about thirty.
+
+Only `BlobChecker` knows that a blob is one object. Packs of small blobs would change its unit and its search for missing ones, and not the record or `back_up_sink`.
+
+## The cluster's own objects
+
+- A submission has each object of another job hashed by workers, or by a store if it knows none. Doing that in the client would send a reused night through one machine.
+- The commit of a reused result does not hash it again, and an append only looks for an object that its own job names. Neither adds a reference that was never checked.
+- `restore` [rewrites the object under its name](bugs/restored-object-is-lost-with-earlier-job.md).
