@@ -220,8 +220,8 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
     async def get_user(self) -> User:
         return await self._pool.call_any(protocol.GetUser(), User)
 
-    async def get_job_image(self, job_id: str) -> JobImage:
-        return await self._pool.call_any(protocol.GetJobImage(job_id), JobImage)
+    async def get_job_image(self, job_id: str, has_pin_sets: bool = True) -> JobImage:
+        return await self._pool.call_any(protocol.GetJobImage(job_id, has_pin_sets), JobImage)
 
     async def list_segments(self, job: JobRecord) -> list[list[Segment]]:
         return await self._pool.call_any(protocol.ListSegments(job), list[list[Segment]])

@@ -108,6 +108,7 @@ class JobImage(Struct, frozen=True):
 
 class GetJobImage(Struct, tag=True):
     job_id: str
+    has_pin_sets: bool
 
 
 class ListSegments(Struct, tag=True):

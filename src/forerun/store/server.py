@@ -176,7 +176,9 @@ class _Store:
         register(protocol.ReadLogs, lambda page: metadata.read_log_page(page.job, page.start_indices), _SINK_USERS)
         register(protocol.FindPreviousJob, metadata.find_previous_job, _SINK_USERS)
         register(protocol.GetGeneration, lambda _: read_generation(self._records), READERS)
-        register(protocol.GetJobImage, lambda request: metadata.get_job_image(request.job_id, True), READERS)
+        register(
+            protocol.GetJobImage, lambda request: metadata.get_job_image(request.job_id, request.has_pin_sets), READERS
+        )
         register(protocol.ListSegments, lambda request: metadata.list_segments(request.job), READERS)
         register(protocol.GetHistory, self.histories.get_history, READERS)
         register(GetForgottenWorkers, self.histories.list_forgotten_workers, READERS)

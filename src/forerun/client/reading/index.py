@@ -107,7 +107,7 @@ class JobIndex:
 
     async def read_verified_rows(self, tasks: Collection[int]) -> AsyncIterator[CommitBatch]:
         """Like read_records, for those of tasks that are verified but not committed. These rows are no results."""
-        image = await self.sink.get_job_image(self.catalog.job.id)
+        image = await self.sink.get_job_image(self.catalog.job.id, has_pin_sets=False)
         if image.assignment.job.key != self.catalog.job.key:
             return
         parts = self.catalog.split_by_partition(np.fromiter(tasks, np.int64, len(tasks)))

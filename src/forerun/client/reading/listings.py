@@ -17,7 +17,7 @@ from forerun.sink.records import JobRecord
 
 async def read_file_sets(sink: SinkClient, job: JobRecord, include_verified: bool) -> dict[str, FileSet]:
     """Return the output of each committed command, and with include_verified of each verified one, by task id."""
-    catalog, image = await JobCatalog.load(sink, job), await sink.get_job_image(job.id)
+    catalog, image = await JobCatalog.load(sink, job), await sink.get_job_image(job.id, has_pin_sets=False)
     logs = await read_image_logs(sink, image, list(range(job.partition_count)))
     task_ids: list[str] = []
     file_sets = {}

@@ -44,7 +44,7 @@ class CommittedOutputs:
 
 async def check_plans_are_dispensable(sink: SinkClient, job_id: str) -> None:
     """Raise InvalidInputError unless every uncommitted task of the job could run instead of being reused."""
-    image = await sink.get_job_image(job_id)
+    image = await sink.get_job_image(job_id, has_pin_sets=False)
     job, partitions = image.assignment.job, [i for i, each in enumerate(image.summaries) if each.committed_count]
     if job.is_final or not any(summary.counters.reused_count for summary in image.summaries):
         return

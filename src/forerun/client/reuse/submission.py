@@ -59,7 +59,7 @@ async def load_graph(sink: SinkClient, record: JobRecord) -> JobGraph:
 
 
 async def _load_source(sink: SinkClient, record: JobRecord) -> SourceJob:
-    image = await sink.get_job_image(record.id)
+    image = await sink.get_job_image(record.id, has_pin_sets=False)
     if image.assignment.job.key != record.key:
         raise InvalidInputError(f"job {record.id!r} was deleted, or replaced by a restore, while it was being read")
     logs = await read_image_logs(sink, image, list(range(record.partition_count)))
