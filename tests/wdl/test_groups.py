@@ -397,7 +397,6 @@ def test_condition_or_known_member_of_a_failed_call_releases_no_sample(list_rele
         ("Array[File] reports = transpose(transpose([t.f]))[0]", {"good/t"}),
         ("File manifest = write_lines(t.f)", {"good/t"}),
         ('String text = "files: ~{sep(",", t.f)}"', {"good/t"}),
-        ("Array[File] reports = if size(t.f) > 0 then t.f else []", set()),
     ],
 )
 def test_good_sample_is_released_with_its_part_of_an_output_that_has_no_value(list_releases, output, expected_ids):

@@ -13,6 +13,7 @@ from typing import NamedTuple, TypeVar
 from WDL import Error, Expr, Tree, Type, Value
 
 from forerun.wdl.calls import CallOptions, TaskCall, TaskLine
+from forerun.wdl.candidates import Operand, TracedScope, iterate_candidates, select_operands
 from forerun.wdl.dependencies import (
     Dependencies,
     create_dependencies,
@@ -23,7 +24,7 @@ from forerun.wdl.dependencies import (
     merge_dependencies,
 )
 from forerun.wdl.document import describe_error
-from forerun.wdl.evaluation import Evaluator, Scope, iterate_nodes, list_items
+from forerun.wdl.evaluation import Evaluator, iterate_nodes, list_items
 from forerun.wdl.files import RunFiles
 from forerun.wdl.labels import LabelTable, can_name_group, find_names, list_item_names
 from forerun.wdl.manifests import iterate_referenced_outputs
@@ -91,6 +92,7 @@ class ExpandedCall(NamedTuple):
     outputs: Values
     dependencies: Dependencies  # Of a reference to the call, or to an output that output_dependencies lacks.
     output_dependencies: Mapping[str, Dependencies] = {}
+    scope: "_WorkflowScope | None" = None  # If the callee is a workflow.
 
 
 class ExpandedTask(NamedTuple):
@@ -147,16 +149,19 @@ class Expansion:
         self.scatters: list[ScatterGroups] = []
         self.incomplete_scatters: list[tuple[ScatterGroups, Set[str]]] = []  # With the nodes that yield their items.
         self.name_lists: list[list[str]] = []  # Of the arrays over which outermost scatters without calls iterate.
-        self.unverified_groups: set[str] = set()  # With an unknown value whose evaluation can fail.
+        # With an unknown value whose evaluation can fail. None stands for the nodes outside every group.
+        self.unverified_groups: set[str | None] = set()
         self.named_groups: set[str] = set()  # Those that have the name of their item.
         self._incomplete_groups: set[str] = set()
         self._new_ids: set[str] = set()  # Of the tasks that no earlier expansion had.
         self._task_prerequisites: dict[str, Prerequisites] = {}  # Of a reference to each task.
+        self.calls: dict[str, tuple[TracedScope, Tree.Call]] = {}  # By task id, also those of workflows.
         position = Position((target.name,) if isinstance(target, Tree.Task) else ())
         call = self.expand_call(target, inputs, {}, position)
         self.outputs = call.outputs
         undecided_names = [name for name, each in call.outputs.items() if not are_outputs_listed(each)]
         self.has_undecided_outputs = bool(undecided_names)  # A result may yet make another file an output.
+        self._undecided_outputs = [] if call.scope is None else [Operand(call.scope, each) for each in undecided_names]
         for name in undecided_names:
             self.add_open_node(call.output_dependencies.get(name, call.dependencies).total)
 
@@ -213,6 +218,10 @@ class Expansion:
         if scatter.text_origins.difference(*(each.text_origins for each in siblings)):
             continued += [other for other in self.scatters if other.text_origins]
         return {label for other in continued for label in other.labels}
+
+    def iterate_candidate_outputs(self) -> Iterator[CallOutput]:
+        """Yield the files that a result may yet make outputs of the workflow."""
+        return iterate_candidates(self._undecided_outputs, self.evaluator, self.calls)
 
     def list_sample_names(self) -> set[str]:
         """Return the named groups, and the names that a scatter without calls has filtered out from among them."""
@@ -275,7 +284,7 @@ class Expansion:
             known = {name: each for name, each in expanded.outputs.items() if not isinstance(each, Unknown)}
             return {**self._expand_task(task, inputs, position, unused_names, [*added_outputs, uncollected]), **known}
         is_unchecked, is_unverified = expanded.is_unchecked, expanded.is_unchecked or prerequisites.is_unverified
-        if position.group and is_unverified:
+        if is_unverified:
             self.unverified_groups.add(position.group)
         if is_committed and not is_unchecked:
             own = UNVERIFIED if is_unverified else SATISFIED
@@ -453,7 +462,7 @@ def _index_input_types(callee: Tree.Workflow | Tree.Task) -> dict[str, Type.Base
     }
 
 
-class _WorkflowScope(Scope):
+class _WorkflowScope(TracedScope):
     """One call of a workflow, or one iteration of a scatter or conditional in it."""
 
     def __init__(
@@ -473,7 +482,7 @@ class _WorkflowScope(Scope):
             self.directory = parent.directory
         else:
             self.directory = workflow.source_dir if has_source_relative_paths(self.wdl_version) else os.getcwd()
-        self._expansion, self._workflow = expansion, workflow
+        self._expansion, self._workflow, self._block = expansion, workflow, block
         self._inputs, self._position, self._parent = inputs, position, parent
         self._producers = _index_producers(block)
         self._values = dict(variables or {})
@@ -532,10 +541,33 @@ class _WorkflowScope(Scope):
         for name, value_type in types.items():
             added = create_dependencies(inherited) if has_samples and has_paths(value_type) else completion
             dependencies[name] = merge_dependencies([self.get_dependencies(name), added])
-        return ExpandedCall({name: self.get_value(name) for name in types}, completion, dependencies)
+        return ExpandedCall({name: self.get_value(name) for name in types}, completion, dependencies, self)
 
     def resolve_path(self, path: str) -> str:
         return resolve_host_path(self.directory, path)
+
+    def find_defining_scope(self, name: str) -> "_WorkflowScope":
+        is_defined = name.partition(".")[0] in self._producers or name == getattr(self._block, "variable", None)
+        return self if is_defined or self._parent is None else self._parent.find_defining_scope(name)
+
+    def list_operands(self, name: str) -> list[Operand]:
+        first_name, _, output_name = name.partition(".")
+        node = self._producers.get(first_name)
+        if isinstance(node, Tree.Call):
+            callee = self._calls[node.name].scope
+            return select_operands(self, node.inputs.values()) if callee is None else [Operand(callee, output_name)]
+        if isinstance(node, Tree.Decl):
+            caller, call = self._expansion.calls.get(self._position.task_id, (self, None))
+            given = [call.inputs.get(name)] if call and name in self._inputs else []
+            return select_operands(caller, given) + select_operands(self, [node.expr])
+        if isinstance(node, Tree.WorkflowSection):
+            if (iterations := self._get_iterations(node)) is not None:
+                return [Operand(each, name) for each in iterations]
+            free_names = _list_free_names(node)
+            names = (each for each in iterate_nodes(node) if isinstance(each, Expr.Ident) and each.name in free_names)
+            return select_operands(self, names)
+        assert isinstance(self._block, Tree.Scatter) and self._parent is not None
+        return [Operand(self._parent, self._block.expr, is_container=True)]
 
     def _evaluate_name(self, name: str) -> PartialValue:
         first_name, _, output_name = name.partition(".")
@@ -577,8 +609,7 @@ class _WorkflowScope(Scope):
         dependencies = self._find_dependencies(expression)
         if not can_fail:
             return value, dependencies
-        if self._position.group:
-            self._expansion.unverified_groups.add(self._position.group)
+        self._expansion.unverified_groups.add(self._position.group)
         if self._expansion.evaluator.has_late_reads(expression, self):
             self._expansion.add_open_node(dependencies.total)
         return value, dependencies.add_prerequisites(UNVERIFIED)
@@ -621,6 +652,7 @@ class _WorkflowScope(Scope):
     def _get_call_outputs(self, call: Tree.Call) -> Values:
         if call.name not in self._calls:
             position = self._position._replace(calls=(*self._position.calls, call.name))
+            self._expansion.calls[position.task_id] = self, call
             expanded = self._expand_safely(call, position, lambda: self._expand_call(call, position))
             self._calls[call.name] = expanded or ExpandedCall({}, create_dependencies(BLOCKED))
         return self._calls[call.name].outputs

@@ -63,19 +63,29 @@ class WorkflowJob:
         try:
             if self._is_open:
                 self._submit_append(self.planner.plan_append(), priority)
-            self._append_until_closed(on_progress)
+            report = self._wait_for_end(partial(self._append_until_closed, on_progress), on_progress)
         except InvalidInputError as error:
             self._directory.record_failure()
             if not self._submission_count:
                 raise
             self.errors.append(f"the remaining calls of the job {self.job_id!r} were refused: {error}")
-            self._abandon_job(self.job_id)
-        report = client.wait(self.job_id, on_progress=on_progress)
+            report = self._wait_for_end(partial(self._abandon_job, self.job_id), on_progress)
         try:
             self._add_results(client.list_outputs(self.job_id), is_idle=False)
         except InvalidInputError as error:
             self.errors = self.errors or [str(error)]
         return report
+
+    def _wait_for_end(self, close_job: Callable[[], None], on_progress: ProgressListener | None) -> Report:
+        """close_job returns early if the job is cancelled. After `retry`, that job would never end by itself."""
+        while self._is_open:
+            close_job()
+            if self._is_open:
+                report = self._retry_operation(partial(self._client.get_report, self.job_id))
+                self._is_open = report.is_open
+                if report.is_open and report.state != "running":
+                    return report
+        return self._client.wait(self.job_id, on_progress=on_progress)
 
     def _adopt_interrupted_job(self, suffix: str) -> str | None:
         """Return its id if it has the same calls and files. A failed one is replaced: a tool may have been repaired."""
@@ -101,7 +111,7 @@ class WorkflowJob:
     def _append_until_closed(self, on_progress: ProgressListener | None) -> None:
         """Commits are collected for as long as the previous expansion took, unless the job has nothing to run."""
         started_at, due_at, file_sets = time.monotonic(), -math.inf, dict[str, FileSet]()
-        for report, added_file_sets in self._client.follow_outputs(self.job_id) if self._is_open else ():
+        for report, added_file_sets in self._client.follow_outputs(self.job_id):
             if not (report.is_open and report.state == "running"):
                 return
             if on_progress:
@@ -135,15 +145,27 @@ class WorkflowJob:
             self._directory.record_job(self.job_id, self._input_versions)
             if is_first:
                 self._supersede_earlier_jobs()
-            submit = partial(client.submit, job, job_id=self.job_id, reuse=self._reuse)
             self._retry_operation(
-                partial(submit, open=True, priority=priority) if is_first else partial(submit, append=self.job_id)
+                partial(client.submit, job, job_id=self.job_id, reuse=self._reuse, open=True, priority=priority)
+                if is_first
+                else partial(self._extend_job, job)
             )
             self.planner.record_append(append)
             self._submission_count += 1
         if append.is_last:
             self._retry_operation(partial(client.close_job, self.job_id))
             self._is_open = False
+
+    def _extend_job(self, job: PreparedJob) -> None:
+        """The jobs to reuse may be deleted once the first submission is acknowledged."""
+        while True:
+            try:
+                self._client.submit(job, job_id=self.job_id, reuse=self._reuse, append=self.job_id)
+                return
+            except InvalidInputError:
+                if (readable_ids := list_readable_jobs(self._client, self._reuse)) == self._reuse:
+                    raise
+                self._reuse = readable_ids
 
     @pause_garbage_collection()
     def _compile_append(self, append: Append, path: Path, tail: JobTail) -> PreparedJob:
@@ -166,14 +188,14 @@ class WorkflowJob:
                     self._abandon_job(job_id)
 
     def _abandon_job(self, job_id: str) -> None:
-        """Let an open job end with the tasks that it has, without releasing a group that is still open."""
+        """Let an open job end with the tasks that it has, but neither succeed nor release an open group."""
         client, report = self._client, self._client.get_report(job_id)
         if not (report.is_open and report.state == "running"):
             return
         try:
-            if groups := (tail := client.read_job_tail(job_id)).list_open_groups():
-                path = self._directory.path / "appends/abandoned.jsonl"
-                client.submit(self._compile_append(Append(create_placeholders(groups)), path, tail), append=job_id)
+            tail, path = client.read_job_tail(job_id), self._directory.path / "appends/abandoned.jsonl"
+            append = Append(create_placeholders(tail.list_open_groups()))
+            client.submit(self._compile_append(append, path, tail), append=job_id)
             client.close_job(job_id)
         except InvalidInputError:
             client.cancel(job_id)

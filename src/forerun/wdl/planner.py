@@ -5,7 +5,7 @@ A value in a command has no edge. It is taken only from a committed result, whic
 
 import gc
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from itertools import chain
 from pathlib import Path
@@ -84,12 +84,14 @@ class JobPlanner:
         if not (expansion.has_undecided_outputs or expansion.has_unnamed_failures):
             held_groups = groups & (expansion.unverified_groups | unpublished_groups)
         held_groups = (held_groups | incomplete_groups) - self._complete_groups
+        is_last = not (expansion.open_nodes or expansion.unverified_groups or held_groups or unpublished_groups)
         if is_idle and not lines:
-            return self._plan_last_append(held_groups, incomplete_groups)
+            if is_last or (expansion.is_complete and not (expansion.errors or self.results.failed_ids)):
+                return Append([], is_last=True)
+            return self._plan_failure(held_groups & (incomplete_groups | self._list_unfinished_groups()))
         # An export redacts only the names that the job has, so a skipped or filtered sample is a group without tasks.
         open_groups = held_groups | (expansion.list_sample_names() - groups - self._complete_groups)
         open_groups -= self._open_groups - _list_groups(lines)
-        is_last = not (expansion.open_nodes or held_groups or unpublished_groups)
         return Append(lines, sorted(open_groups), sorted((self._open_groups & groups) - held_groups), is_last)
 
     def record_append(self, append: Append) -> None:
@@ -138,9 +140,12 @@ class JobPlanner:
             values += list_undecided_operands(values)
         referenced = (iterate_referenced_outputs(value, files) for value in values)
         for output in chain(files.unavailable_outputs, *map(iterate_outputs, values), *referenced):
-            if not (output in self._requested_outputs or files.is_published(output)):
+            if self._needs_publisher(output):
                 outputs[output.task_id].add(output)
         return outputs
+
+    def _needs_publisher(self, output: CallOutput) -> bool:
+        return not (output in self._requested_outputs or self._files.is_published(output))
 
     def _make_acceptable(self, line: TaskLine) -> TaskLine:
         """Replace what would make the job refuse the whole append."""
@@ -155,21 +160,35 @@ class JobPlanner:
                 return create_failing_line(line, f"The call needs a file of {task_id}, which no expression had named.")
         return line
 
-    def _plan_last_append(self, held_groups: Set[str], incomplete_groups: Set[str]) -> Append:
-        """Closing completes every group, so one that lacks a call, or would after `retry`, gets a task that fails."""
-        failed_lines = [self.lines[task_id] for task_id in sorted(self.results.failed_ids)]
-        blockers = {line.get("group"): {"after": [line["id"]]} for line in failed_lines if "keep" in line}
-        lines = create_placeholders(held_groups & (incomplete_groups | _list_groups(failed_lines)), self.lines.values())
-        return Append([line | blockers.get(line["group"], {}) for line in lines], is_last=True)
+    def _list_unfinished_groups(self) -> set[str | None]:
+        """Return those with a failed task, an expression that can still fail, or an unpublished candidate output."""
+        candidates = self.expansion.iterate_candidate_outputs()
+        task_ids = self.results.failed_ids | {each.task_id for each in candidates if self._needs_publisher(each)}
+        return self.expansion.unverified_groups | {self.lines.get(each, {}).get("group") for each in task_ids}
+
+    def _plan_failure(self, groups: Iterable[str]) -> Append:
+        """A placeholder follows a failed call, so that it counts as blocked instead of failed."""
+        failed_lines = (self.lines[task_id] for task_id in sorted(self.results.failed_ids, reverse=True))
+        blockers: dict[str | None, TaskLine] = {}
+        for line in (each for each in failed_lines if "keep" in each):
+            blockers[line.get("group")] = blockers[None] = {"after": [line["id"]]}
+        lines = (each for each in create_placeholders(groups, self.lines.values()) if each["id"] not in self.lines)
+        return Append([line | blockers.get(line.get("group"), {}) for line in lines], is_last=True)
 
 
 def create_placeholders(groups: Iterable[str], calls: Iterable[TaskLine] = ()) -> list[TaskLine]:
-    """They run in the image of the first of calls, because the hosts may have no common bash."""
-    fields = next(iter(calls), {}) | {"step": PLACEHOLDER_STEP, "publish": False}
-    message = "A call or an expression that this group needs has failed."
+    """Closing completes the job and each group. These tasks fail the job and groups instead, also after `retry`.
+
+    They run in the image of the first of calls, because the hosts may have no common bash.
+    """
+    fields = {name: value for name, value in next(iter(calls), {}).items() if name == "image"}
+    fields |= {"step": PLACEHOLDER_STEP, "publish": False}
+    owners = {str(index): {"group": group} for index, group in enumerate(sorted(groups))}
+    owners["workflow"] = {}
+    message = "A call or an expression has failed, or the run has ended before it had every call."
     return [
-        create_failing_line(fields | {"id": f"{PLACEHOLDER_STEP}/{index}", "group": group}, message)
-        for index, group in enumerate(sorted(groups))
+        create_failing_line(fields | {"id": f"{PLACEHOLDER_STEP}/{name}", **owner}, message)
+        for name, owner in owners.items()
     ]
 
 
