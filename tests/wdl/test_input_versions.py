@@ -1,8 +1,11 @@
 """An invocation uses one version of each file of the client's host, and exports what has committed."""
 
+import os
+
 import pytest
 
 from forerun import ForerunError
+from tests.wdl.test_continuation import interrupt_when
 
 SHOW = """task show { input { TYPE source Int n = 0 } command <<< grep -Rh . ~{source} # ~{n} >>>
   output { File report = stdout() Int count = length(read_lines(report)) } }"""
@@ -58,3 +61,72 @@ def test_outputs_are_kept_if_the_job_is_cancelled_before_an_append(run_source, c
         run_source(text.replace("TYPE", "File"), {"source": str(sheet)}, on_progress=cancel_job)
 
     assert [path.read_text() for path in tmp_path.rglob("stdout.txt")] == ["monday\n"]
+
+
+GATE = "task gate { command <<< echo true >>> output { Boolean passed = read_boolean(stdout()) } }"
+
+
+@pytest.mark.parametrize(
+    ("body", "source_name", "changed_name"),
+    [
+        ("if (gate.passed) { call show as last { source } }", "data/sheet", "data/sheet"),
+        ("if (gate.passed) { call show as last { source } }", "data", "data/sheet"),
+        ("if (gate.passed) { call show as last { source } }", "data", "data/added"),
+        ('String text = if gate.passed then read_string(source) else ""', "data/sheet", "data/sheet"),
+        ('String text = if gate.passed then read_string("~{source}/sheet") else ""', "data", "data/sheet"),
+    ],
+)
+def test_input_that_changes_before_its_first_use_ends_the_run(run_source, tmp_path, body, source_name, changed_name):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/sheet").write_text("monday")
+    text = f"{SHOW} {GATE} workflow w {{ input {{ TYPE source }} call gate {body} }}"
+    reports = []
+
+    def change_file(report):
+        reports.append(report)
+        (tmp_path / changed_name).write_text("friday")
+
+    with pytest.raises(ForerunError, match=f"{changed_name}' has changed"):
+        text = text.replace("TYPE", "Directory" if source_name == "data" else "File")
+        run_source(text, {"source": str(tmp_path / source_name)}, on_progress=change_file)
+
+    assert reports[-1].state == "failed"
+
+
+@pytest.mark.parametrize(
+    ("expression", "content"),
+    [("read_string(sheet)", "friday"), ('if gate.passed then read_string(sheet) else ""', "monday")],
+    ids=["replaced", "rewritten"],
+)
+def test_sheet_behind_a_condition_is_that_of_the_start(run_source, tmp_path, expression, content):
+    (sheet := tmp_path / "sheet").write_text("monday")
+    text = f"""{GATE} workflow w {{ input {{ File sheet }} call gate
+      if (gate.passed) {{ String day = {expression} }} output {{ String? text = day }} }}"""
+
+    result = run_source(text, {"sheet": str(sheet)}, images=False, on_progress=lambda _: sheet.write_text(content))
+
+    assert result.outputs == {"w.text": "monday"}
+
+
+@pytest.mark.parametrize("change", ["edit", "external_link", "internal_link", "mode"])
+def test_repetition_sees_each_change_that_staging_sees(run_source, tmp_path, change):
+    root = tmp_path / "references"
+    releases = root if change == "internal_link" else tmp_path
+    for path in root / "genome", releases / "v1/genes", releases / "v2/genes":
+        path.parent.mkdir(exist_ok=True, parents=True)
+        path.write_text(path.parent.name)
+        os.utime(path, (1e9, 1e9))
+    (root / "panel").symlink_to(releases / "v1")
+    text = """task t { input { Directory d } command <<< [ -x ~{d}/panel/genes ] && echo v2 || cat ~{d}/panel/genes >>>
+      output { String text = read_string(stdout()) } }"""
+    with pytest.raises(KeyboardInterrupt):
+        run_source(text, {"d": str(root)}, on_progress=interrupt_when(lambda report: True))
+    if change == "edit":
+        (root / "panel/genes").write_text("v2")
+    elif change == "mode":
+        (root / "panel/genes").chmod(0o755)
+    else:
+        (root / "panel").unlink()
+        (root / "panel").symlink_to(releases / "v2")
+
+    assert run_source(text, {"d": str(root)}).outputs == {"t.text": "v2"}

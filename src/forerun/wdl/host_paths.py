@@ -3,17 +3,22 @@
 import io
 import os
 import re
+import stat
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import cache
+from hashlib import sha256
+from pathlib import Path
 from typing import BinaryIO, TypeVar
 
 from WDL import Error
 from WDL._util import pathsize
 
+from forerun.errors import InvalidInputError
 from forerun.job.format.paths import find_path_violation
 from forerun.job.format.versions import format_file_version
 from forerun.paths import parse_local_path
+from forerun.wdl.listings import FileVersion, Listing, read_listing
 from forerun.wdl.objects import ObjectTable
 from forerun.wdl.paths import is_object_url, is_uri, list_ancestors, resolve_host_path
 
@@ -37,28 +42,59 @@ class HostPaths:
         self._unread_files: list[str] = []
         self._is_sorted = False
         self.objects = objects = ObjectTable()
-        self.is_file = _dispatch_by_path(os.path.isfile, objects.is_file)
-        self.is_directory = _dispatch_by_path(
-            lambda path: not self.is_file(path) and os.path.isdir(path), objects.is_directory
-        )
+        self.versions: dict[str, FileVersion] = {}  # This and the next two are as the invocation first saw them.
+        self.listings: dict[str, Listing] = {}  # Of directories.
+        self._digests: dict[str, str] = {}
+        self.is_file = _dispatch_by_path(self._record_file, objects.is_file)
+        self.is_directory = _dispatch_by_path(self._record_directory, objects.is_directory)
         self.measure_size = _dispatch_by_path(self._read_size, objects.measure_size)
         self.list_empty_tree = _dispatch_by_path(_list_empty_tree, lambda url: [])
         self.snapshot_paths: dict[str, str] = {}  # The copy of each file that an expression has read.
         self.snapshot_versions: dict[str, str] = {}  # Their modification times or ETags.
 
     def read_file(self, path: str) -> bytes:
-        """Return the content for a snapshot, or raise miniwdl's InputError."""
+        """Return the content for a snapshot. Raises miniwdl's InputError, or InvalidInputError if it has changed."""
         if is_object_url(path):
             content, self.snapshot_versions[path] = self.objects.read_file(path)
         else:
             try:
                 with open(path, "rb") as file:
-                    self.snapshot_versions[path] = format_file_version(os.fstat(file.fileno()))
-                    content = file.read()
+                    content, status = file.read(), os.fstat(file.fileno())
             except OSError as error:
                 raise Error.InputError(f"cannot read {path!r}: {error.strerror}") from None
+            version = status.st_size, status.st_mtime_ns
+            if self.has_changed(path, version, digest := sha256(content).hexdigest()):
+                raise create_change_error(path)
+            self._digests[path] = digest
+            self.snapshot_versions[path] = format_file_version(status)
         self.objects.expect_files(_iterate_fields(io.BytesIO(content)) if b"s3://" in content else ())
         return content
+
+    def hash_file(self, path: str) -> str:
+        """Return the SHA-256 of an input. From now on, the file may be rewritten with that content."""
+        return self._digests.setdefault(path, sha256(Path(path).read_bytes()).hexdigest())
+
+    def has_changed(self, path: str, version: FileVersion | None, digest: str) -> bool:
+        """Return whether a file that now has version and digest differs from the one that the invocation first saw."""
+        return self.versions.get(path, version) != version and self._digests.get(path) != digest
+
+    def record_named_files(self) -> None:
+        """Fix the version of each file that a string names, because an expression may use it much later."""
+        for path in (each for each in self._named_paths if not is_uri(each)):
+            self._record_file(path)
+
+    def _record_file(self, path: str) -> bool:
+        with suppress(OSError, ValueError):
+            if path not in self.versions and stat.S_ISREG((status := os.stat(path)).st_mode):
+                self.versions[path] = status.st_size, status.st_mtime_ns
+        return path in self.versions
+
+    def _record_directory(self, path: str) -> bool:
+        if self.is_file(path) or not os.path.isdir(path):
+            return False
+        listing = self.listings[path] = read_listing(path)
+        self.versions |= {each: version for each, version in listing.versions.items() if each not in self.versions}
+        return True
 
     def add_path(self, path: str) -> None:
         if path not in self._roots and self.is_file(path):
@@ -118,6 +154,10 @@ class HostPaths:
     def _open_sheet(self, path: str) -> BinaryIO:
         path = self.snapshot_paths.get(path, path)
         return io.BytesIO(self.objects.read_file(path)[0]) if is_object_url(path) else open(path, "rb")
+
+
+def create_change_error(path: str) -> InvalidInputError:
+    return InvalidInputError(f"{path!r} has changed during the run, whose outputs would mix two versions of it")
 
 
 def check_uri(path: str) -> None:

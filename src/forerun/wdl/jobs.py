@@ -141,7 +141,7 @@ class WorkflowJob:
             tail = JobTail() if is_first else self._retry_operation(partial(client.read_job_tail, self.job_id))
             job = self._compile_append(append, self._directory.locate_job_file(self._submission_count), tail)
             assert job.compiled.get_source_digests
-            self._input_versions.add_sources(append.lines, job.compiled.get_source_digests)
+            self._input_versions.add_sources(append.lines, job.compiled.get_source_digests, is_first)
             self._directory.record_job(self.job_id, self._input_versions)
             if is_first:
                 self._supersede_earlier_jobs()

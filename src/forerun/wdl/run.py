@@ -24,13 +24,13 @@ from forerun.wdl.document import Invocation, describe_error
 from forerun.wdl.expansion import Expansion
 from forerun.wdl.exports import archive_job, replace_export
 from forerun.wdl.files import JobResults, RunFiles
-from forerun.wdl.image_search import ImageSearch
 from forerun.wdl.images import ImageTable
 from forerun.wdl.jobs import WorkflowJob, list_readable_jobs
 from forerun.wdl.manifests import rewrite_references
 from forerun.wdl.paths import CallOutput, parse_output_path
 from forerun.wdl.planner import PLACEHOLDER_STEP, JobPlanner
-from forerun.wdl.run_directory import open_run_directory
+from forerun.wdl.preview import Preview
+from forerun.wdl.run_directory import compute_input_digest, open_run_directory
 from forerun.wdl.runtime import parse_filter_option
 from forerun.wdl.values import PathValue, iterate_paths, require_value
 from forerun.worker.command.failure import format_failure
@@ -86,8 +86,9 @@ def run_wdl(
     key = [os.path.abspath(path), name, invocation.input_data]
     local_size = ClusterOptions(workers=LOCAL_WORKER_COUNT).resolve_defaults()
     input_paths = [each.value for value in invocation.inputs.values() for each in iterate_paths(value)]
+    input_digest = compute_input_digest(invocation.host_paths, input_paths, in_place)
     is_local = client is None
-    with open_run_directory(directory.resolve(), name, key, input_paths, in_place) as run, ExitStack() as stack:
+    with open_run_directory(directory.resolve(), name, key, input_digest) as run, ExitStack() as stack:
         if (run.cluster_path / STATE_FILE_NAME).exists():  # An existing cluster keeps its size.
             local_size = read_state(run.cluster_path).size
         image_table = ImageTable(run.path / "images.json", keeps_pins=bool(run.interrupted_job_id))
@@ -101,9 +102,13 @@ def run_wdl(
         job = WorkflowJob(invocation, options, run, order)
         if job.planner.expansion.errors:
             raise InvalidInputError(_format_errors(job.planner.expansion.errors))
-        if images and not job.planner.expansion.is_complete:
+        if job.planner.expansion.open_nodes or job.planner.expansion.unverified_groups:
+            invocation.host_paths.record_named_files()
+        if not job.planner.expansion.is_complete:
             files = RunFiles(run.path / "files", invocation.host_paths, JobResults())
-            image_table.pin_images(sorted(ImageSearch(invocation.target, invocation.inputs, files).references))
+            references = Preview(invocation.target, invocation.inputs, files).image_references
+            if images:
+                image_table.pin_images(sorted(references))
         errors = []
         if job.planner.expansion.lines:
             client = client or stack.enter_context(start_local_cluster(run.cluster_path, workers=LOCAL_WORKER_COUNT))

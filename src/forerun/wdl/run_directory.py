@@ -1,7 +1,6 @@
 """The directory of one run. Until the run has succeeded, the same invocation with the same files finds it again."""
 
 import json
-import os
 import shutil
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -16,10 +15,11 @@ from forerun.client.api import generate_job_id
 from forerun.client.export.destinations import create_output_directory, has_digest
 from forerun.errors import InvalidInputError
 from forerun.locks import hold_lock_file
-from forerun.wdl.host_paths import MAX_SAMPLE_SHEET_BYTES
-from forerun.wdl.input_versions import InputVersions, StagedSource, read_file_versions
+from forerun.wdl.host_paths import MAX_SAMPLE_SHEET_BYTES, HostPaths
+from forerun.wdl.input_versions import InputVersions, StagedSource
+from forerun.wdl.listings import read_listing
 
-STATE_VERSION = 5
+STATE_VERSION = 6
 
 
 class RunState(Struct):
@@ -131,7 +131,7 @@ def _has_changed_source(root: str, source: StagedSource) -> bool:
                 return sha256(file.read(size)).hexdigest() == digest
         return versions[path] == source.versions[path]
 
-    versions = read_file_versions(root)
+    versions = read_listing(root).versions
     return bool(versions) and not (versions.keys() == source.versions.keys() and all(map(is_unchanged, versions)))
 
 
@@ -150,24 +150,22 @@ def _read_state(state_file: Path) -> RunState | None:
     return state
 
 
-def _compute_input_digest(paths: Iterable[str], in_place: bool) -> str:
+def compute_input_digest(host_paths: HostPaths, paths: Iterable[str], in_place: bool) -> str:
     """Covers the content of each stored file that can be a sample sheet, and the size and mtime of the other files."""
     digest = sha256()
-    for path in filter(os.path.isfile, sorted(set(paths))):
-        size, mtime_ns = read_file_versions(path)[path]
+    for path in sorted(host_paths.versions.keys() & paths):
+        size, mtime_ns = host_paths.versions[path]
         is_hashed = not in_place and size <= MAX_SAMPLE_SHEET_BYTES
-        version = sha256(Path(path).read_bytes()).hexdigest() if is_hashed else mtime_ns
+        version = host_paths.hash_file(path) if is_hashed else mtime_ns
         digest.update(json.dumps([path, size, version]).encode())
     return digest.hexdigest()
 
 
 @contextmanager
-def open_run_directory(
-    parent: Path, name: str, invocation_key: object, input_paths: Iterable[str] = (), in_place: bool = False
-) -> Iterator[RunDirectory]:
+def open_run_directory(parent: Path, name: str, invocation_key: object, input_digest: str) -> Iterator[RunDirectory]:
     """invocation_key is JSON data that identifies the invocation."""
     create_output_directory(parent)
     state_file = parent / f".forerun-{sha256(json.dumps(invocation_key, sort_keys=True).encode()).hexdigest()[:16]}"
     conflict_message = f"another process runs {name!r} with the same inputs in {str(parent)!r}"
     with hold_lock_file(state_file.with_suffix(".lock"), conflict_message):
-        yield RunDirectory(state_file, name, _compute_input_digest(input_paths, in_place))
+        yield RunDirectory(state_file, name, input_digest)

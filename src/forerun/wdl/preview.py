@@ -1,4 +1,4 @@
-"""Finds the names of images that are known before the calls that use them can be expanded."""
+"""Visits every call that may run, before the results that decide on it are known."""
 
 from WDL import Tree
 
@@ -9,16 +9,18 @@ from forerun.wdl.task_scope import TaskScope
 from forerun.wdl.values import Unknown
 
 
-class ImageSearch(Expansion):
-    """Visits every call that may run, and evaluates only its image."""
+class Preview(Expansion):
+    """Of a task, it evaluates only the image. Its expressions fix the versions of the host's files that they name."""
 
     visits_pending_nodes = True
 
     def __init__(self, target: Tree.Workflow | Tree.Task, inputs: Values, files: RunFiles) -> None:
-        self.references: set[str] = set()
+        self.image_references: set[str] = set()
+        self.steps: dict[str, None] = {}
         super().__init__(target, inputs, files, CallOptions(), History())
 
     def _expand_task(self, task: Tree.Task, inputs: Values, position: Position, *unused: object) -> Values:
+        self.steps[position.step] = None
         scope = TaskScope(self.evaluator, task, position.task_id, inputs)
-        self.references.update(filter(None, [evaluate_image(self.evaluator, scope, task, inputs)]))
+        self.image_references.update(filter(None, [evaluate_image(self.evaluator, scope, task, inputs)]))
         return {each.name: Unknown() for each in task.outputs}
