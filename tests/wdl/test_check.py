@@ -71,7 +71,8 @@ def test_check_selects_a_sample_that_is_no_item_of_an_input(workflow):
     report = check_wdl(workflow, groups="b", normalize="auto")
 
     states = {each.step: each.state for each in report.steps}
-    assert states == {"count": "reproducible", "call_part": "reproducible", "(workflow)": "not checked"}
+    unchecked = dict.fromkeys(["merge", "(workflow)"], "not checked")
+    assert states == {"count": "reproducible", "call_part": "reproducible", **unchecked}
     with pytest.raises(InvalidInputError, match="no group 'c'"):
         check_wdl(workflow, groups="c")
 
@@ -114,3 +115,65 @@ def test_option_and_runtime_key_select_the_filters(workflow, client, tmp_path):
     assert (filters["call_part"], filters["merge"]) == ({"vcf": 1}, {"gzip": 1})
     with pytest.raises(InvalidInputError, match="unknown filter 'bam'"):
         run_wdl(workflow, inputs, tmp_path, client=client, normalize="bam")
+
+
+@pytest.mark.parametrize(
+    ("names", "state"), [(["control", "a", "b"], "not reproducible"), (["control", "control2", "a"], "not checked")]
+)
+def test_check_lists_the_calls_behind_a_condition_that_its_sample_fails(workflow, names, state):
+    workflow.write_text("""version 1.1
+      task qc { input { String name } command <<< [[ ~{name} = control* ]] && echo false || echo true >>>
+        output { Boolean passed = read_boolean(stdout()) } }
+      task genotype { command <<< date +%N >>> output { File vcf = stdout() } }
+      workflow w { input { Array[String] names Boolean is_somatic = false }
+        scatter (name in names) { call qc { input: name }
+          if (qc.passed) { call genotype } if (is_somatic) { call genotype as disabled } } }""")
+
+    report = check_wdl(workflow, {"names": names})
+
+    assert {each.step: each.state for each in report.steps} == {"qc": "reproducible", "genotype": state}
+    assert not report.passed
+
+
+LIBRARY = """version 1.1
+task compare { input { Array[String] actual Array[String] expected Array[File] files = [] }
+  command <<< [[ "~{sep(" ", actual)}" = "~{sep(" ", expected)}" ]] >>> output { File out = stdout() } }
+workflow each { input { Array[String] items Array[String] bounds }
+  scatter (item in items) { call compare { input: actual = bounds, expected = ["30", "150"] } } output {} }
+"""
+SAMPLE = "scatter (name in names) { call library.compare { input: actual = [], expected = [] } }"
+RANGE = 'input: actual = range, expected = ["30", "150"]'
+
+
+@pytest.mark.parametrize(
+    ("body", "expected_names"),
+    [
+        (f"scatter (name in names) {{ call library.compare {{ {RANGE} }} }}", ["names"]),
+        (f"{SAMPLE} call library.compare as join {{ {RANGE}, files = compare.out }}", ["names"]),
+        ("call library.each { input: items = names, bounds = range }", ["names"]),
+        (
+            """scatter (i in range(length(names))) { call library.compare {
+              input: actual = [labels[i], range[1]], expected = [names[i] + "!", "150"] } }""",
+            ["names", "labels"],
+        ),
+        (f"{SAMPLE} Int n = length(zip(labels, compare.out))", ["names", "labels"]),
+        (
+            """scatter (name in names) { call library.compare { RANGE } String label = name + "!" }
+              call library.compare as join { input: actual = labels, expected = label, files = compare.out }""",
+            ["names", "labels"],
+        ),
+    ],
+    ids=["sample", "join", "subworkflow", "index", "zip", "parallel_in_join"],
+)
+def test_check_reduces_only_the_inputs_that_list_samples(workflow, body, expected_names):
+    workflow.with_name("library.wdl").write_text(LIBRARY)
+    workflow.write_text(f"""version 1.1
+      import "library.wdl"
+      workflow w {{ input {{ Array[String] names Array[String] labels Array[String] range }}
+        {body.replace("RANGE", RANGE)} }}""")
+    inputs = {"w.names": ["a", "b"], "w.labels": ["a!", "b!"], "w.range": ["30", "150"]}
+
+    report = check_wdl(workflow, inputs, "i-1" if "labels[i]" in body else "b")
+
+    assert report.passed, report
+    assert report.reduced_inputs == [f"w.{name}" for name in expected_names]

@@ -54,6 +54,15 @@ def test_failed_sample_withholds_no_other_with_its_undecided_output(list_release
     assert releases == {"good": {"good/echo+publish", "good/t"}, "i-0": {"i-0/second"}}
 
 
+def test_sample_that_continues_with_the_known_items_of_a_collection_is_released(list_releases):
+    releases = list_releases("""workflow w { Array[String] names = ["ann", "bad"]
+      scatter (s in names) { call echo { s } String text = read_string(echo.f) }
+      scatter (pair in as_pairs(as_map(zip(names, text)))) { call echo as report { s = pair.right } }
+      output { Array[File] reports = report.f } }""")
+
+    assert any("report" in task_id for task_ids in releases.values() for task_id in task_ids)
+
+
 @pytest.mark.parametrize(
     "body",
     [

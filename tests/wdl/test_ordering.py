@@ -166,7 +166,8 @@ def simulate_appends(path, random=None):
     while True:
         assert not planner.expansion.errors
         assert not any(line["command"].startswith("echo 'The call needs") for line in append.lines), "not kept"
-        assert all("group" in line for line in append.lines if "/" in line["id"]), "its group was complete"
+        calls = (line for line in append.lines if line["id"] != f"{PLACEHOLDER_STEP}/workflow")
+        assert all("group" in line for line in calls if "/" in line["id"]), "its group was complete"
         planner.record_append(append)
         is_idle = True
         for line in planner.lines.values():

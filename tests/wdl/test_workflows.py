@@ -116,7 +116,7 @@ def test_failed_call_is_counted_once_beside_an_appended_one(client, tmp_path):
 
     (report,) = reports.values()
     assert (report.state, report.failed_count, report.released_group_count) == ("failed", 1, 1)
-    assert report.blocked_count == 2  # The call `count`, and the placeholder that withholds the sample.
+    assert report.blocked_count == 3  # The call `count`, and the placeholders of the sample and the job.
 
 
 @pytest.mark.parametrize("invalid_text", [r"a\u0000", r"a\ud800"])

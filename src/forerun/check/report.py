@@ -34,7 +34,8 @@ class StepCheck(Struct, frozen=True):
 class CheckReport(Struct, frozen=True):
     groups: list[str]
     steps: list[StepCheck]  # In the order of the job.
-    passed: bool
+    passed: bool  # Every step has run, and is reproducible.
+    reduced_inputs: list[str] = []  # Those of a workflow that had only the items of groups.
 
     def format_lines(self) -> Iterator[str]:
         for each in self.steps:
@@ -45,6 +46,8 @@ class CheckReport(Struct, frozen=True):
             if (count := len(each.differences) - MAX_SHOWN_FILE_COUNT) > 0:
                 yield f"    and {count:,} more files, which --json lists"
             yield from indent(each.message, "    ").expandtabs(4).splitlines()
+        if self.reduced_inputs:
+            yield f"inputs without the other samples: {', '.join(self.reduced_inputs)}"
         counts = {state: sum(each.state == state for each in self.steps) for state in get_args(State)}
         subject = f"group {', '.join(self.groups)}" if self.groups else "the whole job"
         yield f"steps of {subject}: {', '.join(f'{count:,} {state}' for state, count in counts.items() if count)}"
@@ -63,5 +66,5 @@ def build_report(groups: list[str], checks: Iterable[StepCheck]) -> CheckReport:
     steps: dict[str, StepCheck] = {}
     for check in checks:
         steps[check.step] = min(steps.get(check.step, check), check, key=rank_check)
-    passed = all(each.state in ("reproducible", "not checked") for each in steps.values())
+    passed = all(each.state == "reproducible" for each in steps.values())
     return CheckReport(groups, list(steps.values()), passed)

@@ -92,18 +92,25 @@ class Session:
     def run_samples(self, samples: JobSamples, groups: list[str], base_directory: Path) -> list[str]:
         """Return once each selected task has had its first execution. No unchanged task runs again.
 
-        Returns groups, with a second one if a join has failed with one. Without groups, the whole job runs.
+        Returns groups, with a second one if one has failed a join or skipped a step.
+        Without groups, the whole job runs.
         """
         tasks = samples.select_tasks(groups)
         self._compile_tasks(samples.header, tasks, base_directory)
         self._loop.run(self._run_tasks(tasks, base_directory))
-        if len(groups) == 1 and any(each.has_failed and each.task.omitted_inputs for each in self._checks.values()):
+        checks = self._checks.values()
+        skipped_steps = {each.name.step for each in checks if each.is_skipped and each.name.group}
+        has_failed_join = any(each.has_failed and each.task.omitted_inputs for each in checks)
+        if len(groups) == 1 < len(samples.groups) and (has_failed_join or skipped_steps - self.list_executed_steps()):
             second_group = next(each for each in samples.rank_groups() if each not in groups)
             return self.run_samples(samples, [*groups, second_group], base_directory)
         return groups
 
     def has_failed_join(self) -> bool:
         return any(each.has_failed and each.inputs and not each.name.group for each in self._checks.values())
+
+    def list_executed_steps(self) -> set[str]:
+        return {each.name.step for each in self._checks.values() if each.output or each.has_failed}
 
     def list_outputs(self) -> dict[str, FileSet | None]:
         """Return the output of each selected task that is not skipped, or None if it has none."""
@@ -120,7 +127,7 @@ class Session:
             return await asyncio.gather(*(each.verdict for each in self._checks.values()))
 
         verdicts, ranks = self._loop.run(gather_verdicts()), {step: index for index, step in enumerate(steps)}
-        message = "only other samples have it; name one with --group"
+        message = "the selected samples do not reach it; name one that does with --group"
         verdicts += [StepCheck(step, "not checked", message=message) for step in steps]
         return build_report(groups, [*sorted(verdicts, key=lambda each: ranks[each.step]), *other_checks])
 

@@ -51,7 +51,7 @@ class TaskCheck:
         self.is_skipped = False
         self.has_failed = False  # Every way to run it has been tried.
         self.has_run = asyncio.Event()
-        self.is_confirmed = False  # It and its ancestors have had their real inputs, and equal outputs.
+        self.is_confirmed = False  # It and its ancestors have had their real inputs, and equal outputs or a skip.
         self._machine, self._request, self._base_directory = machine, request, base_directory
         # A name by each value of `environment` that the task or an ancestor may have written into an output.
         self._variables: dict[str, str] = {value: name for name, value in (task.line.environment or {}).items()}
@@ -69,7 +69,9 @@ class TaskCheck:
             return self._create_verdict("not checked", f"its input {blockers[0]!r} has no output")
         if (inputs := self._select_read_inputs()) is None:
             self.is_skipped = True
-            return self._create_verdict("not checked", "it is skipped for this sample")
+            self.has_run.set()
+            self.is_confirmed = await self._has_confirmed_inputs()
+            return self._create_verdict("not checked", "it is skipped; name a sample that runs it with --group")
         if line.network and not await self._has_confirmed_inputs():
             message = "it has the network, so it runs only on complete inputs whose ancestry is reproducible"
             return self._create_verdict("not checked", message)
@@ -101,7 +103,7 @@ class TaskCheck:
 
     async def _has_confirmed_inputs(self) -> bool:
         await asyncio.gather(*(each.verdict for each in self.inputs))
-        return not self.task.omitted_inputs and all(each.is_confirmed or each.is_skipped for each in self.inputs)
+        return not self.task.omitted_inputs and all(each.is_confirmed for each in self.inputs)
 
     def _iterate_requests(self, inputs: list["TaskCheck"]) -> Iterator[tuple[str, ExecutionRequest]]:
         """Yield the ways to run the task until one succeeds, each with a description."""

@@ -1,11 +1,13 @@
 """`forerun check` for a workflow: expands it with the outputs of the first executions, until no call is left."""
 
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any
 
 from msgspec import json
+from msgspec.structs import replace
+from WDL import Tree
 
 from forerun.check.report import CheckReport, StepCheck
 from forerun.check.selection import JobSamples
@@ -15,11 +17,12 @@ from forerun.job.format.reader import split_blocks
 from forerun.machine import get_core_count, get_task_memory_mb
 from forerun.paths import parse_local_path
 from forerun.wdl.calls import CallOptions, TaskLine
-from forerun.wdl.check_inputs import reduce_inputs
+from forerun.wdl.check_inputs import find_input_uses, reduce_inputs
 from forerun.wdl.document import Invocation
 from forerun.wdl.expansion import Expansion, History
 from forerun.wdl.files import JobResults, RunFiles
 from forerun.wdl.images import ImageTable
+from forerun.wdl.preview import Preview
 from forerun.wdl.runtime import parse_filter_option
 
 _WORKFLOW_STEP = "(workflow)"
@@ -56,29 +59,59 @@ def check_wdl(
         expander = create_expander(inputs)
         if expander.expansion.errors:
             raise InvalidInputError("\n".join(expander.expansion.errors[:10]))
+        step_groups = expander.preview_steps()
         if (samples := expander.read_samples()) and samples.groups:
             groups = groups or samples.rank_groups()[:1]
             peers = samples.list_peer_groups(groups[0])
-            reduce_to_groups = partial(
-                reduce_inputs, inputs, expander.expansion.lines, peers, directory=session.directory
-            )
-            if set(groups) < set(peers) and (reduced := create_expander(reduce_to_groups(groups))).has_only_groups(
-                groups, peers
-            ):
-                reduced.run_calls(None)
-                if len(groups) == 1 and session.has_failed_join():  # It may need two samples.
-                    groups = [*groups, next(each for each in peers if each not in groups)]
-                    (reduced := create_expander(reduce_to_groups(groups))).run_calls(None)
-                return reduced.create_report(groups)
-        return expander.create_report(expander.run_calls(groups))
+            key_sets = expander.list_reducible_keys(groups[0], inputs)
+
+            def check_groups(groups: list[str]) -> tuple[CheckReport, bool] | None:
+                """Also return whether a join has failed. Returns None unless the inputs list the samples."""
+                reports = []
+                reductions = [reduce_inputs(inputs, keys, peers, groups, session.directory) for keys in key_sets]
+                for values in {tuple(each): each for each in reductions}.values():
+                    if (reduced := create_expander({**inputs, **values})).has_only_groups(groups, peers):
+                        reduced.run_calls(None)
+                        reports.append(replace(reduced.create_report(groups, step_groups), reduced_inputs=list(values)))
+                        if not (session.has_failed_join() or reduced.expansion.errors):
+                            return reports[-1], False
+                return (reports[0], True) if reports else None
+
+            if set(groups) < set(peers) and (result := check_groups(groups)):
+                report, has_failed_join = result
+                unreached_steps = [each.step for each in report.steps if not each.task_id and each.step in step_groups]
+                reaching_groups = set[str | None]().union(*(step_groups[each] for each in unreached_steps))
+                others = [each for each in peers if each not in groups and (has_failed_join or each in reaching_groups)]
+                if len(groups) == 1 and others:
+                    report, _ = check_groups([*groups, others[0]]) or result
+                return report
+        return expander.create_report(expander.run_calls(groups), step_groups)
 
 
 class _Expander:
     def __init__(self, session: Session, invocation: Invocation, options: CallOptions) -> None:
-        self._session, self._results = session, JobResults(read_file=session.read_file)
+        self._session, self._invocation = session, invocation
+        self._results = JobResults(read_file=session.read_file)
         files = RunFiles(session.directory / "files", invocation.host_paths, self._results)
         self._expand_workflow = partial(Expansion, invocation.target, invocation.inputs, files, options, History())
         self.expansion = self._expand_workflow()
+
+    def preview_steps(self) -> dict[str, set[str | None]]:
+        """Return the groups in which each step may run."""
+        invocation = self._invocation
+        files = RunFiles(self._session.directory / "files", invocation.host_paths, JobResults())
+        return Preview(invocation.target, invocation.inputs, files).step_groups
+
+    def list_reducible_keys(self, group: str, keys: Iterable[str]) -> list[set[str]]:
+        """Return the inputs that list the peers of group, and then also those that a join may pair with them."""
+        workflow, (step, scatter_id) = self._invocation.target, self.expansion.labels.get_scatter(group)
+        assert isinstance(workflow, Tree.Workflow)
+        uses = find_input_uses(workflow, step.split(".") if step else (), scatter_id)
+        names = {key: key.removeprefix(f"{workflow.name}.") for key in keys}
+        return [
+            {key for key, name in names.items() if name in uses.itemized},
+            {key for key, name in names.items() if name not in uses.shared},
+        ]
 
     def read_samples(self) -> JobSamples | None:
         text = json.Encoder().encode_lines([{"job": {"entrypoint": False}}, *self.expansion.lines])
@@ -105,10 +138,12 @@ class _Expander:
         remaining = {line.get("group") for line in self.expansion.lines}.intersection(peers)
         return len(remaining) <= len(groups) and not self.expansion.errors
 
-    def create_report(self, groups: list[str]) -> CheckReport:
+    def create_report(self, groups: list[str], steps: Iterable[str]) -> CheckReport:
+        """steps are those that the workflow may run with all of its samples."""
         checks = [StepCheck(_WORKFLOW_STEP, "failed", message=error) for error in self.expansion.errors]
         if not self.expansion.is_complete:
             message = "some calls need values that failed or that other samples have; give inputs with one sample"
             checks.append(StepCheck(_WORKFLOW_STEP, "not checked", message=message))
         samples = self.read_samples()
-        return self._session.create_report(groups, samples.list_steps() if samples else [], checks)
+        all_steps = dict.fromkeys([*(samples.list_steps() if samples else ()), *steps])
+        return self._session.create_report(groups, list(all_steps), checks)

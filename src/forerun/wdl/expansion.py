@@ -151,6 +151,7 @@ class Expansion:
         self.name_lists: list[list[str]] = []  # Of the arrays over which outermost scatters without calls iterate.
         # With an unknown value whose evaluation can fail. None stands for the nodes outside every group.
         self.unverified_groups: set[str | None] = set()
+        self.unevaluated_groups: set[str | None] = set()  # Those among them whose own expression has no value.
         self.named_groups: set[str] = set()  # Those that have the name of their item.
         self._incomplete_groups: set[str] = set()
         self._new_ids: set[str] = set()  # Of the tasks that no earlier expansion had.
@@ -610,6 +611,8 @@ class _WorkflowScope(TracedScope):
         if not can_fail:
             return value, dependencies
         self._expansion.unverified_groups.add(self._position.group)
+        if isinstance(value, Unknown):
+            self._expansion.unevaluated_groups.add(self._position.group)
         if self._expansion.evaluator.has_late_reads(expression, self):
             self._expansion.add_open_node(dependencies.total)
         return value, dependencies.add_prerequisites(UNVERIFIED)

@@ -48,6 +48,11 @@ class LabelTable:
         """Return the form of name in task ids, which is unique among labels."""
         return self._segments.get(name) or format_segment(name)
 
+    def get_scatter(self, label: str) -> tuple[str, str]:
+        """Return the step of the workflow that has the group's first scatter, and that scatter's id."""
+        step, owner_id, _ = self._owners[label]
+        return step, owner_id.partition(" ")[0]
+
     def is_indexed(self, step: str, scatter_id: str, item_count: int) -> bool:
         return (step, scatter_id, item_count) in self._indexed_scatters
 

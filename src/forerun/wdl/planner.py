@@ -161,10 +161,10 @@ class JobPlanner:
         return line
 
     def _list_unfinished_groups(self) -> set[str | None]:
-        """Return those with a failed task, an expression that can still fail, or an unpublished candidate output."""
+        """Return those with a failed task, an expression without a value, or an unpublished candidate output."""
         candidates = self.expansion.iterate_candidate_outputs()
         task_ids = self.results.failed_ids | {each.task_id for each in candidates if self._needs_publisher(each)}
-        return self.expansion.unverified_groups | {self.lines.get(each, {}).get("group") for each in task_ids}
+        return self.expansion.unevaluated_groups | {self.lines.get(each, {}).get("group") for each in task_ids}
 
     def _plan_failure(self, groups: Iterable[str]) -> Append:
         """A placeholder follows a failed call, so that it counts as blocked instead of failed."""

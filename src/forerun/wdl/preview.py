@@ -16,11 +16,11 @@ class Preview(Expansion):
 
     def __init__(self, target: Tree.Workflow | Tree.Task, inputs: Values, files: RunFiles) -> None:
         self.image_references: set[str] = set()
-        self.steps: dict[str, None] = {}
+        self.step_groups: dict[str, set[str | None]] = {}
         super().__init__(target, inputs, files, CallOptions(), History())
 
     def _expand_task(self, task: Tree.Task, inputs: Values, position: Position, *unused: object) -> Values:
-        self.steps[position.step] = None
+        self.step_groups.setdefault(position.step, set()).add(position.group)
         scope = TaskScope(self.evaluator, task, position.task_id, inputs)
         self.image_references.update(filter(None, [evaluate_image(self.evaluator, scope, task, inputs)]))
         return {each.name: Unknown() for each in task.outputs}
