@@ -109,7 +109,9 @@ def test_option_and_runtime_key_select_the_filters(workflow, client, tmp_path):
 
     result = run_wdl(workflow, inputs, tmp_path, client=client, normalize="vcf")
 
-    assert Path(result.outputs["cohort.vcfs"][1]).read_text() == "##fileformat=VCFv4.2\n#CHROM\nb\n"
+    assert (
+        Path(result.outputs["cohort.vcfs"][1]).read_text() == "##fileformat=VCFv4.2\n##fileDate=20000101\n#CHROM\nb\n"
+    )
     entries = map(json.loads, (result.directory / "ledger.jsonl").read_text().splitlines())
     filters = {each["step"]: each["tools"].get("filters") for each in entries}
     assert (filters["call_part"], filters["merge"]) == ({"vcf": 1}, {"gzip": 1})
