@@ -138,15 +138,22 @@ class Election:
     def _rank_offers(
         self, ids: dict[str, TreeId], pins: Mapping[str, TreePin], group: list[str], domains: Domains
     ) -> dict[str, TreeId]:
-        """Overlapping trees share their donors. Otherwise a tie goes to the hosts that have the job's other trees."""
+        """Overlapping trees share their donors. Otherwise a tie goes to the hosts that have the job's other trees, and
+        then to those that have the targets of their links.
+        """
         donors = {
             worker: ids[worker] for name in group if name in pins for worker in pins[name].donors if worker in ids
         }
         if _count_domains(donors, domains) > 1:
             return donors
         donations = Counter(worker for pin in pins.values() for worker in pin.donors)
-        missing_counts = {worker: sum(not each.id for each in self.reports[worker].values()) for worker in ids}
-        return {each: ids[each] for each in sorted(ids, key=lambda each: (missing_counts[each], -donations[each]))}
+
+        def compute_rank(worker: str) -> tuple[int, int, int]:
+            reports = self.reports[worker].values()
+            dangling_count = sum(each.dangling_link_count for each in reports)
+            return sum(not each.id for each in reports), dangling_count, -donations[worker]
+
+        return {each: ids[each] for each in sorted(ids, key=compute_rank)}
 
     def _choose_pin(self, name: str, ids: dict[str, TreeId], domains: Domains, now: float) -> TreePin | None:
         """ids are in order of preference. Return None while a listing is outstanding."""

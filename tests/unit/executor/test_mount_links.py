@@ -1,6 +1,7 @@
 """Symbolic links in and between mounts lead to the same files as on the host, or the mount is refused."""
 
 import os
+import shutil
 from tempfile import NamedTemporaryFile
 
 import pytest
@@ -65,14 +66,38 @@ def test_link_into_shared_memory_is_refused(worker, tmp_path):
         assert f"link '{mount}/lane2'" in str(worker.get_error("touch out", mounts=[str(mount)]))
 
 
-def test_link_is_refused_once_its_target_appears(worker, tmp_path):
+def test_link_is_refused_once_a_job_pins_it_with_a_target(worker, tmp_path):
     (mount := tmp_path / "run").mkdir()
     (mount / "lane2").symlink_to("../lane2")
     request = create_command("touch out", mounts=[str(mount)], trees=worker.pin_trees(mount))
     worker.run(request)
     (tmp_path / "lane2").touch()
+    worker.run(replace(request, job_key=request.job_key + 1))
     with pytest.raises(ExecutionError, match="is not in the sandbox"):
-        worker.run(replace(request, job_key=request.job_key + 1))
+        worker.run(replace(request, job_key=request.job_key + 2, trees=worker.pin_trees(mount)))
+
+
+@pytest.mark.parametrize("has_mount", [False, True])
+def test_link_that_had_a_target_on_the_donor_is_refused_on_a_host_without_it(start_host, tmp_path, has_mount):
+    write_file(tmp_path / "release/b.bed")
+    write_file((mount := tmp_path / "reference") / "a.bed")
+    (mount / "0-old.bed").symlink_to("../deleted")
+    (mount / "b.bed").symlink_to(tmp_path / "release/b.bed")
+    trees = (donor := start_host()).pin_trees(mount)
+    donor.hold_trees(trees, is_copied=True)
+    for path in [tmp_path / "release"] + [mount] * (not has_mount):
+        shutil.rmtree(path)
+    (worker := start_host()).hold_trees(trees, [donor])
+    error = worker.get_error("touch out", mounts=[str(mount)], trees=trees)
+    assert error.kind == ErrorKind.PERMANENT and f"link '{mount}/b.bed'" in str(error)
+
+
+def test_link_in_a_pin_of_an_earlier_release_is_judged_by_this_host(worker, tmp_path):
+    write_file(tmp_path / "lane2")
+    (mount := tmp_path / "run").mkdir()
+    (mount / "lane2").symlink_to("../lane2")
+    trees = {name: replace(each, link_targets=b"") for name, each in worker.pin_trees(mount).items()}
+    assert "is not in the sandbox" in str(worker.get_error("touch out", mounts=[str(mount)], trees=trees))
 
 
 def restrict_access(path, mode):

@@ -59,6 +59,11 @@ def test_program_of_half_of_the_hosts_is_pinned():
     assert choose_system_pin({"a": {}, "b": {}, "c": {TOOL: "v1"}, "d": {TOOL: "v1"}}).donors == ("c", "d")
 
 
+def test_hosts_on_which_the_links_of_a_mount_have_targets_are_its_donors():
+    reports = {host: {"/data": report_files({}, dangling_link_count=int(host in "ab"))} for host in "abcd"}
+    assert choose_pins(reports)["/data"].donors == ("c", "d")
+
+
 def test_workers_of_one_domain_share_its_vote():
     hosts = {f"a{index}": {TOOL: "v2"} for index in range(5)} | {"b": {TOOL: "v1"}, "c": {TOOL: "v1"}}
     assert choose_system_pin(hosts, domains={each: each[0] for each in hosts}).donors == ("b", "c")

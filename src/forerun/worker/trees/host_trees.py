@@ -7,10 +7,13 @@ import time
 from collections.abc import Container, Iterable, Mapping
 from functools import partial
 
+from msgspec.structs import replace
+
 from forerun.tools.names import ABSENT, describe_tree, split_large_file
 from forerun.trees.versions import SYSTEM, TreeId, TreeReport
 from forerun.worker.earlier_pins import find_changed_trees
 from forerun.worker.trees.content import hash_large_file
+from forerun.worker.trees.links import LinkTarget, encode_link_targets, read_link_targets
 from forerun.worker.trees.live import Host, LiveState, LiveTree
 from forerun.worker.trees.plans import format_path
 from forerun.worker.trees.scanner import Scan
@@ -45,8 +48,21 @@ class HostTrees:
             for index, tree in enumerate(trees[:-1]):
                 if _get_version(states[index]) != previous[index]:
                     states[index] = LiveState(error=f"{describe_tree(tree.name)} keeps changing on this worker")
-        reports = {tree.name: _build_report(state) for tree, state in zip(trees, states, strict=True)}
+        own_names = [tree.name for tree in trees]
+        reports = dict(zip(own_names, await asyncio.gather(*map(self._describe_state, own_names, states)), strict=True))
         return reports | await self._refuse_changed_trees(reports, earlier_pins) if earlier_pins else reports
+
+    async def _describe_state(self, name: str, state: LiveState) -> TreeReport:
+        """No scan covers the targets of links, so they are read for each report."""
+        report, scan = _build_report(state), state.scan
+        if name == SYSTEM or not (scan and any(part.has_outer_links for part in scan.manifest.parts)):
+            return report
+        try:
+            targets = await self._host.calls.run_call(read_link_targets, name, scan.manifest, self._host.cache)
+        except OSError as error:
+            return TreeReport(error=escape_surrogates(f"cannot follow the links of {describe_tree(name)}: {error}"))
+        tree_id = replace(scan.id, link_targets=encode_link_targets(targets))
+        return replace(report, id=tree_id, dangling_link_count=targets.count(LinkTarget.MISSING))
 
     async def _refuse_changed_trees(
         self, reports: dict[str, TreeReport], pins: Mapping[str, bytes]

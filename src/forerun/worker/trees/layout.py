@@ -7,12 +7,12 @@ from forerun.images.paths import MAX_LINK_COUNT, read_link, resolve_links
 from forerun.job.format.paths import is_reserved_mount, normalize_mount
 from forerun.messages.worker import ErrorKind
 from forerun.sandbox.root import Root, is_inside
-from forerun.trees.manifest import is_outer_link
 from forerun.trees.versions import SYSTEM
 from forerun.worker.request import ExecutionError
 from forerun.worker.trees.cache import TreeCache
 from forerun.worker.trees.calls import report_progress
-from forerun.worker.trees.plans import TreePlan, format_path
+from forerun.worker.trees.links import LinkTarget, list_pinned_links
+from forerun.worker.trees.plans import TreePlan
 
 
 class RootView:
@@ -46,20 +46,18 @@ class RootView:
         """Raises ValueError if its links form a loop."""
         return resolve_links(path, self._read_link)
 
-    def check_link(self, mount: str, path: str, content: str) -> None:
-        """Raise ExecutionError if the link at path leads to a file on the host, but to none that the job has pinned."""
-        subject = f"its symbolic link {path!r} leads to"
-        if not os.path.exists(path) or read_link(path) != content:
-            return
-        if is_inside(target := os.path.realpath(path), "/dev/shm"):
-            raise _build_error(mount, f"{subject} {target!r}, which cannot be mounted")
-        destination = self.resolve_path(path)
-        if not (is_reserved_mount(target) or is_inside(target, "/sys/devices/system") or self._is_covered(destination)):
-            needed_path = destination if os.path.realpath(destination) == target else path
+    def check_link(self, mount: str, path: str, target: int) -> None:
+        """Raise ExecutionError if the link at path led to a file on the donor, but to none that the job has pinned."""
+        subject = f"its symbolic link {path!r} leads"
+        if target == LinkTarget.SHARED_MEMORY:
+            raise _build_error(mount, f"{subject} into /dev/shm, which cannot be mounted")
+        if target == LinkTarget.ORDINARY and not self._is_covered(destination := self.resolve_path(path)):
+            is_misled = os.path.exists(path) and os.path.realpath(destination) != os.path.realpath(path)
+            needed_path = path if is_misled else destination
             raise _build_error(
                 mount,
-                f"{subject} {target!r}, which is not in the sandbox; add {needed_path!r}, or the directory of its "
-                "installation, to `mounts`",
+                f"{subject} to {destination!r}, which is not in the sandbox; add {needed_path!r}, or the directory of "
+                "its installation, to `mounts`",
             )
 
     def _is_covered(self, path: str) -> bool:
@@ -95,9 +93,8 @@ def build_view(plans: Sequence[TreePlan], image_root: str | None, cache: TreeCac
                 break
         view = RootView(placements.items(), image_root)
         for plan in mounts:
-            for part in filter(lambda part: part.has_outer_links, plan.manifest.parts):
-                for entry in filter(is_outer_link, cache.load_entries(part)):
-                    view.check_link(plan.name, format_path(plan.name, entry.path), os.fsdecode(entry.digest))
+            for path, target in list_pinned_links(plan.name, plan.manifest, plan.link_targets, cache):
+                view.check_link(plan.name, path, target)
     except ValueError as error:
         raise _build_error(plan.name, str(error)) from error
     return view

@@ -44,6 +44,7 @@ class TreePlan:
     live_paths: set[bytes] = field(default_factory=set)  # Of parts.
     large_files: dict[bytes, tuple[int, ...]] = field(default_factory=dict)  # Scan.large_files of those bound singly.
     uncopied_parts: list[Part] = field(default_factory=list)  # The live parts of SYSTEM that have no copy yet.
+    link_targets: bytes = b""  # As in TreeId.
     serial_number: int = field(default_factory=itertools.count().__next__)
 
     @property
@@ -184,7 +185,7 @@ class TreePlanner:
         if manifest.architecture not in ("", machine := os.uname().machine):
             raise UnavailableTreeError(f"the system tree is for {manifest.architecture}, and this worker is {machine}")
         binds = [(os.fsencode(os.path.realpath(self._name)), b"")] if is_device_mount(self._name) else []
-        return TreePlan(self._name, digest, manifest, self._state, binds)
+        return TreePlan(self._name, digest, manifest, self._state, binds, link_targets=self._tree_id.link_targets)
 
     def _add_copy(self, plan: TreePlan, part: Part, copy: PartCopy) -> None:
         plan.copies.append(copy)
