@@ -56,6 +56,7 @@ class HoldTrees(TreeMessage):
     job_key: int
     trees: list[tuple[str, PinnedTree]]
     copied_names: list[str] = []  # The worker copies these trees in the background, even if it can bind them.
+    hosts: tuple[str, ...] = ()  # Blob addresses in different failure domains, to ask about directories outside trees.
 
 
 class HeldTrees(TreeMessage):

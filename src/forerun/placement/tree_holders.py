@@ -12,6 +12,7 @@ from forerun.tools.names import describe_tree
 from forerun.trees.versions import PinnedTree
 
 MAX_SOURCE_COUNT = 8
+MAX_HOST_COUNT = 16
 
 _Tree = tuple[str, bytes]  # A name and a version.
 
@@ -70,6 +71,7 @@ class TreeHolders:
                 sources[tree].append(peer.blob_address)
         keepers = {name: self._choose_keepers(name, pin, peers) for name, pin in pins.items()}
         ids = {(name, each.version): each for name, pin in pins.items() for each in pin.ids}
+        hosts = tuple({peer.domain: peer.blob_address for _, peer in sorted(peers.items())}.values())[:MAX_HOST_COUNT]
         for index, worker in enumerate(peers):
             holdings, copied_names = self._get_holdings(worker), [name for name in pins if worker in keepers[name]]
             missing = ids.keys() - holdings.usable
@@ -83,7 +85,7 @@ class TreeHolders:
                     for name, pin in pins.items()
                     for each in dict.fromkeys(pin.ids)  # Equal trees may differ in their times and caches.
                 ]
-                self._send_message(worker, HoldTrees(self._job_key, trees, copied_names))
+                self._send_message(worker, HoldTrees(self._job_key, trees, copied_names, hosts))
 
     def is_needed(self, worker: str, pins: Mapping[str, TreePin], peers: Mapping[str, Peer]) -> bool:
         """Return whether a draining worker has a tree that no other has, and that another may still obtain.

@@ -5,6 +5,7 @@ The worker passes one end of a socket pair to the launcher, which forks a superv
 | The worker sends | The supervisor | and answers |
 | A Launch | stages the files, enters the sandbox and loads the shell, | END, or a ProcessResult if it cannot |
 | CONTINUE, once a slot is free | runs the script until its last process has ended, | A ProcessResult |
+| CONTINUE, after "search-path" | continues the script, | A ProcessResult |
 | CONTINUE, after a success | hashes the outputs, | A ProcessResult with the files |
 | END, instead of any of these or after them | deletes the files and unmounts the sandbox, | END |
 
@@ -23,6 +24,7 @@ SANDBOX_USER_NAME = "forerun"
 SANDBOX_USER_ID = 1000
 SANDBOX_HOST_NAME = "forerun"
 SHELL = "/bin/bash"
+DEFAULT_SEARCH_PATH = "/usr/local/bin:/usr/bin:/bin"
 
 _ACCOUNTS = {SANDBOX_USER_NAME: SANDBOX_USER_ID, "root": 0, "nobody": 65534}
 GENERATED_CONFIGURATION = {
@@ -38,6 +40,7 @@ ROOT_NAME = "root"  # In an execution's directory, the subdirectory that holds e
 TEMPORARY_DIRECTORIES = ("tmp", "var/tmp")  # Below ROOT_NAME.
 
 Mount = tuple[str, str]  # A read-only bind: (source on the host, destination in the sandbox).
+SearchDirectory = tuple[str, str]  # The name of a variable such as PATH, and one of its absolute directories.
 # A file, link or directory to create: (relative path, st_mode, content, mtime_ns or None for the present). The content
 # is a file's bytes, the path of a file that has them, or a link's target. Below the working directory, such a path
 # ends in the content's digest.
@@ -53,6 +56,7 @@ Outcome = Literal[
     "disk-full",  # The disk was full or nearly so while the command ran, whatever its exit status.
     "directory-full",  # Likewise for the filesystem of the directory in detail, such as /dev/shm.
     "shared-write",  # The command changed one of its shared_paths, whatever its exit status.
+    "search-path",  # The script is paused, because a program is about to search the missing search_directories.
     "signalled",  # A process got the signal whose number is in detail from outside, whatever the exit status.
     "idle",  # The script succeeded, but left processes that made no progress.
     "invalid-outputs",
@@ -86,6 +90,8 @@ class Launch(NamedTuple):
     directory_order: int = 0  # Listings are by name (1), the reverse (-1), or in the filesystem's order.
     devices: tuple[str, ...] = ()  # Of the host. They are added to /dev under their base names.
     digests: tuple[tuple[str, bytes], ...] = ()  # By path in the sandbox. The script starts only if these files match.
+    has_host_system: bool = False  # Otherwise it has an image, and no search is expected to find a file of the host.
+    stub_links: tuple[str, ...] = ()  # As in Root.
 
 
 class ProcessResult(NamedTuple):
@@ -99,6 +105,8 @@ class ProcessResult(NamedTuple):
     peak_memory_mb: float = 0.0
     files: tuple[CollectedFile, ...] = ()  # In path order.
     programs: tuple[str, ...] = ()  # The absolute paths that were executed, and their interpreters, in order.
+    followed_links: tuple[str, ...] = ()  # Of Launch.stub_links.
+    search_directories: tuple[SearchDirectory, ...] = ()  # For "search-path".
     freed_bytes: int = 0  # After "disk-full": in deleted files that the command or its supervisor had open.
     refused_bytes: int = 0  # After "disk-full": the length of a failed fallocate.
     is_over_quota: bool = False  # After "disk-full": a write failed although the disk reported free space.

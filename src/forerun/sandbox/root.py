@@ -22,6 +22,7 @@ class Root(NamedTuple):
     # system_key must change whenever one of their sources or mount points may have been replaced.
     system_bind_count: int = 0
     system_key: tuple[int, ...] = ()
+    stub_links: tuple[str, ...] = ()  # The supervisor creates these dangling links, and reports which were followed.
 
 
 @lru_cache(maxsize=64)

@@ -27,8 +27,10 @@ from forerun.sandbox.protocol import (
     Launch,
     Outcome,
     ProcessResult,
+    SearchDirectory,
     encode_message,
 )
+from forerun.sandbox.search_paths import SearchPathWatcher
 from forerun.sandbox.spawning import CannotSuperviseError
 from forerun.sandbox.staged_files import check_digests
 from forerun.sandbox.supervisor import Supervisor
@@ -162,13 +164,22 @@ class _Session:
         self._error_outcome = "not-started"
         self._confinement.enter_sandbox(launch)
         machine_files = self._confinement.machine_files
+        search_paths = SearchPathWatcher(launch, self._confirm_directories)
         supervisor = Supervisor(
-            launch, self._connection.fileno(), self._wakeup_fd, disk, machine_files, self._standard_fds
+            launch, self._connection.fileno(), self._wakeup_fd, disk, machine_files, self._standard_fds, search_paths
         )
         cleanup.callback(supervisor.kill_processes)
         supervisor.load_script()
-        if self._exchange_messages(END) and self._exchange_messages(result := self._run_script(supervisor, launch)):
+        if not self._exchange_messages(END):
+            return
+        result = self._run_script(supervisor, launch)
+        if not search_paths.is_refused and self._exchange_messages(result):
             self._exchange_messages(collector.collect_outputs(result))
+
+    def _confirm_directories(self, directories: tuple[SearchDirectory, ...]) -> bool:
+        with suppress(EOFError, ConnectionError):
+            return bool(self._exchange_messages(ProcessResult("search-path", search_directories=directories)))
+        return False
 
     def _run_script(self, supervisor: Supervisor, launch: Launch) -> ProcessResult:
         self._error_outcome = "io-error"

@@ -14,6 +14,7 @@ from forerun.sandbox.interception import Interceptor
 from forerun.sandbox.machine_size import MachineFiles
 from forerun.sandbox.process_tree import ProcessTree
 from forerun.sandbox.protocol import Launch, Outcome, ProcessResult
+from forerun.sandbox.search_paths import SearchPathWatcher
 from forerun.sandbox.shared_writes import SharedWriteDetector
 from forerun.sandbox.tracing import Tracer
 
@@ -46,6 +47,7 @@ class Supervisor:
         disk: DiskMonitor,
         machine_files: MachineFiles,
         shell_fds: list[int],
+        search_paths: SearchPathWatcher,
     ) -> None:
         self._launch = launch
         self._worker_fd = worker_fd
@@ -55,8 +57,9 @@ class Supervisor:
         self._shell_fds = shell_fds
         self._is_shell = bool(shell_fds)
         self._shared_writes = SharedWriteDetector(launch.shared_paths)
+        self._search_paths = search_paths
         self._tree = ProcessTree()
-        self._tracer = Tracer(launch, disk, self._shared_writes)
+        self._tracer = Tracer(launch, disk, self._shared_writes, search_paths)
         self._signals = self._tracer.external_signals
         self._interceptor: Interceptor | None = None
         self._script_pid = 0
@@ -125,6 +128,7 @@ class Supervisor:
             # Samples miss a short peak, and the kernel records only that of the largest process.
             round(max(self._tree.peak_memory_kb, self._max_rss_kb) / 1024, 1),
             programs=tuple(sorted(self._tracer.programs)),
+            followed_links=tuple(self._search_paths.list_followed_links()),
             freed_bytes=self._disk.deleted_files.measure_bytes() if outcome == "disk-full" else 0,
             refused_bytes=self._disk.refused_bytes,
             is_over_quota=self._disk.is_over_quota,
@@ -171,6 +175,8 @@ class Supervisor:
         limit_kb = launch.memory_mb * 1024 or math.inf
         detector, has_ended_sleeps = None, False
         while self._reap_children():
+            if self._search_paths.is_refused:
+                return "cancelled"
             now = time.monotonic()
             if now >= min(self._disk.next_sample_at, next_sample_at):  # Held files of /dev/shm would count as memory.
                 self._disk.sample_space()

@@ -24,6 +24,7 @@ from forerun.sandbox.interruptions import (
 from forerun.sandbox.linux import ORIG_RAX, PTRACE_EVENT_EXEC, PTRACE_INTERRUPT, PTRACE_SYSCALL, RAX, SYSCALL_STOP
 from forerun.sandbox.programs import record_program
 from forerun.sandbox.protocol import Launch
+from forerun.sandbox.search_paths import SearchPathWatcher
 from forerun.sandbox.shared_writes import SharedWriteDetector
 from forerun.sandbox.signal_recipients import SIGNAL_INDICES, read_sent_signal
 from forerun.sandbox.space_calls import SPACE_CALLS, prepare_closing, start_space_call
@@ -40,7 +41,9 @@ _RED_ZONE_BYTES = 128  # A function may keep data this far below its stack point
 class Tracer:
     """One thread must make all calls, and pass each stop and exit of its tracees on."""
 
-    def __init__(self, launch: Launch, disk: DiskMonitor, shared_writes: SharedWriteDetector) -> None:
+    def __init__(
+        self, launch: Launch, disk: DiskMonitor, shared_writes: SharedWriteDetector, search_paths: SearchPathWatcher
+    ) -> None:
         """disk is checked before each call that may free space. If it is full, the thread stays stopped."""
         self.external_signals = ExternalSignals(launch.arguments)
         self.programs: set[str] = set()  # See record_program.
@@ -52,6 +55,7 @@ class Tracer:
         self._disk = disk
         self._stops_closing = not disk.deleted_files.is_supported
         self._shared_writes = shared_writes
+        self._search_paths = search_paths
         self._interrupted_calls = InterruptedCalls()
         self._ignored_timers = IgnoredTimers()
         self._lister = DirectoryLister(launch.directory_order < 0)
@@ -115,6 +119,8 @@ class Tracer:
                 self._forget_calls(pid)
                 self.external_signals.record_program(pid)
                 record_program(pid, self.programs)
+                if not self._search_paths.check_environment(pid):
+                    return
             elif event == _EVENT_EXIT:
                 if _read_event_message(pid) == signal.SIGKILL:
                     self.external_signals.check_kill(pid, is_zombie=False)

@@ -1,6 +1,6 @@
 """The contract between a worker's slots and the executor of tasks that read or write files."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -10,6 +10,7 @@ from msgspec import Struct
 from forerun.job.format.spec import JobSettings, TaskSpec
 from forerun.messages.worker import ErrorKind, PartitionKey
 from forerun.outputs import MAX_INLINE_BYTES, Output
+from forerun.sandbox.protocol import SearchDirectory
 from forerun.sandbox.root import Root
 from forerun.sink.records import CommandRecord
 from forerun.trees.versions import TreeId
@@ -74,6 +75,10 @@ class Slot:
         """Call this once the task's last process has ended. The end of the execution implies it."""
 
 
+# Adds the stubs for directories that a script searches to ExecutionRequest.root, and returns whether there are any.
+AddStubs = Callable[[Sequence[SearchDirectory]], Awaitable[bool]]
+
+
 class ExecutionRequest(Struct):
     """One execution. Its blobs stay held under (job_key, partition, task index, output digest) until dropped."""
 
@@ -97,17 +102,18 @@ class ExecutionRequest(Struct):
     shell_fds: list[int] = []  # If set, a shell with these fds 0 to 2 replaces the script. It outputs its exit status.
     submitted_at: float = 0  # JobRecord.input_time; 0 for an early execution.
     trees: dict[str, TreeId] = {}  # By name. For one that is missing, a command sees this host's own.
-    programs: Sequence[str] = ()  # As in ProcessResult, once the command has ended.
+    programs: Sequence[str] = ()  # Once the command has ended: ProcessResult.programs and followed_links.
     directory_order: int = 0  # As in Launch, unless the task has the filter of that name.
     root: Root = Root()  # What a command sees of the host, beside its image.
     has_mounted_file: Callable[[bytes, int], bool] = lambda digest, size: False  # Blocks.
+    add_stubs: AddStubs | None = None
 
     @property
     def partition_key(self) -> PartitionKey:
         return PartitionKey(self.job_key, self.partition)
 
-    def set_root(self, root: Root, has_mounted_file: Callable[[bytes, int], bool]) -> None:
-        self.root, self.has_mounted_file = root, has_mounted_file
+    def set_root(self, root: Root, has_mounted_file: Callable[[bytes, int], bool], add_stubs: AddStubs) -> None:
+        self.root, self.has_mounted_file, self.add_stubs = root, has_mounted_file, add_stubs
 
     def set_programs(self, programs: Sequence[str]) -> None:
         self.programs = programs

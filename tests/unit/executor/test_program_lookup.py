@@ -1,12 +1,17 @@
-"""A command runs the programs that its declared PATH names, or says which mount it lacks."""
+"""A command runs the programs and libraries that its search paths name, or says which mount it lacks."""
 
 import shutil
 import tempfile
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
 
+from forerun.messages.trees import HoldTrees
 from forerun.messages.worker import ErrorKind
+from forerun.worker.request import ExecutionError
+from forerun.worker.trees import search_listings
+from tests.unit.executor.harness import JOB_KEY
 from tests.unit.executor.test_programs import DEFAULT_PATH, read_tools
 from tests.unit.executor.tree_files import install_program, write_file
 
@@ -71,6 +76,77 @@ def test_link_to_a_hidden_program_fails_until_it_is_mounted(worker, system_root,
     environment = {"PATH": f"{system_root}/bin:{DEFAULT_PATH}"}
     assert "`mounts`" in str(worker.get_error("tool > out", environment=environment))
     assert worker.read_stdout("tool", mounts=[str(tmp_path / "opt/current")], environment=environment) == "site\n"
+
+
+def test_link_to_a_hidden_program_is_not_passed_over(worker, system_root, tmp_path):
+    install_program(tmp_path / "opt/basename", "#!/bin/sh\necho site")
+    (system_root / "bin/basename").symlink_to(tmp_path / "opt/basename")
+    environment = {"PATH": f"{system_root}/bin:{DEFAULT_PATH}"}
+    assert f"add '{tmp_path}/opt'" in str(worker.get_error("basename /system > out", environment=environment))
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "export PATH={0}:$PATH; basename /system",
+        "site={0}; PATH=$site:$PATH; basename /system",
+        'site={0}; env PATH="$site:$PATH" sh -c "basename /system" || echo failed',
+        "site={0}; PATH=$site:$PATH; cat /dev/null; only-here 2> /dev/null || echo skipped",
+        'PATH="{0}:$PATH"; only-here 2> /dev/null || echo skipped',
+    ],
+)
+def test_hidden_directory_that_a_script_adds_to_the_search_path_is_refused(worker, tmp_path, command):
+    for name in "basename", "only-here":
+        install_program((directory := tmp_path / "opt/bin") / name, "#!/bin/sh\necho site")
+    assert f"add '{directory}'" in str(worker.get_error(f"exec > out; {command.format(directory)}"))
+    assert worker.read_stdout(command.format(directory), mounts=[str(directory)]) == "site\n"
+
+
+@pytest.mark.parametrize("name", ["opt/bin", "missing"])
+def test_script_may_add_a_hidden_directory_that_it_does_not_need(worker, tmp_path, name):
+    install_program(tmp_path / "opt/bin/unused", "#!/bin/sh")
+    command = f"site={tmp_path / name}; export PATH=$site:$PATH LD_LIBRARY_PATH=$site PERL5LIB=$site; basename /system"
+    assert worker.read_stdout(f"{command}; perl -MFile::Spec -e 1") == "system\n"
+
+
+def test_script_may_search_a_directory_that_it_creates_later(worker):
+    command = "export PATH=$HOME/forerun-own:$PATH; mkdir ~/forerun-own; cp /bin/echo ~/forerun-own/own; own ran"
+    assert worker.read_stdout(command) == "ran\n"
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_hidden_library_is_not_replaced_by_that_of_the_system(worker, tmp_path, is_declared):
+    library = next(word for word in worker.read_stdout("cat /proc/self/maps").split() if "/libc.so" in word)
+    (directory := tmp_path / "lib").mkdir()
+    shutil.copy(library, directory)
+    environment = {"LD_LIBRARY_PATH": str(directory)} if is_declared else {}
+    command = f"site={directory}; export LD_LIBRARY_PATH=$site; cat /proc/self/maps || true"
+    error = worker.get_error(f"exec > out; {command}", environment=environment)
+    assert f"'{directory}' of LD_LIBRARY_PATH" in str(error)
+    for mount in directory, directory / "libc.so.6":
+        assert f"{directory}/libc" in worker.read_stdout(command, mounts=[str(mount)], environment=environment)
+
+
+@pytest.mark.parametrize("max_count", [1, 1000])
+def test_hidden_module_is_not_replaced_by_that_of_the_system(worker, tmp_path, monkeypatch, max_count):
+    monkeypatch.setattr(search_listings, "MAX_EXPANDED_ENTRY_COUNT", max_count)
+    write_file(tmp_path / "lib/File/Basename.pm", "1;")
+    write_file(tmp_path / "lib/other.pm", "1;")
+    command = f"site={tmp_path}/lib; PERL5LIB=$site perl -M{{}} -e 'print 1'"
+    assert "of PERL5LIB" in str(worker.get_error(f"{command.format('File::Basename')} > out"))
+    assert worker.read_stdout(command.format("File::Spec" if max_count > 1 else "strict")) == "1"
+
+
+@pytest.mark.parametrize(("owner_count", "is_refused"), [(1, False), (2, True)])
+def test_host_without_a_hidden_directory_refuses_what_two_others_have(
+    harness, worker, tmp_path, monkeypatch, owner_count, is_refused
+):
+    install_program(tmp_path / "opt/basename", "#!/bin/sh\necho site")
+    hosts = [worker.address, *(harness.start_worker().address for _ in range(owner_count))]
+    monkeypatch.setattr(worker.executor.trees._search_listings, "_private_paths", [tmp_path / "opt"])  # It lacks that.
+    harness.call(worker.executor.trees.hold_trees, HoldTrees(JOB_KEY, [], hosts=tuple(hosts)))
+    with pytest.raises(ExecutionError, match="of PATH") if is_refused else nullcontext():
+        worker.read_stdout("basename /system", environment={"PATH": f"{tmp_path}/opt:{DEFAULT_PATH}"})
 
 
 def test_private_temporary_file_may_have_the_path_of_a_program_of_the_host(worker):

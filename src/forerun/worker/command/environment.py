@@ -6,13 +6,13 @@ from typing import NamedTuple
 from forerun.gpus import GpuDriver
 from forerun.images.unpack import Image
 from forerun.messages.worker import ErrorKind
-from forerun.sandbox.protocol import SANDBOX_USER_NAME, SHELL
+from forerun.sandbox.protocol import DEFAULT_SEARCH_PATH, SANDBOX_USER_NAME, SHELL
 from forerun.worker.command.devices import DRIVER_DIRECTORY, build_unit_variables
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
 # nproc, OpenBLAS and MKL follow OMP_NUM_THREADS too.
 _CPU_COUNT_VARIABLES = ("FORERUN_CPUS", "OMP_NUM_THREADS", "GOMAXPROCS", "RAYON_NUM_THREADS", "PYTHON_CPU_COUNT")
-_DEFAULTS = {"PATH": "/usr/local/bin:/usr/bin:/bin", "LANG": "C.UTF-8", "TZ": "UTC", "PYTHONHASHSEED": "0"}
+_DEFAULTS = {"PATH": DEFAULT_SEARCH_PATH, "LANG": "C.UTF-8", "TZ": "UTC", "PYTHONHASHSEED": "0"}
 _DRIVER_PATH_VARIABLES = ("PATH", "LD_LIBRARY_PATH")
 # The script 10-docker2singularity.sh applies each ENV only to an unset variable. The others may refer to HOME.
 _SOURCE_SIF_SCRIPTS = (

@@ -57,7 +57,7 @@ def classify_failure(result: ProcessResult, launch: Launch) -> ExecutionError:
             return ExecutionError(ErrorKind.TASK_FAILED, result.detail)
         case "not-started":
             return ExecutionError(ErrorKind.TASK_FAILED, f"cannot start the command: {result.detail}")
-        case "lost" | "cancelled" | "shared-write":
+        case "lost" | "cancelled" | "shared-write" | "search-path":
             cause = f"failed: {result.detail}" if result.detail else "was killed, and not by the worker"
             return ExecutionError(ErrorKind.TERMINATED, f"the command's supervisor {cause}")
         case "memory":

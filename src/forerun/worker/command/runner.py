@@ -50,7 +50,7 @@ from forerun.worker.command.trial import (
     build_unavailable_error,
     list_candidate_methods,
 )
-from forerun.worker.request import ExecutionError, ExecutionRequest, ProducedOutput, Slot
+from forerun.worker.request import ExecutionError, ExecutionRequest, ProducedOutput
 
 logger = logging.getLogger(__name__)
 
@@ -64,6 +64,10 @@ _INPUT_LIST_NAME = f"{TASK_DIRECTORY}/inputs.txt"
 
 class _SharedWriteError(Exception):
     """The command may have noticed that a file was shared."""
+
+
+class _NewStubsError(Exception):
+    """The command was about to search a directory whose stubs its root has only now."""
 
 
 class _CopyRefusedError(Exception):
@@ -116,7 +120,7 @@ class CommandRunner:
                     yield await self._run_command(request, layouts, method, policy, claim, holds)
                 self._disk_shares.record_success(claim)
                 return
-            except (_SharedWriteError, _CopyRefusedError):
+            except (_SharedWriteError, _NewStubsError, _CopyRefusedError):
                 pass
             except ExecutionError as error:
                 if error.kind is not ErrorKind.OUT_OF_SPACE:
@@ -173,9 +177,9 @@ class CommandRunner:
                 self._sharing_jobs[request.job_key] = True
                 raise _CopyRefusedError
             if result is None:
-                result = await self._run_script(supervisor, request.slot, claim)
+                result = await self._run_script(supervisor, request, claim)
                 started_at = time.time() - result.duration_s
-                request.set_programs(result.programs)
+                request.set_programs(result.programs + result.followed_links)
                 if result.outcome == "shared-write":
                     policy.record_changes(result.written_paths)
                     raise _SharedWriteError
@@ -213,8 +217,11 @@ class CommandRunner:
         blob_paths = {file.digest: directory / file.digest.hex() for file in files if file.data is None}
         return ProducedOutput(FileSet(files, spec.id), blob_paths, _create_record(request, result, driver, started_at))
 
-    async def _run_script(self, supervisor: SupervisorConnection, slot: Slot, claim: DiskClaim) -> ProcessResult:
-        """Releases slot if the result _is_final. The slot passes to the next script within one callback of the loop."""
+    async def _run_script(
+        self, supervisor: SupervisorConnection, request: ExecutionRequest, claim: DiskClaim
+    ) -> ProcessResult:
+        """Releases the slot if the result _is_final. It passes to the next script within one callback of the loop."""
+        slot = request.slot
 
         def start_script() -> None:
             supervisor.start_step(lambda result: slot.release() if _is_final(result) else None)
@@ -226,7 +233,11 @@ class CommandRunner:
         with self.startup_window.track_command():
             if not supervisor.is_busy:
                 start_script()
-            return await supervisor.wait_for_result()
+            while (result := await supervisor.wait_for_result()).outcome == "search-path":
+                if request.add_stubs and await request.add_stubs(result.search_directories):
+                    raise _NewStubsError
+                start_script()
+            return result
 
     async def _take_supervisor(
         self, has_network: bool, shell_fds: list[int], holds: AsyncExitStack
@@ -291,6 +302,8 @@ class CommandRunner:
             inline_bytes=request.inline_bytes,
             shared_paths=staging.shared_paths,
             digests=staging.digests,
+            has_host_system=not image,
+            stub_links=root.stub_links,
             directory_order=1 if DIRECTORY_ORDER in settings.filters else request.directory_order,
             copied_root=image.root if image and not method.has_overlay else "",
         )

@@ -2,11 +2,13 @@
 
 import os
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from itertools import takewhile
 
+from forerun.lru import LruCache
 from forerun.messages.worker import ErrorKind
+from forerun.sandbox.protocol import SearchDirectory
 from forerun.tools.names import describe_tree, name_large_file, name_proxy
 from forerun.tools.sets import Program
 from forerun.trees.manifest import Entry
@@ -23,10 +25,13 @@ from forerun.worker.trees.mounted_files import MountedFiles
 from forerun.worker.trees.plans import TreePlan, UnavailableTreeError, format_path
 from forerun.worker.trees.programs import describe_program, name_programs
 from forerun.worker.trees.scanner import Scan
-from forerun.worker.trees.search_path import Stubs
+from forerun.worker.trees.search_listings import Listing
+from forerun.worker.trees.search_path import Stubs, list_hidden_directories
 from forerun.worker.trees.walk import read_status
 
 MAX_OPENED_FILE_COUNT = 100_000  # Of the large files of one mount, in one execution.
+_MAX_SEARCH_DIRECTORY_COUNT = 1000
+_MAX_STUBS_COUNT = 16
 _MAX_CLOCK_SKEW_S = 60.0  # Between the submitting client and a mount's filesystem.
 
 # Returns the entries of the job's other trees for the file at a path of the tree with a name, with their trees' names.
@@ -34,32 +39,52 @@ FindCopies = Callable[[str, bytes], Awaitable[list[tuple[str, Entry]]]]
 
 
 class SharedRoot:
-    """What the executions with equal plans, images and PATH share. Creating it blocks."""
+    """What the executions of a job with equal plans and images share. Creating it blocks."""
 
-    def __init__(self, plans: Sequence[TreePlan], image_root: str | None, search_path: str, cache: TreeCache) -> None:
+    def __init__(self, plans: Sequence[TreePlan], image_root: str | None, cache: TreeCache) -> None:
         self._view = build_view(plans, image_root, cache)
-        self.stubs = Stubs("" if image_root else search_path, self._view.build_root(), self._view.resolve_path, cache)
-        self.root = self.stubs.root
+        self._root = self._view.build_root()
         for plan in filter(lambda plan: plan.name == SYSTEM, plans):
             binds = {(os.fsdecode(source), os.fsdecode(path)) for source, path in plan.binds}
-            count = max((index + 1 for index, bind in enumerate(self.root.binds) if bind in binds), default=0)
-            key = plan.serial_number, *(os.stat(copy.root).st_ino for copy in self.stubs.copies)  # Those come first.
-            self.root = self.root._replace(system_bind_count=count, system_key=key)
+            count = max((index + 1 for index, bind in enumerate(self._root.binds) if bind in binds), default=0)
+            self._root = self._root._replace(system_bind_count=count, system_key=(plan.serial_number,))
         self.mounted_files = MountedFiles(plans, cache)
         self._image_root = image_root
+        self._cache = cache
         self._programs: dict[str, Program | None] = {}  # By path in the sandbox.
+        self._hidden_directories = LruCache[SearchDirectory, list[SearchDirectory]](_MAX_SEARCH_DIRECTORY_COUNT)
+        self._stubs = LruCache[frozenset[SearchDirectory], Stubs](_MAX_STUBS_COUNT)
+
+    async def list_hidden_directories(
+        self, directories: Iterable[SearchDirectory], calls: BlockingCalls
+    ) -> set[SearchDirectory]:
+        """Return those that searches of directories would read outside the sandbox. Raises TimeoutError."""
+        hidden_directories = set[SearchDirectory]()
+        for directory in () if self._image_root else directories:
+            if (hidden := self._hidden_directories.get(directory)) is None:
+                hidden = await calls.run_call(list_hidden_directories, self._view, self._root, directory)
+                self._hidden_directories[directory] = hidden
+            hidden_directories.update(hidden)
+        return hidden_directories
+
+    async def get_stubs(self, listings: dict[SearchDirectory, Listing], calls: BlockingCalls) -> Stubs:
+        """Raises OSError."""
+        if not ((stubs := self._stubs.get(key := frozenset(listings))) and await check_copies(stubs.copies, calls)):
+            stubs = self._stubs[key] = await calls.run_call(self._create_stubs, frozenset(listings.items()))
+        return stubs
 
     async def describe_programs(self, paths: Sequence[str], calls: BlockingCalls) -> dict[str, Program]:
-        """Return ToolSet.programs. An image's digest stands for its programs. Raises TimeoutError or ExecutionError."""
+        """Return ToolSet.programs. An image's digest stands for its programs. Raises TimeoutError."""
         if self._image_root:
             return {}
         if new_paths := frozenset(paths).difference(self._programs):
             self._programs |= await calls.run_call(self._describe_paths, new_paths)
         return name_programs([program for path in paths if (program := self._programs[path])])
 
+    def _create_stubs(self, listings: frozenset[tuple[SearchDirectory, Listing]]) -> Stubs:
+        return Stubs(dict(listings), self._root, self._view.resolve_path, self._cache)
+
     def _describe_paths(self, paths: frozenset[str]) -> dict[str, Program | None]:
-        for path in sorted(paths):
-            self.stubs.check_program(path)
         return {path: describe_program(path, self._view) for path in paths}
 
 

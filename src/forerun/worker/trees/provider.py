@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from functools import cache, partial
 from pathlib import Path
@@ -16,6 +16,7 @@ from forerun.lru import LruCache
 from forerun.messages.trees import HeldTrees, HoldTrees, TreeProgress
 from forerun.messages.worker import ErrorKind
 from forerun.net.rpc import RpcServer
+from forerun.sandbox.protocol import SearchDirectory
 from forerun.sink.records import CommandRecord
 from forerun.tools.sets import ToolSet, encode_tool_set
 from forerun.trees.manifest import Entry
@@ -31,9 +32,12 @@ from forerun.worker.trees.live import Host
 from forerun.worker.trees.overlaps import find_entry, list_other_names
 from forerun.worker.trees.peers import TreeServer
 from forerun.worker.trees.plans import UnavailableTreeError
+from forerun.worker.trees.search_listings import SearchListings
+from forerun.worker.trees.search_path import Stubs, list_declared_directories
 from forerun.worker.trees.watcher import Watcher
 
 _MAX_ROOT_COUNT = 256
+_MAX_STEP_COUNT = 10_000
 _REPORT_DELAY_S_PER_TREE = 0.0002
 
 # Raises ExecutionError unless a command, which has ended, saw only the pinned trees. Adds those to its record.
@@ -63,6 +67,9 @@ class TreeProvider:
         self._execution_counts = Counter[_TreeKey]()
         self._roots = LruCache[tuple[object, ...], SharedRoot](_MAX_ROOT_COUNT)
         self._entries = LruCache[tuple[bytes, bytes], Entry](MAX_OPENED_FILE_COUNT)  # By version and path.
+        self._search_listings = SearchListings(self._calls, config.credentials, private_paths)
+        # By job key and step: those that a supervisor has reported, and whose stubs a command has needed.
+        self._searched_directories = LruCache[tuple[int, int], set[SearchDirectory]](_MAX_STEP_COUNT)
 
     def set_listener(self, on_change: Callable[[HeldTrees | TreeProgress], None]) -> None:
         """on_change gets each answer to a job's last HoldTrees that differs from the one before, and all progress."""
@@ -70,9 +77,11 @@ class TreeProvider:
 
     def register_handlers(self, server: RpcServer) -> None:
         TreeServer(self._cache, self._calls, self.own.get_scan, self._find_manifest).register_handlers(server)
+        self._search_listings.register_handlers(server)
 
     def hold_trees(self, message: HoldTrees) -> HeldTrees:
         self._job_trees[message.job_key] = {(name, pinned.id) for name, pinned in message.trees}
+        self._search_listings.set_hosts(message.job_key, message.hosts)
         for name, pinned in message.trees:
             self._get_held_tree(name, pinned.id).start_preparation(pinned.sources, name in message.copied_names)
         self._release_unused_trees()
@@ -84,6 +93,7 @@ class TreeProvider:
 
     def drop_job(self, job_key: int) -> None:
         self._reports.pop(job_key, None)
+        self._search_listings.drop_job(job_key)
         if self._job_trees.pop(job_key, None) is not None:
             self._release_unused_trees()
 
@@ -96,16 +106,30 @@ class TreeProvider:
         tree_ids = await self._choose_trees(request)
         self._job_trees.setdefault(request.job_key, set()).update(keys := tree_ids.items())
         self._execution_counts.update(keys)
-        is_checked = False
+        stubs: Stubs
+        is_checked, step_key = False, (request.job_key, request.step)
+        directories = list_declared_directories(request) | (self._searched_directories.get(step_key) or set())
+
+        async def add_stubs(new_directories: Sequence[SearchDirectory]) -> bool:
+            nonlocal stubs
+            previous, stubs = stubs, await self._get_stubs(request, shared_root, {*directories, *new_directories})
+            if stubs.root == previous.root:
+                return False
+            directories.update(new_directories)
+            self._searched_directories[step_key] = {*new_directories, *(self._searched_directories.get(step_key) or ())}
+            request.set_root(stubs.root, shared_root.mounted_files.has_file, add_stubs)
+            return True
 
         async def check_trees(record: CommandRecord | None) -> CommandRecord | None:
             nonlocal is_checked
             is_checked, versions = True, dict[str, bytes]()
+            if record and stubs.copies:
+                await self._calls.run_call(stubs.check_programs, tuple(request.programs))
             programs = await shared_root.describe_programs(request.programs, self._calls) if record else {}
             find_copies = partial(self._find_copies, request, tree_ids)
             for tree in trees:
                 versions |= await tree.check_tree(request.submitted_at, find_copies)
-            if record and not await check_copies(shared_root.stubs.copies, self._calls):
+            if record and not await check_copies(stubs.copies, self._calls):
                 raise ExecutionError(ErrorKind.TERMINATED, "this worker's cache was changed while the task ran")
             return record and replace(record, tool_set=encode_tool_set(ToolSet(versions, programs, tree_ids)))
 
@@ -113,7 +137,8 @@ class TreeProvider:
             trees = [await self._bind_tree(*key) for key in keys]
             try:
                 shared_root = await self._get_root(request, trees, image_root)
-                request.set_root(shared_root.root, shared_root.mounted_files.has_file)
+                stubs = await self._get_stubs(request, shared_root, directories)
+                request.set_root(stubs.root, shared_root.mounted_files.has_file, add_stubs)
                 yield check_trees
             except (ExecutionError, OSError) as error:
                 if not is_checked and isinstance(error, ExecutionError):
@@ -177,17 +202,25 @@ class TreeProvider:
         return copies
 
     async def _get_root(self, request: ExecutionRequest, trees: list[BoundTree], image_root: str | None) -> SharedRoot:
-        plans, search_path = tuple(tree.plan for tree in trees), request.settings.environment.get("PATH", "")
-        key = request.job_key, image_root, search_path, *(plan.serial_number for plan in plans)
-        if not ((root := self._roots.get(key)) and await check_copies(root.stubs.copies, self._calls)):
+        plans = tuple(tree.plan for tree in trees)
+        key = request.job_key, image_root, *(plan.serial_number for plan in plans)
+        if not (root := self._roots.get(key)):
             try:
-                root = await self._calls.run_call(SharedRoot, plans, image_root, search_path, self._cache)
+                root = await self._calls.run_call(SharedRoot, plans, image_root, self._cache)
                 self._roots[key] = root
             except OSError as error:
                 for tree in trees:
                     tree.tree.discard_plan(tree.plan)
                 raise ExecutionError(ErrorKind.TERMINATED, f"cannot read the task's mounts: {error}") from error
         return root
+
+    async def _get_stubs(self, request: ExecutionRequest, root: SharedRoot, directories: set[SearchDirectory]) -> Stubs:
+        try:
+            hidden_directories = await root.list_hidden_directories(directories, self._calls)
+            listings = await self._search_listings.get_listings(request.job_key, hidden_directories)
+            return await root.get_stubs(listings, self._calls)
+        except OSError as error:
+            raise ExecutionError(ErrorKind.TERMINATED, f"cannot read the task's search paths: {error}") from error
 
     def _get_held_tree(self, name: str, tree_id: TreeId) -> HeldTree:
         if (key := (name, tree_id)) not in self._held_trees:

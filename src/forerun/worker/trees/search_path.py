@@ -1,83 +1,160 @@
-"""Keeps a search of PATH from passing over a program that the host has in a directory outside the sandbox.
+"""Keeps a search from passing over a program, a library or a module that a host has outside the sandbox.
 
-The sandbox shows that directory with an unreadable *stub* for each program, and a command that executes one fails.
-See journal/search-path-stubs.md. Everything blocks.
+The sandbox shows that directory with a *stub* for each file, and a command that uses one fails. The stub of a program
+cannot be read. Any other is a link that leads through one of Launch.stub_links. See journal/search-path-stubs.md.
 """
 
 import os
+import re
 import stat
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
+from hashlib import sha256
 
-from forerun.job.format.paths import is_reserved_mount, normalize_mount
+from forerun.job.format.paths import is_reserved_mount
+from forerun.job.format.spec import CommandSpec
 from forerun.messages.worker import ErrorKind
+from forerun.sandbox.protocol import DEFAULT_SEARCH_PATH, TEMPORARY_DIRECTORIES, SearchDirectory
 from forerun.sandbox.root import Root, is_inside
-from forerun.trees.manifest import Entry, Part, encode_entries
-from forerun.worker.request import ExecutionError
+from forerun.sandbox.search_paths import PROGRAM_VARIABLE, SEARCH_VARIABLES, list_search_directories
+from forerun.trees.manifest import ENTRY_BYTES, Entry, Part, encode_entries, get_parent
+from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.trees.cache import PartCopy, TreeCache
 from forerun.worker.trees.calls import report_progress
+from forerun.worker.trees.content import write_file
+from forerun.worker.trees.layout import RootView
+from forerun.worker.trees.search_listings import Listing
 
 _TREE_NAME = "PATH"  # In the cache. No mount has a relative path.
+_STUB_LINK_PREFIX = "/dev/shm/.forerun-stub-"  # That filesystem is private, and keeps access times.
+_PROGRAM_CONTENT = b"#!/bin/sh\n"
+_DIRECTORY_MODE, _PROGRAM_MODE, _LINK_MODE = stat.S_IFDIR | 0o755, stat.S_IFREG | 0o111, stat.S_IFLNK | 0o777
+_find_assignments = re.compile(rf"\b({'|'.join(SEARCH_VARIABLES)})=([^\s;&|)]+)").findall
+
+
+def list_declared_directories(request: ExecutionRequest) -> set[SearchDirectory]:
+    """A supervisor reports the others. The script's text matters if no program starts after an assignment."""
+    assert isinstance(request.spec, CommandSpec)
+    environment = {PROGRAM_VARIABLE: DEFAULT_SEARCH_PATH} | request.settings.environment
+    assignments = [(name, re.sub("['\"]", "", value)) for name, value in _find_assignments(request.spec.command)]
+    return list_search_directories([*environment.items(), *assignments])
+
+
+def list_hidden_directories(view: RootView, root: Root, directory: SearchDirectory) -> list[SearchDirectory]:
+    """Return what a search of directory would read outside the sandbox: itself, or where its links lead. Blocks."""
+
+    def is_hidden(path: str) -> bool:
+        is_own = is_reserved_mount(path) or any(is_inside(f"/{name}", path) for name in TEMPORARY_DIRECTORIES)
+        return not (is_own or f"{path}/".startswith(visible_prefixes))
+
+    (variable, path), targets = directory, set[str]()
+    visible_prefixes = tuple(f"{destination}/" for _, destination in root.binds)
+    with suppress(ValueError, OSError):  # A loop of links hides nothing.
+        if is_hidden(destination := view.resolve_path(path)):
+            return [directory]
+        host_path = view.find_host_path(destination) if variable == PROGRAM_VARIABLE else None
+        for entry in list(os.scandir(host_path)) if host_path else ():
+            with suppress(ValueError):
+                if entry.is_symlink() and "/" in os.readlink(entry):  # A sibling is checked itself.
+                    targets.add(view.resolve_path(f"{destination}/{entry.name}"))
+    parents = {os.path.dirname(target) for target in targets if is_hidden(target)}
+    return [(variable, each) for each in sorted(parents) if is_hidden(each)]
 
 
 class Stubs:
-    """resolve_path follows the links of root. Raises OSError."""
+    """listings are those of hidden directories. resolve_path follows the links of root. Blocks, and raises OSError."""
 
-    def __init__(self, search_path: str, root: Root, resolve_path: Callable[[str], str], cache: TreeCache) -> None:
+    def __init__(
+        self,
+        listings: Mapping[SearchDirectory, Listing],
+        root: Root,
+        resolve_path: Callable[[str], str],
+        cache: TreeCache,
+    ) -> None:
         self._resolve_path = resolve_path
         self._visible_paths = [destination for _, destination in root.binds]
-        self._directories: dict[str, str] = {}  # As in PATH, by destination.
-        copies: dict[str, PartCopy] = {}
-        for directory in (normalize_mount(each) for each in search_path.split(":") if each.startswith("/")):
-            with suppress(ValueError):  # A loop of links hides no program.
-                destination = resolve_path(directory)
-                is_hidden = not (is_reserved_mount(destination) or is_inside(destination, *self._visible_paths))
-                if is_hidden and (names := _list_programs(directory)):
-                    self._directories[destination], copies[destination] = directory, _open_stubs(names, cache)
+        self._directories: dict[str, SearchDirectory] = {}  # By destination.
+        self._linked_directories: dict[str, SearchDirectory] = {}  # By the path of their stub link.
+        entries = defaultdict[str, dict[bytes, Entry]](lambda: {b"": Entry(b"", _DIRECTORY_MODE, 0, 0, b"")})
+        for directory in sorted(listings, key=lambda each: (each[0] == PROGRAM_VARIABLE, each)):
+            destination, link = resolve_path(directory[1]), ""
+            if directory[0] == PROGRAM_VARIABLE:
+                self._directories[destination] = directory
+            else:
+                link = _STUB_LINK_PREFIX + sha256(os.fsencode(destination)).hexdigest()[:16]
+                self._linked_directories.setdefault(link, directory)
+            _add_entries(entries[destination], listings[directory], link.encode())
+        for destination in entries:
+            _clear_mount_points(entries[destination], destination, [*entries, *self._visible_paths])
+        copies = {path: _open_stubs(list(entries[path].values()), cache) for path in sorted(entries)}
         self.copies = list(copies.values())
-        binds = tuple((os.fsdecode(copies[destination].root), destination) for destination in sorted(copies))
-        self.root = root._replace(binds=binds + root.binds)
+        binds = tuple((os.fsdecode(copy.root), destination) for destination, copy in copies.items())
+        self.root = root._replace(binds=binds + root.binds, stub_links=tuple(self._linked_directories))
+        if root.system_bind_count:
+            key = *root.system_key, *(os.stat(copy.root).st_ino for copy in self.copies)
+            self.root = self.root._replace(system_bind_count=len(binds) + root.system_bind_count, system_key=key)
 
-    def check_program(self, path: str) -> None:
-        """Raise ExecutionError if the program that a command has executed under path is a stub."""
-        with suppress(ValueError):
-            path = self._resolve_path(path) if self._directories else path
-        if (directory := self._directories.get(os.path.dirname(path))) and not is_inside(path, *self._visible_paths):
-            raise ExecutionError(
-                ErrorKind.TASK_FAILED,
-                f"the command needs {path!r}, but the directory {directory!r} of PATH is not in the sandbox; add "
-                f"{directory!r}, or the directory of its installation, to `mounts`, or remove it from PATH",
-                is_inconclusive=True,
-            )
-
-
-def _list_programs(directory: str) -> list[bytes]:
-    names = []
-    with suppress(OSError), os.scandir(os.fsencode(directory)) as entries:
-        for entry in entries:
-            report_progress()
-            names += [entry.name] if os.path.isfile(entry) and os.access(entry, os.X_OK) else []
-    return sorted(names)
+    def check_programs(self, paths: tuple[str, ...]) -> None:
+        """Raise ExecutionError if one of ProcessResult.programs is a stub or a stub link. Blocks."""
+        for path in paths:
+            if directory := self._linked_directories.get(path):
+                raise _build_error(f"a file of {directory[1]!r}", *directory)
+            with suppress(ValueError):
+                path = self._resolve_path(path)
+            directory = self._directories.get(os.path.dirname(path))
+            if directory and not is_inside(path, *self._visible_paths):
+                raise _build_error(repr(path), *directory)
 
 
-def _open_stubs(names: list[bytes], cache: TreeCache) -> PartCopy:
-    entries = [Entry(b"/" + name, stat.S_IFREG | 0o111, 0, 0, b"") for name in names]
-    listing = cache.save_object(encode_entries([Entry(b"", stat.S_IFDIR | 0o755, 0, 0, b""), *entries]))
-    part = Part(b"", b"", listing, 4096 * len(names), 0, False)
+def _build_error(subject: str, variable: str, directory: str) -> ExecutionError:
+    return ExecutionError(
+        ErrorKind.TASK_FAILED,
+        f"the command needs {subject}, but the directory {directory!r} of {variable} is not in the sandbox; add "
+        f"{directory!r}, or the directory of its installation, to `mounts`, or remove it from {variable}",
+        is_inconclusive=True,
+    )
+
+
+def _add_entries(entries: dict[bytes, Entry], listing: Listing, link: bytes) -> None:
+    """Add the stubs that entries lacks, parents first. They are programs if link is empty. A peer may be faulty."""
+    for name in sorted(listing, key=lambda name: (name.split(b"/"), name)):
+        path = b"/" + name.removesuffix(b"/")
+        parent = entries.get(get_parent(path))
+        if parent and parent.mode == _DIRECTORY_MODE and os.path.basename(path) not in (b"", b".", b".."):
+            mode = _DIRECTORY_MODE if name.endswith(b"/") else _LINK_MODE if link else _PROGRAM_MODE
+            entries.setdefault(path, Entry(path, mode, 0, 0, link if mode == _LINK_MODE else b""))
+
+
+def _clear_mount_points(entries: dict[bytes, Entry], directory: str, mount_points: list[str]) -> None:
+    """A bind would follow a link at or above its destination."""
+    for mount_point in filter(lambda path: path.startswith(f"{directory}/"), mount_points):
+        path, mode = os.fsencode(mount_point.removeprefix(directory)), _PROGRAM_MODE
+        while path:
+            if path in entries and entries[path].mode == _LINK_MODE:
+                entries[path] = Entry(path, mode, 0, 0, b"")
+            path, mode = get_parent(path), _DIRECTORY_MODE
+
+
+def _open_stubs(entries: list[Entry], cache: TreeCache) -> PartCopy:
+    part = Part(b"", b"", cache.save_object(encode_entries(entries)), ENTRY_BYTES * len(entries), 0, False)
     if not (copy := cache.find_copy(_TREE_NAME, part)):
-        cache.create_copy(_TREE_NAME, part, partial(_create_stubs, names))
+        cache.create_copy(_TREE_NAME, part, partial(_create_stubs, entries))
     if not (copy := copy or cache.find_copy(_TREE_NAME, part)):
-        raise OSError("the stubs for PATH were deleted from the cache")
+        raise OSError("the stubs of a search path were deleted from the cache")
     return copy
 
 
-def _create_stubs(names: list[bytes], root: bytes) -> int:
-    os.mkdir(root)
-    for name in names:
-        with open(root + b"/" + name, "xb") as file:
-            file.write(b"#!/bin/sh\n")
-            os.fchmod(file.fileno(), 0o111)
-        os.utime(root + b"/" + name, (0, 0))
-    os.utime(root, (0, 0))
-    return len(names) + 1
+def _create_stubs(entries: list[Entry], root: bytes) -> int:
+    for entry in entries:
+        report_progress()
+        if entry.mode == _DIRECTORY_MODE:
+            os.mkdir(root + entry.path)
+        elif entry.mode == _LINK_MODE:
+            os.symlink(entry.digest, root + entry.path)
+        else:
+            write_file(root + entry.path, entry, [_PROGRAM_CONTENT], is_checked=False)
+    for entry in entries:
+        os.utime(root + entry.path, (0, 0), follow_symlinks=False)
+    return len(entries)
