@@ -20,7 +20,10 @@ class DirectoryLister:
     def __init__(self, is_reversed: bool) -> None:
         self._is_reversed = is_reversed
         self._numbers = count()
-        self._listings: dict[int, list[bytes]] = {}  # By their first cursor, until they have been read to the end.
+        self._listings: dict[int, list[bytes]] = {}  # By their first cursor.
+        # By thread and descriptor, the first cursor of the last listing that was read to the end. seekdir may reenter it.
+        self._finished_cursors: dict[tuple[int, int], int] = {}
+        self._live_cursor_count = 0  # After the last search for exited threads.
 
     def answer_call(self, thread_id: int, call: Call) -> int | None:
         """Make a getdents for a stopped thread, and return its result, or None if the kernel must make it."""
@@ -53,11 +56,21 @@ class DirectoryLister:
             if data:
                 linux.write_memory(thread_id, call.arguments[1], bytes(data))
             else:
-                del self._listings[first_cursor]
+                self._finish_listing((thread_id, call.arguments[0] & 0xFFFF_FFFF), first_cursor)
             offset = cursor
         finally:
             os.lseek(fd, offset, os.SEEK_SET)
         return len(data)
+
+    def _finish_listing(self, reader: tuple[int, int], first_cursor: int) -> None:
+        """Delete the finished listings whose descriptor has been reused, or whose thread has exited."""
+        if (previous := self._finished_cursors.get(reader, first_cursor)) != first_cursor:
+            self._listings.pop(previous, None)
+        self._finished_cursors[reader] = first_cursor
+        if len(self._finished_cursors) > 2 * self._live_cursor_count:
+            for exited in [each for each in self._finished_cursors if not _is_alive(each[0])]:
+                self._listings.pop(self._finished_cursors.pop(exited), None)
+            self._live_cursor_count = len(self._finished_cursors)
 
     def _read_listing(self, fd: int, call_number: int) -> list[bytes]:
         os.lseek(fd, 0, os.SEEK_SET)
@@ -68,6 +81,13 @@ class DirectoryLister:
                 size = int.from_bytes(data[start + _SIZE_FIELD.start : start + _SIZE_FIELD.stop], "little")
                 entries.append(data[start : (start := start + size)])
         return sorted(entries, key=lambda entry: entry[name_offset:], reverse=self._is_reversed)
+
+
+def _is_alive(thread_id: int) -> bool:
+    with suppress(ProcessLookupError):
+        os.getpgid(thread_id)
+        return True
+    return False
 
 
 def _copy_descriptor(thread_id: int, fd: int) -> int:

@@ -120,3 +120,19 @@ def test_task_with_the_network_has_only_its_own_filters_because_another_may_down
     )
 
     assert (inherited, own) == (b"##fileformat=VCFv4.2\n##fileDate=1\n#CHROM\n", HEADER)
+
+
+@require_programs("perl")
+def test_seekdir_after_the_end_of_a_listing_skips_nothing_although_entries_were_deleted(worker):
+    script = """mkdir d; touch d/{a,b,c,d,e}; perl -e '
+        opendir(D, "d"); readdir D for 1 .. 4; $position = telldir D; () = readdir D; unlink "d/a", "d/b";
+        system("for each in `seq 200`; do ls d; done > /dev/null"); opendir(E, "d"); () = readdir E;
+        seekdir D, $position; print readdir D'"""
+
+    assert worker.read_stdout(script, filters=FILTERS) == "cde"
+
+
+def test_job_of_the_previous_release_still_has_its_filters(worker):
+    names = "command-lines cutadapt directory-order fastqc gzip multiqc picard sam tar vcf zip"
+
+    assert worker.read_outputs(WRITE_VCF % ("1", 0, "out"), filters=dict.fromkeys(names.split(), 1)) == {"out": HEADER}
