@@ -9,7 +9,7 @@ from forerun.normalize.compression import GZIP_MAGIC, compress_bgzf, compress_gz
 from forerun.normalize.cram import CRAM_MAGICS
 from forerun.normalize.edits import NormalizationError
 from forerun.normalize.indexes import INDEX_FORMATS, IndexFormat
-from forerun.normalize.offsets import INTEGER
+from forerun.normalize.offsets import INTEGER, OffsetFinder
 from forerun.normalize.relocation import Relocation
 from forerun.normalize.workspace import FORMAT_ERRORS, HEAD_BYTES, Workspace, open_content
 
@@ -49,6 +49,13 @@ def update_indexes(workspace: Workspace, relocations: dict[str, Relocation]) -> 
             for other_path in (each for each in relocations if relocations[each].kind in index_format.kinds):
                 raise build_error(workspace, path, other_path, "this index may belong to it, under another name")
     return data_paths
+
+
+def check_block_tables(workspace: Workspace, relocations: dict[str, Relocation], offsets: OffsetFinder) -> None:
+    for path, relocation in relocations.items():
+        has_moved = relocation.is_recompressed or relocation.old_end != relocation.new_end
+        if relocation.kind == "bgzf" and has_moved and (table_path := offsets.find_block_table(path)):
+            raise build_error(workspace, table_path, path, "it holds offsets of that file's compressed blocks")
 
 
 def _has_moved(workspace: Workspace, path: str) -> bool:

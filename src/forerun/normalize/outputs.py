@@ -6,7 +6,7 @@ from collections.abc import Callable, Collection, Container
 from msgspec.structs import replace
 
 from forerun.normalize.checksums import ChecksumUpdater
-from forerun.normalize.companions import update_indexes
+from forerun.normalize.companions import check_block_tables, update_indexes
 from forerun.normalize.formats import filter_file
 from forerun.normalize.offsets import OffsetFinder
 from forerun.normalize.reports import MULTIQC_JSON_NAME, MULTIQC_PARQUET_NAME
@@ -32,8 +32,9 @@ def apply_filters(
         return digest in input_digests or has_mounted_file(digest, size)
 
     limits: dict[str, set[str]] = {}  # By path, the only filters that may apply.
+    offsets = OffsetFinder(workspace)
     while True:
-        relocations, offsets = {}, OffsetFinder(workspace)
+        relocations = {}
         for path, file in workspace.originals.items():
             if not file.size or file.digest in input_digests:
                 continue
@@ -56,6 +57,7 @@ def apply_filters(
             if path in new_limits or is_input(workspace.originals[path].digest, workspace.originals[path].size):
                 new_limits[data_path] = set()
         if not any(workspace.filter_names.get(path, set()) - names for path, names in new_limits.items()):
+            check_block_tables(workspace, relocations, offsets)
             checksums.update_listings()
             return checksums.check_other_checksums()
         limits |= new_limits

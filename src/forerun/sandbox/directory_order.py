@@ -21,7 +21,7 @@ class DirectoryLister:
         self._is_reversed = is_reversed
         self._numbers = count()
         self._listings: dict[int, list[bytes]] = {}  # By their first cursor.
-        # By thread and descriptor, the first cursor of the last listing that was read to the end. seekdir may reenter it.
+        # By thread and descriptor, the first cursor of the last listing that was read to the end, for seekdir.
         self._finished_cursors: dict[tuple[int, int], int] = {}
         self._live_cursor_count = 0  # After the last search for exited threads.
 

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import pytest
 
-from forerun.normalize.compression import compress_bgzf, read_bgzf_block
+from forerun.normalize.compression import BGZF_END, compress_bgzf, compress_bgzf_block, read_bgzf_block
 from forerun.normalize.edits import NormalizationError
 from tests.unit.normalize.support import filter_files, read_tree, run_script
 
@@ -65,6 +65,15 @@ def test_offsets_into_compressed_content_stay_valid(content, compress):
     filtered = gzip.decompress(filter_files({"x.gz": compress(content), "offset": b"%d" % offset})["x.gz"])
 
     assert b"2027" not in filtered and filtered[offset:] == content[offset:]
+
+
+@pytest.mark.parametrize("shift", [0, 16], ids=["addresses", "virtual_offsets"])
+def test_table_of_compressed_blocks_that_have_moved_is_an_error(shift):
+    blocks = [compress_bgzf_block(each) for each in (HEADER % b"20270110", RECORDS, RECORDS)]
+    table = b"".join(b"rs%d\t7\t%d\n" % (index, len(b"".join(blocks[:index])) << shift) for index in (1, 2))
+
+    with pytest.raises(NormalizationError, match=r"'x.vcf.gz'.*'table'.*offsets of that file's compressed blocks"):
+        filter_files({"x.vcf.gz": b"".join(blocks) + BGZF_END, "table": table})
 
 
 def test_virtual_offsets_in_the_first_block_stay_valid():
