@@ -92,3 +92,11 @@ def test_intact_file_is_uploaded_if_an_equal_object_is_damaged(cluster, view, tm
         client.submit(write_job_file(tmp_path / "append.jsonl", [create_producer("altered")]), append="tuesday")
         client.close_job("tuesday")
         assert read_outputs(client, "tuesday")["altered"] == create_content("altered")
+
+
+def test_status_warns_of_a_lost_result_of_an_open_job(cluster, view, tmp_path):
+    with Client(cluster.directory) as client:
+        client.submit(write_job_file(tmp_path / "job.jsonl", [create_producer("lost")]), job_id="job", open=True)
+        wait_until(lambda: client.get_report("job").committed_count)
+        view.server.client.delete_object(Bucket=view.name, Key=find_keys(view, "lost")[0])
+        wait_until(lambda: any("has lost 1 of the objects" in each.text for each in client.get_status().notices))

@@ -387,3 +387,20 @@ def test_mask_of_a_paired_sample_does_not_hide_a_third(client, tmp_path):
     tasks.append(create_task("bob/somatic", "touch out # F1-2 is affected", "F1/align"))
     job_id = client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks))).job_id
     assert [entry.command for entry in client.export_group(job_id, "bob").entries] == [None]
+
+
+def test_group_export_names_no_sample_in_a_link_an_ancestor_or_the_name_of_the_job(client, tmp_path):
+    links = {"normal": "inputs/bob/align/out", "control": "inputs/unnamed/out", "tumour": "inputs/carol/align/out"}
+    tasks = [
+        *(create_task(f"{name}/align", "touch out") for name in ("bob", "carol")),
+        create_task("unnamed", "touch out", group="bob"),
+        create_task("pair/carolvsbob", "touch out", "bob/align", "carol/align"),
+        create_task("carol/call", "touch out", "bob/align", "unnamed", "carol/align", "pair/carolvsbob", links=links),
+    ]
+    job_id = client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks, name="carol and bob"))).job_id
+    entries = client.export_group(job_id, "carol", ro_crate="crate").entries
+
+    exported = "".join(path.read_text() for path in Path("crate").rglob("*") if path.is_file()).lower()
+    assert "bob" not in exported and "unnamed" not in exported
+    assert entries[-1].links == {"tumour": links["tumour"]} and "links" in entries[-1].redacted
+    assert verify_ledger("crate/ledger.jsonl", "crate/results").passed

@@ -1,11 +1,13 @@
 """Exports and backups to a bucket hash what they count, even if its size and metadata are right."""
 
 from hashlib import sha256
+from unittest.mock import AsyncMock
 
 import pytest
 
 from forerun import Client, ClusterUnavailableError, verify_ledger
 from forerun.sink.backup_archive import get_blob_path
+from forerun.sink.objects.reader import ObjectReader
 from tests.harness.objects import SIZE, BucketView, create_content, create_producer
 from tests.harness.support import TIMEOUT_S, run_forerun, write_job_file
 
@@ -37,7 +39,14 @@ def test_damage_at_rest_is_repaired_or_reported(start_cluster, s3_server, s3_buc
         assert client.backup(f"{url}//backup").copied_blob_count == 1
         assert s3_server.read_object(s3_bucket, backup_keys["a"]) == create_content("a")
 
+        with monkeypatch.context() as patch:  # A follower outlasts an outage during the search for objects to copy.
+            patch.setattr(ObjectReader, "find_objects", AsyncMock(side_effect=ClusterUnavailableError("outage")))
+            client.export_results("first", output_directory=f"{url}/followed", follow=True)
+        assert verify_ledger(tmp_path / "ledger", f"{url}/followed").passed
+
         flip_stored_bit(s3_server, s3_bucket, object_key)
+        with pytest.raises(ClusterUnavailableError, match="in the bucket is damaged"):
+            client.export_results("first", output_directory=tmp_path / "followed", follow=True)  # A loss is no outage.
         with pytest.raises(ClusterUnavailableError, match="no intact copy of 'a/output'"):
             client.export_results("first", ledger=f"{url}/new/ledger", output_directory=f"{url}/new")
         assert s3_server.list_keys(s3_bucket, "new/") == ["new/b/output"]

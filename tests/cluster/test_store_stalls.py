@@ -92,6 +92,29 @@ async def test_append_and_close_outlast_stalled_disks_of_a_majority(tmp_path, ca
 
 
 @run_async
+async def test_append_outlasts_an_outage_while_it_plans_its_reuse(tmp_path, caplog):
+    caplog.set_level(logging.INFO, "forerun.sink.pool")
+    first_path, append_path = (write_job_file(tmp_path / name, [{"id": name, "command": "true"}]) for name in "ab")
+    async with run_stores(tmp_path) as cluster:
+
+        def prepare_reuse(job_ids):
+            del client._prepare_reuse
+            cluster.signal_nodes(signal.SIGSTOP, "store-0", "store-1")
+            return client._prepare_reuse(job_ids)
+
+        with Client(cluster.config_directory) as client:
+            await asyncio.to_thread(client.submit, write_job_file(tmp_path / "c", []), job_id="earlier", open=True)
+            await asyncio.to_thread(client.submit, first_path, job_id="job", open=True)
+            client._prepare_reuse = prepare_reuse
+            client._plan_reuse = lambda job, *_: (job.compiled, None)  # It needs a scheduler.
+            call = asyncio.create_task(asyncio.to_thread(client.submit, append_path, append="job", reuse="earlier"))
+            await wait_until(lambda: call.done() or "retrying after a failure: no majority" in caplog.text)
+            cluster.signal_nodes(signal.SIGCONT, "store-0", "store-1")
+            await call
+        assert (await cluster.client.get_job("job"))[0].task_count == 2
+
+
+@run_async
 async def test_append_and_close_are_not_repeated_while_no_store_runs(tmp_path, monkeypatch):
     monkeypatch.setattr("forerun.client.status.monitor.SinkClient", partial(SinkClient, outage_timeout_s=0.1))
     monkeypatch.setattr("forerun.client.retry.MAX_OUTAGE_S", math.inf)

@@ -8,7 +8,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from subprocess import CompletedProcess
-from typing import TYPE_CHECKING, BinaryIO, Self
+from typing import TYPE_CHECKING, BinaryIO, Self, TypeVar
 
 from forerun.atomic import open_atomically
 from forerun.client.expiry import DeletedJob, check_files_kept, delete_job, delete_old_jobs
@@ -24,7 +24,7 @@ from forerun.client.reading.catalog import JobCatalog
 from forerun.client.reading.commits import iterate_commits
 from forerun.client.reading.index import JobIndex
 from forerun.client.reading.listings import follow_file_sets, read_file_sets
-from forerun.client.retry import retry_while_stores_reply
+from forerun.client.retry import repeat_while_stores_reply, retry_while_stores_reply
 from forerun.client.reuse.preview import ReusePreview
 from forerun.client.status.cluster import ClusterStatus
 from forerun.client.status.explain import Explanation, explain_task
@@ -56,6 +56,7 @@ if TYPE_CHECKING:
     from forerun.job.compile.compiler import CompiledJob, Listeners
     from forerun.job.format.schema import Order
 
+T = TypeVar("T")
 StrPath = str | os.PathLike[str]
 
 PROGRESS_INTERVAL_S = 0.5
@@ -273,6 +274,9 @@ class Client:
                     on_preview(preview)
             return compiled
 
+        def repeat(function: Callable[["CompiledJob"], T], compiled: "CompiledJob") -> T:
+            return repeat_while_stores_reply(self._loop, self._sink, function, compiled)
+
         if reuse:
             fix_mmap_threshold()
         with (appender := self._get_appender(job_id)).lock, suppress(RepeatedAppendError):
@@ -282,8 +286,8 @@ class Client:
                 if isinstance(job, PreparedJob)
                 else prepare_job(job, self.scheduler_count, None, order, appender.tail)
             )
-            self._check_requirements(prepared.compiled)
-            appender.append_tasks(record, prepared.compiled, add_reuse)
+            repeat(self._check_requirements, prepared.compiled)
+            appender.append_tasks(record, prepared.compiled, lambda each: repeat(add_reuse, each))
 
     def _get_appender(self, job_id: str) -> "Appender":
         from forerun.client.submit.appending import Appender

@@ -1,11 +1,13 @@
 """Lets a client that waits for a job, or appends to it, outlast an outage of the stores."""
 
+import time
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar, TypeVarTuple
 
-from forerun.errors import ClusterUnavailableError
+from forerun.client.loop_thread import LoopThread
+from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.sink.client import SinkClient
-from forerun.sink.pool import is_transient, retry_operation
+from forerun.sink.pool import OutageTimer, is_transient, retry_operation
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -16,7 +18,11 @@ RETRY_INTERVAL_S = 0.5
 
 async def retry_during_outage(function: Callable[[*Arguments], Awaitable[T]], *arguments: *Arguments) -> T:
     """Call function until it stops raising ClusterUnavailableError, or an outage has lasted MAX_OUTAGE_S."""
-    return await retry_operation(lambda: function(*arguments), MAX_OUTAGE_S, RETRY_INTERVAL_S)
+
+    def is_retryable(error: ClusterUnavailableError) -> bool:
+        return not (isinstance(error, BlobUnavailableError) and error.is_confirmed)
+
+    return await retry_operation(lambda: function(*arguments), MAX_OUTAGE_S, RETRY_INTERVAL_S, is_retryable)
 
 
 async def retry_while_stores_reply(
@@ -34,6 +40,23 @@ async def retry_while_stores_reply(
         return is_transient(error) and reply_counts != previous_counts
 
     return await retry_operation(lambda: function(*arguments), MAX_OUTAGE_S, RETRY_INTERVAL_S, is_retryable)
+
+
+def repeat_while_stores_reply(
+    loop: LoopThread, sink: SinkClient, function: Callable[[*Arguments], T], *arguments: *Arguments
+) -> T:
+    """Like retry_while_stores_reply, for a blocking function, which may have its own connections to the stores."""
+    timer = OutageTimer()
+    while True:
+        try:
+            return function(*arguments)
+        except ClusterUnavailableError as error:
+            is_loss = isinstance(error, BlobUnavailableError) and error.is_confirmed
+            if is_loss or timer.record_failure(error) >= MAX_OUTAGE_S:
+                raise
+            if all(each.state == "unreachable" for each in loop.run(sink.get_store_statuses())):
+                raise
+        time.sleep(RETRY_INTERVAL_S)
 
 
 def add_outage_retries(

@@ -348,6 +348,7 @@ class ErrorKind(IntEnum):
     MOUNT_CHANGED = 6  # A mount is missing, or its fingerprint changed during the execution.
     BAD_IN_PLACE_FILE = 7  # A source is unreadable here, or has changed since the submission.
     TERMINATED = 8  # The command got a SIGTERM, SIGINT or SIGHUP that the worker did not send.
+    SOURCE_UNAVAILABLE = 9  # A source has sent no byte for a while.
 
 
 class Failure(Struct, array_like=True):

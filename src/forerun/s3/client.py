@@ -17,7 +17,7 @@ from email.utils import parsedate_to_datetime
 from functools import partial
 from operator import itemgetter
 from typing import Any, NamedTuple, TypeVar
-from urllib.parse import parse_qs, quote, urlencode
+from urllib.parse import parse_qs, quote, urlencode, urlsplit
 
 import botocore.exceptions
 import botocore.session
@@ -52,6 +52,7 @@ MAX_PART_COUNT = 10_000
 _MAX_DELETED_KEYS = 1000
 
 _DEFAULT_EXPIRY_S = 3600
+_GLOBAL_HOST_PATTERN = re.compile(r"\A(https://(?:[^/]*\.)?)s3\.amazonaws\.com(?=/)")
 _DIGEST_HEADER = "x-amz-meta-sha256"
 _WRITE_ONCE_HEADER = "x-amz-meta-write-once"
 _RETRY_DELAYS_S = (0.5, 1.0)
@@ -441,9 +442,8 @@ class S3Client:
         with self._lock:
             if name not in self._buckets:
                 client = self._default_client if region == default_region else self._create_client(region_name=region)
-                url, _, query = client.generate_presigned_url("get_object", {"Bucket": name, "Key": "_"}).rpartition(
-                    "/_?"
-                )
+                example_url = client.generate_presigned_url("get_object", {"Bucket": name, "Key": "_"})
+                url, _, query = _use_regional_host(example_url, client.meta.endpoint_url).rpartition("/_?")
                 self._buckets[name] = _Bucket(client, url, parse_qs(query)["X-Amz-Credential"][0].split("/")[-3])
 
 
@@ -453,6 +453,11 @@ async def try_repeatedly(operation: Callable[[], Awaitable[T]], error_type: type
             return await operation()
         await asyncio.sleep(max_delay_s * random.random())
     return await operation()
+
+
+def _use_regional_host(url: str, endpoint_url: str) -> str:
+    """botocore presigns for the global endpoint of AWS, which does not serve the regions from after March 2019."""
+    return _GLOBAL_HOST_PATTERN.sub(lambda match: match[1] + urlsplit(endpoint_url).netloc, url)
 
 
 def _parse_listing(reply: Any) -> _Listing:

@@ -8,6 +8,7 @@ from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputEr
 
 # S3 sends these with status 400 or, during a copy, 200.
 _TRANSIENT_CODES = {"BadDigest", "IncompleteBody", "InternalError", "RequestTimeout", "ServiceUnavailable", "SlowDown"}
+_TRANSIENT_CODES |= {"KMS.ThrottlingException", "Throttling", "ThrottlingException"}
 _TRANSIENT_STATUSES = {408, 409, 429, 499, *range(500, 600)} - {501}
 _STATUS_PHRASES = {status.value: status.phrase for status in HTTPStatus}
 
@@ -17,6 +18,11 @@ class S3Error(ForerunError):
         super().__init__(message)
         self.status = status  # None without a response. Not sent over RPC.
         self.code = code  # Such as "NoSuchKey". Not sent over RPC.
+
+    @property
+    def is_signature_refused(self) -> bool:
+        """Whether the request may succeed with other credentials."""
+        return self.status == HTTPStatus.FORBIDDEN or self.code in ("ExpiredToken", "InvalidToken")
 
 
 class TransientS3Error(S3Error, ClusterUnavailableError):
@@ -51,7 +57,7 @@ def parse_response_error(description: str, status: int, body: bytes) -> S3Error:
 
 
 def build_response_error(description: str, status: int, code: str, server_message: str) -> S3Error:
-    code = code if re.fullmatch(r"[A-Za-z][A-Za-z0-9]{0,63}", code) else ""
+    code = code if re.fullmatch(r"[A-Za-z][A-Za-z0-9.]{0,63}", code) else ""
     message = f"{description}: HTTP {status} {code or _STATUS_PHRASES.get(status, '')}".rstrip()
     if code == "ExpiredToken" or (code == "AccessDenied" and "expired" in server_message):
         return ExpiredRequestError(f"{message} (the signature has expired)", status, code)

@@ -89,6 +89,12 @@ async def back_up_sink(sink: BackupSource, root: Path | BackupArchive) -> Backup
     return writer.summary
 
 
+async def copy_job(sink: BackupSource, archive: BackupArchive, job: JobRecord) -> bytes:
+    """Add the blobs of one job to archive, without an index. Return the digest of its SavedJob."""
+    async with archive.open_for_writing():
+        return await _BackupWriter(sink, archive, BackupSummary(0)).save_job(job, None)
+
+
 class _BackupWriter:
     def __init__(self, sink: BackupSource, archive: BackupArchive, summary: BackupSummary) -> None:
         self.summary = summary

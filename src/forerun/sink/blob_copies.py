@@ -2,11 +2,12 @@
 
 import tempfile
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 from forerun.blocking import run_blocking
 from forerun.concurrency import run_for_each, split_batches
-from forerun.errors import BlobUnavailableError
+from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.s3.prefix import CONCURRENT_REQUESTS, S3Prefix
 from forerun.sink.client import SinkClient
 from forerun.sink.downloads import BlobDownloader, CopyRecorder
@@ -30,7 +31,9 @@ async def copy_blobs(
     through a temporary file like the others, in batches of batch_size. A BlobUnavailableError that lists lost blobs is
     raised after the rest are written.
     """
-    names = await sink.blobs.objects.find_objects(set(digests.values())) if sink.config.bucket else {}
+    names: dict[bytes, str] = {}
+    with suppress(ClusterUnavailableError):  # download_blobs decides how long to wait for the stores.
+        names = await sink.blobs.objects.find_objects(set(digests.values())) if sink.config.bucket else {}
     remaining_paths = [path for path, digest in digests.items() if digest not in names]
     errors: list[BlobUnavailableError] = []
 

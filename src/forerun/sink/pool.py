@@ -285,6 +285,19 @@ def is_transient(error: BaseException | None) -> bool:
     return isinstance(error, ClusterUnavailableError | InternalError) and not is_final
 
 
+class OutageTimer:
+    def __init__(self) -> None:
+        self._started_at = self._failed_at = -math.inf
+
+    def record_failure(self, error: ClusterUnavailableError) -> float:
+        """Return the duration of the current outage."""
+        previous_failed_at, self._failed_at = self._failed_at, time.monotonic()
+        if self._failed_at - previous_failed_at > _MAX_FAILURE_INTERVAL_S:
+            self._started_at = self._failed_at
+            logger.info("retrying after a failure: %s", error)
+        return self._failed_at - self._started_at
+
+
 async def retry_operation(
     operation: Callable[[], Awaitable[T]],
     timeout_s: float,
@@ -292,18 +305,12 @@ async def retry_operation(
     is_retryable: Callable[[ClusterUnavailableError], bool] = lambda error: True,
 ) -> T:
     """Repeat operation while it raises ClusterUnavailableError, until one outage has lasted timeout_s."""
-    outage_started_at = failed_at = -math.inf
+    timer = OutageTimer()
     while True:
         try:
             return await operation()
         except ClusterUnavailableError as error:
-            if not is_retryable(error):
-                raise
-            previous_failed_at, failed_at = failed_at, time.monotonic()
-            if failed_at - previous_failed_at > _MAX_FAILURE_INTERVAL_S:
-                outage_started_at = failed_at
-                logger.info("retrying after a failure: %s", error)
-            if failed_at - outage_started_at >= timeout_s:
+            if not is_retryable(error) or timer.record_failure(error) >= timeout_s:
                 raise
         await asyncio.sleep(interval_s)
 

@@ -1,6 +1,7 @@
 """Loads jobs from a backup into a running cluster. It never removes a result that the cluster holds."""
 
 import asyncio
+import tempfile
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -12,7 +13,8 @@ from msgspec.structs import replace
 
 from forerun.concurrency import split_batches
 from forerun.errors import AccessDeniedError, BlobUnavailableError, InvalidInputError
-from forerun.sink.backup_archive import BackupArchive, DamagedBackupError, Index, SavedJob, identify_job
+from forerun.sink.backup import copy_job
+from forerun.sink.backup_archive import BackupArchive, DamagedBackupError, Index, JobBlobs, SavedJob, identify_job
 from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.blob_protocol import StoreFullError
 from forerun.sink.client import SinkClient
@@ -114,11 +116,7 @@ async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) 
     """Make the cluster's job extend the saved one, and return whether that needed a write."""
     saved, logs = await archive.load_logs(digest)
     job, is_written = saved.image.assignment.job, False
-    metadata, files, retained = await archive.list_job_blobs(job, logs)
-    # Only what the job refers to even after its success may enter the submission bucket, which outlasts that.
-    cuts = retained.partitions.keys() - metadata - files
-    optional = set(filter(retained.is_optional, cuts))
-    cuts = cuts - optional | await archive.select_present(optional)
+    metadata, files, cuts = await _select_blobs(archive, await archive.list_job_blobs(job, logs))
     saved_segments = {segment.digest for log in saved.segments for segment in log}
     restorer = _JobRestorer(sink, archive, saved, metadata | saved_segments, files, cuts)
     saved_version = _JobVersion(job, await list_manifest_digests(job, archive.read_blobs), logs)
@@ -145,16 +143,47 @@ async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) 
                         existing, await _select_unfreed(sink, existing, cuts), True
                     )
                 return is_written
-            if not _is_extension(saved_version, existing_version):
-                raise InvalidInputError(
-                    f"it has continued differently in this cluster, where its state is {existing.state!r}; "
-                    "to replace it with the backup's, delete it and restore again"
-                )
             replaced = existing, list(map(len, existing_logs))
+            if not _is_extension(saved_version, existing_version):
+                unexpired_version = existing_version._replace(job=replace(existing, has_expired_files=False))
+                if not _is_extension(unexpired_version, saved_version):
+                    raise InvalidInputError(
+                        f"it has continued differently in this cluster, where its state is {existing.state!r}; "
+                        "to replace it with the backup's, delete it and restore again"
+                    )
+                await _restore_deleted_files(sink, archive, replaced)
+                is_written = True
+                continue
             # The stores could not collect abandoned uploads from the bucket of the existing job.
             job = replace(job, upload_key=digest)
         await restorer.create_job(job, replaced)
         is_written = True
+
+
+async def _select_blobs(archive: BackupArchive, blobs: JobBlobs) -> tuple[set[bytes], set[bytes], set[bytes]]:
+    """Return the metadata, the files and the cuts to restore from archive."""
+    # Only what the job refers to even after its success may enter the submission bucket, which outlasts that.
+    cuts = blobs.retained.partitions.keys() - blobs.metadata - blobs.files
+    optional = set(filter(blobs.retained.is_optional, cuts))
+    return blobs.metadata, blobs.files, cuts - optional | await archive.select_present(optional)
+
+
+async def _restore_deleted_files(sink: SinkClient, archive: BackupArchive, existing: JobVersion) -> None:
+    """Replace a job that keeps only its logs, and is newer than its backup, by itself with the files of archive."""
+    with tempfile.TemporaryDirectory(prefix="forerun-") as directory:
+        copy = BackupDirectory(Path(directory))
+        saved, logs = await copy.load_logs(digest := await copy_job(sink, copy, existing[0]))
+        job = replace(saved.image.assignment.job, has_expired_files=False, upload_key=digest)
+        metadata, files, cuts = await _select_blobs(archive, await copy.list_job_blobs(job, logs))
+        kept = await copy.select_present(metadata.union(segment.digest for log in saved.segments for segment in log))
+        needed = (metadata - kept) | files | cuts
+        if missing := needed - await archive.select_present(needed):
+            raise InvalidInputError(
+                f"its files were deleted, and {archive.name} lacks {len(missing):,} that it got after this backup; "
+                "to replace it with the backup's earlier state, delete it and restore again"
+            )
+        paths = {each: copy.get_path(each) for each in kept}
+        await _JobRestorer(sink, archive, saved, metadata - kept, files, cuts, paths).create_job(job, existing)
 
 
 @dataclass
@@ -167,6 +196,7 @@ class _JobRestorer:
     metadata: set[bytes]
     files: set[bytes]
     cuts: set[bytes]
+    local_metadata: Mapping[bytes, Path] = field(default_factory=dict)  # Further blobs, which archive may lack.
 
     async def restore_lost_files(self, job: JobRecord, digests: Collection[bytes], are_retained: bool = False) -> bool:
         """Repair each file where job refers to it, in the bucket or on the stores. Return whether one was lost."""
@@ -206,6 +236,7 @@ class _JobRestorer:
             ):
                 # Unlike restore_job, this hashes what the stores kept of an earlier attempt.
                 await sink.blobs.restore_lost_blobs(draft, cuts, are_retained=True)
+                blobs |= self.local_metadata
                 await sink.restore_job(image, saved.segments, blobs, replaced, cuts, upload, staged_digests)
 
 

@@ -96,7 +96,8 @@ class SourceSigner:
                 known = _NamedUrls(b"", [], frozenset())
             manifests = map(MANIFEST_FORMAT.decode, await self._read_blobs(digests[len(known.manifest_digests) :]))
             blobs = await self._read_blobs([each.source_urls_digest for each in manifests if each.source_urls_digest])
-            urls = known.urls.union(*map(SOURCE_URLS_FORMAT.decode, blobs))
+            typed_urls = (url for blob in blobs for url in SOURCE_URLS_FORMAT.decode(blob))
+            urls = known.urls.union(f"{url}/" if url.count("/") == 2 else url for url in typed_urls)  # s3://BUCKET
             self._urls[key] = _NamedUrls(job.appends_digest, digests, urls)
             return urls
 

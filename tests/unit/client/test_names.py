@@ -19,7 +19,6 @@ from forerun.client.groups.names import NameTable, OtherNames
 def test_other_groups_are_recognized_as_whole_words(text, expected):
     names = OtherNames(["samples/P1-tumor"], NameTable(["samples/P1", "samples/O'Neil 2", "samples/NA 12878"]))
     assert names.mask_text(text) == expected
-    assert names.occur_in(text) == (text != expected)
 
 
 @pytest.mark.parametrize("name", ["NA12878", "alice", "1234", "7", "B", "NA 12878"])
@@ -49,7 +48,7 @@ def test_name_is_recognized_in_every_encoding(text):
 def test_name_that_differs_from_the_own_only_in_punctuation_or_case_is_recognized(own, other):
     names = OtherNames([f"samples/{own}"], NameTable([f"samples/{own}", f"samples/{other}", "samples/third"]))
 
-    assert names.may_occur_in(f"echo {own} {other} affected") and names.occur_in(f"checks/{other}")
+    assert names.may_occur_in(f"echo {own} {other} affected") and names.may_occur_in(f"checks/{other}")
     assert names.may_occur_in(f"echo {own.upper().replace(' ', '.').replace('-', '_').replace('X', 'x')}")
-    assert not names.may_occur_in(f"cat samples/{own}/out") and not names.occur_in(f"checks/{own}")
+    assert not names.may_occur_in(f"cat samples/{own}/out") and not names.may_occur_in(f"checks/{own}")
     assert names.mask_text(f"{own} third {other}").rstrip("_") == f"{own} <other> <other>"

@@ -7,8 +7,8 @@ from hashlib import sha256
 
 import pytest
 
-from forerun.s3.client import MIN_PART_BYTES, S3Client
-from forerun.s3.errors import ExpiredRequestError, PermanentS3Error, TransientS3Error
+from forerun.s3.client import MIN_PART_BYTES, S3Client, _use_regional_host
+from forerun.s3.errors import ExpiredRequestError, PermanentS3Error, TransientS3Error, build_response_error
 from forerun.s3.locations import ObjectPart, S3Location
 from forerun.s3.prefix import S3Prefix
 from forerun.store.maintenance.retries import ErrorLog
@@ -115,6 +115,23 @@ def test_expired_credentials_fail_only_their_requests(s3_bucket, monkeypatch):
     for call in expired_client.check_bucket(location), expired_client.presign_get(location):
         with pytest.raises(ExpiredRequestError, match="credentials have expired"):
             run(call)
+
+
+@pytest.mark.parametrize(
+    ("url", "expected_url"),
+    [
+        ("https://runs.s3.amazonaws.com/key", "https://runs.regional.test/key"),
+        ("https://s3.amazonaws.com/my.runs/key", "https://regional.test/my.runs/key"),
+        ("https://other.test/s3.amazonaws.com/key", "https://other.test/s3.amazonaws.com/key"),
+    ],
+)
+def test_global_host_of_a_signed_url_is_replaced(url, expected_url):
+    assert _use_regional_host(url, "https://regional.test") == expected_url
+
+
+@pytest.mark.parametrize("code", ["KMS.ThrottlingException", "ThrottlingException"])
+def test_throttled_key_service_is_transient(code):
+    assert isinstance(build_response_error("cannot read", 400, code, ""), TransientS3Error)
 
 
 def test_unforeseen_exception_does_not_end_the_maintenance():

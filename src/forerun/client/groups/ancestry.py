@@ -1,6 +1,7 @@
 """The ledger of one group and its ancestry, in which other groups appear only as digests. See docs/provenance.md."""
 
 import re
+from collections.abc import Iterable
 from dataclasses import dataclass
 from graphlib import TopologicalSorter
 from hashlib import sha256
@@ -26,6 +27,7 @@ class GroupLedger:
     published_files: dict[str, list[OutputFile]]  # Of the group's own tasks, by task id.
     uncommitted_count: int  # Of the group's own tasks.
     is_open: bool = False  # The group may get further tasks.
+    job_name: str | None = None  # None if it may name another group.
 
     @property
     def is_released(self) -> bool:
@@ -77,11 +79,12 @@ async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
                 third_names = OtherNames([group, *names.ids[members], *aliases, *paired_groups[task]], name_table)
                 shown.command = None if third_names.may_occur_in(shown.command) else shown.command
             _mask_command(shown, aliases, OtherNames([group], NameTable(paired_groups[task])), unrelated_names)
-            _redact_own_task(shown, unrelated_names)
+            _redact_own_task(shown, unrelated_names, aliases)
         if entry.group == group and entry.published:
             published_files[entry.id] = files
         entries.append(_record_redactions(shown, entry, scope))
-    return GroupLedger(group, entries, published_files, len(set(members) - committed), is_open)
+    job_name = None if unrelated_names.may_occur_in(job.name) else job.name
+    return GroupLedger(group, entries, published_files, len(set(members) - committed), is_open, job_name)
 
 
 async def _collect_ancestry(index: JobIndex, members: list[int], other_names: OtherNames) -> dict[int, list[int]]:
@@ -97,7 +100,7 @@ async def _collect_ancestry(index: JobIndex, members: list[int], other_names: Ot
         frontier = {
             task
             for task in candidates
-            if task not in inputs and names.groups[task] is None and not other_names.occur_in(names.ids[task])
+            if task not in inputs and names.groups[task] is None and not other_names.may_occur_in(names.ids[task])
         }
     return inputs
 
@@ -121,8 +124,14 @@ def _redact_shared_task(entry: LedgerEntry, other_names: OtherNames, is_mixed: b
         entry.command = entry.external_files = entry.links = None
 
 
-def _redact_own_task(entry: LedgerEntry, other_names: OtherNames) -> None:
-    """Remove the paths that name another group."""
+def _redact_own_task(entry: LedgerEntry, other_names: OtherNames, hidden_ids: Iterable[str]) -> None:
+    """Remove the paths that name another group, and the links to hidden inputs."""
+    hidden_paths = [f"{INPUTS_DIRECTORY}/{each}/" for each in hidden_ids]
+
+    def is_foreign_path(path: str) -> bool:
+        return other_names.may_occur_in(path) or any(each in f"{path}/" for each in hidden_paths)
+
+    entry.links = dict(link for link in (entry.links or {}).items() if not any(map(is_foreign_path, link))) or None
     sources = {}
     for index, (name, file) in enumerate((entry.external_files or {}).items()):
         is_foreign = any(map(other_names.may_occur_in, (name, file.path or "")))
@@ -151,6 +160,7 @@ def _mask_tools(entry: LedgerEntry, other_names: OtherNames) -> None:
         },
         programs={word: each for word, each in entry.tools.programs.items() if not other_names.may_occur_in(each.path)},
         image_tag=None if other_names.may_occur_in(entry.tools.image_tag or "") else entry.tools.image_tag,
+        entrypoint=[] if any(map(other_names.may_occur_in, entry.tools.entrypoint)) else entry.tools.entrypoint,
         environment=[name for name in entry.tools.environment if not other_names.may_occur_in(name)],
     )
 

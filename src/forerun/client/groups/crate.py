@@ -80,7 +80,7 @@ class _CrateGraph:
             WORKFLOW_NAME,
             ["File", "SoftwareSourceCode", "ComputationalWorkflow"],
             workflow_data,
-            name=job.name,
+            name=job.id if content.job_name is None else content.job_name,
             version=job.content_digest.hex(),
             programmingLanguage=self._add_entity(
                 "#forerun", "ComputerLanguage", name="forerun", version=version("forerun"), url=readme

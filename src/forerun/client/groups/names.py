@@ -49,11 +49,8 @@ class OtherNames:
         }
         self._homonyms = OtherNames([], NameTable(self._is_own_by_homonym)) if self._is_own_by_homonym else None
 
-    def occur_in(self, text: str) -> bool:
-        return self.mask_text(text) != text
-
     def may_occur_in(self, text: str) -> bool:
-        """Like occur_in, but also inside a word, and with escape sequences as text, as separators and decoded."""
+        """Finds a name also inside a word, and with escape sequences as text, as separators and decoded."""
         if self._homonyms and self._homonyms.may_occur_in(self._blank_own_homonyms(text)):
             return True
         readings = {text, _ESCAPE.sub(" ", text), _ESCAPE.sub(" ", _decode_escapes(text))}

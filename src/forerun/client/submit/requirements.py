@@ -6,7 +6,7 @@ from contextlib import closing
 
 from forerun.cluster.options import ClusterSize
 from forerun.config import ClusterConfig
-from forerun.errors import ForerunError, InvalidInputError
+from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.gpus import resolve_worker_resources
 from forerun.job.compile.compiler import CompiledJob
 from forerun.job.format.spec import decode_settings
@@ -15,7 +15,7 @@ from forerun.messages.sources import CheckSources
 from forerun.messages.status import WorkerStatus
 from forerun.resources import GPU
 from forerun.s3.locations import parse_location
-from forerun.sink.pool import StorePool
+from forerun.sink.pool import StoreLink, StorePool
 
 
 def check_local_requirements(job: CompiledJob, size: ClusterSize) -> None:
@@ -53,10 +53,21 @@ def check_image_architectures(job: CompiledJob) -> None:
 
 
 async def check_source_access(config: ClusterConfig, urls: list[str]) -> None:
-    """Raise InvalidInputError unless the stores reach one of urls in each bucket."""
+    """Raise InvalidInputError unless a majority of stores reaches one of urls in each bucket."""
     request = CheckSources(list({parse_location(url).bucket: url for url in urls}.values()))
+    refusals: list[InvalidInputError] = []
+
+    async def check_on_store(link: StoreLink) -> None:
+        try:
+            await link.call(request, type(None))
+        except InvalidInputError as error:  # Only its own key may be wrong.
+            refusals.append(error)
+            if len(refusals) > len(stores.links) - stores.majority:
+                raise
+            raise ClusterUnavailableError(str(error)) from None
+
     with closing(StorePool(config)) as stores:
-        await stores.run_on_majority(lambda link: link.client.call(request, type(None), None))
+        await stores.run_on_majority(check_on_store)
 
 
 def check_local_confinement(job: CompiledJob, list_workers: Callable[[], list[WorkerStatus]]) -> None:

@@ -278,7 +278,7 @@ class FailureHandler:
                 return
         if is_repeated:
             # The message of an error on unverified inputs may quote unverified bytes.
-            is_quotable = not is_speculative or kind is ErrorKind.INPUT_UNAVAILABLE
+            is_quotable = not is_speculative or kind in (ErrorKind.INPUT_UNAVAILABLE, ErrorKind.SOURCE_UNAVAILABLE)
             cause = failure.message.partition("\n")[0][:MAX_REASON_LENGTH] if is_quotable else "on unverified inputs"
             history.record_stall(f"it keeps failing on {site.worker} ({cause}), and needs another failure domain")
         self._reissue_execution(attempt, role)

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from http import HTTPStatus
 
 from forerun.concurrency import run_for_each
-from forerun.s3.errors import TransientS3Error
+from forerun.s3.errors import S3Error, TransientS3Error
 from forerun.s3.locations import PresignedRequest
 from forerun.s3.transfer import download_range, upload_chunks
 from forerun.sink.objects.names import OBJECT_CHUNK_BYTES, list_chunk_ranges
@@ -56,8 +56,12 @@ async def read_chunks(
     outage_timeout_s: float,
     sign_again: Callable[[], Awaitable[Sequence[PresignedRequest]]] | None = None,
     offset: int = 0,
+    record_failure: Callable[[S3Error], bool] = lambda error: False,
 ) -> None:
-    """Call consume, in a thread, with each byte from offset once and in order. Raises S3Error."""
+    """Call consume, in a thread, with each byte from offset once and in order. Raises S3Error.
+
+    record_failure returns whether sign_again can overcome an error, as in RequestSigner.
+    """
     outage = None
 
     def consume_and_count(data: memoryview) -> None:
@@ -70,10 +74,13 @@ async def read_chunks(
         byte_count = min(OBJECT_CHUNK_BYTES - chunk_offset, size - offset)
         try:
             await download_range(requests[index], chunk_offset, byte_count, consume_and_count)
-        except TransientS3Error:
-            if outage is None or outage[0] != offset:
-                outage = offset, time.monotonic()
-            elif time.monotonic() - outage[1] >= outage_timeout_s:
-                raise
-            await wait_before_retry(outage[1])
+        except S3Error as error:
+            if not record_failure(error):
+                if not isinstance(error, TransientS3Error):
+                    raise
+                if outage is None or outage[0] != offset:
+                    outage = offset, time.monotonic()
+                elif time.monotonic() - outage[1] >= outage_timeout_s:
+                    raise
+                await wait_before_retry(outage[1])
             requests = await sign_again() if sign_again else requests

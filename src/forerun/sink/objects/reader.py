@@ -3,7 +3,6 @@
 import errno
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -17,7 +16,7 @@ from forerun.blocking import read_chunks as read_file_chunks
 from forerun.concurrency import call_concurrently, split_batches
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.rpc import InternalError
-from forerun.s3.errors import ObjectNotFoundError, PreconditionFailedError, S3Error, TransientS3Error
+from forerun.s3.errors import ObjectNotFoundError, PreconditionFailedError, S3Error
 from forerun.s3.locations import PresignedRequest
 from forerun.s3.transfer import save_objects
 from forerun.sink.objects.chunks import read_chunks
@@ -48,18 +47,28 @@ class ObjectReader:
         """Return the name of an object for each digest that has one. The others are on the stores, or lost."""
         names: dict[bytes, str] = {}
         for batch in split_batches(digests, MAX_BATCH_BLOBS):
-            names |= await self._call_any_store(FindObjects(batch), dict[bytes, str])
+            names |= (await self._call_any_store(FindObjects(batch), dict[bytes, str]))[1]
         return names
-
-    async def sign_reads(self, name: str) -> list[PresignedRequest]:
-        requests: list[PresignedRequest] = await self._call_any_store(SignReads(name), list[PresignedRequest])
-        return requests
 
     async def read_object(self, name: str, consume: Callable[[memoryview], object], offset: int = 0) -> None:
         """Call consume, in a thread, with the unchecked bytes in order. Raises BlobUnavailableError if one is gone."""
-        (_, digest, size), sign_reads = parse_name(name), partial(self.sign_reads, name)
+        (_, digest, size), signer, refusal_count = parse_name(name), "", 0
+
+        async def sign_reads() -> Sequence[PresignedRequest]:
+            nonlocal signer
+            signer, requests = await self._call_any_store(SignReads(name), list[PresignedRequest])
+            return list(requests)
+
+        def record_failure(error: S3Error) -> bool:
+            nonlocal refusal_count
+            if error.is_signature_refused:
+                self._client.demote_source(signer)
+                refusal_count += 1
+            return error.is_signature_refused and refusal_count < len(self._list_stores())
+
         with _translate_errors(digest):
-            await read_chunks(await sign_reads(), size, consume, self._outage_timeout_s, sign_reads, offset)
+            requests = await sign_reads()
+            await read_chunks(requests, size, consume, self._outage_timeout_s, sign_reads, offset, record_failure)
 
     async def hash_object(self, name: str) -> bytes:
         hasher = sha256()
@@ -154,8 +163,9 @@ class ObjectReader:
 
         await run_disk_io(create_file)
         chunk_sizes = [chunk_size for _, chunk_size in list_chunk_ranges(size)]
-        with _translate_errors(digest), suppress(TransientS3Error):
-            return await save_objects(list(zip(await self.sign_reads(name), chunk_sizes, strict=True)), path) == digest
+        _, requests = await self._call_any_store(SignReads(name), list[PresignedRequest])
+        with suppress(S3Error):
+            return await save_objects(list(zip(requests, chunk_sizes, strict=True)), path) == digest
         return await self.write_file(name, path)
 
     async def _fetch_objects(
@@ -190,12 +200,14 @@ class ObjectReader:
     def _rank_stores(self) -> list[str]:
         return self._client.rank_sources(self._list_stores())
 
-    async def _call_any_store(self, request: Struct, reply_type: Any) -> Any:
-        async def call_each_store() -> Any:
+    async def _call_any_store(self, request: Struct, reply_type: Any) -> tuple[str, Any]:
+        """Return the address of the store that has answered, and its reply."""
+
+        async def call_each_store() -> tuple[str, Any]:
             errors = []
             for address in self._rank_stores():
                 try:
-                    return await self._client.call_server(address, request, reply_type)
+                    return address, await self._client.call_server(address, request, reply_type)
                 except (ClusterUnavailableError, InternalError) as error:
                     self._client.demote_source(address)
                     errors.append(str(error))

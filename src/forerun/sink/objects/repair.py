@@ -15,8 +15,9 @@ from forerun.s3.transfer import read_file_range
 from forerun.sink.objects.names import list_chunk_ranges, parse_name
 from forerun.sink.objects.protocol import BucketUnavailableError, ListJobObjects, SignRepair
 from forerun.sink.objects.reader import ObjectReader
-from forerun.sink.objects.submission import write_object
+from forerun.sink.objects.submission import SignedWrites, write_object
 from forerun.sink.pool import StorePool
+from forerun.sink.signer import RequestSigner
 
 _CONCURRENT_OBJECTS = 16
 
@@ -52,10 +53,10 @@ class ObjectRepairer:
         async def repair_object(name: str) -> None:
             request = SignRepair(name, await run_blocking(_hash_chunks, name, paths[name]))
 
-            async def sign_repair() -> tuple[str, list[PresignedRequest]]:
-                return name, await self._pool.call_any(request, list[PresignedRequest])
+            async def sign_repair(signer: RequestSigner) -> SignedWrites:
+                return name, await signer.sign_requests(request, list[PresignedRequest])
 
-            await write_object(self._reader, sign_repair, paths[name], self._outage_timeout_s)
+            await write_object(self._pool, self._reader, sign_repair, paths[name], self._outage_timeout_s)
 
         await run_for_each(repair_object, paths, _CONCURRENT_OBJECTS)
 

@@ -12,7 +12,7 @@ from forerun.blobs.protocol import MAX_BATCH_BLOBS
 from forerun.blocking import run_blocking
 from forerun.concurrency import run_for_each, split_batches
 from forerun.errors import BlobUnavailableError, InvalidInputError
-from forerun.s3.errors import PermanentS3Error, TransientS3Error
+from forerun.s3.errors import S3Error, TransientS3Error
 from forerun.s3.locations import PresignedRequest
 from forerun.s3.transfer import read_file_range
 from forerun.sink.objects.chunks import wait_before_retry, write_chunks
@@ -28,7 +28,10 @@ from forerun.sink.objects.protocol import (
 from forerun.sink.objects.reader import ObjectReader
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord, SubmittedObjects
+from forerun.sink.signer import RequestSigner
 from forerun.sink.uploads import hold_request
+
+SignedWrites = tuple[str, list[PresignedRequest]]  # The name of an object, and a request for each chunk.
 
 _CONCURRENT_FILES = 16
 _CONCURRENT_SHARE_REQUESTS = 4
@@ -118,22 +121,24 @@ class ObjectUpload:
     async def _upload_file(self, digest: bytes, path: Path, size: int) -> str:
         """The client reads the object back itself, because a cluster need not have a worker yet."""
 
-        async def sign_upload() -> tuple[str, list[PresignedRequest]]:
-            return await self._pool.call_any(SignUpload(self.owner, digest, size), tuple[str, list[PresignedRequest]])
+        async def sign_upload(signer: RequestSigner) -> SignedWrites:
+            name, requests = await signer.sign_requests(SignUpload(self.owner, digest, size), SignedWrites)
+            return name, requests
 
-        return await write_object(self._reader, sign_upload, path, self._outage_timeout_s)
+        return await write_object(self._pool, self._reader, sign_upload, path, self._outage_timeout_s)
 
 
 async def write_object(
+    pool: StorePool,
     reader: ObjectReader,
-    sign_writes: Callable[[], Awaitable[tuple[str, list[PresignedRequest]]]],
+    sign_writes: Callable[[RequestSigner], Awaitable[SignedWrites]],
     path: Path,
     outage_timeout_s: float,
 ) -> str:
-    """Upload the file at path until it is read back intact. sign_writes returns the name and requests of each try."""
-    outage_started_at, try_count = None, 0
+    """Upload the file at path until it is read back intact, and return its name. sign_writes is called for each try."""
+    outage_started_at, try_count, signer = None, 0, RequestSigner(pool)
     while True:
-        name, requests = await sign_writes()
+        name, requests = await sign_writes(signer)
         _, digest, size = parse_name(name)
         try:
             await write_chunks(requests, size, partial(read_file_range, path))
@@ -141,11 +146,13 @@ async def write_object(
                 return name
             await _check_file(digest, path)
             failure = f"the bucket returned other bytes than those of {path} for {requests[0].name}"
-        except (TransientS3Error, BlobUnavailableError) as error:
+        except BlobUnavailableError as error:
             failure = str(error)
-        except PermanentS3Error:
-            await _check_file(digest, path)
-            raise
+        except S3Error as error:
+            if not (signer.record_failure(error) or isinstance(error, TransientS3Error)):
+                await _check_file(digest, path)
+                raise
+            failure = str(error)
         outage_started_at, try_count = outage_started_at or time.monotonic(), try_count + 1
         if try_count >= _MIN_TRY_COUNT and time.monotonic() - outage_started_at >= outage_timeout_s:
             raise BucketUnavailableError(failure)

@@ -5,7 +5,7 @@ import logging
 import math
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, NamedTuple, NoReturn
@@ -50,6 +50,7 @@ class _Schedule:
     due_at: float = -math.inf
     unheld_since: float | None = None
     lost_count: int = 0
+    absent_names: Set[str] = frozenset()  # Of a running job: those in its log that the last listing lacked.
     is_reported: bool = False  # As belonging to no job.
 
 
@@ -142,10 +143,9 @@ class Sweeper:
             names = await self._confirm_garbage(owner, batch, has_checkpoints)
             await self._bucket.delete_chunks((name, index) for name in names for index in chunks[name])
             self.deleted_count += len(names)
-        if job and job.state == "running" and not (is_upload or schedule.state.deletion_revision):
-            return True
-        await self._report_losses(schedule, permanent_names, chunks)
-        return False
+        is_active = bool(job and job.state == "running" and not (is_upload or schedule.state.deletion_revision))
+        await self._report_losses(schedule, permanent_names, chunks, is_active)
+        return is_active
 
     async def _confirm_garbage(self, owner: str, names: list[str], has_checkpoints: bool) -> set[str]:
         """One store's memory error must not delete the only copy of a result."""
@@ -172,12 +172,14 @@ class Sweeper:
         return now - (schedule.unheld_since or now) >= ABANDONED_UPLOAD_TIMEOUT_S
 
     async def _report_losses(
-        self, schedule: _Schedule, names: Iterable[str], chunks: Mapping[str, Collection[str]]
+        self, schedule: _Schedule, names: Iterable[str], chunks: Mapping[str, Collection[str]], is_active: bool
     ) -> None:
         def is_absent(name: str) -> bool:
             return len(chunks.get(name, ())) < len(list_chunk_ranges(parse_name(name).size))
 
         absent = await asyncio.to_thread(list, filter(is_absent, names))
+        if is_active:  # Its log may name objects that were written after this listing, but not after the next.
+            absent, schedule.absent_names = [each for each in absent if each in schedule.absent_names], set(absent)
         if absent and await self._bucket.has_object(absent[0]):  # It was written after the listing.
             absent = []
         if absent and len(absent) != schedule.lost_count:

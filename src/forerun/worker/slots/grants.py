@@ -22,6 +22,7 @@ from forerun.worker.slots.units import UnitTable
 GRANT_TIMEOUT_S = 0.5  # The demands of a scheduler that leaves a grant unanswered for this long are skipped.
 CHECK_INTERVAL_S = MIN_HORIZON_S  # The schedulers without a demand learn of a change within this time.
 MIN_HOLD_S = 0.1  # Covers the round trip from an execution's end to its consumer's Dispatch.
+STALLED_JOB_DELAY_S = 60.0  # After one of its sources has stalled, the demands of a job go last for this long.
 MAX_BYPASS_COUNT = 8  # Consecutive grants that may go to a wider demand of the same job than the first that fits.
 
 _LAST_LEVEL = 1 << 62, True
@@ -102,6 +103,7 @@ class GrantTable:
         self._virtual_time_s = 0.0
         self._reserved_since: dict[int, float] = {}  # By job key.
         self._holds: dict[int, _Hold] = {}  # By job key.
+        self._stalled_until: dict[int, float] = {}  # By job key.
 
     def add_scheduler(self, scheduler: str) -> None:
         """A Hello counts as a Grant of the whole worker."""
@@ -151,6 +153,11 @@ class GrantTable:
         self._service_s[job_key] = self._get_service_s(job_key) + dispatch.cpus * excess_s
         self._lapse_counts.clear()
         self._has_changed = True
+
+    def record_stalled_source(self, job_key: int, now: float) -> None:
+        """Keep a job whose executions only wait from taking the slots that other jobs could use."""
+        self._stalled_until = {key: until for key, until in self._stalled_until.items() if until > now}
+        self._stalled_until[job_key], self._has_changed = now + STALLED_JOB_DELAY_S, True
 
     def hold_capacity(self, dispatch: Dispatch, now: float) -> None:
         """Keep what an urgent execution has just left for the next one of its job."""
@@ -339,7 +346,7 @@ class GrantTable:
         count_declines, get_service_s = self._count_declines, self._get_service_s
         ranked = sorted(
             (
-                count_declines(key),
+                count_declines(key) + (self._stalled_until.get(key.partition_key.job_key, now) > now),
                 key.rank,
                 get_service_s(key.partition_key.job_key),
                 lead,

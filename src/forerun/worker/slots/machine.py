@@ -28,6 +28,7 @@ from forerun.messages.worker import (
     DropHolds,
     EndedGenerations,
     EndedJobs,
+    ErrorKind,
     ForgetPartition,
     FromWorker,
     GenerationConflict,
@@ -532,6 +533,8 @@ class WorkerSlots:
     def fail_execution(self, execution: AcceptedExecution, error: ExecutionError) -> None:
         if not execution.is_dropped:
             execution.set_failure(error)
+            if error.kind is ErrorKind.SOURCE_UNAVAILABLE:
+                self._grants.record_stalled_source(execution.dispatch.partition_key.job_key, self._effects.get_time())
             self._end_execution(execution, self._effects.get_time())
 
     def release_slot(self, execution: AcceptedExecution) -> None:

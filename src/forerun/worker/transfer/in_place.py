@@ -1,5 +1,6 @@
 """Reads in-place files from a shared filesystem."""
 
+import errno
 import os
 import stat
 from collections.abc import Callable, Iterator
@@ -16,10 +17,16 @@ from forerun.worker.cache.blob_files import BlobFiles
 from forerun.worker.command.files import drop_cached_pages
 from forerun.worker.request import ExecutionError
 
+# The filesystem has answered for the path. Any other error, such as EIO, ESTALE or ENOTCONN, may be its outage.
+_PATH_ERRORS = FileNotFoundError, IsADirectoryError, NotADirectoryError, PermissionError
+_PATH_ERRNOS = errno.ELOOP, errno.ENAMETOOLONG, errno.ENXIO
 
-def read_in_place_file(file: ExternalFile, version: str | None, private_paths: list[Path]) -> Iterator[bytes]:
-    """Yield the content within a run_blocking call. Raises ExecutionError unless it had version from start to end."""
-    return _read_chunks(file, _resolve_path(file, private_paths), version)
+
+def read_in_place_file(
+    file: ExternalFile, version: str | None, private_paths: list[Path], offset: int = 0
+) -> Iterator[bytes]:
+    """Yield the content from offset. Blocks. Raises ExecutionError unless the file had version from start to end."""
+    return _read_chunks(file, _resolve_path(file, private_paths), version, offset)
 
 
 def copy_in_place_files(
@@ -60,7 +67,7 @@ def _resolve_path(file: ExternalFile, private_paths: list[Path]) -> Path:
     return real_path
 
 
-def _read_chunks(file: ExternalFile, path: Path, version: str | None) -> Iterator[bytes]:
+def _read_chunks(file: ExternalFile, path: Path, version: str | None, offset: int) -> Iterator[bytes]:
     def check_status(status: os.stat_result, size: int) -> None:
         has_size = stat.S_ISREG(status.st_mode) and status.st_size == size == file.size
         if not has_size or version not in (None, format_file_version(status)):
@@ -69,7 +76,7 @@ def _read_chunks(file: ExternalFile, path: Path, version: str | None) -> Iterato
     try:
         with open(path, "rb", buffering=0, opener=lambda name, flags: os.open(name, flags | os.O_NONBLOCK)) as source:
             check_status(os.fstat(source.fileno()), file.size)
-            size = 0
+            size = source.seek(offset)
             while size <= file.size and (chunk := source.read(min(file.size + 1, CHUNK_BYTES))):
                 raise_if_cancelled()
                 size += len(chunk)
@@ -77,7 +84,9 @@ def _read_chunks(file: ExternalFile, path: Path, version: str | None) -> Iterato
             check_status(os.fstat(source.fileno()), size)
     except OSError as error:
         reason = f"cannot read in-place file {file.shared_path!r}: {error.strerror}"
-        raise ExecutionError(ErrorKind.BAD_IN_PLACE_FILE, reason) from error
+        is_definite = isinstance(error, _PATH_ERRORS) or error.errno in _PATH_ERRNOS
+        kind = ErrorKind.BAD_IN_PLACE_FILE if is_definite else ErrorKind.INPUT_UNAVAILABLE
+        raise ExecutionError(kind, reason) from error
 
 
 def _build_change_error(file: ExternalFile, version: str | None) -> ExecutionError:

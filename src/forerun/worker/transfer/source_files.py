@@ -1,35 +1,39 @@
 """Reads the files of sources from a shared filesystem or from S3, and hashes them in the same pass."""
 
 import asyncio
-import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
-from forerun.blobs.files import PartialFile, run_disk_io
-from forerun.blocking import run_blocking
+from forerun.blobs.files import PartialFile
+from forerun.blocking import ThreadPool, run_blocking, wait_for_completion
 from forerun.concurrency import call_concurrently
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, ForerunError
 from forerun.job.format.spec import ExternalFile
 from forerun.job.format.versions import parse_object_version
+from forerun.lru import LruCache
 from forerun.messages.sources import SignSources
 from forerun.messages.worker import ErrorKind
-from forerun.s3.errors import PreconditionFailedError
+from forerun.s3.errors import PreconditionFailedError, S3Error
 from forerun.s3.locations import PresignedRequest, is_url
 from forerun.s3.transfer import download_range
 from forerun.sink.pool import StorePool
+from forerun.sink.signer import RequestSigner
 from forerun.worker.request import ExecutionError
 from forerun.worker.transfer.in_place import read_in_place_file
+from forerun.worker.transfer.source_stalls import SourceRead, StallMonitor
 
-OUTAGE_TIMEOUT_S = 20.0  # Without a byte for this long, the execution moves to another worker, and uses no retry.
 _FIRST_RETRY_DELAY_S = 0.1
 _MAX_RETRY_DELAY_S = 4.0
 _MAX_BATCH_FILE_COUNT = 64
 _MAX_BATCH_BYTES = 8 << 20
 _CONCURRENT_OBJECT_BATCH_COUNT = 32  # Each waits a round trip for each object.
 _CONCURRENT_FILE_BATCH_COUNT = 4  # With small files, more threads only contend for the GIL.
+_MAX_MONITORED_JOBS = 1024
+_THREAD_POOL = ThreadPool("source-read")  # A hung filesystem must not take the threads of other work.
 
 # Takes over the temporary file of each digest.
 InstallFiles = Callable[[dict[bytes, Path]], Awaitable[None]]
@@ -39,6 +43,9 @@ SignObjects = Callable[[SignSources], Awaitable[list[PresignedRequest]]]
 class SourceFile(NamedTuple):
     file: ExternalFile
     version: str
+
+
+_Pair = tuple[SourceFile, PartialFile]
 
 
 class _Hash(PartialFile):
@@ -67,7 +74,8 @@ class SourceFileReader:
         """No in-place file may lie in private_paths."""
         self._private_paths = [path.resolve() for path in private_paths]
         self._stores = StorePool(config)
-        self.sign_objects: SignObjects = lambda request: self._stores.call_any(request, list[PresignedRequest])
+        self._monitors = LruCache[int, StallMonitor](_MAX_MONITORED_JOBS)  # By job key.
+        self.sign_objects: SignObjects | None = None  # Replaces the stores.
 
     async def hash_files(self, job_key: int, files: Sequence[SourceFile]) -> list[bytes]:
         """Return the digest of each of files, or raise ExecutionError."""
@@ -107,36 +115,65 @@ class SourceFileReader:
         self._stores.close()
 
     async def _read_batch(self, job_key: int, files: Sequence[SourceFile], copies: Sequence[PartialFile]) -> None:
-        def read_in_place_files() -> None:
-            for (file, version), copy in pairs:
-                if not file.size:
-                    copy.append_chunk(b"")
-                for chunk in () if _is_object(file) else read_in_place_file(file, version, self._private_paths):
-                    copy.append_chunk(chunk)
-
+        if (monitor := self._monitors.get(job_key)) is None:
+            monitor = self._monitors[job_key] = StallMonitor()
         pairs = list(zip(files, copies, strict=True))
-        await run_disk_io(read_in_place_files)
-        if objects := [pair for pair in pairs if _is_object(pair[0].file)]:
-            await self._read_objects(job_key, objects)
+        await monitor.run_read(str(files[0].file.shared_path), partial(self._read_files, job_key, pairs))
 
-    async def _read_objects(self, job_key: int, objects: list[tuple[SourceFile, PartialFile]]) -> None:
-        """Continue after each transient error where it occurred, with new signatures."""
-        delay_s, progress, deadline = _FIRST_RETRY_DELAY_S, None, 0.0
+    async def _read_files(self, job_key: int, pairs: list[_Pair], read: SourceRead) -> None:
+        """Continue after each transient error where it occurred, until read is stopped."""
+        objects = [pair for pair in pairs if _is_object(pair[0].file)]
+        local_pairs = [pair for pair in pairs if not (_is_object(pair[0].file) and pair[0].file.size)]
+        delay_s, signer = _FIRST_RETRY_DELAY_S, RequestSigner(self._stores)
+        while not read.is_stopped:
+            progressed_at = read.progressed_at
+            try:
+                if local_pairs:
+                    future = _THREAD_POOL.start_call(partial(self._read_in_place_files, local_pairs, read))
+                    await wait_for_completion(future, lambda: None)
+                return await self._read_objects(job_key, objects, read, signer)
+            except ExecutionError as error:
+                if error.kind is not ErrorKind.INPUT_UNAVAILABLE:
+                    raise
+                read.problem = str(error)
+            except ClusterUnavailableError as error:
+                read.problem = str(error)
+            delay_s = (
+                min(2 * delay_s, _MAX_RETRY_DELAY_S) if progressed_at == read.progressed_at else _FIRST_RETRY_DELAY_S
+            )
+            await asyncio.sleep(delay_s)
+
+    def _read_in_place_files(self, pairs: list[_Pair], read: SourceRead) -> None:
+        """Blocks. Removes each complete file from pairs, and creates the copies of empty objects too."""
+        while pairs:
+            (file, version), copy = pairs[0]
+            read.path = str(file.shared_path)
+            for chunk in () if _is_object(file) else read_in_place_file(file, version, self._private_paths, copy.size):
+                read.record_progress()
+                copy.append_chunk(chunk)
+            read.record_progress()
+            if not file.size:
+                copy.append_chunk(b"")
+            del pairs[0]
+
+    async def _read_objects(self, job_key: int, objects: list[_Pair], read: SourceRead, signer: RequestSigner) -> None:
+        """Removes each complete object from objects. Raises ClusterUnavailableError or ExecutionError."""
+
+        def append_chunk(chunk: memoryview) -> None:
+            read.record_progress()
+            objects[0][1].append_chunk(chunk)
+
+        sign_objects = self.sign_objects or partial(signer.sign_requests, reply_type=list[PresignedRequest])
         while objects:
             try:
                 names = [(str(file.shared_path), *parse_object_version(version)) for (file, version), _ in objects]
-                for request in await self.sign_objects(SignSources(job_key, names)):
+                read.path = names[0][0]
+                for request in await sign_objects(SignSources(job_key, names)):
                     (file, _), copy = objects[0]
-                    await download_range(request, copy.size, file.size - copy.size, copy.append_chunk)
+                    read.path = str(file.shared_path)
+                    await download_range(request, copy.size, file.size - copy.size, append_chunk)
+                    read.record_progress()
                     del objects[0]
-            except ClusterUnavailableError as error:
-                if progress != (progress := (len(objects), objects[0][1].size)):
-                    delay_s, deadline = _FIRST_RETRY_DELAY_S, time.monotonic() + OUTAGE_TIMEOUT_S
-                if time.monotonic() > deadline:
-                    message = f"{objects[0][0].file.shared_path!r} is unavailable: {error}"
-                    raise ExecutionError(ErrorKind.INPUT_UNAVAILABLE, message) from error
-                await asyncio.sleep(delay_s)
-                delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
             except PreconditionFailedError as error:
                 file, version = objects[0][0]
                 raise ExecutionError(
@@ -145,6 +182,10 @@ class SourceFileReader:
                     f"ETag {parse_object_version(version)[0]}. Restore it and retry the job, or submit a new job.",
                 ) from error
             except ForerunError as error:
+                if isinstance(error, S3Error) and signer.record_failure(error):
+                    continue
+                if isinstance(error, ClusterUnavailableError):
+                    raise
                 raise ExecutionError(ErrorKind.BAD_IN_PLACE_FILE, str(error)) from error
 
 

@@ -92,6 +92,10 @@ class _Listing:
         return _Content(digest, file_digests, (manifest_digest, len(blob)), blobs)
 
 
+class _SourceLock(asyncio.Lock):
+    stall: ExecutionError | None = None  # Of its last holder that has failed.
+
+
 class SourceResolver:
     def __init__(
         self,
@@ -110,7 +114,7 @@ class SourceResolver:
         self.contents = LruCache[tuple[int, bytes], _Content](
             MAX_REMEMBERED_FILE_COUNT, lambda each: len(each.file_digests)
         )
-        self.locks = WeakValueDictionary[tuple[int, bytes], asyncio.Lock]()
+        self.locks = WeakValueDictionary[tuple[int, bytes], _SourceLock]()
 
     @asynccontextmanager
     async def hold_sources(self, request: ExecutionRequest) -> AsyncIterator[HeldSources]:
@@ -198,12 +202,20 @@ class _Resolution:
 
     async def _obtain_shared_source(self, source: Source) -> _Content:
         resolver, key = self._resolver, (self._request.job_key, source.key)
-        async with resolver.locks.setdefault(key, asyncio.Lock()):
+        lock = resolver.locks.setdefault(key, _SourceLock())
+        earlier_stall = lock.stall
+        async with lock:
+            if lock.stall and lock.stall is not earlier_stall:  # Each waiter would otherwise hold a slot for its turn.
+                raise ExecutionError(lock.stall.kind, str(lock.stall))
             content = resolver.contents.get(key)
             if content and content.digest.startswith(source.pin) and await self._hold_cached(content.file_digests):
                 await self._write_blobs(content.blobs)
             else:
-                content = resolver.contents[key] = await self._follow_advice(await self.load_listing(source))
+                try:
+                    content = resolver.contents[key] = await self._follow_advice(await self.load_listing(source))
+                except ExecutionError as error:
+                    lock.stall = error if error.kind is ErrorKind.SOURCE_UNAVAILABLE else None
+                    raise
         return content
 
     async def _follow_advice(self, listing: _Listing) -> _Content:
