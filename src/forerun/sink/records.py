@@ -9,7 +9,7 @@ from forerun.outputs import DIGEST_BYTES, SKIPPED_DIGEST, Output
 from forerun.resources import Resources
 from forerun.trees.versions import TreeDifference, TreeId
 
-MAX_PIN_SET_SIZE = 90_000  # These fit into the command that creates a job.
+MAX_PIN_SET_SIZE = 90_000  # Of the pins that one submission takes over with reused results.
 
 JobState = Literal["running", "succeeded", "failed", "cancelled"]
 ActionKind = Literal["submit", "close", "cancel", "retry", "delete", "delete-files", "restore", "recover"]
@@ -113,7 +113,7 @@ class TreePin(Struct, array_like=True, frozen=True):
 
 
 class PinSet(Struct, frozen=True):
-    pins: bytes | None  # See pack_pins. None if there are more than MAX_PIN_SET_SIZE.
+    pins: bytes | None  # See pack_pins. None if the backup of an earlier release has dropped them.
 
 
 class TaskFailure(Struct, frozen=True):
