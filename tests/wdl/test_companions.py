@@ -2,6 +2,8 @@
 
 import json
 
+from forerun.wdl.paths import CallOutput, parse_output_path
+
 WORKFLOW = """
 task write { input { String name } command <<< echo ~{name} > '~{name}'; echo stale > '~{name}.tbi' >>>
   output { File file = name File stale = name + ".tbi" } }
@@ -24,4 +26,5 @@ def test_gather_starts_no_process_for_an_index_from_another_call(run_source):
     entries = map(json.loads, (result.directory / "ledger.jsonl").read_text().splitlines())
     merge = next(entry for entry in entries if entry["id"] == "merge")
     assert "ln -s" not in merge["command"]
-    assert merge["links"]["inputs/index-3/write/_work/K 3.vcf.gz.tbi"].endswith("index-3/tabix/_work/K 3.vcf.gz.tbi")
+    target = merge["links"]["inputs/index-3/write/_work/K 3.vcf.gz.tbi"]
+    assert parse_output_path(target) == CallOutput("index-3/tabix", "_work/K 3.vcf.gz.tbi")

@@ -1,5 +1,7 @@
 """Paths that forerun chooses or normalizes give the results of miniwdl."""
 
+from pathlib import Path
+
 import pytest
 
 from forerun import InvalidInputError
@@ -64,3 +66,42 @@ def test_command_that_needs_a_file_of_its_own_directory_is_refused(tmp_path, exp
 
     with pytest.raises(InvalidInputError, match=r"'data.txt' is in the task's working directory"):
         run_wdl(path, {}, tmp_path / "runs")
+
+
+def test_path_of_an_input_holds_no_name_of_a_sample_or_a_call(run_source, tmp_path):
+    (tmp_path / "library.wdl").write_text("""version 1.2
+      task align { command <<< touch a_R1.sorted.bam >>> output { File bam = "a_R1.sorted.bam" } }
+      workflow prepare { call align as sort_bam output { File bam = sort_bam.bam } }""")
+    text = """import "../library.wdl"
+      task derive { input { File bam }
+        command <<< bam=~{bam}; basename "${bam%%.*}"; basename "${bam/_R1/_R2}"; cut -d. -f2 ~{write_lines([bam])}
+          touch ~{sub(bam, ".bam", ".bai")} >>>
+        output { Array[String] names = read_lines(stdout()) File index = sub(bam, ".bam", ".bai") } }
+      workflow w { scatter (s in ["s_R1.v2"]) { call library.prepare call derive { bam = prepare.bam } } }"""
+
+    outputs = run_source(text).outputs
+
+    assert outputs["w.derive.names"] == [["a_R1", "a_R2.sorted.bam", "sorted"]]
+    assert outputs["w.derive.index"][0].endswith("/a_R1.sorted.bai")
+
+
+@pytest.mark.parametrize(("item_type", "program"), [("String", "echo"), ("File", "realpath")])
+def test_printed_path_of_a_call_output_is_a_file_in_the_next_call(run_source, item_type, program):
+    text = f"""task make {{ input {{ String s }} command <<< echo ~{{s}} > f >>> output {{ File f = "f" }} }}
+      task choose {{ input {{ Array[{item_type}] paths }} command <<< {program} ~{{paths[1]}} >>>
+        output {{ String best = read_string(stdout()) }} }}
+      task show {{ input {{ File f }} command <<< cat ~{{f}} >>> output {{ String text = read_string(stdout()) }} }}
+      workflow w {{ scatter (s in ["a", "b"]) {{ call make {{ s }} }}
+        call choose {{ paths = make.f }} call show {{ f = choose.best }}
+        output {{ String text = show.text String path = choose.best }} }}"""
+
+    outputs = run_source(text).outputs
+
+    assert (outputs["w.text"], Path(outputs["w.path"]).read_text()) == ("b", "b\n")
+
+
+def test_sample_may_have_the_name_of_a_call(run_source):
+    text = """task t { input { String s = "" } command <<< echo ~{s}1 >>> output { String n = read_string(stdout()) } }
+      workflow w { call t as gatk scatter (name in ["gatk", "gatk_2"]) { call t { s = gatk.n } } }"""
+
+    assert run_source(text).outputs["w.t.n"] == ["11", "11"]

@@ -19,13 +19,16 @@ from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.kept_files import find_named_outputs, list_inspected_arguments, list_own_outputs
 from forerun.wdl.manifests import iterate_referenced_outputs
 from forerun.wdl.paths import (
+    INPUT_PREFIX,
     SANDBOX_DIRECTORY,
     STATUS_PATH,
     CallOutput,
+    compute_alias,
     get_staged_path,
     is_object_url,
     list_ancestors,
     parse_output_path,
+    resolve_aliases,
 )
 from forerun.wdl.preconditions import (
     Precondition,
@@ -125,8 +128,8 @@ class TaskCall:
             "environment": environment,
             "cpus": runtime.cpus,
         }
-        if links:
-            self.line["links"] = {path.removeprefix(f"{SANDBOX_DIRECTORY}/"): each for path, each in links.items()}
+        if links or inputs_by_task:
+            self.line["links"] = _format_links(inputs_by_task, links)
         if runtime.memory_bytes:
             self.line["memory_mb"] = max(math.ceil(runtime.memory_bytes / 2**20), MIN_MEMORY_MB)
         if runtime.gpu_count:
@@ -338,6 +341,13 @@ def evaluate_image(
 ) -> str | None:
     values = evaluate_runtime_values(evaluator, scope, task, inputs, IMAGE_KEYS)
     return parse_runtime({key: require_value(value).json for key, value in values.items() if key in IMAGE_KEYS}).image
+
+
+def _format_links(input_ids: Iterable[str], companion_links: Mapping[str, str]) -> dict[str, str]:
+    """Return a job file's `links`, whose names lead through no other link."""
+    links = {INPUT_PREFIX + compute_alias(task_id): task_id for task_id in input_ids}
+    links |= {resolve_aliases(path): target for path, target in companion_links.items()}
+    return {path.removeprefix(f"{SANDBOX_DIRECTORY}/"): target for path, target in links.items()}
 
 
 def format_outputs(kept: Mapping[CallOutput, bool]) -> list[Any]:

@@ -98,6 +98,7 @@ class ExpandedCall(NamedTuple):
 class ExpandedTask(NamedTuple):
     line: TaskLine
     command: str  # Without the script around it.
+    inputs: Values
     outputs: Values
     is_committed: bool
     is_unchecked: bool  # One of its expressions can fail although it commits.
@@ -157,6 +158,7 @@ class Expansion:
         self._new_ids: set[str] = set()  # Of the tasks that no earlier expansion had.
         self._task_prerequisites: dict[str, Prerequisites] = {}  # Of a reference to each task.
         self.calls: dict[str, tuple[TracedScope, Tree.Call]] = {}  # By task id, also those of workflows.
+        self.labels.reserve_segments(_list_ungrouped_steps(target))
         position = Position((target.name,) if isinstance(target, Tree.Task) else ())
         call = self.expand_call(target, inputs, {}, position)
         self.outputs = call.outputs
@@ -277,7 +279,9 @@ class Expansion:
             line = expanded.line if expanded else self._complete_line(call.line, position)
             self.lines.append(line)
             values = call.evaluate_outputs()
-            expanded = ExpandedTask(line, call.command, values, is_committed, call.is_unchecked, call.may_add_tasks())
+            expanded = ExpandedTask(
+                line, call.command, inputs, values, is_committed, call.is_unchecked, call.may_add_tasks()
+            )
             self._history.tasks[task_id] = expanded
         else:
             self.lines.append(expanded.line)
@@ -312,12 +316,13 @@ class Expansion:
         return line | {name: value for name, value in fields.items() if value}
 
     def _list_forwarded_ids(self, task_id: str) -> list[str]:
-        """Return the task's inputs, if its outputs can name one of their files."""
+        """Return the producers of the files that the task is given, also as text, if its outputs can name one."""
         task, files = self._history.tasks[task_id], self.evaluator.files
         for value in task.outputs.values():
             outputs = chain(iterate_outputs(value), iterate_referenced_outputs(value, files))
             if not are_outputs_listed(value) or any(each.task_id != task_id for each in outputs):
-                return list(task.line["inputs"])
+                named = chain.from_iterable(iterate_referenced_outputs(each, files) for each in task.inputs.values())
+                return [*task.line["inputs"], *(each.task_id for each in named)]
         return []
 
 
@@ -370,6 +375,16 @@ def _list_named_scatters(node: Error.SourceNode) -> list[Tree.Scatter]:
         return _list_named_scatters(node.callee) if isinstance(node.callee, Tree.Workflow) else []
     children = node.body if isinstance(node, Tree.Workflow | Tree.Conditional) else ()
     return [scatter for child in children for scatter in _list_named_scatters(child)]
+
+
+@cache_by_identity
+def _list_ungrouped_steps(node: Error.SourceNode) -> list[str]:
+    """Return the steps at or below node that lie in no scatter."""
+    if isinstance(node, Tree.Call) and isinstance(node.callee, Tree.Workflow):
+        return [f"{node.name}.{step}" for step in _list_ungrouped_steps(node.callee)]
+    if isinstance(node, Tree.Workflow | Tree.Conditional):
+        return [step for child in node.body for step in _list_ungrouped_steps(child)]
+    return [node.name] if isinstance(node, Tree.Call) else []
 
 
 def _has_named_scatter(node: Error.SourceNode) -> bool:

@@ -44,6 +44,11 @@ class LabelTable:
             for index, item in items.items()
         ]
 
+    def reserve_segments(self, task_ids: Iterable[str]) -> None:
+        """No id may lie below that of a task without a group."""
+        for task_id in task_ids:
+            self._segment_counts.setdefault(task_id, 1)
+
     def get_segment(self, name: str) -> str:
         """Return the form of name in task ids, which is unique among labels."""
         return self._segments.get(name) or format_segment(name)

@@ -10,7 +10,7 @@ from WDL import Value
 
 from forerun.atomic import sync_paths
 from forerun.wdl.files import RunFiles
-from forerun.wdl.paths import INPUT_PREFIX, CallOutput
+from forerun.wdl.paths import INPUT_PREFIX, CallOutput, get_task_id, parse_output_path
 from forerun.wdl.values import PartialValue
 
 # Only the prefix is consumed, because the path's end is not known: a name may hold spaces and commas.
@@ -72,7 +72,7 @@ def _find_output(match: re.Match[str], files: RunFiles) -> CallOutput | None:
 
     A path within a line that a command printed, such as one of md5sum, is that command's text and no reference.
     """
-    task_id, text = match.groups()
+    task_id, text = get_task_id(match[1]), match[2]
     for end in reversed([each.start() for each in _PATH_END.finditer(text)]):
         paths = [text[:end]]
         if "\\" in paths[0]:
@@ -82,7 +82,7 @@ def _find_output(match: re.Match[str], files: RunFiles) -> CallOutput | None:
             if files.is_known_output(output):
                 if printed_lines := files.list_printed_lines():
                     line = _get_line(match).strip()
-                    if line != output.format_path() and line.encode() in printed_lines:
+                    if parse_output_path(line) != output and line.encode() in printed_lines:
                         return None
                 return output
     return None

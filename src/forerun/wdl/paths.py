@@ -2,13 +2,18 @@
 
 A call's output is known everywhere by the path at which its consumers see it, so passing it on rewrites nothing. Any
 other path is one of the client's host, or an s3:// URL without a final slash.
+
+That path has an alias in place of the task's id, because commands edit whole paths, as in `${bam%%.*}`.
 """
 
 import os
 import re
-from functools import lru_cache
+from functools import cache, lru_cache
+from hashlib import sha256
 from shlex import quote
 from typing import NamedTuple
+
+from forerun.errors import ForerunError
 
 SANDBOX_DIRECTORY = "/forerun/work"
 INPUT_PREFIX = f"{SANDBOX_DIRECTORY}/inputs/"
@@ -22,6 +27,11 @@ STATUS_PATH = "_streams/status.txt"
 
 _PATTERN_LITERAL = re.compile(r"[^*?\[\]!^-]+")
 _URI = re.compile(r"[a-z][a-z0-9+]*://")
+_ALIAS_LETTERS = "JQWZjqwz"  # They spell no extension, read number or chromosome that a command would search for.
+_ALIAS_LENGTH = 21  # 63 bits.
+_ALIAS = re.compile(f"(?<={INPUT_PREFIX})[{_ALIAS_LETTERS}]{{{_ALIAS_LENGTH}}}")
+_TO_ALIAS_LETTERS = bytes(ord(_ALIAS_LETTERS[byte % len(_ALIAS_LETTERS)]) for byte in range(256))
+_task_ids: dict[str, str] = {}  # By each alias that was computed.
 
 
 class CallOutput(NamedTuple):
@@ -34,7 +44,25 @@ class CallOutput(NamedTuple):
     matches_directories: bool = False  # Otherwise a pattern matches only files, as WDL's glob does.
 
     def format_path(self) -> str:
-        return f"{INPUT_PREFIX}{self.task_id}/{self.path}"
+        return f"{INPUT_PREFIX}{compute_alias(self.task_id)}/{self.path}"
+
+
+@cache
+def compute_alias(task_id: str) -> str:
+    """Return the name of the link to a task's directory among the inputs of its consumers."""
+    alias = sha256(task_id.encode()).digest()[:_ALIAS_LENGTH].translate(_TO_ALIAS_LETTERS).decode()
+    if _task_ids.setdefault(alias, task_id) != task_id:
+        raise ForerunError(f"the calls {task_id!r} and {_task_ids[alias]!r} have the same alias; rename one of them")
+    return alias
+
+
+def get_task_id(directory: str) -> str:
+    """directory is relative to INPUT_PREFIX. It is an alias, or an id if a command has resolved the link."""
+    return _task_ids.get(directory, directory)
+
+
+def resolve_aliases(text: str) -> str:
+    return _ALIAS.sub(lambda match: get_task_id(match[0]), text)
 
 
 def get_staged_path(output: CallOutput) -> str:
@@ -64,8 +92,8 @@ def select_match(outputs: list[CallOutput], index: object) -> list[CallOutput]:
 def parse_output_path(path: str) -> CallOutput | None:
     if not path.startswith(INPUT_PREFIX):
         return None
-    task_id, separator, rest = path.removeprefix(INPUT_PREFIX).partition("/_")
-    return CallOutput(task_id, f"_{rest}") if separator else None
+    directory, separator, rest = path.removeprefix(INPUT_PREFIX).partition("/_")
+    return CallOutput(get_task_id(directory), f"_{rest}") if separator else None
 
 
 def is_uri(path: str) -> bool:

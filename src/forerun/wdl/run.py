@@ -27,7 +27,7 @@ from forerun.wdl.files import JobResults, RunFiles
 from forerun.wdl.images import ImageTable
 from forerun.wdl.jobs import WorkflowJob, list_readable_jobs
 from forerun.wdl.manifests import rewrite_references
-from forerun.wdl.paths import CallOutput, parse_output_path
+from forerun.wdl.paths import CallOutput, parse_output_path, resolve_aliases
 from forerun.wdl.planner import PLACEHOLDER_STEP, JobPlanner
 from forerun.wdl.preview import Preview
 from forerun.wdl.run_directory import compute_input_digest, open_run_directory
@@ -180,4 +180,4 @@ def _list_failures(report: Report, planner: JobPlanner) -> list[str]:
 
 def _format_errors(errors: list[str]) -> str:
     remainder = [f"and {len(errors) - MAX_REPORTED_ERRORS:,} more"] if len(errors) > MAX_REPORTED_ERRORS else []
-    return "\n".join(errors[:MAX_REPORTED_ERRORS] + remainder)
+    return resolve_aliases("\n".join(errors[:MAX_REPORTED_ERRORS] + remainder))

@@ -113,6 +113,7 @@ class TaskScope(Scope):
         if output := parse_output_path(path):
             if output.task_id == self.task_id:
                 return f"{SANDBOX_DIRECTORY}/{output.path}"
+            path = output.format_path()
         else:
             directory, name = os.path.split(self._evaluator.files.host_paths.check_path(path))
             index = self._host_directories.setdefault(directory, len(self._host_directories))
@@ -127,7 +128,8 @@ class TaskScope(Scope):
         if not (self._is_after_command or path.startswith("/")) and has_source_relative_paths(self.wdl_version):
             return os.path.normpath(os.path.join(self._task.source_dir, path))
         path = posixpath.normpath(path if path.startswith("/") else f"{self.directory}/{path}")
-        output = parse_output_path(path)
+        if output := parse_output_path(path):
+            path = output.format_path()
         if (output and output.task_id == self.task_id) or (self._is_after_command and path in self._listed_host_paths):
             return path  # From a file that the output section has written.
         if self._is_after_command and path.startswith((INPUT_PREFIX, _FILE_PREFIX)):
@@ -159,7 +161,7 @@ class TaskScope(Scope):
         values = [value for name in self._outputs if isinstance(value := self._values.get(name), Value.Base)]
         output_paths = (path.value for value in values for path in iterate_paths(value))
         staged_paths = (path for path in output_paths if path.startswith((INPUT_PREFIX, _FILE_PREFIX)))
-        replacements = {f"{SANDBOX_DIRECTORY}/_": f"{INPUT_PREFIX}{self.task_id}/_"}
+        replacements = {f"{SANDBOX_DIRECTORY}/_": CallOutput(self.task_id, "_").format_path()}
         replacements |= {path: self.resolve_path(path) for path in staged_paths}
         self._listed_host_paths.update(self.external_files.values())
         pattern = "|".join(map(re.escape, sorted(replacements, key=len, reverse=True)))
