@@ -354,18 +354,30 @@ def test_name_in_an_output_section_does_not_permit_the_clients_file(client, tmp_
         'File log = "date"  String started = read_string(log)  Float bytes = size(log)',
         'Array[File] logs = glob("d*")  Pair[Int, File] pair = (1, "date")',
         'Int time = read_json("date")  Array[Array[String]] rows = read_tsv(stdout())',
+        'Map[String, Int] times = read_json("json")  Map[String, String] row = read_map("tsv")',
     ],
 )
 def test_unused_output_of_any_type_is_not_audited(run_source, outputs):
     result = run_source(f"""workflow w {{ call t  output {{ Int n = t.n }} }}
-      task t {{ command <<< date +%s%N | tee date /dev/stderr; echo 4 > n >>>
+      task t {{ command <<< date +%s%N | tee date /dev/stderr; echo 4 > n
+          date '+{{"ns": 1%N}}' > json; date +ns%t%N > tsv >>>
         output {{ Int n = read_int("n")  {outputs} }} }}""")
 
     assert result.outputs == {"w.n": 4}
 
 
-@pytest.mark.parametrize("output", ['Int i = read_int("text")', 'String s = read_string("absent")'])
+@pytest.mark.parametrize(
+    "output",
+    [
+        'Int i = read_int("text")',
+        'String s = read_string("absent")',
+        'Map[String, String] m = read_json("text")',
+        'Map[String, String] m = read_map("text")',
+        'Map[String, String] m = read_object("text")',
+        'Pair[Int, Int] p = read_json("text")',
+    ],
+)
 def test_unused_output_without_a_value_fails_its_call(run_source, output):
-    with pytest.raises(ForerunError, match=r"cannot parse|was not created"):
+    with pytest.raises(ForerunError, match=r"cannot parse|was not created|Expecting value"):
         run_source(f"""workflow w {{ call t  output {{}} }}
           task t {{ command <<< echo x > text >>> output {{ {output} }} }}""")

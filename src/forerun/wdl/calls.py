@@ -33,9 +33,9 @@ from forerun.wdl.paths import (
 from forerun.wdl.preconditions import (
     Precondition,
     UncheckableError,
+    list_parsing_preconditions,
     list_path_preconditions,
     list_preconditions,
-    list_unparsed_preconditions,
 )
 from forerun.wdl.references import can_return_reference
 from forerun.wdl.runtime import IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
@@ -263,7 +263,9 @@ class TaskCall:
             output = None if scope.is_input_path(value.value) else scope.find_own_output(value.value)
             return [Precondition(output, is_directory=None)] if output else []
         preconditions, is_complete = self._list_output_preconditions(declaration)
-        return preconditions if is_complete else list_unparsed_preconditions(self._evaluator, scope, declaration.expr)
+        if is_complete:
+            return preconditions
+        return list_parsing_preconditions(self._evaluator, scope, declaration.expr, declaration.type)
 
     def _find_preconditions(self) -> list[Precondition]:
         preconditions = list(chain.from_iterable(self._discarded.values()))

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from WDL import Error, Expr, Type, Value
 
+from forerun.wdl.content_syntax import CONTENT_SYNTAX, describe_field, describe_json
 from forerun.wdl.evaluation import Evaluator, Scope
 from forerun.wdl.kept_files import list_literal_parts
 from forerun.wdl.paths import WORK_DIRECTORY, CallOutput, select_match
@@ -22,16 +23,8 @@ from forerun.wdl.values import (
     require_value,
 )
 
-_DIGITS = "[0-9]+(_[0-9]+)*"
-# Extended regular expressions for what miniwdl parses, without case and the surrounding whitespace.
-CONTENT_SYNTAX = {
-    "read_int": f"[-+]?{_DIGITS}",
-    "read_float": rf"[-+]?(({_DIGITS}(\.({_DIGITS})?)?|\.{_DIGITS})(e[-+]?{_DIGITS})?|nan|inf|infinity)",
-    "read_boolean": "true|false",
-}
 _FILE_FUNCTIONS = {*CONTENT_SYNTAX, "read_string", "read_lines", "size"}
 _TOTAL_FUNCTIONS = {"defined", "flatten", "length", "select_all", "basename"}
-_PARSING_FUNCTIONS = {"read_json", "read_map", "read_object", "read_objects", "read_tsv"}
 
 
 class Precondition(NamedTuple):
@@ -40,6 +33,7 @@ class Precondition(NamedTuple):
     is_line_wise: bool = False  # The function parses each line.
     is_directory: bool | None = False  # None allows both a file and a directory.
     is_required: bool = True  # Otherwise output may be absent.
+    syntax: str = ""  # Of the whole JSON file, or of each value in a table.
 
 
 class UncheckableError(Exception):
@@ -73,11 +67,27 @@ def list_preconditions(
     raise UncheckableError
 
 
-def list_unparsed_preconditions(evaluator: Evaluator, scope: TaskScope, expression: Expr.Base) -> list[Precondition]:
-    """Return the conditions on the file of a function whose syntax bash cannot check, or raise UncheckableError."""
-    if isinstance(expression, Expr.Apply) and expression.function_name in _PARSING_FUNCTIONS:
+def list_parsing_preconditions(
+    evaluator: Evaluator, scope: TaskScope, expression: Expr.Base, value_type: Type.Base
+) -> list[Precondition]:
+    """Like list_preconditions, for a function that parses JSON or a table. Its checks are slow for a large file."""
+    name, syntax = getattr(expression, "function_name", ""), None
+    match getattr(expression, "arguments", None), name, value_type:
+        case [file], "read_json", _:
+            syntax = describe_json(value_type)
+        case [file], "read_map" | "read_object", Type.Map(item_type=(Type.String(), item_type)):
+            syntax = describe_field(item_type)
+        case [file], "read_tsv", Type.Array(item_type=Type.Array(item_type=item_type), nonempty=False):
+            syntax = describe_field(item_type)
+        case (
+            [file] | [file, _],
+            "read_objects" | "read_tsv",
+            Type.Array(item_type=Type.Map(item_type=(Type.String(), item_type)), nonempty=False),
+        ):
+            name, syntax = "read_objects", describe_field(item_type)
+    if syntax:
         with suppress(Error.RuntimeError):
-            return [Precondition(_find_file(evaluator, scope, expression.arguments[0]), expression.function_name)]
+            return [Precondition(_find_file(evaluator, scope, file), name, syntax=syntax)]
     raise UncheckableError
 
 

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator
 from shlex import join, quote
 
+from forerun.wdl.content_syntax import CONTENT_SYNTAX
 from forerun.wdl.paths import (
     SANDBOX_DIRECTORY,
     STDERR_PATH,
@@ -11,7 +12,7 @@ from forerun.wdl.paths import (
     format_word,
     get_staged_path,
 )
-from forerun.wdl.preconditions import CONTENT_SYNTAX, Precondition
+from forerun.wdl.preconditions import Precondition
 
 CHUNK_BYTES = 65536
 
@@ -54,6 +55,22 @@ UTF8_FUNCTION = (
     "_text=${_text:- }$_chunk; "
     r"[[ $_text != *[$'\x80'-$'\xff']* || ! $_text =~ $_invalid ]] || exit 1; _text=${_text: -4}; done)"
 )
+# The arguments are the name of a read function and Precondition.syntax.
+PARSING_FUNCTION = (
+    "_can_parse() (LC_ALL=C _syntax=^\\($2\\)$; "
+    "if [[ $1 = read_json ]]; then ! IFS= read -r -d '' _text && [[ $_text =~ $_syntax ]]; exit; fi; "
+    "declare -A _keys; _count=0 _width=2; while IFS= read -r _line || [[ $_line ]]; do "
+    r"_line=${_line%$'\r'}$'\t' _values=() _names=(); "
+    r"""while [[ $_line ]]; do _values+=("${_line%%$'\t'*}"); _line=${_line#*$'\t'}; done; """
+    "if [[ $1 = read_object* ]] && ((!_count)); then _width=${#_values[@]}; fi; "
+    "[[ $1 = read_tsv ]] || ((${#_values[@]} == _width)) || exit 1; "
+    'case $1/$_count in read_map/*) _names=("_${_values[0]}") _values=("${_values[1]}");; '
+    'read_object*/0) _names=("${_values[@]}") _values=();; esac; '
+    'for _name in ${_names[@]+"${_names[@]}"}; do '
+    "[[ $_name && ! ${_keys[$_name]-} ]] || exit 1; _keys[$_name]=1; done; "
+    """[[ $2 = '.*' ]] || for _value in ${_values[@]+"${_values[@]}"}; do [[ $_value =~ $_syntax ]] || exit 1; done; """
+    "((++_count)); done; [[ $1 != read_object ]] || ((_count == 2)))"
+)
 
 
 def render_input_snapshot(paths: Iterable[str]) -> str:
@@ -73,6 +90,8 @@ def iterate_check_lines(preconditions: Iterable[Precondition]) -> Iterator[str]:
         yield _PATH_FUNCTION
     if any(each.function_name not in ("", *CONTENT_SYNTAX) for each in distinct):
         yield UTF8_FUNCTION
+    if any(each.syntax for each in distinct):
+        yield PARSING_FUNCTION
     for each in distinct:
         line = "; ".join([*_iterate_path_checks(each), *_iterate_content_checks(each)])
         changes_options = each.function_name in CONTENT_SYNTAX or each.output.match_index is not None
@@ -105,6 +124,9 @@ def _iterate_content_checks(precondition: Precondition) -> Iterator[str]:
         yield f'while read -r _text || [[ $_text ]]; do {check}; done <"$_file"' if precondition.is_line_wise else check
     elif name:
         yield _render_assertion('_is_utf8 <"$_file"', f'"{name} cannot decode ${{_file#../}}: it is not UTF-8"')
+    if precondition.syntax:
+        test = f'_can_parse {name} {quote(precondition.syntax)} <"$_file"'
+        yield _render_assertion(test, f'"{name} cannot parse ${{_file#../}} as the type of its output"')
 
 
 def _render_assertion(test: str, message_word: str) -> str:
