@@ -67,3 +67,29 @@ def test_rows_of_a_sample_without_lanes_are_numbered(tmp_path):
     assert lane_ids == {"a": ["L7"], "b": ["1"], "c": ["1", "2"]}
     with pytest.raises(InvalidInputError, match="line 3: column 'lane' is empty"):
         read_sample_sheet(path, lane_column="lane")
+
+
+FULL_ROWS = "sample,note,sex,status,comment\ns1,ok,F,normal,first\ns2,ok,M,tumor,second\n"
+
+
+@pytest.mark.parametrize(
+    ("rows", "message"),
+    [
+        ("s3,low, redo,F,tumor", "line 4: .* may be unquoted"),
+        ("Controls,,,,\ns3,low,F,tumor,third", "line 4: cannot tell whether 'Controls'"),
+    ],
+)
+def test_full_row_with_a_sign_of_another_reading_is_refused(tmp_path, rows, message):
+    (path := tmp_path / "sheet.csv").write_text(FULL_ROWS + rows)
+
+    with pytest.raises(InvalidInputError, match=message):
+        read_sample_sheet(path)
+
+
+@pytest.mark.parametrize(
+    "rows", ['s3,"low, redo",F,tumor,', "s3,low, F,tumor,third", "s3,,,,\ns4,ok,F,tumor,fourth", "NTC,,,,\nwater,,,,"]
+)
+def test_stray_space_or_sample_without_values_is_read(tmp_path, rows):
+    (path := tmp_path / "sheet.csv").write_text(FULL_ROWS + rows)
+
+    assert [each.id for each in read_sample_sheet(path)][2:] == [row.partition(",")[0] for row in rows.split("\n")]

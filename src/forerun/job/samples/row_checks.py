@@ -154,10 +154,19 @@ def check_lone_ids(rows: list[Row], header: Row, sample_index: int, data_rows: l
             )
 
 
-def check_alignment(header: Row, data_rows: list[Row]) -> None:
-    """Refuse a row with a cell too few or too many, which the cell count cannot show if rows omit trailing cells."""
+def check_alignment(header: Row, data_rows: list[Row], delimiter: str) -> None:
+    """Refuse a row with a cell too few or too many, which the cell count cannot show if rows omit trailing cells.
+
+    If every row has all of its cells, only one with an unquoted ", " that the header lacks may have omitted one.
+    """
+    doubtful_rows = data_rows
+    if all(row.cell_count == header.cell_count for row in data_rows):
+        is_spaced = delimiter != "," or _has_spaced_comma(header)
+        doubtful_rows = [] if is_spaced else list(filter(_has_spaced_comma, data_rows))
+    if not doubtful_rows:
+        return
     profiles = ColumnProfiles([row.cells for row in data_rows if any(row.cells[:-1])], header.cell_count)
-    for row in data_rows:
+    for row in doubtful_rows:
         offsets = [1, -1] if row.cell_count < header.cell_count else [-1]
         for offset in offsets if any(row.cells[:-1]) else ():
             if (index := profiles.find_displaced_cell(row.cells, offset)) is not None:
@@ -165,8 +174,12 @@ def check_alignment(header: Row, data_rows: list[Row]) -> None:
                     row.line_number,
                     f"{quote_value(row.cells[index])} in column {index + 1} resembles column {index + 1 + offset} of "
                     f"the other rows, so a delimiter may be {'missing' if offset > 0 else 'unquoted'}; if the row is "
-                    "right, give every row all of its cells",
+                    "right, give every row all of its cells, and no space after a comma",
                 )
+
+
+def _has_spaced_comma(row: Row) -> bool:
+    return ", " in re.sub(r'"[^"]*"', "", "".join(row.lines))
 
 
 def check_commas(data_rows: list[Row]) -> None:
@@ -174,7 +187,7 @@ def check_commas(data_rows: list[Row]) -> None:
 
     def count_doubtful_commas(row: Row) -> int:
         decimal_count = sum(left.isdigit() and right.isdigit() for left, right in pairwise(row.cells))
-        return decimal_count + (", " in re.sub(r'"[^"]*"', "", "".join(row.lines)))
+        return decimal_count + _has_spaced_comma(row)
 
     complete_rows = [row for row in data_rows if any(row.cells[:-1])]
     min_cell_count = min((row.cell_count for row in complete_rows), default=0)

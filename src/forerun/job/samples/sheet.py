@@ -214,7 +214,8 @@ def _has_row_index(columns: list[str], rows: list[Row], sample_index: int) -> bo
 def _check_notes(rows: list[Row], sample_index: int, column_count: int) -> None:
     """Refuse a footer, a subheading or a row with another delimiter: a lone value unlike the ids of the other rows.
 
-    One word in a row that has all of its cells and continues the table is an id, whatever the others are.
+    One word in a row that has all of its cells and continues the table is an id, unless it has only letters,
+    precedes other samples, and leaves a column empty that every sample fills.
     """
 
     def list_traits(row: Row) -> set[str]:
@@ -228,9 +229,12 @@ def _check_notes(rows: list[Row], sample_index: int, column_count: int) -> None:
     if len(lone_rows) == len(rows):
         lone_rows = [row for row in rows if row.follows_empty_row or not is_single_word(row.cells[-1])]
     expected_traits = set().union(*(list_traits(row) for row in rows if any(row.cells[:-1])))
+    samples = [row for row in rows if lone_rows and list_traits(row) <= expected_traits]
+    filled_column_count = sum(map(all, zip(*(row.cells for row in samples), strict=False)))
     for row in lone_rows:
         is_id = row.cell_count >= column_count and is_single_word(row.cells[-1]) and not row.follows_empty_row
-        if not (is_id or list_traits(row) <= expected_traits):
+        is_heading = row.cells[-1].isalpha() and filled_column_count > 1 and row.line_number < samples[-1].line_number
+        if not ((is_id and not is_heading) or list_traits(row) <= expected_traits):
             reason = f"cannot tell whether {quote_value(row.cells[-1])}, the row's only value, is a sample or a note"
             raise LineError(row.line_number, f"{reason}; fill in another column, or start the row with '#'")
 

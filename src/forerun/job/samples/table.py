@@ -65,10 +65,9 @@ def read_table(text: str, sample_column: str, known_columns: Collection[str]) ->
         check_lone_ids(rows[:header_index], header, sample_index, data_rows)
         check_hidden_numbers(body, data_rows)
         check_later_sections(rows[header_index + 1 + len(body) :], header, sample_index, data_rows)
-    if any(row.cell_count < header.cell_count for row in data_rows):
-        check_alignment(header, data_rows)
-        if delimiter == ",":
-            check_commas(data_rows)
+    check_alignment(header, data_rows, delimiter)
+    if delimiter == ",":
+        check_commas(data_rows)
     numbered_names = enumerate(header.column_names, 1)
     return [f"{name} (column {number})" if counts[name] > 1 else name for number, name in numbered_names], data_rows
 
