@@ -169,7 +169,7 @@ MUTATIONS = {
         "for name in names - {SYSTEM}:\n            trees =",
     ),
     "reuse-ignores-pinned-mounts": edit_source(
-        "partition/reuse/handler", "each.reuse_digest not in expected[name] for", "False for"
+        "partition/reuse/handler", "each.reuse_digest not in expected_digests for", "False for"
     ),
     "reuse-names-the-latest-job": edit_source("client/reuse/sources", "= len(self.job_ids)", "= 0"),
     "commit-reused-result-at-once": edit_source(
@@ -218,7 +218,7 @@ MUTATIONS = {
     ),
     "revoke-without-descendants": edit_source("lineage/tasks", "if states[consumer] == VERIFIED:", "if False:"),
     "restore-row-with-old-omissions": edit_source(
-        "partition/takeover/restoration", "task in batch.omitted_inputs or ", ""
+        "partition/takeover/restoration", " or task in batch.omitted_inputs", ""
     ),
     "recompute-irrevocable-output": edit_source(
         "partition/failures/recovery", "return is_committing or self", "return self"

@@ -153,6 +153,7 @@ class Task:
         self.data_error_hosts = set()  # Those that reported exit status 65.
         self.omissions = defaultdict(dict)  # Run -> input's index -> the log index of its omission.
         self.is_omitted_by_commit = False
+        self.has_used_all_audits = False  # In some epoch.
         self.termination_count = 0
         self.command_error_count = 0
         self.attempts = []

@@ -358,6 +358,9 @@ class LineageChecker:
                 require(not self.is_live(attempt), "rollback missed", "{} survives its failed audit", attempt)
                 self._counts["failed audits"] += 1
                 self._count_retry(attempt, self._mismatch_counts)
+                attempt.task.has_used_all_audits |= (
+                    self._mismatch_counts[attempt.task.index] >= MIN_COMMAND_MISMATCH_COUNT
+                )
             elif attempt.has_error and not self.is_live(attempt):  # A takeover may adopt and supersede it at once.
                 self._count_error(attempt)
         self._reported.clear()
@@ -498,10 +501,10 @@ class LineageChecker:
         return any(self.epoch in each.progress and self.has_released_inputs(each) for each in attempts)
 
     def _has_step_never_agreed(self, task):
-        """No task of the partition's step is verified in this job, and two of them have failed all their audits."""
-        members = [each for each in self.job.list_step_tasks(task) if self._is_own(each)]
-        released = filter(None, (self._verified.get(each.index) for each in members))
-        exhausted = [each for each in members if self._mismatch_counts[each.index] >= MIN_COMMAND_MISMATCH_COUNT]
+        """No task of the partition's step is verified in this job, and two of the step have failed all their audits."""
+        members = self.job.list_step_tasks(task)
+        released = filter(None, (self._verified.get(each.index) for each in members if self._is_own(each)))
+        exhausted = [each for each in members if each.has_used_all_audits]
         return task.program.is_command and all(attempt.origin for attempt in released) and len(exhausted) > 1
 
     def _has_whole_step_failed(self, task):

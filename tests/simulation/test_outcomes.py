@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command
+from forerun.scheduler.core import MAX_APPENDS_IN_FLIGHT
+from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command, make_synthetic
 from tests.simulation.reuse import submit_with_reuse
 from tests.simulation.scenarios import (
     WIDE_CPUS,
@@ -153,3 +154,17 @@ def test_reused_sample_is_released_while_another_one_runs(has_candidate):
 
     finish_job(cluster, job)
     assert job["s1/report"].committed_attempt.origin is first
+
+
+def test_entries_that_the_stores_keep_refusing_delay_no_other_job_for_long():
+    cluster = start_cluster(tick_interval_s=0.1)
+    (scheduler,) = cluster.list_schedulers()
+    scheduler.append_delay_s = 1000
+    for _ in range(MAX_APPENDS_IN_FLIGHT):
+        cluster.submit_job([make_synthetic("waits-for-space")])
+    cluster.run_for(1)
+    scheduler.append_delay_s = 0
+
+    job = cluster.submit_job([make_synthetic("frees-space")])
+
+    cluster.run_until(lambda: job.record.state == "succeeded", timeout_s=10)

@@ -243,3 +243,24 @@ def test_instant_executions_do_not_delay_an_urgent_job(scheduler_count, lines):
 
     assert time_job(cluster, lines, priority=1) < 1.1 * idle_s
     assert night.is_running
+
+
+@pytest.mark.parametrize("scheduler_count", [1, 2])
+def test_job_gets_its_share_beside_the_backlog_of_many_appends(scheduler_count):
+    cluster, lines = start_cluster(make_workers(2, slots=4), scheduler_count=scheduler_count, tick_interval_s=0.1), []
+    for sample in range(40 * scheduler_count):
+        lines += make_tasks(f"s{sample}", 6, sleep_ms=1000)
+    night = cluster.submit_job(lines, append_starts=range(0, len(lines), 6))
+    for _ in night.submissions[1:]:
+        cluster.sink.append_tasks(night)
+    cluster.run_for(2)
+
+    assert time_job(cluster, make_tasks("other", 8, sleep_ms=1000)) < 8
+
+
+def test_job_gets_its_share_beside_one_that_fills_the_memory():
+    cluster = start_cluster(make_workers(2, slots=8, memory_mb=64_000))
+    cluster.submit_job(make_tasks("align", 200, sleep_ms=1000, memory_mb=16_000))
+    cluster.run_for(2)
+
+    assert time_job(cluster, make_tasks("other", 8, sleep_ms=1000, memory_mb=4000)) < 6

@@ -69,3 +69,18 @@ def test_one_corrupt_execution_fails_no_task_of_a_disagreeing_step(worker_count)
     finish_job(cluster, job, "failed")
 
     assert job.get_failures().keys() == {"bad0/qc", "bad1/qc"}
+
+
+@pytest.mark.parametrize(("sample_count", "interval_s"), [(10, 0), (24, 2)])
+def test_step_that_never_agrees_is_established_by_two_tasks_of_an_open_job(sample_count, interval_s):
+    lines = [make_command(f"s{n}/qc", [], Program(Behavior.NEVER_AGREES), step="qc") for n in range(sample_count)]
+    cluster = start_cluster(scheduler_count=2, tick_interval_s=0.1)
+    job = cluster.submit_job(lines, append_starts=range(sample_count))
+    for _ in lines:
+        cluster.sink.append_tasks(job)
+        cluster.run_for(interval_s)
+    cluster.sink.close_job(job)
+
+    finish_job(cluster, job, "failed")
+
+    assert sorted(len(task.attempts) for task in job.tasks) == [2] * (sample_count - 2) + [12] * 2

@@ -90,6 +90,8 @@ class StepEvidence(Struct, array_like=True):
     task_count: int
     open_task_count: int  # Those that are not committed, failed, blocked or undecided.
     has_verified_task: bool
+    disagreeing_count: int = 0  # The tasks that are retried, or wait, after a failed audit.
+    never_agreed_ids: tuple[str, ...] = ()  # Up to two tasks of the job, as far as the partition knows.
 
 
 class StepReport(Message):

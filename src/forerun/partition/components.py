@@ -122,7 +122,17 @@ class Components:
             instructions,
         )
         self.attribution = FailureAttribution(
-            specs, steps, tasks, attempts, costs, rollbacks, commits, self.tools, instructions, manifest.may_omit_inputs
+            specs,
+            steps,
+            tasks,
+            attempts,
+            costs,
+            rollbacks,
+            commits,
+            self.tools,
+            instructions,
+            manifest.may_omit_inputs,
+            manifest.first_partition > 0,
         )
         self.failures = failures = FailureHandler(
             specs,

@@ -3,6 +3,8 @@
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from math import ceil, inf, log2
+from operator import attrgetter, itemgetter
+from typing import TypeVar
 
 from forerun.messages.worker import AUDIT, MIN_HORIZON_S, PRIMARY, DemandKey, PartitionKey, Rank
 from forerun.placement.batches import Batcher, Subqueue
@@ -12,6 +14,8 @@ from forerun.placement.selection import Candidates, Request
 from forerun.placement.shortlist import Shortlist
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.placement.waiting import NEW, URGENT, SubqueueKey
+
+T = TypeVar("T")
 
 MAX_UNFIT_COUNT = 1024  # Of a class that no two domains can run. Its open attempts show why the job waits.
 MAX_AUDIT_BACKLOG_HORIZONS = 2
@@ -54,7 +58,7 @@ class Dispatcher:
         for reactor, _ in filter(None, map(self._partitions.get, dict.fromkeys(changed) | self._shortlist.listed)):
             ready |= waiting.count_ready(reactor)
         subqueues = self._find_subqueues(dict.fromkeys([*waiting.list_keys(), *ready]))
-        subqueues.sort(key=self._rank_subqueue)
+        subqueues = _alternate_jobs(sorted(subqueues, key=self._rank_subqueue), attrgetter("demand"))
         for key in ready:
             if (
                 self._subqueues[key] is None
@@ -153,7 +157,8 @@ class Dispatcher:
             if (count := len(waiting.get_subqueue(key)) + ready.get(key, 0)) and self._is_within_limits(subqueue):
                 backlog = backlogs.setdefault((subqueue.demand, pool), Backlog(0, blocked, subqueue.max_duration_s))
                 backlog.add_executions(2 * count if key.role == PRIMARY and not key.excluded_domain else count, blocked)
-        return dict(sorted(backlogs.items(), key=lambda item: item[0][0].rank))
+        ranked_keys = _alternate_jobs(sorted(backlogs, key=lambda each: each[0].rank), itemgetter(0))
+        return {each: backlogs[each] for each in ranked_keys}
 
     # Launches
 
@@ -235,3 +240,17 @@ class Dispatcher:
                     audit_keys |= self._waiting.add_executions(attempts, AUDIT, load.worker.site.domain)
             for audits in self._find_subqueues(audit_keys):
                 self._serve_subqueue(audits, now)
+
+
+def _alternate_jobs(ranked: list[T], get_demand: Callable[[T], DemandKey]) -> list[T]:
+    """Within each priority and stage, let the jobs take turns. Only a prefix is listed, and sent to the workers."""
+    if len({get_demand(each).partition_key.job_key for each in ranked}) < 2:
+        return ranked
+    counts = Counter[tuple[int, int]]()
+
+    def take_turn(item: T) -> tuple[int, int, int]:
+        rank, partition_key, *_ = get_demand(item)
+        counts[key := (partition_key.job_key, rank.stage)] += 1
+        return rank.negated_priority, rank.stage, counts[key]
+
+    return sorted(ranked, key=take_turn)

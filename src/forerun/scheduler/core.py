@@ -84,6 +84,7 @@ TICK_INTERVAL_S = 0.02
 PEER_PING_INTERVAL_S = 2.0
 MAX_HEARTBEAT_AGE_S = 5.0  # After this long without the stores, a job that seems ended may have been retried.
 MAX_APPENDS_IN_FLIGHT = 3  # With many partitions, entries grow instead of overloading the stores.
+MAX_APPEND_TURN_S = 5.0  # An older entry no longer counts. It may wait for space that only another one can free.
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
@@ -490,7 +491,12 @@ class Scheduler:
             reactor.start_copy_batches()
             if reactor.key not in due and reactor.is_entry_due(now):
                 due[reactor.key] = -reactor.claim.job.priority, reactor.appended_at
-        self._appending = {key for key in self._appending if key in active and active[key].reactor.is_appending}
+        self._appending = {
+            key
+            for key in self._appending
+            if key in active and active[key].reactor.is_appending
+            if now < active[key].reactor.appended_at + MAX_APPEND_TURN_S
+        }
         while due and len(self._appending) < MAX_APPENDS_IN_FLIGHT:
             del due[key := min(due, key=due.__getitem__)]
             if key in active and active[key].reactor.is_entry_due(now):
@@ -547,7 +553,7 @@ class Scheduler:
         self._handover.record_progress(movable, now)  # One scheduler owns all partitions of a job with limits.
         if move := self._handover.plan_move(self.tables.progress.by_scheduler, now):
             self._peers.queue_message(move[0], Offer(move[1]))
-        for offer in list_misfit_offers(self.tables, self._active, self._list_waiting_keys()):
+        for offer in list_misfit_offers(self.tables, self._active):
             self._peers.broadcast_message(offer)
 
     def _update_quarantines(self) -> None:

@@ -1,7 +1,7 @@
 """Finds the idle partitions whose tasks fit none of this scheduler's workers. Another one may reach such workers."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from functools import cache
 
 from forerun.messages.peer import Offer, TaskSize
@@ -9,7 +9,6 @@ from forerun.messages.worker import PartitionKey
 from forerun.partition.introspection import count_ready_tasks
 from forerun.placement.registry import Size, WorkerRegistry
 from forerun.placement.tables import Partition, PlacementTables
-from forerun.placement.waiting import SubqueueKey
 
 
 def fits_two_domains(registry: WorkerRegistry, size: TaskSize) -> bool:
@@ -20,19 +19,18 @@ def fits_two_domains(registry: WorkerRegistry, size: TaskSize) -> bool:
     return any(each != first_domain for each in domains)
 
 
-def list_misfit_offers(
-    tables: PlacementTables, partitions: Mapping[PartitionKey, Partition], waiting_keys: Iterable[SubqueueKey]
-) -> list[Offer]:
+def list_misfit_offers(tables: PlacementTables, partitions: Mapping[PartitionKey, Partition]) -> list[Offer]:
     """A partition with executions stays, because its next owner may not reach their workers."""
     waiting, registry = tables.executions.waiting, tables.registry
     is_placeable = cache(lambda size: fits_two_domains(registry, size))
     sizes = defaultdict[PartitionKey, set[TaskSize]](set)
-    for key in waiting_keys:
+    for key in filter(waiting.find_first, waiting.list_keys()):  # The dispatcher opens an attempt of each unfit class.
         if not is_placeable(TaskSize(key.size.slots, key.size.memory_mb, key.size.resources)):
-            reactor, attempt = partitions[key.partition_key].reactor, waiting.find_first(key)
+            reactor = partitions[key.partition_key].reactor
             # One scheduler owns a job with limits, and its other partitions follow the first.
             offered_key = PartitionKey(reactor.key.job_key, 0) if reactor.claim.job.limits else reactor.key
-            for each in [attempt.requirements] if attempt else count_ready_tasks(reactor):
+            attempts = (each for each in waiting.get_subqueue(key) if each.awaits_result(key.role))
+            for each in [*(attempt.requirements for attempt in attempts), *count_ready_tasks(reactor)]:
                 size = TaskSize(each.cpus, each.memory_mb, waiting.find_class(offered_key.job_key, each).resources)
                 if not is_placeable(size):
                     sizes[offered_key].add(size)

@@ -41,6 +41,7 @@ class FailureAttribution:
         tools: ToolChecks,
         instructions: Instructions,
         may_omit_inputs: bool,
+        is_append: bool,
     ) -> None:
         self.undecided: defaultdict[Step, dict[int, TaskFailure]] = defaultdict(dict)  # Latest failures, by vertex.
         self._specs = specs
@@ -53,6 +54,7 @@ class FailureAttribution:
         self._tools = tools
         self._instructions = instructions
         self._may_omit_inputs = may_omit_inputs
+        self._is_append = is_append  # The first two tasks of a step to disagree may then be in earlier submissions.
         # Until a task of a step is verified, only the first and the last of its tasks to fail are retried.
         self._first_failed_vertices: dict[Step, int] = {}
         self._last_failed_vertices: dict[Step, int] = {}
@@ -66,12 +68,28 @@ class FailureAttribution:
     def add_mismatch(self, vertex: int, failure: TaskFailure) -> None:
         """Take a command whose attempt has failed its audit on verified inputs and is superseded."""
         step = self._steps.get_step(vertex)
-        if len(probes := self._probe_vertices[step]) < 2:
+        if len(probes := self._probe_vertices[step]) < 2 and not self._is_append:
             probes.add(vertex)
         if not (step.has_verified_task or vertex in probes):
             self._disagreeing_vertices[step].add(vertex)
             self.undecided[step][vertex] = failure
             self._tasks.suspend_task(vertex)
+
+    def get_disagreements(self, step: Step) -> tuple[int, tuple[str, ...]]:
+        """Return the last fields of StepEvidence."""
+        states, vertices = self._tasks.states, self._probe_vertices[step] | self._disagreeing_vertices[step]
+        return sum(states[each] not in (FAILED, BLOCKED) for each in vertices), tuple(self._never_agreed_ids[step][:2])
+
+    def record_disagreements(self, step: Step, earlier_count: int, never_agreed_ids: list[str]) -> None:
+        """earlier_count is the disagreeing_count of earlier partitions. Retry own tasks until the job retries two."""
+        known_ids = self._never_agreed_ids[step] = list(dict.fromkeys(self._never_agreed_ids[step] + never_agreed_ids))
+        probes, waiting = self._probe_vertices[step], self._disagreeing_vertices[step]
+        busy_count = earlier_count + self.get_disagreements(step)[0] - len(waiting)
+        for vertex in sorted(waiting)[: max(2 - len(known_ids) - busy_count, 0)] if self._is_append else ():
+            probes.add(vertex)
+            waiting.remove(vertex)
+            del self.undecided[step][vertex]
+            self._tasks.resume_task(vertex)
 
     def swap_trees(self, attempt: Attempt, role: int, site: Site, failure: TaskFailure) -> bool:
         """Take a repeated error that no third domain can confirm. Return whether that has ended its attempt.

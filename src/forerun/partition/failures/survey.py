@@ -70,6 +70,12 @@ class StepSurvey:
             has_verified_task = any(each.has_verified_task for each in evidence)
             is_job_idle &= step.has_verified_task or not has_verified_task
             step.record_job_evidence(sum(each.task_count for each in evidence), has_verified_task)
+            earlier = (each for partition, each in zip(reports, evidence, strict=True) if partition < self._partition)
+            self._parts.attribution.record_disagreements(
+                step,
+                sum(each.disagreeing_count for each in earlier),
+                [task_id for each in evidence for task_id in each.never_agreed_ids],
+            )
             steps[step] = not any(each.open_task_count for each in evidence)
         for step, is_exhausted in steps.items():
             self._parts.attribution.review_step(step, is_exhausted or is_job_idle)
@@ -82,7 +88,12 @@ class StepSurvey:
             is_open[np.fromiter(failures, np.intp)] = False
         open_counts = np.bincount(parts.steps.indices[is_open], minlength=max(query.steps) + 1)
         evidence = [
-            StepEvidence(step.own_task_count, int(open_counts[step.index]), step.has_verified_task)
+            StepEvidence(
+                step.own_task_count,
+                int(open_counts[step.index]),
+                step.has_verified_task,
+                *parts.attribution.get_disagreements(step),
+            )
             if step
             else StepEvidence(0, 0, False)
             for step in map(parts.steps.by_index.get, query.steps)

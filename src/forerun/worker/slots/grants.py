@@ -347,8 +347,10 @@ class GrantTable:
         ranked = sorted(
             (
                 count_declines(key) + (self._stalled_until.get(key.partition_key.job_key, now) > now),
-                key.rank,
+                key.rank.negated_priority,
+                key.rank.stage,
                 get_service_s(key.partition_key.job_key),
+                key.rank.abundance,
                 lead,
                 account.served_at,
                 name,
@@ -389,7 +391,7 @@ class GrantTable:
                 waiting_priority = max(waiting_priority, priority)
         common = self._deduct_queued(space, _LAST_LEVEL)
         if ranked:
-            self._deduct_holds(common, -max([rank for _, rank, *_ in ranked]).negated_priority)
+            self._deduct_holds(common, -max([negated_priority for _, negated_priority, *_ in ranked]))
         common = _restrict_grant(common, reservation, 1, 0)
         common.units = units
         is_barred = common.max_duration_s < inf or (waiting_priority > -inf and common.idle_slots < 1)
