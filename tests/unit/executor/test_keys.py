@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from forerun.cluster.provision import create_cluster_files, issue_certificates
 from forerun.config import get_config_path
 from forerun.net.tls import Role
+from forerun.worker.trees import roots
 from tests.images import create_base_layer, create_image
 from tests.unit.executor.harness import WAIT_FOR_TEST, create_command
 from tests.unit.executor.test_full_disk import mount_disk, use_small_disk
@@ -162,13 +163,36 @@ def test_key_that_is_copied_into_a_mount_reaches_no_result_no_report_and_no_late
     assert run_during_change(harness, worker, request, lambda: None).result().output.files[0].data == b"public\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new file in a cache is no change of the mount")
-def test_key_that_is_copied_into_a_live_pycache_reaches_no_result(harness, worker, tmp_path):
-    write_file((cache := tmp_path / "mount/__pycache__") / "notes", "public\n")
-    command = f"{WAIT_FOR_TEST}; grep -rl 'PRIVATE KEY' {quote(str(cache))} > out || true"
-    request = create_command(command, mounts=[str(cache.parent)], trees=worker.pin_trees(cache.parent))
-    task = run_during_change(harness, worker, request, lambda: shutil.copy(harness.config.path, cache))
-    assert task.exception() or task.result().output.files[0].data == b""
+@pytest.mark.parametrize("is_watched", [True, False])
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("name", ["__pycache__/key", "__pycache__/notes", "lib/__pycache__/key", ".worker.json.swp"])
+def test_key_that_is_copied_into_a_live_pycache_reaches_no_result(
+    harness, worker, tmp_path, monkeypatch, name, is_deleted, is_watched
+):
+    if not is_watched:
+        monkeypatch.setattr(roots, "LOCAL_FILESYSTEMS", frozenset())
+    for each in "__pycache__/notes", "lib/module.py":
+        write_file((mount := tmp_path / "mount") / each, "public\n")
+    command = f"{WAIT_FOR_TEST}; cat {quote(str(mount / name))} > out; {WAIT_FOR_TEST.replace('started', 'copied')}"
+    request = create_command(command, mounts=[str(mount)], trees=worker.pin_trees(mount))
+    task = harness.start_task(worker.executor.run_request(request))
+    harness.wait_until(worker.find_marker)
+    write_file(mount / name, harness.config.path.read_text())
+    harness.call(worker.executor.trees._host.get_watcher().read_events)
+    worker.find_marker().write_bytes(b"")
+    harness.wait_until(lambda: worker.find_marker("copied"))
+    if is_deleted:
+        (mount / name).unlink()
+    worker.find_marker("copied").write_bytes(b"")
+    harness.wait_until(task.done)
+    assert task.exception().command is None
+
+
+@pytest.mark.parametrize("name", [".worker.json.swp", ".nfs00a1", ".snapshot/daily/worker.json", "a/lost+found/#12"])
+def test_key_at_a_path_that_no_tree_has_is_absent_from_a_live_mount(harness, worker, tmp_path, name):
+    write_file((mount := tmp_path / "mount") / "notes", "public\n")
+    write_file(mount / name, harness.config.path.read_text())
+    assert read_mount(worker, mount) == "public\n"
 
 
 def create_large_mount(tmp_path):

@@ -143,7 +143,10 @@ class LiveTree:
         try:
             has_writes, was_watched = self._take_writes(), self.is_watched
             overflow_count, self._overflow_count = self._overflow_count, self._watches.overflow_count
+            position = self._host.get_watcher().read_events() if self._is_watching else None
             location, scan = self._scan_without_keys()
+            if position is not None:
+                self._host.get_watcher().record_scan(self._watches, position)
             if has_all_events := was_watched and self.is_watched:
                 self._host.get_watcher().read_events()
                 has_all_events = overflow_count == self._watches.overflow_count
@@ -155,7 +158,7 @@ class LiveTree:
             )
             if not previous.scan or previous.scan.id.version != scan.id.version:
                 logger.info("%s has version %s", describe_tree(self.name), scan.id.version.hex()[:16])
-            scan = replace(scan, watched_paths=[], directory_ages={})
+            scan = replace(scan, watched_paths=[], cache_paths=[], directory_ages={})
             self.state = LiveState(scan, location, previous.generation + is_written)
         except (OSError, RefusedMountError, UnreadableEntryError) as error:
             if self._is_watching:
@@ -213,7 +216,7 @@ class LiveTree:
         paths, parents, large_file_paths = _list_watched_paths(scan)
         for watch_set, watched_paths in (self._watches, paths), (self._parent_watches, parents):
             if is_local:
-                self._host.get_watcher().set_watches(watch_set, watched_paths)
+                self._host.get_watcher().set_watches(watch_set, watched_paths, scan.cache_paths)
             else:
                 self._host.get_watcher().remove_watches(watch_set)
         self._host.get_large_file_watcher().set_watches(self._large_file_watches, large_file_paths)

@@ -3,6 +3,7 @@
 import errno
 import itertools
 import os
+import stat
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -10,7 +11,7 @@ from functools import cached_property
 
 from forerun.job.format.paths import normalize_mount
 from forerun.tools.names import describe_tree
-from forerun.trees.manifest import Manifest, Part, get_parent, is_below
+from forerun.trees.manifest import Entry, Manifest, Part, describe_part, encode_entries, get_parent, is_below
 from forerun.trees.versions import SYSTEM, TreeId
 from forerun.worker.trees.builder import MissingFileError, PartBuilder
 from forerun.worker.trees.cache import PartCopy, TreeCache
@@ -52,7 +53,7 @@ class TreePlan:
         return self.generation is not None or bool(self.large_files)
 
     def shows_live_file(self, path: bytes) -> bool:
-        """path is that of a large file of the live tree."""
+        """path is that of a large file or a skipped directory of the live tree."""
         part_path = path
         while part_path not in self._part_paths:
             part_path = get_parent(part_path)
@@ -177,9 +178,19 @@ class TreePlanner:
                 self._add_copy(plan, part, copy)
                 plan.binds += large_binds.get(part.path, ())
             outer_parts.append((part.path, is_live))
+        self._cover_skipped_directories(plan)
         if len(plan.binds) > MAX_BIND_COUNT:
             raise self._build_bind_error()
         return plan
+
+    def _cover_skipped_directories(self, plan: TreePlan) -> None:
+        """No scan checks a directory such as that of the snapshots for keys, so commands see it empty."""
+        paths = self._state.scan.skipped_directories if self._state.scan else ()
+        if paths := list(filter(plan.shows_live_file, paths)):
+            entries = [Entry(b"", stat.S_IFDIR | 0o755, 0, 0, b"")]
+            part = describe_part(entries, self._cache.save_object(encode_entries(entries)))
+            plan.copies += self._build_copies([part], writes_back=False)
+            plan.binds += [(plan.copies[-1].root, path) for path in paths]
 
     def _create_plan(self, digest: bytes, manifest: Manifest) -> TreePlan:
         if manifest.architecture not in ("", machine := os.uname().machine):

@@ -26,7 +26,6 @@ from forerun.trees.manifest import (
     get_parent,
     is_below,
     is_git_reference,
-    is_in_git_directory,
     split_parts,
 )
 from forerun.trees.versions import SYSTEM, TreeId
@@ -47,10 +46,10 @@ _LAST_CTIME = 2.0**40
 
 
 class StatDigests(NamedTuple):
-    """Of the parts that may be bound, without their caches."""
+    """Of the parts that may be bound."""
 
-    writes: bytes  # Their versions and inodes, and the times of their files.
-    directory_ctimes: bytes
+    writes: bytes  # Their versions and inodes, and the times of their files, without their caches.
+    other_times: bytes  # Of their directories, and of the files that no version covers.
 
     def is_written_since(self, earlier: "StatDigests", has_all_events: bool) -> bool:
         """Events report every change of a directory, and tell a new cache from others. A file may have other links."""
@@ -69,6 +68,8 @@ class Scan(Struct, frozen=True):
     possible_keys: list[bytes]  # Real paths.
     is_empty: bool
     watched_paths: list[bytes]  # The real directories of the bindable parts.
+    cache_paths: list[bytes]  # Those of watched_paths that no version covers.
+    skipped_directories: list[bytes]  # The paths of those that the bindable parts show and no tree has.
     # By directory of a mount: the mtime, the ignored names, and the mtime without the changes that came with those.
     directory_ages: dict[bytes, tuple[int, list[bytes], int]]
     walk_digest: bytes = b""  # Empty unless equal stat data will imply equal content.
@@ -82,7 +83,7 @@ class Scan(Struct, frozen=True):
         return next(source + path.removeprefix(root) for root, source in self.roots if is_below(path, root))
 
 
-_SCAN_VERSION = 5  # In the file's name too, because the workers of two releases may share a host.
+_SCAN_VERSION = 6  # In the file's name too, because the workers of two releases may share a host.
 _SCAN_FORMAT = StoredFormat("tree-scan", _SCAN_VERSION, Scan)
 
 
@@ -181,28 +182,30 @@ class Scanner:
             *(files[path][0] for path in unreadable_paths if not files[path][1].is_cache),
         ]
         bindable_paths = {path for path in parts if not any(is_below(each, files[path][0]) for each in hidden_sources)}
-        guarded = [entry.path for path in sorted(bindable_paths) for entry in parts[path] if _is_guarded(entry)]
         versions = [part.version for part in manifest.parts if part.path in bindable_paths]
         large_files = [(entry.path, files[entry.path][1].version) for entry in entries if entry.is_large]
-        watched_paths = {files[path][0] for path in guarded if path in listed}
-        watched_paths.update(
-            files[entry.path][0]
-            for path in bindable_paths
-            for entry in parts[path]
-            if entry.path in listed and is_in_git_directory(entry.path) and b"/.git/objects/" not in entry.path
-        )
+        bindable = [entry for path in sorted(bindable_paths) for entry in parts[path]]
+        guarded = [files[entry.path][1] for entry in bindable if _is_guarded(entry)]
+        watched = [listed[path] for path in dict.fromkeys(entry.path for entry in bindable) if path in listed]
+        watched_paths = {each.source for each in watched}
+        skipped = [(each, file) for each in watched for file in each.skipped_files]
+        skipped_directories = [each.path + b"/" + file.name for each, file in skipped if stat.S_ISDIR(file.mode)]
+        possible_keys += [each.source + b"/" + file.name for each, file in skipped if stat.S_ISREG(file.mode)]
+        unversioned = [*(files[entry.path][1] for entry in bindable if entry.is_cache), *(file for _, file in skipped)]
         mount_points = {each.point for each in self._location.filesystems}  # No directory gets a mounted file's events.
         return Scan(
             id=TreeId(compute_version(manifest), manifest_digest, reuse_digest, self._location.list_locations()),
             manifest=manifest,
             roots=roots,
             bindable_inodes={path: files[path][1].inode for path in bindable_paths},
-            stat_digests=_compute_stat_digests([files[path][1] for path in guarded], versions),
+            stat_digests=_compute_stat_digests(guarded, unversioned, [*versions, *skipped_directories]),
             large_files=dict(sorted(large_files, key=lambda item: -item[1][-1])),
             mounted_large_files=[files[path][0] for path, _ in large_files if files[path][0] in mount_points],
             possible_keys=possible_keys,
             is_empty=is_empty,
             watched_paths=sorted(watched_paths | {each for each in mount_points if get_parent(each) in watched_paths}),
+            cache_paths=[each.source for each in watched if each.is_cache],
+            skipped_directories=skipped_directories,
             directory_ages=ages,
             walk_digest=b"" if is_recent else _hash_directories(directories),
         )
@@ -283,7 +286,7 @@ def _is_guarded(entry: Entry) -> bool:
     return not entry.is_cache or (stat.S_ISDIR(entry.mode) and is_git_reference(entry.path + b"/name"))
 
 
-def _compute_stat_digests(files: list[FileStatus], versions: list[bytes]) -> StatDigests:
+def _compute_stat_digests(files: list[FileStatus], unversioned: list[FileStatus], versions: list[bytes]) -> StatDigests:
     writes = [file.inode if stat.S_ISDIR(file.mode) else file.version for file in files]
-    ctimes = [file.ctime_ns for file in files if stat.S_ISDIR(file.mode)]
+    ctimes = [*(file.ctime_ns for file in files if stat.S_ISDIR(file.mode)), *(file.ctime_ns for file in unversioned)]
     return StatDigests(*(sha256(msgpack.encode(value)).digest() for value in ((versions, writes), ctimes)))

@@ -23,7 +23,7 @@ MIN_REVALIDATED_BYTES = 1 << 20
 # These differ between equal installations, or change while a tool is merely used. Copies have them, versions do not.
 _CACHE_NAMES = rb"__pycache__|conda-meta|\.git|\.uuid|luatex-cache|.*\.jsa"
 _FONT_CACHE_SUFFIX = b"cache/fontconfig"
-# No tree has these, although a live directory may show them.
+# No tree has these. A live directory shows the files among them.
 _SKIPPED_NAMES = rb"lost\+found|\.snapshots?|\.zfs|\.DS_Store|\.nfs[0-9a-f]+|\.fuse_hidden[0-9a-f]+|\..+\.sw[op]"
 _IGNORED_NAME_PATTERN = re.compile(rb"(?P<cache>%s)|%s" % (_CACHE_NAMES, _SKIPPED_NAMES), re.DOTALL)
 
@@ -72,6 +72,7 @@ class Directory(Struct, array_like=True, gc=False):
     is_cache: bool
     files: list[FileStatus]  # With the subdirectories.
     ignored_names: list[bytes]
+    skipped_files: list[FileStatus] = []  # Those of ignored_names that are no caches.
     has_omissions: bool = False  # The live directory has more than the tree.
 
 
@@ -131,6 +132,8 @@ def _read_directory(
             if match or is_bytecode or (name == b"fontconfig" and (prefix + name).endswith(_FONT_CACHE_SUFFIX)):
                 directory.ignored_names.append(name)
                 if match and not match["cache"]:
+                    with suppress(OSError):
+                        directory.skipped_files.append(_read_skipped_file(name, fd))
                     continue
                 is_cache = True
             try:
@@ -149,6 +152,13 @@ def _read_directory(
                 directory.files.append(_convert_status(name, mode, status, is_cache))
     finally:
         os.close(fd)
+
+
+def _read_skipped_file(name: bytes, directory_fd: int) -> FileStatus:
+    """Of a directory, such as that of the snapshots, only the type matters."""
+    if stat.S_ISDIR((status := os.lstat(name, dir_fd=directory_fd)).st_mode):
+        return FileStatus(name, stat.S_IFDIR, 0, 0, 0, 0, False)
+    return _convert_status(name, status.st_mode, status, False)
 
 
 def _convert_status(name: bytes, mode: int, status: os.stat_result, is_cache: bool) -> FileStatus:

@@ -16,9 +16,10 @@ from dataclasses import dataclass, field
 from functools import cache
 from itertools import takewhile
 
-from forerun.trees.manifest import is_git_reference, is_in_git_directory
+from forerun.trees.manifest import is_git_reference
 from forerun.worker.trees.calls import report_progress
 from forerun.worker.trees.filesystems import MountTable
+from forerun.worker.trees.unscanned import IN_CREATE, IN_ISDIR, UnscannedFiles
 from forerun.worker.trees.walk import is_ignored_name
 
 logger = logging.getLogger(__name__)
@@ -29,7 +30,7 @@ OPENS = 0x20
 MOVES = 0x400 | 0x800  # Of the watched path itself: IN_DELETE_SELF and IN_MOVE_SELF.
 _WRITES = MOVES | 0x2 | 0x4 | 0xC0 | 0x100 | 0x200  # IN_MODIFY, IN_ATTRIB, IN_MOVE, IN_CREATE and IN_DELETE.
 CHANGES = _WRITES | 0x8  # IN_CLOSE_WRITE.
-_IN_DONT_FOLLOW, _IN_MASK_ADD, _IN_ISDIR = 0x200_0000, 0x2000_0000, 0x4000_0000
+_IN_DONT_FOLLOW, _IN_MASK_ADD = 0x200_0000, 0x2000_0000
 _OVERFLOW_DESCRIPTOR = -1  # Of the event that stands for lost events.
 _EVENT_HEADER = struct.Struct("iIII")  # Watch descriptor, mask, cookie, length of the name.
 _READ_INTERVAL_S = 0.01
@@ -47,7 +48,9 @@ class WatchSet:
     paths: dict[int, list[bytes]] = field(default_factory=dict)  # By watch descriptor.
     is_complete: bool = False  # Otherwise it has no watch.
     has_changes: bool = False
-    has_writes: bool = False  # Whether an event has changed what a version covers, or its times.
+    has_writes: bool = False  # An event has changed what a version covers, or its times, or has lost an unscanned file.
+    cache_paths: set[bytes] = field(default_factory=set)  # The directories of paths that are caches, or lie in one.
+    unscanned_files: UnscannedFiles = field(default_factory=UnscannedFiles)
     open_positions: dict[bytes, int] = field(default_factory=dict)  # Of each file's last open, in ascending order.
     gap_position: int = 0  # Opens before it may be missing.
     overflow_count: int = 0
@@ -71,9 +74,10 @@ class Watcher:
         self._loop = asyncio.get_running_loop()
         self._resume_reading()
 
-    def set_watches(self, watch_set: WatchSet, paths: Iterable[bytes]) -> None:
+    def set_watches(self, watch_set: WatchSet, paths: Iterable[bytes], cache_paths: Iterable[bytes] = ()) -> None:
         """Watch exactly paths and their entries, or nothing if a watch is refused. May hang."""
         with self._lock:
+            watch_set.cache_paths = set(cache_paths)
             self._addition_count += 1
         try:
             self._set_watches(watch_set, paths)
@@ -86,12 +90,9 @@ class Watcher:
         watched_paths: dict[int, list[bytes]] = {}
         for path in paths:
             report_progress()
-            descriptor = _LIBC.inotify_add_watch(self._fd, path, watch_set.mask | _IN_DONT_FOLLOW | _IN_MASK_ADD)
+            descriptor = self._add_watch(watch_set, path)
             with self._lock:
-                if descriptor >= 0 and descriptor not in watch_set.paths:
-                    self._watch_sets.setdefault(descriptor, set()).add(watch_set)
-                    watch_set.paths[descriptor] = [path]
-                    watch_set.gap_position = self._position = self._position + 1
+                self._register_watch(watch_set, descriptor, path)
             if descriptor >= 0:
                 watched_paths.setdefault(descriptor, []).append(path)
             # The parent's watch covers a path that is deleted or unreadable.
@@ -101,6 +102,21 @@ class Watcher:
                 return self.remove_watches(watch_set)
         self._keep_watches(watch_set, watched_paths)
         watch_set.is_complete = True
+
+    def _add_watch(self, watch_set: WatchSet, path: bytes) -> int:
+        return int(_LIBC.inotify_add_watch(self._fd, path, watch_set.mask | _IN_DONT_FOLLOW | _IN_MASK_ADD))
+
+    def _register_watch(self, watch_set: WatchSet, descriptor: int, path: bytes) -> None:
+        if descriptor >= 0 and descriptor not in watch_set.paths:
+            self._watch_sets.setdefault(descriptor, set()).add(watch_set)
+            watch_set.paths[descriptor] = [path]
+            watch_set.gap_position = self._position = self._position + 1
+
+    def record_scan(self, watch_set: WatchSet, position: int) -> None:
+        """A scan that started at position has checked the files for keys."""
+        self.read_events()
+        with self._lock:
+            watch_set.unscanned_files.record_scan(position)
 
     def remove_watches(self, watch_set: WatchSet) -> None:
         watch_set.is_complete = False
@@ -129,7 +145,7 @@ class Watcher:
                         watch_set.has_changes, watch_set.gap_position = True, self._position
                         watch_set.overflow_count += 1
                 for watch_set in self._watch_sets.get(descriptor, ()):
-                    self._apply_event(watch_set, descriptor, mask & (watch_set.mask | _IN_ISDIR), name)
+                    self._apply_event(watch_set, descriptor, mask & (watch_set.mask | IN_ISDIR), name)
             return self._position
 
     def list_opened_files(self, watch_set: WatchSet, position: int) -> list[bytes] | None:
@@ -176,15 +192,20 @@ class Watcher:
             self._loop.add_reader(self._fd, read_batch)
 
     def _apply_event(self, watch_set: WatchSet, descriptor: int, mask: int, name: bytes) -> None:
-        if mask & CHANGES:
+        for parent in watch_set.paths[descriptor] if mask & CHANGES else ():
             watch_set.has_changes = True
-            if mask & _WRITES and not watch_set.has_writes:
-                watch_set.has_writes = not name or any(
-                    _is_versioned(each, name) for each in watch_set.paths[descriptor]
-                )
+            if _is_versioned(parent, name, parent in watch_set.cache_paths):
+                watch_set.has_writes |= bool(mask & _WRITES)
+            elif name:
+                path = parent + b"/" + name
+                watch_set.has_writes |= watch_set.unscanned_files.record_change(path, mask, self._position)
+                if mask == IN_CREATE | IN_ISDIR:  # Only a local directory has watches for changes.
+                    watch_set.cache_paths.add(path)
+                    self._register_watch(watch_set, self._add_watch(watch_set, path), path)
         for parent in watch_set.paths[descriptor] if mask == OPENS else ():
             watch_set.open_positions.pop(path := parent + b"/" + name if name else parent, None)
             watch_set.open_positions[path] = self._position
+            watch_set.unscanned_files.record_open(path)
 
     def _read_queue(self) -> Iterator[tuple[int, int, bytes]]:
         for _ in range(_MAX_READ_COUNT):
@@ -202,9 +223,10 @@ class Watcher:
         yield _OVERFLOW_DESCRIPTOR, 0, b""
 
 
-def _is_versioned(directory: bytes, name: bytes) -> bool:
-    if is_in_git_directory(directory):
-        return is_git_reference(directory + b"/" + name)
+def _is_versioned(directory: bytes, name: bytes, is_cache: bool) -> bool:
+    """name is empty for directory itself."""
+    if is_cache:
+        return is_git_reference(directory + b"/" + (name or b"name"))
     return not is_ignored_name(name)
 
 
