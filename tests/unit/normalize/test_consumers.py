@@ -115,7 +115,7 @@ def test_cram_header_can_still_grow_in_place(tmp_path, version):
 
     assert read_tree(filtered) != read_tree(original)
     query = """
-        { samtools view --no-PG -H x.cram | grep -v ^@PG; printf '@CO\tadded\n'; } > header
-        samtools reheader --no-PG -i header x.cram; samtools view --no-PG -h x.cram
+        { samtools view --no-PG -H x.cram; printf '@CO\t%s\n' $(md5sum < /dev/null); } > header
+        samtools reheader --no-PG -i header x.cram; samtools view --no-PG -h x.cram | grep -v ^@PG
     """
     assert run_script(filtered, query) == run_script(original, query)
