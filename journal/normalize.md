@@ -18,12 +18,12 @@ Which files are inline depends on their sizes, which the filters change. The dig
 ## What they change
 
 - A filter returns edits, and all other bytes are copied. Filtering twice changes nothing, which every unit test asserts.
-- Dates are deleted, because 1970 in a VCF header would be a false statement. Archives need a value.
+- Dates were first deleted, because 1970 in a VCF header would be a false statement. That [shifted lines](bugs/normalize-shifts-lines.md), so they are now [overwritten](filtered-descriptions.md).
 - A copy of an input is never filtered. It is reproducible already, its index may reach a consumer by another route, and ClinVar's `##fileDate` is its version.
 - A file that fails to parse stays as it is, and a missing BGZF end marker is not added. Failing the task would refuse outputs that pass without `normalize`.
 - The first design deleted each `CL` of `@PG`. In a sandbox those are constant but for temporary names, so it would have copied every BAM for nothing. Bismark's extractor also reads
   `-1` and `-2` there to detect paired reads. That is now `command-lines`, outside `auto`. Dates within `CL` stay, because bwa's `-R` puts the read group's there.
-- The manual's old recipe deleted only Picard's `# Started on`. The filter deletes the class line before it too, and `CompareMetrics` reads the result.
+- The manual's old recipe deleted only Picard's `# Started on`. The first filter deleted the class line before it too, and `CompareMetrics` read the result.
 
 ## Compression
 
@@ -68,6 +68,8 @@ concatenated and unmapped-only files stayed valid. But these passed silently wit
 Only inflation finds the later members. A search for bytes that resemble a dated header ran at 1.3 to 1.5 GB/s, so only a file with a match is inflated.
 
 ## Descriptions of the original bytes
+
+This was the first attempt, while filters deleted values. [filtered-descriptions.md](filtered-descriptions.md) has the second.
 
 Three cases then still passed with a stale companion: a size in a manifest, an index in a tool's own format, and an index that another task downloads.
 The audit catches the first two only if the originals have different lengths. For a small file from `bcftools view -Oz`, they had in 70 of 200 pairs of dates

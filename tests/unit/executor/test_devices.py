@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 from hashlib import sha256
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -33,7 +34,8 @@ def sif_archives(tmp_path_factory):
     apptainer, directory = find_program("apptainer", "apptainer"), tmp_path_factory.mktemp("sif")
     variables = ["PATH=/opt/bin:/usr/bin", "TZ=CET-1", "LANG=C", "LD_LIBRARY_PATH=/opt/lib", "HOME=/opt/home"]
     variables += ["CUDA_VISIBLE_DEVICES=7", "OMP_NUM_THREADS=64", "script=kept"]
-    archive = create_image([create_base_layer(), create_tar({"usr/bin/sh": "bash"})], Env=variables)
+    files = {"usr/bin/sh": "bash", "usr/bin/mkdir": Path("/usr/bin/mkdir").read_bytes()}
+    archive = create_image([create_base_layer(), create_tar(files)], Env=variables)
     (directory / "image.tar").write_bytes(archive)
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PATH", f"{apptainer.parent}:{os.environ['PATH']}")
@@ -91,7 +93,9 @@ def test_workers_of_one_host_take_turns_on_a_gpu(harness, worker, monkeypatch):
 def test_sif_file_has_the_environment_of_its_docker_archive(harness, worker, sif_archives, gpus, job_variables):
     def read_variables(archive):
         options = {"image": harness.store_file("image", archive), "environment": job_variables}
-        request = replace(create_command("export -p > out", **options), units={"gpu": gpus} if gpus else {})
+        request = replace(
+            create_command("[[ -w $HOME ]]; export -p > out", **options), units={"gpu": gpus} if gpus else {}
+        )
         text = worker.read_file(worker.run(request).output.files[0]).decode()
         text = re.sub(r":?/\.singularity\.d/libs", "", text)  # Apptainer's own, empty directory.
         return dict(re.findall(r'declare -x (?!_=|PS1=|SHLVL=|OLDPWD=)(\w+)="(.+)"', text))

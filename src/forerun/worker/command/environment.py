@@ -15,10 +15,12 @@ _CPU_COUNT_VARIABLES = ("FORERUN_CPUS", "OMP_NUM_THREADS", "GOMAXPROCS", "RAYON_
 _DEFAULTS = {"PATH": DEFAULT_SEARCH_PATH, "LANG": "C.UTF-8", "TZ": "UTC", "PYTHONHASHSEED": "0"}
 _DRIVER_PATH_VARIABLES = ("PATH", "LD_LIBRARY_PATH")
 # The script 10-docker2singularity.sh applies each ENV only to an unset variable. The others may refer to HOME.
+# As for a Docker archive, that is created if it is missing.
 _SOURCE_SIF_SCRIPTS = (
     "forerun_home=$HOME; for forerun_script in /.singularity.d/env/*.sh; do "
     "[[ $forerun_script != */10-docker* ]] || unset HOME; "
-    '[[ -f $forerun_script ]] && . "$forerun_script"; export HOME=${HOME:-$forerun_home}; done'
+    '[[ -f $forerun_script ]] && . "$forerun_script"; export HOME=${HOME:-$forerun_home}; done; '
+    '[[ -d $HOME || $HOME = "$forerun_home" ]] || mkdir -p -- "$HOME" 2> /dev/null || HOME=$forerun_home'
 )
 
 
