@@ -7,11 +7,14 @@ from functools import cache, partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Thread
+from unittest.mock import Mock
 
 import pytest
 from WDL import Error
 
 from forerun import ForerunError
+from forerun.images import cache as image_cache
+from forerun.images.registry import pin_reference
 from forerun.wdl import run_wdl
 from forerun.wdl.document import Invocation
 from forerun.wdl.images import ImageTable
@@ -202,3 +205,15 @@ def test_skipped_sample_needs_no_host_program_in_a_run_with_images(client, tmp_p
     result = run_wdl(write_wdl(tmp_path, f"{IMAGE_TASK} {text}"), {"image": push_image(b"1")}, tmp_path, client=client)
 
     assert [bool(line["tools"]["image"]) for line in read_ledger(result.directory).values()] == [True]
+
+
+def test_ledger_names_the_image_by_its_reference_and_digest(client, tmp_path, push_image, monkeypatch):
+    monkeypatch.setattr(image_cache, "_is_intact_archive", check_archive := Mock(wraps=image_cache._is_intact_archive))
+    text = """workflow main { input { String image } call show { input: image }
+        if (size(show.release) > 0) { call show as last { input: image } } }"""
+    reference = push_image(b"1")
+
+    result = run_wdl(write_wdl(tmp_path, IMAGE_TASK + text), {"image": reference}, tmp_path / "runs", client=client)
+
+    assert {line["tools"]["image_tag"] for line in read_ledger(result.directory).values()} == {pin_reference(reference)}
+    assert check_archive.call_count <= 2  # An append does not read the archive again.

@@ -340,3 +340,25 @@ def test_longer_sheet_in_a_staged_directory_starts_a_new_run(run_source, tmp_pat
             run_source("task t { input { Directory d } command <<< false >>> }", {"d": str(root)})
 
     assert len(list(tmp_path.glob("runs/*/job.jsonl"))) == 2
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "scatter (s in read_lines(f)) { call echo { s } }",
+        'call echo { s = "bad" } if (size(echo.f) > 0) { call parse { f } }',
+        'call echo { s = "bad" } call parse { f = "URL.staged" }',
+    ],
+    ids=["read", "unused", "staged"],
+)
+def test_other_object_starts_a_new_run(run_source, client, tmp_path, s3_server, s3_bucket, body):
+    url, run_counts = f"s3://{s3_bucket}/sheet", []
+    text = f"{ECHO} task parse {{ input {{ File f }} command {{}} }} workflow w {{ input {{ File f }} {body} }}"
+    s3_server.write_object(s3_bucket, "sheet", b"")
+    for content in b"alice\nbad", b"alice\nbad", b"bobby\nbad":
+        s3_server.write_object(s3_bucket, "sheet.staged" if "URL" in body else "sheet", content)
+        with pytest.raises(ForerunError, match="echo"):
+            run_source(text.replace("URL", url), {"f": url}, client=None if "URL" in body else client)
+        run_counts.append(len(list(tmp_path.glob("runs/*/job.jsonl"))))
+
+    assert run_counts == [1, 1, 2]

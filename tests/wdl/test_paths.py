@@ -6,6 +6,7 @@ import pytest
 
 from forerun import InvalidInputError
 from forerun.wdl import run_wdl
+from forerun.wdl.paths import CallOutput, compute_alias
 
 
 @pytest.mark.parametrize("pattern", ['"*/"', '"*/."', '"file/"', '"directory/*//"', "read_string(stdout())"])
@@ -105,3 +106,16 @@ def test_sample_may_have_the_name_of_a_call(run_source):
       workflow w { call t as gatk scatter (name in ["gatk", "gatk_2"]) { call t { s = gatk.n } } }"""
 
     assert run_source(text).outputs["w.t.n"] == ["11", "11"]
+
+
+def test_export_of_a_sample_has_no_alias_of_another_samples_call(run_source, client, tmp_path):
+    result = run_source("""task make { command <<< touch f >>> output { File f = "f" } }
+      task compare { input { Array[File] files } command <<< cat ~{sep(" ", files)} >>> }
+      workflow w { scatter (s in ["alice", "Høie"]) { call make }
+        scatter (s in ["alice"]) { call compare { files = make.f } } }""")
+
+    client.export_group(result.job_ids[0], "alice", ledger=tmp_path / "ledger")
+
+    text = (tmp_path / "ledger").read_text()
+    assert f"cat {CallOutput('alice/make', '_work/f').format_path()}" in text
+    assert compute_alias("H_ie/make") not in text and "H_ie" not in text

@@ -12,9 +12,13 @@ from forerun.atomic import sync_path
 from forerun.locks import hold_lock_file
 
 
+def locate_archive(name: str) -> Path:
+    return user_cache_path("forerun") / "images" / f"{name}.tar"
+
+
 def provide_archive(name: str, write_archive: Callable[[Path], object]) -> Path:
     """Return the cached Docker archive with name. write_archive creates it, unless an intact one exists."""
-    archive = user_cache_path("forerun") / "images" / f"{name}.tar"
+    archive = locate_archive(name)
     archive.parent.mkdir(parents=True, exist_ok=True)
     with hold_lock_file(archive.with_suffix(".lock"), None):
         if not _is_intact_archive(archive):

@@ -20,11 +20,14 @@ def pin_reference(reference: str) -> str:
 
 def pull_image(pinned_reference: str) -> Path:
     """Return the archive for a result of pin_reference. Each host pulls a digest once. Raises ValueError."""
+    name = format_archive_name(pinned_reference)
+    return provide_archive(name, lambda path: _run_crane("pull", pinned_reference, str(path)))
+
+
+def format_archive_name(pinned_reference: str) -> str:
     if not (match := _PINNED_REFERENCE.fullmatch(pinned_reference)):
         raise ValueError(f"{pinned_reference!r} does not end in a SHA-256 digest")
-    return provide_archive(
-        f"sha256-{match[1]}-{ARCHITECTURE}", lambda path: _run_crane("pull", pinned_reference, str(path))
-    )
+    return f"sha256-{match[1]}-{ARCHITECTURE}"
 
 
 def _run_crane(verb: str, *arguments: str) -> str:

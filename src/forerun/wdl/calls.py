@@ -61,7 +61,7 @@ DEFAULT_TASK_MEMORY_BYTES = 2 << 30  # The specification's value of task.memory.
 
 @dataclass(frozen=True)
 class CallOptions:
-    fetch_image: Callable[[str], Path] | None = None  # None selects the hosts' programs.
+    fetch_image: Callable[[str], str] | None = None  # None selects the hosts' programs.
     postprocess: Mapping[str, str] = field(default_factory=dict)  # Scripts by the name of a WDL task.
     max_size: tuple[int, int] | None = None  # The cpus and memory_mb to which larger requests are reduced.
     in_place_paths: Callable[[str], bool] = lambda path: False
@@ -137,7 +137,7 @@ class TaskCall:
         if filter_names := options.normalize if runtime.normalize is None else runtime.normalize:
             self.line["normalize"] = list(filter_names)
         if runtime.image and options.fetch_image:
-            self.line["image"] = str(options.fetch_image(runtime.image))
+            self.line["image"] = options.fetch_image(runtime.image)
 
     def evaluate_outputs(self) -> dict[str, PartialValue]:
         scope, files, outputs = self._scope, self._evaluator.files, dict[str, PartialValue]()
@@ -347,7 +347,7 @@ def evaluate_image(
 
 def _format_links(input_ids: Iterable[str], companion_links: Mapping[str, str]) -> dict[str, str]:
     """Return a job file's `links`, whose names lead through no other link."""
-    links = {INPUT_PREFIX + compute_alias(task_id): task_id for task_id in input_ids}
+    links = {INPUT_PREFIX + compute_alias(task_id): INPUT_PREFIX + task_id for task_id in input_ids}
     links |= {resolve_aliases(path): target for path, target in companion_links.items()}
     return {path.removeprefix(f"{SANDBOX_DIRECTORY}/"): target for path, target in links.items()}
 

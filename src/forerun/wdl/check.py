@@ -43,7 +43,7 @@ def check_wdl(
     """Like forerun.check_job. The other arguments are those of run_wdl."""
     inputs, groups = inputs or {}, list_names(groups)
     with open_session(on_verdict) as session:
-        fetch_image = ImageTable(session.directory / "images.json", keeps_pins=False).fetch_image
+        fetch_image = ImageTable(session.directory / "images.json", keeps_pins=False).resolve_image
         options = CallOptions(
             fetch_image=fetch_image if images else None,
             postprocess=postprocess or {},

@@ -78,6 +78,11 @@ class HostPaths:
         """Return whether a file that now has version and digest differs from the one that the invocation first saw."""
         return self.versions.get(path, version) != version and self._digests.get(path) != digest
 
+    def list_etags(self) -> dict[str, str]:
+        """Return those of the objects that are inputs, or that an expression has read."""
+        urls = (each for each in (*self._roots, *self.snapshot_paths) if is_object_url(each) and self.is_file(each))
+        return {url: self.objects.list_etags(url)[url] for url in urls}
+
     def record_named_files(self) -> None:
         """Fix the version of each file that a string names, because an expression may use it much later."""
         for path in (each for each in self._named_paths if not is_uri(each)):

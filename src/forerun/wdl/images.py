@@ -30,6 +30,11 @@ class ImageTable:
             raise Error.RuntimeError(f"cannot pull the image {reference!r} (--no-images ignores it): {archive}")
         return archive
 
+    def resolve_image(self, reference: str) -> str:
+        """Return a job file's `image`, which the ledger repeats. Raises like fetch_image."""
+        self.fetch_image(reference)
+        return REGISTRY_PREFIX + self._pin_reference(reference)
+
     def pin_images(self, references: Iterable[str]) -> None:
         for reference in references:
             with suppress(ValueError):  # fetch_image reports it, if a call needs the image.

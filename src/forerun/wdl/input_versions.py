@@ -80,6 +80,9 @@ class InputVersions:
         """Return the SHA-256 of each file that an expression has read."""
         return {path: os.path.basename(copy_path) for path, copy_path in self._snapshot_paths.items()}
 
+    def list_etags(self) -> dict[str, str]:
+        return self._host_paths.list_etags()
+
     def _list_changes(self, listing: Listing, digests: Mapping[str, str]) -> set[str]:
         """Return the files that are staged for the first time, and have changed since the invocation first saw them."""
         new_paths, has_changed = digests.keys() - self._digests.keys(), self._host_paths.has_changed

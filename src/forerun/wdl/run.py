@@ -88,12 +88,15 @@ def run_wdl(
     input_paths = [each.value for value in invocation.inputs.values() for each in iterate_paths(value)]
     input_digest = compute_input_digest(invocation.host_paths, input_paths, in_place)
     is_local = client is None
-    with open_run_directory(directory.resolve(), name, key, input_digest) as run, ExitStack() as stack:
+    with (
+        open_run_directory(directory.resolve(), name, key, input_digest, invocation.host_paths.objects) as run,
+        ExitStack() as stack,
+    ):
         if (run.cluster_path / STATE_FILE_NAME).exists():  # An existing cluster keeps its size.
             local_size = read_state(run.cluster_path).size
         image_table = ImageTable(run.path / "images.json", keeps_pins=bool(run.interrupted_job_id))
         options = CallOptions(
-            fetch_image=image_table.fetch_image if images else None,
+            fetch_image=image_table.resolve_image if images else None,
             postprocess=postprocess or {},
             normalize=parse_filter_option(normalize),
             max_size=None if client else (local_size.slots, local_size.memory_mb),

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from WDL import Error
 
 from forerun.atomic import open_atomically, sync_path
 from forerun.client.api import generate_job_id
@@ -18,6 +19,8 @@ from forerun.locks import hold_lock_file
 from forerun.wdl.host_paths import MAX_SAMPLE_SHEET_BYTES, HostPaths
 from forerun.wdl.input_versions import InputVersions, StagedSource
 from forerun.wdl.listings import read_listing
+from forerun.wdl.objects import ObjectTable
+from forerun.wdl.paths import is_object_url
 
 STATE_VERSION = 6
 
@@ -33,17 +36,22 @@ class RunState(Struct):
     cluster_run_id: str = ""  # Of the run whose directory holds the local cluster, if that is an earlier one.
     sheet_digests: dict[str, str] = {}  # Of each file that an expression has read. Since version 3.
     sources: dict[str, StagedSource] = {}  # By staged path. Since version 5.
+    etags: dict[str, str] = {}  # Of the objects that are inputs, or that an expression has read. Since version 6.
 
 
 class RunDirectory:
     """Other input content starts a new run, which takes over the local cluster and reuses the earlier run's jobs."""
 
-    def __init__(self, state_file: Path, name: str, input_digest: str) -> None:
+    def __init__(self, state_file: Path, name: str, input_digest: str, objects: ObjectTable | None = None) -> None:
         self._state_file, self._name = state_file, name
         state = _read_state(state_file)
         if not state or (self._locate_run(state.run_id) / "outputs.json").exists():
             state = RunState(generate_job_id())
-        elif state.input_digest not in ("", input_digest) or _has_changed_file(state, self._locate_run(state.run_id)):
+        elif (
+            state.input_digest not in ("", input_digest)
+            or _has_changed_file(state, self._locate_run(state.run_id))
+            or _has_changed_object(state, objects or ObjectTable())
+        ):
             own_ids = [each for each in state.job_ids if each.startswith(state.run_id)]
             state = RunState(
                 generate_job_id(),
@@ -84,6 +92,7 @@ class RunDirectory:
         state = self._state
         state.sheet_digests |= input_versions.list_sheet_digests()
         state.sources |= input_versions.sources
+        state.etags |= input_versions.list_etags()
         state.interrupted_job_id = job_id
         state.job_ids = list(dict.fromkeys([job_id, *state.job_ids]))
         state.unexported_job_ids = list(dict.fromkeys([job_id, *state.unexported_job_ids]))
@@ -118,6 +127,18 @@ def _has_changed_file(state: RunState, run_path: Path) -> bool:
     return any(Path(path).is_file() and not has_digest(Path(path), digest) for path, digest in sheets) or any(
         _has_changed_source(path, source) for path, source in sources if not path.startswith(f"{run_path}/")
     )
+
+
+def _has_changed_object(state: RunState, objects: ObjectTable) -> bool:
+    """A missing or unreadable one only fails the calls that stage it."""
+    expected = [(url, {url: etag}) for url, etag in state.etags.items()]
+    expected += [(url, source.digests) for url, source in state.sources.items() if is_object_url(url)]
+    objects.expect_files(url for url, _ in expected)
+    for url, etags in expected:
+        with suppress(Error.InputError):
+            if objects.list_etags(url) not in ({}, etags):
+                return True
+    return False
 
 
 def _has_changed_source(root: str, source: StagedSource) -> bool:
@@ -162,10 +183,12 @@ def compute_input_digest(host_paths: HostPaths, paths: Iterable[str], in_place: 
 
 
 @contextmanager
-def open_run_directory(parent: Path, name: str, invocation_key: object, input_digest: str) -> Iterator[RunDirectory]:
+def open_run_directory(
+    parent: Path, name: str, invocation_key: object, input_digest: str, objects: ObjectTable
+) -> Iterator[RunDirectory]:
     """invocation_key is JSON data that identifies the invocation."""
     create_output_directory(parent)
     state_file = parent / f".forerun-{sha256(json.dumps(invocation_key, sort_keys=True).encode()).hexdigest()[:16]}"
     conflict_message = f"another process runs {name!r} with the same inputs in {str(parent)!r}"
     with hold_lock_file(state_file.with_suffix(".lock"), conflict_message):
-        yield RunDirectory(state_file, name, input_digest)
+        yield RunDirectory(state_file, name, input_digest, objects)

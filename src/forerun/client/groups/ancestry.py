@@ -78,6 +78,7 @@ async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
             if shown.command and paired_groups[task]:  # A mask could hide a third group's name, as "F1" in "F1-2".
                 third_names = OtherNames([group, *names.ids[members], *aliases, *paired_groups[task]], name_table)
                 shown.command = None if third_names.may_occur_in(shown.command) else shown.command
+            aliases |= _index_linked_aliases(shown, aliases)
             _mask_command(shown, aliases, OtherNames([group], NameTable(paired_groups[task])), unrelated_names)
             _redact_own_task(shown, unrelated_names, aliases)
         if entry.group == group and entry.published:
@@ -111,6 +112,13 @@ def _hide_inputs(entry: LedgerEntry, aliases: dict[str, str]) -> LedgerEntry:
         inputs=tuple(aliases.get(each, each) for each in entry.inputs),
         omitted_inputs=entry.omitted_inputs and [aliases.get(each, each) for each in entry.omitted_inputs],
     )
+
+
+def _index_linked_aliases(entry: LedgerEntry, aliases: dict[str, str]) -> dict[str, str]:
+    """Return aliases by the names of the links to those inputs, which may be derived from their ids."""
+    prefix = f"{INPUTS_DIRECTORY}/"
+    targets = {name: target.partition(prefix)[2] for name, target in (entry.links or {}).items()}
+    return {name.removeprefix(prefix): aliases[each] for name, each in targets.items() if each in aliases}
 
 
 def _redact_shared_task(entry: LedgerEntry, other_names: OtherNames, is_mixed: bool) -> None:

@@ -86,7 +86,9 @@ class ImagePinner:
 
         if declared not in self._images:
             try:
-                path, tag, is_sif = _fetch_archive(declared, self._base_directory, self._tail.image_references)
+                path, tag, is_sif = _fetch_archive(
+                    declared, self._base_directory, self._tail.image_references, self._contents
+                )
                 content = find_content(self._contents, str(path)) or hash_file(str(path))
                 self._contents[str(path)] = content
                 summary = inspect_archive(path, content.digest)
@@ -107,14 +109,18 @@ class ImagePinner:
         return self._images[declared]
 
 
-def _fetch_archive(declared: str, base_directory: Path, references: dict[str, str]) -> tuple[Path, str, bool]:
+def _fetch_archive(
+    declared: str, base_directory: Path, references: dict[str, str], contents: dict[str, FileContent]
+) -> tuple[Path, str, bool]:
     """Return the path of an image's archive, the tag that replaces the archive's, and whether it was a SIF file."""
-    from forerun.images.registry import pin_reference, pull_image
+    from forerun.images.cache import locate_archive
+    from forerun.images.registry import format_archive_name, pin_reference, pull_image
     from forerun.images.sif import convert_sif_file, is_sif_file
 
     if declared.startswith(REGISTRY_PREFIX):
         reference = references.get(declared) or pin_reference(declared.removeprefix(REGISTRY_PREFIX))
-        return pull_image(reference), reference, False
+        path = locate_archive(format_archive_name(reference))  # One among contents has been checked already.
+        return path if find_content(contents, str(path)) else pull_image(reference), reference, False
     path = (base_directory / parse_local_path("path", declared)).resolve(strict=True)
     if not path.is_file():
         raise ValueError("it is not a regular file")
