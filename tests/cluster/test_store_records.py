@@ -70,7 +70,8 @@ async def test_pinned_mounts_and_worker_records(tmp_path):
 
         retried = await client.retry_job("job", accept_changed_mounts=True)
         assert [action.kind for action in retried.actions] == ["submit", "cancel", "retry", "retry"]
-        assert retried == replace(job, run=3, actions=retried.actions)
+        changes = {"run": 3, "repinned_run": 3, "repinned_partition_count": job.partition_count}
+        assert retried == replace(job, actions=retried.actions, **changes)
         await pin_mount(writer.job, b"from an earlier run")
         assert await get_fingerprints() == {}
         with pytest.raises(FencedError, match="run 2 has ended"):
