@@ -1,6 +1,7 @@
 """Keeps the checksums of the changed files valid, or raises NormalizationError."""
 
 import hashlib
+import math
 import posixpath
 import re
 from collections import defaultdict
@@ -27,10 +28,12 @@ _ALGORITHMS = {
     96: ["sha384"],
     128: ["sha512", "blake2b"],
 }  # By the number of hexadecimal digits.
-# A line of md5sum and its relatives, of cksum or sum, or with a tag. wc indents its columns.
+# A line of md5sum and its relatives, without a tag or with one. A shorter decimal number is a count.
 _CHECKSUM_LINE = re.compile(
-    rb"^(?:(?:\w+_)?[0-9A-Fa-f]{8,} [ *]|\d{5,10} +\d+ )([^\n]+?)\r?$|^[\w/-]+ ?\(([^\n]+)\) ?= \S+\r?$", re.MULTILINE
+    rb"^(?!\d{1,15} )(?:\w+_)?[0-9A-Fa-f]{8,} [ *]([^\n]+?)\r?$|^[\w/-]+ ?\(([^\n]+)\) ?= \S+\r?$", re.MULTILINE
 )
+_SUM_LINE = re.compile(rb"^\d{5,10} +(\d{1,19}) ([^\n]+?)\r?$", re.MULTILINE)  # Of cksum or sum. wc indents its lines.
+_SUM_UNITS = (1, 512, 1024)  # Of the size in such a line.
 _CRC_LINE = re.compile(rb"^([^\n]+) ([0-9A-Fa-f]{8})\r?$", re.MULTILINE)  # As in an SFV file, but also of a count.
 _BARE_CHECKSUM = re.compile(rb"(?:[0-9A-Fa-f]{16,}|[A-Za-z0-9+/]{20,}={0,2})(?: [ *](?:-|stdin))?\s*")
 _BARE_CRC = re.compile(rb"([0-9A-Fa-f]{8})\s*|\d{5,10} (\d+)\s*")  # Of crc32, or of cksum with the size.
@@ -174,6 +177,10 @@ class _DescriptionFinder:
                 yield self._paths_by_crc[int(match[1], 16)]
         for match in _CHECKSUM_LINE.finditer(text):
             yield from self._resolve_name(directory, match[1] or match[2])
+        for size, name in _SUM_LINE.findall(text):
+            for each in self._resolve_name(directory, name):
+                if int(size) in (math.ceil(self._workspace.originals[each].size / unit) for unit in _SUM_UNITS):
+                    yield each
         for name, crc in _CRC_LINE.findall(text):
             yield from (each for each in self._resolve_name(directory, name) if self._compute_crc(each) == int(crc, 16))
 

@@ -174,7 +174,9 @@ def test_checksums_of_every_layout_follow_the_files_that_they_describe(tmp_path)
     assert filter_files(read_tree(tmp_path / "a")) == read_tree(tmp_path / "b")
 
 
-@pytest.mark.parametrize("listing", ["123456 60 x.vcf\n", f"{'0' * 64}  ./x.vcf\n", "SHA3-256 (x.vcf) = 12\n"])
+@pytest.mark.parametrize(
+    "listing", [f"123456 {len(DATED_VCF)} x.vcf\n", f"{'0' * 64}  ./x.vcf\n", "SHA3-256 (x.vcf) = 12\n"]
+)
 def test_checksum_of_an_unknown_algorithm_is_an_error_only_for_a_changed_file(listing):
     files = {"a/checksums.txt": listing.encode(), "b/x.vcf": DATED_VCF}
     assert filter_files(files)["a/checksums.txt"] == listing.encode()
@@ -231,4 +233,4 @@ def test_checksum_of_an_input_that_the_task_has_compressed_is_an_error():
 )
 def test_checksum_of_an_unknown_algorithm_is_an_error_from_any_working_directory(path, name):
     with pytest.raises(NormalizationError, match=f"'out/x.vcf'.*'{path}'"):
-        filter_files({path: f"123456 60 {name}\n".encode(), "out/x.vcf": DATED_VCF})
+        filter_files({path: f"123456 {len(DATED_VCF)} {name}\n".encode(), "out/x.vcf": DATED_VCF})

@@ -19,7 +19,10 @@ from tests.unit.normalize.test_headers import FIXED_VCF_LINES, create_files, cre
 def test_report_is_no_list_of_checksums_whatever_its_name(tmp_path, sample):
     script = "bcftools view -Oz -o $S.vcf.gz x.vcf; bcftools stats $S.vcf.gz > $S.txt; wc -lw x.vcf > $S; rm x.vcf"
     directory = create_files(tmp_path / "a", "x.vcf", create_vcf(0, []), f"S={sample}; {script}")
-    files = read_tree(directory) | {"x.vcf": DATED_VCF, f"{sample}.count": b"x.vcf 45000000\n"}
+    files = read_tree(directory) | {
+        "x.vcf": DATED_VCF,
+        f"{sample}.count": b"x.vcf 45000000\n45000000  x.vcf\n45000 44000 x.vcf\n",
+    }
 
     filtered = filter_files(files)
 
