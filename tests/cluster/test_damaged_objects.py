@@ -1,5 +1,6 @@
 """An object of the cluster's bucket is shared, or counts as restored, only once it has been hashed."""
 
+from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
 
 import pytest
@@ -100,3 +101,41 @@ def test_status_warns_of_a_lost_result_of_an_open_job(cluster, view, tmp_path):
         wait_until(lambda: client.get_report("job").committed_count)
         view.server.client.delete_object(Bucket=view.name, Key=find_keys(view, "lost")[0])
         wait_until(lambda: any("has lost 1 of the objects" in each.text for each in client.get_status().notices))
+
+
+def test_append_keeps_its_upload_when_another_job_is_deleted(cluster, view, s3_proxy, tmp_path):
+    (tmp_path / "reads").write_bytes(create_content("reads"))
+    path = write_job_file(tmp_path / "append.jsonl", [{"id": "s1", "files": {"reads": "reads"}, "command": "true"}])
+    with Client(cluster.directory) as client, ThreadPoolExecutor(1) as executor:
+        run_job(client, tmp_path, "other", [{"id": "a", "synthetic": {}}])
+        client.submit(write_job_file(tmp_path / "first.jsonl", []), job_id="job", open=True)
+        delay = s3_proxy.add_fault("delay", "PUT", "/file-")
+        append = executor.submit(client.submit, path, append="job")
+        wait_until(lambda: delay.hit_count)
+        client.delete("other")
+        delay.remove()
+        append.result()
+    assert sum(each.method == "PUT" and "/file-" in each.key for each in s3_proxy.requests) == 1
+
+
+def test_restored_cuts_and_superseded_lists_are_deleted(cluster, view, tmp_path):
+    (tmp_path / "reads").write_bytes(create_content("reads"))
+    cohort = {"id": "cohort", "inputs": ["cut"], "files": {"reads": "reads"}, "command": "true"}
+    with Client(cluster.directory) as client:
+        client.submit(
+            write_job_file(tmp_path / "job.jsonl", [create_producer("cut", keep=True)]), job_id="job", open=True
+        )
+        wait_until(lambda: client.get_report("job").committed_count)
+        client.backup(tmp_path / "backup")
+        client.cancel("job")
+        client.delete("job")
+        client.restore(tmp_path / "backup")
+        first_list_digest = client._get_job("job").objects.list_digest
+        client.submit(write_job_file(tmp_path / "append.jsonl", [cohort]), append="job")
+        client.close_job("job")
+        assert client.wait("job", timeout_s=TIMEOUT_S).state == "succeeded"
+        wait_until(lambda: not find_keys(view, "cut"))
+        assert find_keys(view, "reads")
+
+        client.delete("job", files_only=True)
+        wait_until(lambda: client._loop.run(client._sink.blobs.find_missing_digests([first_list_digest])))

@@ -29,3 +29,11 @@ def test_later_state_gets_its_files_back_if_the_backup_has_all(start_cluster, tm
         with pytest.raises(InvalidInputError, match="lacks 1 that it got after this backup"):
             client.restore(tmp_path / "backup", job_ids="extended")
         assert client.get_report("extended").committed_count == 2
+
+        # An interrupted restore must not upload to the bucket of the job that it replaces.
+        bucket_keys = {client._get_job("closed").bucket_key}
+        for _ in range(2):
+            client.delete("closed", files_only=True)
+            client.restore(tmp_path / "backup", job_ids="closed")
+            bucket_keys.add(client._get_job("closed").bucket_key)
+        assert len(bucket_keys) == 3

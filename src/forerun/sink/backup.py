@@ -135,6 +135,7 @@ class _BackupWriter:
                 saved, blobs = await archive.load_job_blobs(previous_digest)
                 self._previous_digests = blobs.list_digests()
                 if saved.image == image and not await self._select_missing(self._previous_digests):
+                    await self._copy_object_list(image)
                     return previous_digest
         unavailable: set[bytes] = set()
         with ExitStack() as stack:
@@ -152,8 +153,15 @@ class _BackupWriter:
                     unavailable.update(error.digests)
                 image = await self._sink.get_job_image(job.id)
         await self._copy_blobs(metadata | files)
+        await self._copy_object_list(image)
         segments = [await self._write_segments(log) for log in logs]
         return await archive.write_blob(SAVED_JOB_FORMAT.encode(SavedJob(image, segments)))
+
+    async def _copy_object_list(self, image: JobImage) -> None:
+        """Only a restore into the same job needs it. A job that a restore creates gets its own."""
+        if objects := image.assignment.job.objects:
+            with suppress(BlobUnavailableError):
+                await self._copy_blobs({objects.list_digest})
 
     async def _copy_logs(self, job: JobRecord, image: JobImage) -> list[list[LogEntry]]:
         """Return the logs as of image, after copying the blobs of their entries."""

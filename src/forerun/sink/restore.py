@@ -134,7 +134,19 @@ async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) 
             digests = (
                 saved_version.manifest_digests if is_same else await list_manifest_digests(existing, sink.read_blobs)
             )
-            if _is_extension(existing_version := _JobVersion(existing, digests, existing_logs), saved_version):
+            existing_version = _JobVersion(existing, digests, existing_logs)
+            if existing.objects and await archive.select_present([existing.objects.list_digest]):
+                is_written |= await restorer.restore_lost_blobs(existing, [existing.objects.list_digest])
+            elif await _has_lost_object_list(sink, existing):
+                if not _is_extension(saved_version, existing_version):
+                    raise InvalidInputError(
+                        "the stores have lost the list of its objects, which it has changed since this backup; "
+                        "to replace it with the backup's earlier state, delete it and restore again"
+                    )
+                await restorer.create_job(job, (existing, list(map(len, existing_logs))))
+                is_written = True
+                continue
+            if _is_extension(existing_version, saved_version):
                 # Its log is readable, so it needs none of the saved segments.
                 is_written |= await restorer.restore_lost_blobs(existing, metadata)  # It names the objects.
                 is_written |= await restorer.restore_lost_files(existing, files)
@@ -154,10 +166,12 @@ async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) 
                 await _restore_deleted_files(sink, archive, replaced)
                 is_written = True
                 continue
-            # The stores could not collect abandoned uploads from the bucket of the existing job.
-            job = replace(job, upload_key=digest)
         await restorer.create_job(job, replaced)
         is_written = True
+
+
+async def _has_lost_object_list(sink: SinkClient, job: JobRecord) -> bool:
+    return bool(job.objects and (await sink.blobs.find_incomplete_blobs(job, {job.objects.list_digest: None}))[1])
 
 
 async def _select_blobs(archive: BackupArchive, blobs: JobBlobs) -> tuple[set[bytes], set[bytes], set[bytes]]:
@@ -172,8 +186,8 @@ async def _restore_deleted_files(sink: SinkClient, archive: BackupArchive, exist
     """Replace a job that keeps only its logs, and is newer than its backup, by itself with the files of archive."""
     with tempfile.TemporaryDirectory(prefix="forerun-") as directory:
         copy = BackupDirectory(Path(directory))
-        saved, logs = await copy.load_logs(digest := await copy_job(sink, copy, existing[0]))
-        job = replace(saved.image.assignment.job, has_expired_files=False, upload_key=digest)
+        saved, logs = await copy.load_logs(await copy_job(sink, copy, existing[0]))
+        job = replace(saved.image.assignment.job, has_expired_files=False)
         metadata, files, cuts = await _select_blobs(archive, await copy.list_job_blobs(job, logs))
         kept = await copy.select_present(metadata.union(segment.digest for log in saved.segments for segment in log))
         needed = (metadata - kept) | files | cuts
@@ -220,11 +234,15 @@ class _JobRestorer:
         return is_written
 
     async def create_job(self, job: JobRecord, replaced: JobVersion | None) -> None:
+        if replaced:  # The stores could not collect abandoned uploads from the bucket of the existing job.
+            job = replace(job, upload_key=sha256(b"%b%d" % (replaced[0].bucket_key, replaced[0].key)).digest())
         sink, saved, draft = self.sink, self.saved, replace(job, key=0)
         image = replace(saved.image, assignment=replace(saved.image.assignment, job=job))
         *batches, last_batch = await self.archive.split_blobs(self.files)
         staged_digests: list[bytes] = []
         with sink.blobs.hold_uploads(job.id, job.bucket_key), sink.blobs.open_upload() as upload:
+            if upload:
+                upload.cut_digests = self.cuts
             for batch in batches:
                 async with self.archive.open_blobs(batch) as paths:
                     object_digests = await upload.upload_files(paths) if upload else set()

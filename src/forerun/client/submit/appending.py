@@ -78,7 +78,7 @@ class Appender:
                 if identify_job(job) != identify_job(previous):
                     raise InvalidInputError(f"job {job.id!r} was deleted during the append")
                 if upload and job == previous:  # The stores may have given up the upload.
-                    self._loop.run(_restart_upload(upload))
+                    self._call_sink(upload.restart_if_closed)
         finally:
             self._loop.run(stack.aclose())
 
@@ -108,7 +108,3 @@ class Appender:
     def _call_sink(self, function: Callable[[*Arguments], Awaitable[T]], *arguments: *Arguments) -> T:
         """Each request is repeated by itself, because the job file may be a pipe that cannot be read again."""
         return self._loop.run(retry_while_stores_reply(self._sink, function, *arguments))
-
-
-async def _restart_upload(upload: ObjectUpload) -> None:
-    upload.restart()

@@ -102,6 +102,7 @@ class SignUpload(Struct, tag=True):
     owner: UploadOwner
     digest: Digest
     size: ObjectSize
+    is_cut: bool = False  # Of a restored job, which needs it only until it succeeds.
 
 
 class HoldObjectUpload(Struct, tag=True):
@@ -112,6 +113,12 @@ class HoldObjectUpload(Struct, tag=True):
 
 class ConfirmUpload(Struct, tag=True):
     """Answered once the bucket has the receipt of an upload that has become a job."""
+
+    owner: UploadOwner
+
+
+class IsUploadClosed(Struct, tag=True):
+    """Answered by whether the stores have given the upload up, so that no job can name it."""
 
     owner: UploadOwner
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Container, Mapping
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
@@ -22,6 +22,7 @@ from forerun.sink.objects.protocol import (
     BucketUnavailableError,
     ConfirmUpload,
     HoldObjectUpload,
+    IsUploadClosed,
     ShareObjects,
     SignUpload,
 )
@@ -41,6 +42,7 @@ _MIN_TRY_COUNT = 3  # One try of a large file can take longer than outage_timeou
 class ObjectUpload:
     def __init__(self, pool: StorePool, reader: ObjectReader, outage_timeout_s: float) -> None:
         self.owner = create_upload_owner()
+        self.cut_digests: Container[bytes] = ()  # Those of its files that a restored job needs only until it succeeds.
         self._pool = pool
         self._reader = reader
         self._outage_timeout_s = outage_timeout_s
@@ -74,6 +76,10 @@ class ObjectUpload:
         """Forget what was uploaded, after the stores have closed the upload."""
         self.close()
         self.owner, self._uploaded_names, self._hold = create_upload_owner(), {}, None
+
+    async def restart_if_closed(self) -> None:
+        if await self._pool.call_any(IsUploadClosed(self.owner), bool):
+            self.restart()
 
     async def stage_objects(
         self, files: Mapping[bytes, bytes | Path], reused_digests: Collection[bytes], job_key: int = 0
@@ -122,7 +128,8 @@ class ObjectUpload:
         """The client reads the object back itself, because a cluster need not have a worker yet."""
 
         async def sign_upload(signer: RequestSigner) -> SignedWrites:
-            name, requests = await signer.sign_requests(SignUpload(self.owner, digest, size), SignedWrites)
+            request = SignUpload(self.owner, digest, size, digest in self.cut_digests)
+            name, requests = await signer.sign_requests(request, SignedWrites)
             return name, requests
 
         return await write_object(self._pool, self._reader, sign_upload, path, self._outage_timeout_s)

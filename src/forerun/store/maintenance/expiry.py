@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from forerun.sink.blob_protocol import get_parent_bucket, get_result_bucket
+from forerun.sink.blob_protocol import get_parent_bucket, get_result_bucket, is_result_bucket
 from forerun.sink.records import JobRecord
 from forerun.store.catalog import Catalog
 from forerun.store.disk.storage import BlobStorage
@@ -24,9 +24,12 @@ class ExpiredFiles:
         lost_digests are the blobs that no store has. If this store lacks another list, this raises an error.
         """
         expired = await self._list_references(replace(job, has_expired_files=False), sealed_digests, lost_digests)
-        expired -= await self._list_references(job, sealed_digests, lost_digests)
+        kept = await self._list_references(job, sealed_digests, lost_digests)
         for bucket in await self._list_buckets(job):
-            if digests := expired & await self._storage.list_digests(bucket):
+            digests = await self._storage.list_digests(bucket) - kept
+            if is_result_bucket(bucket) or lost_digests:  # Otherwise the lists that appends have superseded go too.
+                digests &= expired
+            if digests:
                 async with self._replica.open_bucket(bucket), self._fence.fence_bucket(bucket):
                     # A later job with the same id can have the same submission bucket, but not while this one exists.
                     if job in await self._catalog.list_jobs():

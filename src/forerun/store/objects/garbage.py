@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Collection, Set
 from pathlib import Path
 
+from forerun.sink.backup_archive import identify_job
 from forerun.sink.blob_protocol import get_result_bucket
 from forerun.sink.objects.names import ObjectOrigin, get_job_owner, get_owner_job_key, parse_name
 from forerun.sink.records import Assignment, JobRecord
@@ -51,8 +52,14 @@ class GarbageSelector:
         elif (assignment := tables.get_assignment(records, job_key)) and not assignment.job.has_expired_files:
             garbage, permanent_names = await self._select_unlogged_or_freed(assignment, origins, generation)
         elif assignment or records.get_record(tables.TOMBSTONES, tables.format_job_key(job_key)):
-            permanent_names = await self._list_submitted_names(owner, await self._catalog.list_jobs())
+            tombstone = records.get_record(tables.TOMBSTONES, tables.format_job_key(job_key))
+            permanent_names = await self._list_submitted_names(owner, jobs := await self._catalog.list_jobs())
             garbage = origins.keys() - permanent_names
+            if tombstone and any(
+                identify_job(job) == identify_job(tombstone) for job in jobs if not job.has_expired_files
+            ):
+                # `restore` has replaced the job, of which a disk that is missing may have later entries.
+                garbage = {name for name in garbage if origins[name].generation == generation}
         else:
             garbage = set()  # The job belongs to another history.
         set_aside_copies = await asyncio.to_thread(list_set_aside_copies, self._data_dir)

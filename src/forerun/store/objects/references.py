@@ -11,11 +11,14 @@ from forerun.sink.records import JobRecord, SubmittedObjects
 from forerun.sink.retained import BlobLoader, LogLoader, RetainedBlobFollower
 from forerun.store.catalog import MAX_PAGE_ENTRIES
 
+_RESTORED_CUTS = -1, b""  # No entry frees them.
+
 
 async def read_submitted_names(job: JobRecord, read_blobs: BlobLoader) -> list[str]:
     if job.objects is None or job.has_expired_files:
         return []
-    return await asyncio.to_thread(OBJECT_LIST_FORMAT.decode, (await read_blobs([job.objects.list_digest]))[0])
+    names = await asyncio.to_thread(OBJECT_LIST_FORMAT.decode, (await read_blobs([job.objects.list_digest]))[0])
+    return [name for name in names if "/cut-" not in name] if job.state == "succeeded" else names
 
 
 class ObjectFollower(RetainedBlobFollower):
@@ -33,6 +36,7 @@ class ObjectFollower(RetainedBlobFollower):
         if self._submitted != job.objects:
             names = set(await read_submitted_names(job, self._read_blobs))
             self.added_names |= names - self._submitted_names
+            self._cut_names[_RESTORED_CUTS].update(name for name in names if "/cut-" in name)
             self._submitted, self._submitted_names = job.objects, names if job.is_open else set()
         if not await self.apply_new_entries(job):
             raise BlobUnavailableError(f"cannot read the lists of the objects of job {job.id!r}")

@@ -103,6 +103,7 @@ class ObjectService:
         register(protocol.SignUpload, self._sign_upload, SUBMITTERS)
         register(protocol.HoldObjectUpload, self._hold_upload, SUBMITTERS)
         register(protocol.ConfirmUpload, lambda request: self._bucket.write_receipt(request.owner), SUBMITTERS)
+        register(protocol.IsUploadClosed, self._is_upload_closed, SUBMITTERS)
         register(protocol.HashChunks, self._hasher.hash_chunks, stores)
         register(protocol.IsUploadHeld, lambda request: request.owner in self._held_uploads, stores)
         register(protocol.SelectGarbage, self._select_garbage, stores)
@@ -239,11 +240,14 @@ class ObjectService:
             raise
 
     async def _sign_upload(self, request: protocol.SignUpload) -> tuple[str, list[PresignedRequest]]:
-        origin = ObjectOrigin(request.owner, "file", self._records.get_start_revision())
+        origin = ObjectOrigin(request.owner, "cut" if request.is_cut else "file", self._records.get_start_revision())
         return (name := create_name(origin, request.digest, request.size)), await self._bucket.sign_writes(name)
 
     async def _hold_upload(self, request: protocol.HoldObjectUpload) -> None:
         await self._held_uploads.hold_key(request.owner)
+
+    async def _is_upload_closed(self, request: protocol.IsUploadClosed) -> bool:
+        return (await self._records.read_records()).get_record(tables.CLOSED_UPLOADS, request.owner) is not None
 
     async def _select_garbage(self, request: protocol.SelectGarbage) -> set[str]:
         return (await self._selector.select_garbage(request.owner, request.names))[0]
@@ -269,6 +273,7 @@ def register_refusals(server: RpcServer, store_name: str) -> None:
         protocol.HoldObjectUpload,
         protocol.ConfirmUpload,
         protocol.HashChunks,
+        protocol.IsUploadClosed,
         protocol.IsUploadHeld,
         protocol.SelectGarbage,
     ):

@@ -17,7 +17,8 @@ from forerun.job.format.versions import parse_object_version
 from forerun.lru import LruCache
 from forerun.messages.sources import SignSources
 from forerun.messages.worker import ErrorKind
-from forerun.s3.errors import PreconditionFailedError, S3Error
+from forerun.s3.errors import ObjectNotFoundError, PreconditionFailedError, S3Error
+from forerun.s3.etags import EtagChecker
 from forerun.s3.locations import PresignedRequest, is_url
 from forerun.s3.transfer import download_range
 from forerun.sink.pool import StorePool
@@ -122,7 +123,7 @@ class SourceFileReader:
 
     async def _read_files(self, job_key: int, pairs: list[_Pair], read: SourceRead) -> None:
         """Continue after each transient error where it occurred, until read is stopped."""
-        objects = [pair for pair in pairs if _is_object(pair[0].file)]
+        objects = [_Object(*pair) for pair in pairs if _is_object(pair[0].file)]
         local_pairs = [pair for pair in pairs if not (_is_object(pair[0].file) and pair[0].file.size)]
         delay_s, signer = _FIRST_RETRY_DELAY_S, RequestSigner(self._stores)
         while not read.is_stopped:
@@ -156,37 +157,71 @@ class SourceFileReader:
                 copy.append_chunk(b"")
             del pairs[0]
 
-    async def _read_objects(self, job_key: int, objects: list[_Pair], read: SourceRead, signer: RequestSigner) -> None:
+    async def _read_objects(
+        self, job_key: int, objects: list["_Object"], read: SourceRead, signer: RequestSigner
+    ) -> None:
         """Removes each complete object from objects. Raises ClusterUnavailableError or ExecutionError."""
 
         def append_chunk(chunk: memoryview) -> None:
             read.record_progress()
-            objects[0][1].append_chunk(chunk)
+            objects[0].append_chunk(chunk)
 
         sign_objects = self.sign_objects or partial(signer.sign_requests, reply_type=list[PresignedRequest])
         while objects:
             try:
-                names = [(str(file.shared_path), *parse_object_version(version)) for (file, version), _ in objects]
-                read.path = names[0][0]
-                for request in await sign_objects(SignSources(job_key, names)):
-                    (file, _), copy = objects[0]
-                    read.path = str(file.shared_path)
-                    await download_range(request, copy.size, file.size - copy.size, append_chunk)
+                read.path = objects[0].url
+                for request in await sign_objects(SignSources(job_key, [each.get_request() for each in objects])):
+                    read.path, offset = objects[0].url, objects[0].copy.size
+                    await download_range(request, offset, objects[0].size - offset, append_chunk)
                     read.record_progress()
-                    del objects[0]
-            except PreconditionFailedError as error:
-                file, version = objects[0][0]
-                raise ExecutionError(
-                    ErrorKind.BAD_IN_PLACE_FILE,
-                    f"object {file.shared_path!r} changed after submission, when it had {file.size:,} bytes and the "
-                    f"ETag {parse_object_version(version)[0]}. Restore it and retry the job, or submit a new job.",
-                ) from error
+                    objects.pop(0).check_content()
             except ForerunError as error:
-                if isinstance(error, S3Error) and signer.record_failure(error):
+                if isinstance(error, S3Error) and (signer.record_failure(error) or objects[0].relax_request(error)):
                     continue
                 if isinstance(error, ClusterUnavailableError):
                     raise
+                if isinstance(error, PreconditionFailedError):
+                    raise objects[0].build_change_error() from error
                 raise ExecutionError(ErrorKind.BAD_IN_PLACE_FILE, str(error)) from error
+
+
+class _Object:
+    """The read of one object. One that was deleted and restored has another version id, and may have another ETag."""
+
+    def __init__(self, source: SourceFile, copy: PartialFile) -> None:
+        self.url, self.size, self.copy = str(source.file.shared_path), source.file.size, copy
+        self._etag, self._version_id = parse_object_version(source.version)
+        self._checker: EtagChecker | None = None  # Replaces the server's check of the ETag.
+
+    def get_request(self) -> tuple[str, str, str | None]:
+        return self.url, "" if self._checker else self._etag, self._version_id
+
+    def relax_request(self, error: S3Error) -> bool:
+        """Return whether another request may still find the submitted bytes."""
+        if isinstance(error, ObjectNotFoundError) and self._version_id:
+            self._version_id = None
+            return True
+        # The request for an empty object has no range, so it would not notice a larger one.
+        if isinstance(error, PreconditionFailedError) and self.size and not (self._checker or self.copy.size):
+            self._checker = EtagChecker(self._etag, self.size)
+            return self._checker.can_match
+        return False
+
+    def append_chunk(self, chunk: memoryview) -> None:
+        self.copy.append_chunk(chunk)
+        if self._checker:
+            self._checker.add_chunk(chunk)
+
+    def check_content(self) -> None:
+        if self._checker and not self._checker.has_matched():
+            raise self.build_change_error()
+
+    def build_change_error(self) -> ExecutionError:
+        return ExecutionError(
+            ErrorKind.BAD_IN_PLACE_FILE,
+            f"object {self.url!r} changed after submission, when it had {self.size:,} bytes and the ETag {self._etag}. "
+            "Restore it and retry the job, or submit a new job.",
+        )
 
 
 def _is_object(file: ExternalFile) -> bool:
