@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from forerun.cluster import changes
 from forerun.cluster.ports import reserve_ports
-from forerun.cluster.provision import PORTS_PER_STORE, lock_definition, write_membership_files
+from forerun.cluster.provision import PORTS_PER_STORE, lock_definition, write_definition, write_membership_files
 from forerun.config import load_cluster_config
 from forerun.net.membership import decode_membership
 from forerun.net.rpc import RpcClient
@@ -131,7 +131,7 @@ def test_interrupted_move_leaves_one_majority_and_is_completed_by_its_repetition
                 return await save_membership(config)
             partition_hosts(cluster, informed, {*cluster.nodes, *load.client_names, "observer"} - informed)
             with closing(RpcClient(config.get_member("store-2").address, config.credentials, Role.STORE)) as store:
-                await store.call(SaveMembership(), bytes, None)
+                await store.call(SaveMembership(), str, None)
             raise KeyboardInterrupt
 
         monkeypatch.setattr(changes, "_save_membership", inform_one_store)
@@ -307,3 +307,19 @@ def test_scheduler_and_earlier_file_follow_an_offline_move_of_every_store(open_c
         run_forerun("submit", job_file, "--job-id=job", "--cluster", operator.directory)
         run_forerun("status", "job", "--cluster", earlier_file)
         run_forerun("wait", "job", "--cluster", earlier_file)
+
+
+@pytest.mark.parametrize("source", ["stores", "store.json", "add-bucket"])
+def test_renewal_from_an_authority_without_the_bucket_keeps_the_bucket(open_cluster, s3_bucket, tmp_path, source):
+    with open_cluster(scheduler_count=1, worker_count=0, bucket=f"s3://{s3_bucket}") as cluster:
+        (backup := tmp_path / "backup").mkdir()
+        with lock_definition(cluster.config_directory) as definition:
+            write_definition(backup, replace(definition, bucket=""))
+        if source != "stores":
+            cluster.kill_nodes(*cluster.stores)
+        if source == "store.json":
+            shutil.copy(cluster.config_directory / source, backup)
+        elif source == "add-bucket":
+            run_forerun("cluster", "add-bucket", backup, definition.bucket)
+        run_forerun("cluster", "renew", backup)
+        assert load_cluster_config(backup, Role.STORE).bucket == definition.bucket

@@ -222,7 +222,7 @@ def _refresh_membership(directory: Path) -> None:
     if not changes.refresh_membership(directory) and not _find_local_cluster(directory):
         print(
             f"no majority of stores answers, so this uses the membership in {directory / AUTHORITY_FILE_NAME}. "
-            "If that is from before a move-store or a revoke, repeat this command once the stores run",
+            "If that is from before an add-bucket, a move-store or a revoke, repeat this command once the stores run",
             file=sys.stderr,
         )
 

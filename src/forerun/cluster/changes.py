@@ -5,7 +5,7 @@ import socket
 import sys
 import time
 from collections.abc import Callable, Collection
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -103,13 +103,13 @@ def change_membership(directory: Path, edit: Edit, is_offline: bool = False) -> 
 
 
 def refresh_membership(directory: Path) -> bool:
-    """Write the membership of the stores' majority to the files. Return False if no majority answers."""
+    """Write the membership and the bucket of the stores' majority to the files. Return False if no majority answers."""
     with lock_definition(directory) as definition:
         try:
-            asyncio.run(_save_membership(config := _create_admin_config(definition), timeout_s=0))
+            bucket = asyncio.run(_save_membership(config := _create_admin_config(definition), timeout_s=0))
         except ClusterUnavailableError:
             return False
-        _write_membership(directory, definition, config)
+        _write_membership(directory, replace(definition, bucket=definition.bucket or bucket), config)
         return True
 
 
@@ -189,22 +189,23 @@ async def _sign_change(definition: ClusterDefinition, config: ClusterConfig, edi
             await asyncio.sleep(STORE_RETRY_INTERVAL_S)
 
 
-async def _save_membership(config: ClusterConfig, timeout_s: float = OUTAGE_TIMEOUT_S) -> None:
-    """Return once a majority of stores has saved the record of config, and that has all of their changes.
+async def _save_membership(config: ClusterConfig, timeout_s: float = OUTAGE_TIMEOUT_S) -> str:
+    """Return the stores' bucket once a majority has saved the record of config, and that has all of their changes.
 
     The connections relay the records in both directions.
     """
     with closing(StorePool(config)) as pool:
 
-        async def save_record() -> None:
-            try:
-                await pool.run_on_majority(lambda link: link.call(SaveMembership(), bytes))
-            except ClusterUnavailableError:  # The stores may have moved, and any other node knows where to.
-                await asyncio.gather(pool.open_connections(_CONNECTION_TIMEOUT_S), exchange_membership(config))
-                await pool.run_on_majority(lambda link: link.call(SaveMembership(), bytes))
+        async def save_record() -> dict[str, str]:
+            save = partial(pool.run_on_majority, lambda link: link.call(SaveMembership(), str))
+            with suppress(ClusterUnavailableError):
+                return await save()
+            # The stores may have moved, and any other node knows where to.
+            await asyncio.gather(pool.open_connections(_CONNECTION_TIMEOUT_S), exchange_membership(config))
+            return await save()
 
-        save = partial(config.credentials.tracker.repeat_until_current, save_record)
-        await retry_operation(save, timeout_s, STORE_RETRY_INTERVAL_S)
+        save_until_current = partial(config.credentials.tracker.repeat_until_current, save_record)
+        return max((await retry_operation(save_until_current, timeout_s, STORE_RETRY_INTERVAL_S)).values())
 
 
 def _choose_scheduler_port(membership: Membership) -> int:

@@ -3,7 +3,7 @@
 import os
 import re
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from msgspec import Struct, json
@@ -145,7 +145,7 @@ def add_bucket(directory: Path, bucket: str) -> None:
             raise InvalidInputError(f"the cluster in {directory} keeps its files in {definition.bucket}, not in {url}")
         configs = {path: config for path, config in _read_configs(directory).items() if config.bucket != url}
         check_bucket(url)
-        if configs:
+        if definition.bucket != url:
             write_definition(directory, replace(definition, bucket=url))
         for path, config in configs.items():
             write_json_file(path, replace(config, bucket=url))
@@ -170,6 +170,8 @@ def issue_certificates(directory: Path, validity_days: int = DEFAULT_VALIDITY_DA
     with lock_definition(directory) as stored:
         definition = replace(
             stored,
+            # authority.json may be a backup from before add_bucket.
+            bucket=stored.bucket or _read_configured_bucket(directory),
             authority=extend_authority(stored.authority, validity_days),
             etcd_authority=extend_authority(stored.etcd_authority, validity_days),
         )
@@ -199,6 +201,12 @@ def write_user_file(directory: Path, definition: ClusterDefinition, user: User, 
 def _read_configs(directory: Path) -> dict[Path, ClusterConfig]:
     paths = [*(get_config_path(directory, role) for role in Role), *directory.glob("users/*.json")]
     return {path: read_json_file(path, ClusterConfig) for path in paths if path.exists()}
+
+
+def _read_configured_bucket(directory: Path) -> str:
+    with suppress(InvalidInputError):  # A renewal also replaces a missing or damaged file.
+        return read_json_file(get_config_path(directory, Role.STORE), ClusterConfig).bucket
+    return ""
 
 
 def _list_hosts(members: list[Member]) -> list[str]:

@@ -186,15 +186,14 @@ class MembershipTracker:
             if not waiter.done():
                 waiter.set_result(None)
 
-    def save_record(self) -> bytes:
-        """Make the changes up to this call durable, and return the saved record's digest. Blocks; raises OSError."""
+    def save_record(self) -> None:
+        """Make the changes up to this call durable. Blocks, and raises OSError."""
         with self._save_lock:
             if self._path and (signed := self.signed) != self._saved:
                 self._path.parent.mkdir(parents=True, exist_ok=True)
                 with hold_lock_file(self._path.with_suffix(".lock"), None, keeps_file=True):  # Clients share the file.
                     replace_file(self._path, signed + _END_MARKER, _RESERVED_BYTES)
                 self._saved = signed
-            return compute_digest(self._saved or b"")
 
     async def wait_for_change(self) -> None:
         self._waiters.add(waiter := asyncio.get_running_loop().create_future())

@@ -47,7 +47,7 @@ class GetStoreTime(Struct, tag=True):
 
 
 class SaveMembership(Struct, tag=True):
-    """Answered by the digest of the store's membership record, once that is durable. The connection relays it."""
+    """Answered by the store's bucket, once its membership record is durable. The connection relays the record."""
 
 
 class ListJobs(Struct, tag=True):

@@ -269,11 +269,12 @@ class _Store:
             return "catching up", "copying the blobs that were committed without it"
         return state, detail
 
-    async def _save_membership(self) -> bytes:
+    async def _save_membership(self) -> str:
         try:
-            return await asyncio.to_thread(self._config.credentials.tracker.save_record)
+            await asyncio.to_thread(self._config.credentials.tracker.save_record)
         except OSError as error:
             raise ClusterUnavailableError(f"cannot save the membership: {error}") from error
+        return self._config.bucket
 
     def _get_expiry_time(self) -> float:
         assert self._config.etcd_credentials

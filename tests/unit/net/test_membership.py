@@ -122,7 +122,8 @@ def test_saved_record_is_restored_unless_any_byte_is_damaged(network, tmp_path):
         return tracker
 
     (tracker := restore_tracker()).adopt_record(saved := sign_record(network.authority, 2))
-    assert tracker.save_record() == tracker.digest == restore_tracker().digest
+    tracker.save_record()
+    assert saved == tracker.signed == restore_tracker().signed
     for index in range(len(saved)):
         path.write_bytes(saved[:index] + bytes([saved[index] ^ 0x10]) + saved[index + 1 :])
         assert restore_tracker().signed == configured
