@@ -40,4 +40,4 @@ A join's command names every sample. Running its real ancestry would run the job
 | A second sample | |
 
 In WDL the paths are in `write_lines` files, and a join may need every sample's values before it exists. Reducing each scatter would break `zip(samples, align.bam)`, so the inputs are
-reduced instead. An array may have that length by chance, like the five files of a bwa index, so one whose other files the sample reads stays whole.
+reduced instead. An array may have that length by chance, so [its use decides](bugs/check-cuts-unrelated-array.md).

@@ -75,7 +75,7 @@ These are refused too:
 - two rows whose id stands for a missing value, such as `NA`, `nan` or `None`;
 - two ids that differ only in case, and an id that a spreadsheet has replaced, such as `1.23457E+11`, `1-Mar`, `#######`, `#N/A` or a translation such as `#N/D`.
 
-If every row has all of its cells, no row is compared with the others, and a lone word in the sample column is an id. Otherwise, among values that all
+If every row has all of its cells, only one with an unquoted `, ` is compared with the others, and a lone word in the sample column is an id unless it [may be a subheading](bugs/sheet-full-row-has-two-readings.md). Otherwise, among values that all
 look alike, a missing or surplus cell cannot be told from an omitted trailing one. Give every row all of its cells, and set `required_columns` to include the last column that is never empty.
 
 ### Layout

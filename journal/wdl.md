@@ -184,8 +184,8 @@ files and tools are unchanged. No repetition deletes a finished output.
 | --- | --- |
 | The run was interrupted | It continues with its job and image digests. An interruption does not cancel a job on a cluster. |
 | The run failed | It submits a new job, and resolves the images' names again, which needs their registries. |
-| The workflow or an object was edited, or an input file was touched | It cancels its interrupted job, and submits a new one. |
-| A file that is an input, that an expression reads or that a call stages has other content, such as a new sample sheet | A new run starts in a new directory, and reuses the earlier run's results. A file in an input directory, in place or above 64 MiB is compared by size and modification time. A stored file in a directory that has only grown at its end counts as touched. |
+| The workflow was edited, or an input file was touched | It cancels its interrupted job, and submits a new one. |
+| A file or an object that is an input, that an expression reads or that a call stages has other content, such as a new sample sheet | A new run starts in a new directory, and reuses the earlier run's results. A file in an input directory, in place or above 64 MiB is compared by size and modification time. A stored file in a directory that has only grown at its end counts as touched. |
 
 A local cluster stays in the first run's directory, with its first size, until a repetition succeeds. The results of an
 interrupted local job that is not continued are exported to `previous/` of the run that submitted it.
@@ -200,7 +200,7 @@ interrupted local job that is not continued are exported to `previous/` of the r
 - The client pulls each image with [crane](https://github.com/google/go-containerregistry), from `PATH` or conda-forge, for its
   own architecture and with Docker's credentials. Archives stay in `~/.cache/forerun/images`.
 - Only the files that the output section can name are kept and audited. If the command itself prints their names, that is the
-  whole working directory. An output that the calling workflow never uses, such as a log or a date, is not audited: the call only checks that it has a value, and ignores such a `File?`. Of a `read_json` or a table it checks only that the file is text. Any other that it cannot check is audited.
+  whole working directory. An output that the calling workflow never uses, such as a log or a date, is not audited: the call only checks that it has a value, and ignores such a `File?`. One that it cannot check, such as a struct from `read_json`, is audited.
 - An input that the output section returns, reads or measures is the original. The call fails if its command changes that input's
   content. Change a copy instead. The call compares it with `cksum`, or more slowly with a copy if its image has none.
 - If the result names a file that was neither kept nor checked, such as a printed path of an input or beside one, a task with the suffix `+rerun1` executes the call again. The call fails if the two disagree on a file.
@@ -256,7 +256,7 @@ If its items are distinct strings that do not only repeat those groups' items, a
 If its items hold strings and none is known, no named group is released.
 
 If a failure leaves an output without a value, the other samples' files from which it is built are still published. Those among
-which the failed call would have chosen are not.
+which the failed call would have chosen are not, and [their samples are withheld](bugs/wdl-sample-released-without-its-chosen-file.md).
 
 ### Files of the client's host
 

@@ -14,7 +14,7 @@ name no lane is numbered, as in a sheet without that column.
 | Refuse `NTC,,` if the other rows have reads | It cannot be told from a subheading, but it is a valid row, and a sample without reads fails loudly in `get_path`. |
 
 **Cost.** A surplus delimiter that happens to complete the only short row gives another valid sheet, which is now read as written. The test of slips expects exactly that for those seeds.
-A padded one-word subheading becomes a sample with empty cells; `required_columns` refuses it.
+A padded one-word subheading becomes a sample with empty cells; `required_columns` refuses it. A [later change](sheet-full-row-has-two-readings.md) refuses both where the sheet shows a sign.
 
 **Kept.** An id that a spreadsheet has damaged, a total, and a lone value that has several words or follows an empty row are still refused. So is a row that names two of the header's columns.
 

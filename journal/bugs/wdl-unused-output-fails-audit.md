@@ -12,6 +12,6 @@ a group with its commit. So an unused `read_int` of text still fails the call, a
 | Discard every unused output without a check | An output whose only purpose is to fail, such as `select_first` of a missing report, would release its sample. |
 | Keep the file, but leave it out of the audit | Unverified bytes would reach the stores and decide whether a call fails. |
 
-**Limit.** Bash cannot check the syntax of an unused `read_json` or `read_map`. Its file only has to exist and be UTF-8, so malformed JSON that miniwdl refuses passes. A date in it used to fail every audit.
+**Limit.** The file of an unused `read_json` or `read_map` at first only had to exist and be UTF-8, which [released samples with malformed metrics](wdl-unused-malformed-json-releases-sample.md).
 
 **Tests.** `test_unused_output_of_any_type_is_not_audited` and the next one, in `tests/wdl/test_task_outputs.py`.

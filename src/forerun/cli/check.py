@@ -30,7 +30,7 @@ def check_reproducibility(
 ) -> None:
     """Execute one sample and the joins above it twice on this machine, and list the steps that are not reproducible.
 
-    Exits 1 if there is one, or if a step fails. The files lie under $TMPDIR, and are deleted.
+    Exits 1 if there is one, or if a step fails or does not run. The files lie under $TMPDIR, and are deleted.
     """
 
     def print_verdict(verdict: StepCheck) -> None:
