@@ -98,6 +98,30 @@ def test_worker_that_never_reports_its_trees_only_delays_the_pin():
     finish_job(cluster, job)
 
 
+def test_minority_is_not_pinned_while_the_other_hosts_are_paused():
+    cluster = start_hosts([b"v2"] * 2 + [b"v1"] * 3, tick_interval_s=0.1)
+    for worker in (paused_workers := cluster.list_workers()[2:]):
+        worker.pause()
+    cluster.run_for(5)
+    job = cluster.submit_job(make_chains(1))
+    cluster.run_for(ANSWER_TIMEOUT_S - 10)
+    assert not job.trees and any("Commands wait for worker-2" in each for each in list_wait_reasons(cluster))
+    for worker in paused_workers:
+        worker.resume()
+    finish_job(cluster, job)
+
+
+@pytest.mark.parametrize(("lost_count", "max_delay_s"), [(2, 1), (3, ANSWER_TIMEOUT_S + 5)])
+def test_lost_hosts_delay_the_pin_only_while_they_could_outvote_the_others(lost_count, max_delay_s):
+    cluster = start_hosts([b"v1"] * 5, tick_interval_s=0.1)
+    cluster.run_for(5)
+    for index in range(lost_count):
+        cluster.kill_node(f"worker-{index}")
+    job = cluster.submit_job(make_chains(1))
+    cluster.run_for(max_delay_s)
+    assert job.trees
+
+
 @pytest.mark.parametrize(("message_type", "verb"), [(GetTrees, "hash"), (HoldTrees, "scan or copy")])
 def test_status_names_the_workers_that_still_prepare_the_trees(message_type, verb):
     cluster = start_hosts([b"v1"] * 2, tick_interval_s=0.1)

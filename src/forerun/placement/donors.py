@@ -79,22 +79,29 @@ class Election:
         self._listing_deadlines = {key: each for key, each in self._listing_deadlines.items() if key[0] != worker}
 
     def choose_pins(
-        self, names: list[str], pins: Mapping[str, TreePin], domains: Domains, expects_workers: bool, now: float
+        self,
+        names: list[str],
+        pins: Mapping[str, TreePin],
+        domains: Domains,
+        expects_workers: bool,
+        now: float,
+        absent_domains: Mapping[str, str] = {},
     ) -> dict[str, TreePin] | None:
         """Return pins for those of names that two failure domains have, or None while answers are outstanding.
 
         domains has the workers that vote, and pins the job's other trees. The result is from one answer of each worker,
-        so that overlapping trees show one moment.
+        so that overlapping trees show one moment. absent_domains has silent workers, whose votes are awaited too.
         """
         answered = {each: domains[each] for each in domains if self.reports.get(each, {}).keys() >= set(names)}
         if (domain_count := len(set(answered.values()))) > 1:
             self._quorum_at = min(self._quorum_at, now)
         offers = {name: self._list_offers(name, answered) for name in names}
-        if (expects_workers or len(answered) < len(domains)) and now < self._quorum_at + ANSWER_TIMEOUT_S:
+        voters = {**domains, **absent_domains}
+        if (expects_workers or len(answered) < len(voters)) and now < self._quorum_at + ANSWER_TIMEOUT_S:
             is_sampled = domain_count >= MAX_COMPARED_COUNT
             for name, ids in offers.items():
                 has_content = any(not self.reports[worker][name].is_empty for worker in ids)
-                if not (has_content and (is_sampled or _list_majority(ids, domains))):
+                if not (has_content and (is_sampled or _list_majority(ids, voters))):
                     return None
         for group in self._group_overlapping([*pins, *names]):
             for name in group:

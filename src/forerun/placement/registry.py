@@ -15,6 +15,7 @@ from forerun.net.clocks import RemoteClock
 from forerun.partition.failures.retries import CapableWorker, Kernel, Site
 from forerun.partition.state.steps import StepVerdicts
 from forerun.placement.domains import assign_domains
+from forerun.placement.donors import ANSWER_TIMEOUT_S, Domains
 from forerun.placement.health import WorkerHealth
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.tools import ToolRegistry
@@ -171,9 +172,18 @@ class WorkerRegistry:
             if worker.is_responsive and not worker.confinement_error
         }
 
+    def map_absent_voters(self) -> Domains:
+        """Return the workers that fell silent without a drain. An election waits for them as for a slow answer."""
+        min_time = self._get_time() - ANSWER_TIMEOUT_S
+        return {
+            name: worker.site.domain
+            for name, worker in self.workers.items()
+            if min_time < worker.absent_since < inf and not (worker.is_draining or worker.confinement_error)
+        }
+
     def exchange_tool_messages(self) -> list[PinTools]:
         """Query the workers about every job's trees, and return the requests for the sink."""
-        arguments = self.map_command_workers, self.is_reconnecting, self._get_time()
+        arguments = self.map_command_workers, self.is_reconnecting, self.map_absent_voters, self._get_time()
         return list(filter(None, [tools.exchange_messages(*arguments) for tools in self.tools.jobs.values()]))
 
     def has_last_tree_copy(self, name: str) -> bool:

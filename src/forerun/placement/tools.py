@@ -37,6 +37,7 @@ class JobTools:
         self._task_mounts: list[str] = []
         self._outbox = outbox
         self._election = Election(job.key, outbox.queue_message, past_choices)
+        self._absent_voters: Domains = {}  # At the last exchange.
         self._progress = ProgressTable()
         self._request: PinTools | None = None  # In flight.
         self._asked_files: dict[str, set[str]] = {}  # By worker, since the last interval began.
@@ -124,7 +125,11 @@ class JobTools:
                 self._election.restart(pins.earlier)
 
     def exchange_messages(
-        self, get_peers: Callable[[], Peers], expects_workers: Callable[[], bool], now: float
+        self,
+        get_peers: Callable[[], Peers],
+        expects_workers: Callable[[], bool],
+        get_absent_voters: Callable[[], Domains],
+        now: float,
     ) -> PinTools | None:
         """Query the workers, and return a request for the sink."""
         pins, is_due = self.pins, now >= self._next_query_at
@@ -137,8 +142,10 @@ class JobTools:
             self.holders.send_requests(pins.trees, peers, is_due)
             self._query_files(peers, is_due)
             if self._request is None and (names := [name for name in self.list_names() if name not in pins.trees]):
-                domains = _map_voters(peers)
-                trees = self._election.choose_pins(names, pins.trees, domains, expects_workers(), now)
+                domains, self._absent_voters = _map_voters(peers), get_absent_voters()
+                trees = self._election.choose_pins(
+                    names, pins.trees, domains, expects_workers(), now, self._absent_voters
+                )
                 if not trees:
                     self._election.request_reports(names, domains, is_due and trees is not None)
         if self._request is None and ((proposals := pins.take_proposals()) or trees):
@@ -175,7 +182,7 @@ class JobTools:
             if pin := self.pins.trees.get(name):
                 yield from self.holders.describe_errors(name, pin, peers)
             elif peers and not self.refusal:
-                yield from self._election.describe_wait(name, _map_voters(peers))
+                yield from self._election.describe_wait(name, {**self._absent_voters, **_map_voters(peers)})
         yield from self.pins.describe_differing_files(names)
         yield from map(self.pins.describe_dispute, self.pins.disputes if task_mounts is None else ())
 
