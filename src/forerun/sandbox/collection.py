@@ -30,7 +30,7 @@ class OutputCollector:
 
     def collect_outputs(self, result: ProcessResult) -> ProcessResult:
         try:
-            nodes = OutputLister(self._launch, self._staged_files.is_unchanged).list_outputs()
+            nodes = OutputLister(self._launch, self._staged_files.is_unchanged, self._check_cancellation).list_outputs()
             return result._replace(files=tuple(self._describe_nodes(nodes)))
         except OutputError as error:
             if not os.access(f"{self._name}/{ROOT_NAME}", os.F_OK, dir_fd=self._scratch_fd):

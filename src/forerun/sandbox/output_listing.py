@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from forerun.job.format.limits import MAX_OUTPUT_COUNT
 from forerun.job.format.paths import INPUTS_DIRECTORY, find_path_violation
-from forerun.job.format.patterns import PathPattern
+from forerun.job.format.patterns import MatchState, PathPattern
 from forerun.sandbox.protocol import TEMPORARY_DIRECTORIES, Launch
 
 _MAX_QUOTED_NAME_COUNT = 20
@@ -35,10 +35,14 @@ class Node(NamedTuple):
 class OutputLister:
     """is_staged takes an absolute path."""
 
-    def __init__(self, launch: Launch, is_staged: Callable[[str], bool]) -> None:
+    def __init__(
+        self, launch: Launch, is_staged: Callable[[str], bool], check_cancellation: Callable[[], None]
+    ) -> None:
         self._launch = launch
         self._is_staged = is_staged
+        self._check_cancellation = check_cancellation
         self._entries: dict[str, Node] = {}
+        self._listings: dict[str, tuple[list[str], list[str]]] = {}  # By prefix: its directories, and its other names.
         try:
             self._work = _open_node(os.path.realpath(launch.working_directory, strict=True))
         except OSError:
@@ -71,7 +75,8 @@ class OutputLister:
         pending = [("", self._work, pattern.initial_state)]
         while pending:
             prefix, directory, directory_state = pending.pop()
-            for name in self._list_names(prefix, directory):
+            self._check_cancellation()
+            for name in self._list_candidates(prefix, directory, pattern, directory_state):
                 path, real_path = prefix + name, f"{directory.real_path}/{name}"
                 state = pattern.match_segment(
                     directory_state, name, os.path.islink(real_path), os.path.isdir(real_path)
@@ -87,6 +92,15 @@ class OutputLister:
                         _check_path(path)
                         pending.append((f"{path}/", node, state))
         return matches
+
+    def _list_candidates(self, prefix: str, directory: Node, pattern: PathPattern, state: MatchState) -> list[str]:
+        """A task may have thousands of patterns, so they share one listing of each directory."""
+        if prefix not in self._listings:
+            directories, others = self._listings[prefix] = [], []
+            for name in self._list_names(prefix, directory):
+                (directories if os.path.isdir(f"{directory.real_path}/{name}") else others).append(name)
+        directories, others = self._listings[prefix]
+        return sorted(pattern.select_names(state, directories, True) + pattern.select_names(state, others, False))
 
     def _add_tree(self, root_path: str, root: Node) -> int:
         """Add the entries at or below root_path, and return their number."""

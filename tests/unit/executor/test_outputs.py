@@ -5,18 +5,22 @@ import random
 from hashlib import sha256
 from pathlib import Path
 from shlex import quote
+from types import SimpleNamespace
 
 import pytest
 
 from forerun.job.format.limits import MAX_OUTPUT_COUNT
+from forerun.job.format.patterns import PathPattern
 from forerun.job.format.spec import ExternalFile, OutputRule, SyntheticSpec
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import combine_input_digests, compute_output_digest
+from forerun.sandbox.output_listing import OutputLister
 from forerun.worker.request import ExecutionError
 from forerun.worker.synthetic.outputs import compute_output, corrupt_output
 from forerun.worker.transfer.inputs import list_output_files
 from tests.differential.plain_bash import expand_pattern, run_inspection
 from tests.unit.executor.harness import create_command, create_inline_input, create_request
+from tests.unit.executor.tree_files import write_file
 
 CORRUPTION = bytes(range(1, 17))
 
@@ -105,6 +109,18 @@ def test_patterns_match_as_in_bash_but_never_a_staged_file(harness, worker, outp
     command = "mkdir -p d/e; touch a.vcf '*.vcf' .b.vcf d/e/c.vcf ref/new.vcf; ln -s d link; ln -s gone broken"
     inputs = [create_inline_input("source", "x.vcf", b"")]
     assert list(worker.read_outputs(command, outputs=outputs, files=files, inputs=inputs)) == expected.split()
+
+
+@pytest.mark.parametrize("pattern", ["s{}.*", "**/?{}.vc[f]", "d{}/*.vcf"])
+def test_work_of_many_patterns_is_not_quadratic(tmp_path, monkeypatch, pattern):
+    for index in range(count := 100):
+        write_file(tmp_path / (f"d{index}/s.vcf" if pattern[0] == "d" else f"s{index}.vcf"))
+    calls, match_segment = [], PathPattern.match_segment
+    monkeypatch.setattr(PathPattern, "match_segment", lambda *each: calls.append(each) or match_segment(*each))
+    outputs = [(pattern.format(index), True, False) for index in range(count)]
+    launch = SimpleNamespace(working_directory=str(tmp_path), outputs=outputs)
+    assert len(OutputLister(launch, lambda path: calls.append(path), lambda: None).list_outputs()) == count
+    assert len(calls) < 10 * count
 
 
 def test_pattern_matches_an_external_file_that_the_command_replaced(harness, worker):

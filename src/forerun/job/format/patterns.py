@@ -1,5 +1,6 @@
 """Output patterns. They match as in bash with globstar: no wildcard matches "/" or the dot that starts a name."""
 
+import re
 from fnmatch import fnmatchcase
 from functools import reduce
 from itertools import pairwise
@@ -8,6 +9,11 @@ from itertools import pairwise
 MatchState = frozenset[int]
 
 _ANY_DEPTH = "**"
+
+
+def _find_literal(segment: str) -> str:
+    """Return a long text that every name that segment matches contains."""
+    return max(re.split(r"\[.*\]|[*?]", segment, flags=re.DOTALL), key=len)
 
 
 class PathPattern:
@@ -39,6 +45,13 @@ class PathPattern:
             elif index > 0 or len(self._segments) == 1:
                 indices.add(index + 1)
         return frozenset(indices)
+
+    def select_names(self, state: MatchState, names: list[str], are_directories: bool) -> list[str]:
+        """Return a superset of the names for which match_segment is not empty, much faster than by calling it."""
+        indices = state & (set(range(len(self._segments))) if are_directories else {len(self._segments) - 1})
+        if len(literals := [_find_literal(self._segments[index]) for index in indices]) == 1:
+            return [name for name in names if literals[0] in name]
+        return names if literals else []
 
     def is_complete(self, state: MatchState) -> bool:
         return len(self._segments) in state
