@@ -83,3 +83,21 @@ def test_restore_supplies_a_lost_list_of_objects(open_cluster, s3_server, s3_buc
             client.restore(tmp_path / "backup", job_ids=job.id)
             assert client._loop.run(client._sink.read_blob(client._get_job(job.id).objects.list_digest))
             assert job.read_outputs() == {"size": f"{len(create_content('reads'))}\n"}
+
+
+def test_restore_replaces_an_earlier_state_whose_append_list_is_lost(open_cluster, tmp_path):
+    with open_cluster(worker_count=0, scheduler_count=1) as cluster:
+        client = cluster.observer
+        client.submit(write_job_file(tmp_path / "first", []), job_id="job", open=True)
+        cluster.kill_nodes(*cluster.schedulers)  # No history gets an entry that the other lacks.
+        for name in "ab":
+            images = {each: cluster.copy_disk(each) for each in cluster.stores} if name == "b" else {}
+            client.submit(write_job_file(tmp_path / name, [{"id": name, "synthetic": {}}]), append="job")
+        client.backup(tmp_path / "backup")
+        with cluster.keep_killed(*cluster.stores):
+            for name, image in images.items():
+                shutil.rmtree(image / "blobs")
+                cluster.replace_disk(name, image)
+        wait_until(lambda: all(each.state == "ready" for each in client._loop.run(client._sink.get_store_statuses())))
+        client.restore(tmp_path / "backup")
+        assert client.get_task_count("job") == 2

@@ -8,7 +8,7 @@ from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputEr
 
 # S3 sends these with status 400 or, during a copy, 200.
 _TRANSIENT_CODES = {"BadDigest", "IncompleteBody", "InternalError", "RequestTimeout", "ServiceUnavailable", "SlowDown"}
-_TRANSIENT_CODES |= {"KMS.ThrottlingException", "Throttling", "ThrottlingException"}
+_THROTTLING_PATTERN = re.compile("Throttl|TooManyRequests|RequestLimitExceeded")  # S3 passes on the codes of KMS.
 _TRANSIENT_STATUSES = {408, 409, 429, 499, *range(500, 600)} - {501}
 _STATUS_PHRASES = {status.value: status.phrase for status in HTTPStatus}
 
@@ -61,7 +61,7 @@ def build_response_error(description: str, status: int, code: str, server_messag
     message = f"{description}: HTTP {status} {code or _STATUS_PHRASES.get(status, '')}".rstrip()
     if code == "ExpiredToken" or (code == "AccessDenied" and "expired" in server_message):
         return ExpiredRequestError(f"{message} (the signature has expired)", status, code)
-    if status in _TRANSIENT_STATUSES or code in _TRANSIENT_CODES:
+    if status in _TRANSIENT_STATUSES or code in _TRANSIENT_CODES or _THROTTLING_PATTERN.search(code):
         return TransientS3Error(message, status, code)
     if status == 404 and code != "NoSuchBucket":
         return ObjectNotFoundError(message, status, code)

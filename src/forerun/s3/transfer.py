@@ -118,7 +118,14 @@ async def _run_transfer(transfer: "_Transfer", function: Callable[["_Transfer"],
 
 @cache
 def create_tls_context() -> ssl.SSLContext:
-    return ssl.create_default_context(cafile=os.environ.get("AWS_CA_BUNDLE") or None)
+    bundle_path = os.environ.get("AWS_CA_BUNDLE")
+    if not bundle_path and os.path.isfile(os.path.expanduser(os.environ.get("AWS_CONFIG_FILE", "~/.aws/config"))):
+        import botocore.exceptions  # Most workers and receivers need not import botocore.
+        import botocore.session
+
+        with suppress(botocore.exceptions.BotoCoreError):  # A process without credentials needs no valid profile.
+            bundle_path = botocore.session.Session().get_config_variable("ca_bundle")
+    return ssl.create_default_context(cafile=bundle_path or None)
 
 
 class _Transfer:

@@ -28,6 +28,11 @@ def list_partition_starts(manifests: list[JobManifest]) -> list[int]:
     return [0, *(end for manifest in manifests for end in manifest.partition_starts[1:])]
 
 
+def build_append_list(digests: list[bytes], manifests: list[JobManifest]) -> AppendList:
+    """Both arguments begin with the first submission."""
+    return AppendList(digests[1:], [each.first_partition for each in manifests[1:]], list_partition_starts(manifests))
+
+
 def merge_manifests(manifests: list[JobManifest]) -> JobManifest:
     """Return the graphs, names, steps and settings of a job as if it had been submitted at once."""
     if len(manifests) == 1:

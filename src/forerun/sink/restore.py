@@ -13,13 +13,14 @@ from msgspec.structs import replace
 
 from forerun.concurrency import split_batches
 from forerun.errors import AccessDeniedError, BlobUnavailableError, InvalidInputError
+from forerun.job.format.manifest import APPEND_LIST_FORMAT, MANIFEST_FORMAT
 from forerun.sink.backup import copy_job
 from forerun.sink.backup_archive import BackupArchive, DamagedBackupError, Index, JobBlobs, SavedJob, identify_job
 from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.blob_protocol import StoreFullError
 from forerun.sink.client import SinkClient
 from forerun.sink.formats import SEGMENT_FORMAT
-from forerun.sink.manifests import list_manifest_digests
+from forerun.sink.manifests import build_append_list, list_manifest_digests
 from forerun.sink.objects.names import parse_digests, parse_name
 from forerun.sink.protocol import JobVersion, LogEntry, Segment
 from forerun.sink.records import JobRecord
@@ -130,10 +131,7 @@ async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) 
                 is_written |= await sink.blobs.restore_lost_blobs(existing, segments)
             start_indices = dict.fromkeys(range(existing.partition_count), 0)
             existing_logs = list((await sink.read_log_entries(existing, start_indices)).values())
-            is_same = existing.appends_digest == job.appends_digest  # The cluster may have lost that blob.
-            digests = (
-                saved_version.manifest_digests if is_same else await list_manifest_digests(existing, sink.read_blobs)
-            )
+            digests = await _list_existing_manifests(sink, archive, existing, saved_version)
             existing_version = _JobVersion(existing, digests, existing_logs)
             if existing.objects and await archive.select_present([existing.objects.list_digest]):
                 is_written |= await restorer.restore_lost_blobs(existing, [existing.objects.list_digest])
@@ -168,6 +166,19 @@ async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) 
                 continue
         await restorer.create_job(job, replaced)
         is_written = True
+
+
+async def _list_existing_manifests(
+    sink: SinkClient, archive: BackupArchive, job: JobRecord, saved: _JobVersion
+) -> list[bytes]:
+    """Needs no blob of the cluster, which may have lost it, if job has the first appends of saved."""
+    digests = saved.manifest_digests[: job.append_count + 1]
+    if job.appends_digest in (saved.job.appends_digest, b""):
+        return digests
+    manifests = list(map(MANIFEST_FORMAT.decode, await archive.read_blobs(digests)))
+    if sha256(APPEND_LIST_FORMAT.encode(build_append_list(digests, manifests))).digest() == job.appends_digest:
+        return digests
+    return await list_manifest_digests(job, sink.read_blobs)
 
 
 async def _has_lost_object_list(sink: SinkClient, job: JobRecord) -> bool:

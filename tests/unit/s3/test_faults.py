@@ -143,6 +143,11 @@ def test_https_needs_a_trusted_certificate(location, s3_server, tmp_path, monkey
         assert received == DATA
         forget_certificates()
         monkeypatch.delenv("AWS_CA_BUNDLE")
+        with monkeypatch.context() as patch:
+            (tmp_path / "config").write_text(f"[default]\nca_bundle = {certificate}\n")
+            patch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+            assert run(S3Client(proxy.endpoint_url).read_object(location)) == DATA
+        forget_certificates()
         with pytest.raises(PermanentS3Error, match="AWS_CA_BUNDLE"):
             run(download_range(request, 0, len(DATA), bytes))
         with pytest.raises(PermanentS3Error, match="AWS_CA_BUNDLE"):

@@ -2,7 +2,10 @@
 
 import os
 import stat
+import tempfile
 from collections.abc import Callable, Iterator
+from contextlib import suppress
+from functools import cache, partial
 from pathlib import Path
 
 from forerun.blobs.checks import select_damaged_files
@@ -10,6 +13,7 @@ from forerun.client.export.destinations import describe_broken_link
 from forerun.client.export.ledger import ListedFile
 from forerun.client.export.ledger_file import get_lock_path
 from forerun.client.export.locations import LedgerLocation
+from forerun.client.export.staging import CONTROL_PATHS
 from forerun.concurrency import run_for_each
 from forerun.job.format.paths import STAGING_DIRECTORY_NAME, iterate_ancestors
 from forerun.s3.locations import S3Location, is_url, parse_location
@@ -68,6 +72,7 @@ async def _inspect_directory(directory: Path, ledger: Path | None, expected_file
     paths = {path: f"{directory}/{path}" for path in findings if not path.endswith("/")}
     files = {path: expected_files[path] for path in paths.keys() & expected_files.keys()}
     damaged_paths = await select_damaged_files({paths[path]: file.digest for path, file in files.items()})
+    has_modes = cache(partial(_has_modes, directory))
     for path, full_path in paths.items():
         if (file := files.get(path)) is None or full_path in damaged_paths:
             if file and os.path.isfile(full_path):
@@ -75,9 +80,16 @@ async def _inspect_directory(directory: Path, ledger: Path | None, expected_file
             findings[path] = describe_broken_link(Path(full_path)) or (
                 _describe_mismatch(path, file.digest) if file else ""
             )
-        elif file.executable and not os.stat(full_path).st_mode & stat.S_IXUSR:
-            findings[path] = f"{path!r} is not executable"
+        elif bool(os.stat(full_path).st_mode & stat.S_IXUSR) != file.executable and (file.executable or has_modes()):
+            findings[path] = f"{path!r} is {'not ' * file.executable}executable"
     return findings
+
+
+def _has_modes(directory: Path) -> bool:
+    """exFAT and SMB show every file as executable, even a new one. So may a filesystem that is mounted read-only."""
+    with suppress(OSError), tempfile.TemporaryFile(dir=directory) as file:
+        return not os.fstat(file.fileno()).st_mode & stat.S_IXUSR
+    return any(each.is_file() and not each.stat().st_mode & stat.S_IXUSR for each in directory.rglob("*"))
 
 
 def _describe_mismatch(path: str, digest: bytes) -> str:
@@ -98,7 +110,9 @@ def _list_files(directory: Path, expected_directories: set[str]) -> Iterator[str
             if not (
                 os.path.isdir(entry) if is_expected and entry.is_symlink() else entry.is_dir(follow_symlinks=False)
             ):
-                yield path
-            elif is_expected or entry.name != STAGING_DIRECTORY_NAME:
+                if path not in CONTROL_PATHS:
+                    yield path
+                continue
+            if is_expected or STAGING_DIRECTORY_NAME not in path.split("/"):  # An idle follower keeps empty ones.
                 yield f"{path}/"
-                prefixes.append(f"{path}/")
+            prefixes.append(f"{path}/")

@@ -13,6 +13,7 @@ from forerun.locks import hold_lock_file
 
 _LOCK_FILE_NAME = "lock"
 _RECORD_FILE_NAME = "directories"
+CONTROL_PATHS = {f"{STAGING_DIRECTORY_NAME}/{name}" for name in (_LOCK_FILE_NAME, _RECORD_FILE_NAME)}
 
 
 class StagingArea:

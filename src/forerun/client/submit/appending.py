@@ -14,10 +14,10 @@ from forerun.client.retry import retry_while_stores_reply
 from forerun.errors import InvalidInputError
 from forerun.job.compile.appends import JobTail
 from forerun.job.compile.compiler import CompiledJob
-from forerun.job.format.manifest import APPEND_LIST_FORMAT, MANIFEST_FORMAT, AppendList
+from forerun.job.format.manifest import APPEND_LIST_FORMAT, MANIFEST_FORMAT
 from forerun.sink.backup_archive import identify_job
 from forerun.sink.client import SinkClient
-from forerun.sink.manifests import list_manifest_digests, list_partition_starts
+from forerun.sink.manifests import build_append_list, list_manifest_digests
 from forerun.sink.objects.submission import ObjectUpload
 from forerun.sink.records import JobRecord
 
@@ -87,11 +87,7 @@ class Appender:
         input_time = max(min(time.time(), store_time), self.tail.manifests[-1].input_time, job.input_time)
         compiled = compiled.replace_manifest(input_time=input_time)
         manifest, manifests = compiled.manifest, [*self.tail.manifests, compiled.manifest]
-        appends = AppendList(
-            [*self._manifest_digests[1:], compiled.manifest_digest],
-            [each.first_partition for each in manifests[1:]],
-            list_partition_starts(manifests),
-        )
+        appends = build_append_list([*self._manifest_digests, compiled.manifest_digest], manifests)
         blob = APPEND_LIST_FORMAT.encode(appends)
         extended = replace(
             job,

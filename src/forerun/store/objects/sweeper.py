@@ -83,6 +83,8 @@ class Sweeper:
                 if await is_leader():
                     await self._list_owners_if_due()
                     cost_s = await self._sweep_due_owners()
+                else:
+                    self._schedules = {}  # The new leader reports the losses that remain.
 
     async def _list_owners_if_due(self) -> None:
         records, now = self._records.get_records(), time.monotonic()
