@@ -29,4 +29,4 @@ Two public sheets were rewritten in 113 ways, and the second of these readers ac
 
 **Cost.** `NTC,,,` between samples that all have reads is refused, with the advice to fill in a column. The manual no longer promises to refuse every shifted cell.
 
-**Tests.** The last two of `tests/unit/job/test_sample_sheet_shapes.py`.
+**Tests.** The last three of `tests/unit/job/test_sample_sheet_shapes.py`. The last has two slips without a sign, and is expected to fail.

@@ -9,3 +9,5 @@ A model-run check of the clients found this. `NAME` was the repository from whic
 **Cost.** A run checks each archive once more. Not measured.
 
 **Test.** `test_ledger_names_the_image_by_its_reference_and_digest` in `tests/wdl/test_command.py`.
+
+The same check found that deleting the cache failed a running workflow, because the next append named the missing archive. The compiler now pulls it again.

@@ -1,13 +1,16 @@
 """The job of a workflow succeeds, and releases a sample, only if nothing that belongs to it is missing."""
 
+from functools import cache
+
 import pytest
 
-from forerun import ForerunError
+from forerun import Client, ForerunError
 from tests.wdl.test_continuation import interrupt_when
 from tests.wdl.test_groups import ECHO, list_releases
 
 __all__ = ["list_releases"]
 
+FAULT_COUNT = 18  # More than the attempts of one request on each of three stores.
 PARSE = 'task parse { command <<< echo "{" > f >>> output { Int n = read_json("f") } }'
 TWO_STEPS = """workflow w { input { File sheet } call echo { s = read_string(sheet) }
   call echo as last { s = read_string(echo.f) } }"""
@@ -137,3 +140,34 @@ def test_run_outlasts_the_deletion_of_a_job_that_it_reuses(run_source, client, t
     result = run_source(ECHO + TWO_STEPS, {"sheet": str(sheet)}, reuse=list(job_ids), on_progress=delete_jobs)
 
     assert result.outputs["w.last.f"].endswith("tuesday")
+
+
+def test_call_that_the_compiler_refuses_withholds_only_its_sample(list_releases, tmp_path):
+    for name in "good", "linked":
+        (tmp_path / "source" / name).mkdir(parents=True)
+        (tmp_path / "source" / name / "reads").touch()
+    (tmp_path / "source/linked/moved").symlink_to(tmp_path / "absent")
+
+    releases = list_releases("""task t { input { Directory d } command <<< >>> }
+      workflow w { call echo { s = "1" }
+        scatter (s in ["linked", "good"]) { if (read_int(echo.f) == 1) { call t { d = s } } } }""")
+
+    assert set(releases) == {"good"}
+
+
+@pytest.mark.filterwarnings("ignore:a request for job")
+@pytest.mark.parametrize(("method", "expression"), [("HEAD", "f"), ("GET", "write_lines(read_lines(f))")])
+def test_run_outlasts_an_outage_of_a_source(
+    run_source, start_cluster, s3_server, s3_bucket, s3_proxy, method, expression
+):
+    s3_server.write_object(s3_bucket, "reads", b"ACGT")
+    text = f"""{ECHO} task t {{ input {{ File? f }} command <<< cat ~{{f}} >>>
+        output {{ String text = read_string(stdout()) }} }}
+      workflow w {{ input {{ File f }} call echo {{ s = "1" }}
+        call t {{ f = if read_int(echo.f) == 1 then {expression} else None }} }}"""
+    add_fault = cache(lambda: s3_proxy.add_fault("throttle", method, "reads", count=FAULT_COUNT))
+
+    with Client(start_cluster(workers=2, schedulers=1).directory) as client:
+        result = run_source(text, {"f": f"s3://{s3_bucket}/reads"}, client=client, on_progress=lambda _: add_fault())
+
+    assert (result.outputs["w.t.text"], add_fault().hit_count) == ("ACGT", FAULT_COUNT)

@@ -203,7 +203,7 @@ def test_outputs_are_kept_if_a_call_changes_before_an_append(run_night, tmp_path
     def change_file(report):
         reads.unlink(missing_ok=True) if is_deleted else scripts.update(copy="printf tuesday > report")
 
-    with pytest.raises(ForerunError, match="were refused") if is_deleted else nullcontext():
+    with pytest.raises(ForerunError, match=r"last: (?s:.*)files: cannot read") if is_deleted else nullcontext():
         result = run_night(str(reads), text, postprocess=scripts, on_progress=change_file)
         assert Path(result.outputs["w.reports"][0]).read_text() == "monday"
 

@@ -81,7 +81,8 @@ class SourceSigner:
             reason = (
                 f"store {self._store_name!r} signs the workers' requests with its own AWS configuration, and {error}"
             )
-            raise InvalidInputError(f"files: {reason}") from error
+            error_type = ClusterUnavailableError if isinstance(error, ClusterUnavailableError) else InvalidInputError
+            raise error_type(f"files: {reason}") from error
 
     async def _load_urls(self, job: JobRecord) -> frozenset[str]:
         """Read only the manifests that are new since the previous call."""

@@ -139,7 +139,8 @@ class WorkflowJob:
             if is_first:
                 self._directory.discard_job_files()
             tail = JobTail() if is_first else self._retry_operation(partial(client.read_job_tail, self.job_id))
-            job = self._compile_append(append, self._directory.locate_job_file(self._submission_count), tail)
+            compile_append = self._compile_append if is_first else self._compile_valid_calls
+            job = compile_append(append, self._directory.locate_job_file(self._submission_count), tail)
             assert job.compiled.get_source_digests
             self._input_versions.add_sources(append.lines, job.compiled.get_source_digests, is_first)
             self._directory.record_job(self.job_id, self._input_versions)
@@ -166,6 +167,18 @@ class WorkflowJob:
                 if (readable_ids := list_readable_jobs(self._client, self._reuse)) == self._reuse:
                     raise
                 self._reuse = readable_ids
+
+    def _compile_valid_calls(self, append: Append, path: Path, tail: JobTail) -> PreparedJob:
+        """A call that the compiler refuses, as for an unreadable file, only fails with the reason."""
+        lines = list(append.lines)
+        while True:
+            try:
+                return self._compile_append(append._replace(lines=lines), path, tail)
+            except LineError as error:
+                if (index := error.line_number - 2) < 0 or "outputs" not in lines[index]:
+                    raise
+                line = {name: value for name, value in lines[index].items() if name != "image"}  # It may be the cause.
+                lines[index] = create_failing_line(line, f"The call is invalid: {error.reason}")
 
     @pause_garbage_collection()
     def _compile_append(self, append: Append, path: Path, tail: JobTail) -> PreparedJob:

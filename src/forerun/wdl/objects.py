@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, TypeVar
 
 from WDL import Error
 
+from forerun.errors import ClusterUnavailableError
 from forerun.job.compile.sources import ObjectListing, SourceEntry, UnreadableFileError
 from forerun.job.format.versions import parse_object_version
 from forerun.wdl.paths import is_object_url
@@ -18,7 +19,7 @@ T = TypeVar("T")
 
 
 class ObjectTable:
-    """Its methods raise miniwdl's InputError."""
+    """Its methods raise miniwdl's InputError, or ClusterUnavailableError during an outage."""
 
     def __init__(self) -> None:
         self.listings: dict[str, ObjectListing] = {}  # By URL, with the final slash. No entries if it does not exist.
@@ -82,4 +83,6 @@ def _convert_errors(function: Callable[[], T]) -> T:
     try:
         return function()
     except UnreadableFileError as error:
+        if isinstance(error.cause, ClusterUnavailableError):
+            raise error.cause from None
         raise Error.InputError(str(error)) from None

@@ -2,6 +2,7 @@
 
 import csv
 import random
+from contextlib import suppress
 
 import pytest
 
@@ -93,3 +94,12 @@ def test_stray_space_or_sample_without_values_is_read(tmp_path, rows):
     (path := tmp_path / "sheet.csv").write_text(FULL_ROWS + rows)
 
     assert [each.id for each in read_sample_sheet(path)][2:] == [row.partition(",")[0] for row in rows.split("\n")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each slip gives the bytes of another valid sheet")
+@pytest.mark.parametrize("rows", ["s3,low,redo,F,tumor", "Plate2,,,,\ns3,low,F,tumor,third"], ids=["comma", "heading"])
+def test_slip_without_a_sign_gives_the_same_samples_or_an_error(tmp_path, rows):
+    (path := tmp_path / "sheet.csv").write_text(FULL_ROWS + rows)
+
+    with suppress(InvalidInputError):
+        assert [each["sex"] for each in read_sample_sheet(path)] == ["F", "M", "F"]
