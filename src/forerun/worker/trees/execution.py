@@ -4,7 +4,10 @@ import os
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
+from hashlib import sha256
 from itertools import takewhile
+
+from msgspec import msgpack
 
 from forerun.lru import LruCache
 from forerun.messages.worker import ErrorKind
@@ -30,12 +33,13 @@ from forerun.worker.trees.search_path import Stubs, list_hidden_directories
 from forerun.worker.trees.walk import read_status
 
 MAX_OPENED_FILE_COUNT = 100_000  # Of the large files of one mount, in one execution.
-_MAX_SEARCH_DIRECTORY_COUNT = 1000
 _MAX_STUBS_COUNT = 16
 _MAX_CLOCK_SKEW_S = 60.0  # Between the submitting client and a mount's filesystem.
 
 # Returns the entries of the job's other trees for the file at a path of the tree with a name, with their trees' names.
 FindCopies = Callable[[str, bytes], Awaitable[list[tuple[str, Entry]]]]
+# By a digest of the trees, and by the searched directory. Following the links of /usr/bin would delay every job.
+HiddenDirectories = LruCache[tuple[bytes, SearchDirectory], list[SearchDirectory]]
 
 
 class SharedRoot:
@@ -52,18 +56,17 @@ class SharedRoot:
         self._image_root = image_root
         self._cache = cache
         self._programs: dict[str, Program | None] = {}  # By path in the sandbox.
-        self._hidden_directories = LruCache[SearchDirectory, list[SearchDirectory]](_MAX_SEARCH_DIRECTORY_COUNT)
+        self._digest = sha256(msgpack.encode([(plan.name, plan.manifest_digest) for plan in plans])).digest()
         self._stubs = LruCache[frozenset[SearchDirectory], Stubs](_MAX_STUBS_COUNT)
 
     async def list_hidden_directories(
-        self, directories: Iterable[SearchDirectory], calls: BlockingCalls
+        self, directories: Iterable[SearchDirectory], known: HiddenDirectories, calls: BlockingCalls
     ) -> set[SearchDirectory]:
         """Return those that searches of directories would read outside the sandbox. Raises TimeoutError."""
         hidden_directories = set[SearchDirectory]()
         for directory in () if self._image_root else directories:
-            if (hidden := self._hidden_directories.get(directory)) is None:
-                hidden = await calls.run_call(list_hidden_directories, self._view, self._root, directory)
-                self._hidden_directories[directory] = hidden
+            if (hidden := known.get(key := (self._digest, directory))) is None:
+                hidden = known[key] = await calls.run_call(list_hidden_directories, self._view, self._root, directory)
             hidden_directories.update(hidden)
         return hidden_directories
 

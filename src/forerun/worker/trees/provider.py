@@ -24,7 +24,7 @@ from forerun.trees.versions import SYSTEM, TreeId
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.trees.cache import TreeCache
 from forerun.worker.trees.calls import BlockingCalls
-from forerun.worker.trees.execution import MAX_OPENED_FILE_COUNT, BoundTree, SharedRoot
+from forerun.worker.trees.execution import MAX_OPENED_FILE_COUNT, BoundTree, HiddenDirectories, SharedRoot
 from forerun.worker.trees.filesystems import MountTable
 from forerun.worker.trees.held import HeldTree, check_copies
 from forerun.worker.trees.host_trees import IDLE_TIMEOUT_S, HostTrees, escape_surrogates
@@ -37,7 +37,7 @@ from forerun.worker.trees.search_path import Stubs, list_declared_directories
 from forerun.worker.trees.watcher import Watcher
 
 _MAX_ROOT_COUNT = 256
-_MAX_STEP_COUNT = 10_000
+_MAX_STEP_COUNT = _MAX_SEARCH_DIRECTORY_COUNT = 10_000
 _REPORT_DELAY_S_PER_TREE = 0.0002
 
 # Raises ExecutionError unless a command, which has ended, saw only the pinned trees. Adds those to its record.
@@ -68,6 +68,7 @@ class TreeProvider:
         self._roots = LruCache[tuple[object, ...], SharedRoot](_MAX_ROOT_COUNT)
         self._entries = LruCache[tuple[bytes, bytes], Entry](MAX_OPENED_FILE_COUNT)  # By version and path.
         self._search_listings = SearchListings(self._calls, config.credentials, private_paths)
+        self._hidden_directories = HiddenDirectories(_MAX_SEARCH_DIRECTORY_COUNT)
         # By job key and step: those that a supervisor has reported, and whose stubs a command has needed.
         self._searched_directories = LruCache[tuple[int, int], set[SearchDirectory]](_MAX_STEP_COUNT)
 
@@ -216,7 +217,7 @@ class TreeProvider:
 
     async def _get_stubs(self, request: ExecutionRequest, root: SharedRoot, directories: set[SearchDirectory]) -> Stubs:
         try:
-            hidden_directories = await root.list_hidden_directories(directories, self._calls)
+            hidden_directories = await root.list_hidden_directories(directories, self._hidden_directories, self._calls)
             listings = await self._search_listings.get_listings(request.job_key, hidden_directories)
             return await root.get_stubs(listings, self._calls)
         except OSError as error:
