@@ -20,4 +20,18 @@ on a donor, which copies again. A damaged copy is still a source: its files with
 
 A copy could also lose a file while it is being made, before the times are recorded. The entries are therefore counted afterwards.
 
-Overwriting a file in place changes no directory. Like damage by the disk, it is not noticed until a reboot. Comparing all 172,000 entries would cost every worker about ten times as much at its first job.
+## Files that are overwritten
+
+Overwriting a file changes no directory. That was first left out, because comparing all 172,000 entries would cost every worker about ten times as much at its first job. It [released a wrong result](bugs/overwritten-copy-commits-wrong-result.md).
+
+| Option | Verdict |
+| --- | --- |
+| Discard every copy at any event | An eviction is an event too, and an edit while no worker runs has none. |
+| Record the ctime of each file | Linking a file into the next version's copy changes it. |
+| Compare sizes and mtimes with the listing | It misses `cp -p`, and a filesystem may round the times. |
+| **Hash the files whose ctime is later than the last check** (chosen) | `find` names them without the GIL, and normally there are none. |
+
+The check's result is shared. A link in the copy has its time, and the id of the inotify instance that has watched the copy since. Another worker with that instance skips the directories too, so a host does less
+than before once it has a few workers. Checking the files of 964 copies with 35,000 directories, the system's among them, took 2.2 CPU seconds on a busy machine. A host without watches pays its share of that for each command.
+
+Damage by the disk is still not noticed until a reboot.
