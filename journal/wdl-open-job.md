@@ -78,3 +78,5 @@ The three differences are known: a path in an output, a random number, and a fil
 
 The 99 reproductions of earlier bugs that are not about WDL then ran once each at 65f715ed, without their controls, and 94 held. The other five fail as before, because roots are pinned:
 [four of omissions](promise-check-trees.md#reproductions-of-omissions), and `tools_pinned_absence_fails_good_task`, whose program [only a minority of hosts has](donors.md#reproductions).
+
+After the paths of inputs [got aliases](bugs/wdl-input-path-has-dot-of-subworkflow.md), 66 runs of Toil's and pytest-wdl's workflows were compared with 9b454f4a instead of miniwdl. All had the same outcome: 47 succeeded with equal outputs, and 19 failed in both.

@@ -11,6 +11,7 @@ import pytest
 
 from forerun import Client, ForerunError, verify_ledger
 from forerun.cluster.options import ClusterOptions
+from forerun.wdl.planner import JobPlanner
 from forerun.wdl.run_directory import RunDirectory
 from tests.wdl.test_groups import ECHO
 from tests.wdl.test_workflows import read_ledger
@@ -362,3 +363,25 @@ def test_other_object_starts_a_new_run(run_source, client, tmp_path, s3_server, 
         run_counts.append(len(list(tmp_path.glob("runs/*/job.jsonl"))))
 
     assert run_counts == [1, 1, 2]
+
+
+@pytest.mark.parametrize("first_run_is_batched", [False, True])
+def test_reuse_does_not_depend_on_which_values_commit_together(run_source, monkeypatch, first_run_is_batched):
+    text = f"""{ECHO} workflow w {{ call echo as fast {{ s = "1" }} call echo as slow {{ s = "2" }}
+      call echo as filter {{ s = read_string(fast.f) }}
+      call echo as report after filter {{ s = read_string(slow.f) }} }}"""
+    add_results, job_ids, withheld = JobPlanner.add_results, [], {}
+
+    def reveal_results(planner, file_sets, is_idle=False):
+        withheld.update(file_sets)
+        is_complete = withheld.keys() >= ({"fast", "slow"} if is_batched else {"fast", "slow", "filter"})
+        names = withheld.keys() & (withheld if is_complete else () if is_batched else {"fast"})
+        add_results(planner, {name: withheld[name] for name in names}, is_idle and is_complete)
+
+    monkeypatch.setattr(JobPlanner, "add_results", reveal_results)
+    for is_batched in first_run_is_batched, not first_run_is_batched:  # noqa: B007
+        withheld.clear()
+        result = run_source(text, reuse=job_ids)
+        job_ids = result.job_ids
+
+    assert all("reused_from" in line for line in read_ledger(result.directory).values())

@@ -113,6 +113,8 @@ class History:
     graph: TaskGraph = field(default_factory=TaskGraph)
     tasks: dict[str, ExpandedTask] = field(default_factory=dict)  # By id.
     partial_use_keys: set[Hashable] = field(default_factory=set)
+    kept_ids: set[str] = field(default_factory=set)  # The tasks that the job has with `keep`.
+    earlier_inputs: dict[str, Sequence[str]] = field(default_factory=dict)  # Of the results to reuse, with `after`.
 
 
 class ScatterGroups(NamedTuple):
@@ -301,16 +303,26 @@ class Expansion:
         return expanded.outputs
 
     def _complete_line(self, line: TaskLine, position: Position) -> TaskLine:
-        """Raises PendingError while the task could commit before one of its prerequisites."""
+        """Raises PendingError while the task could commit before one of its prerequisites.
+
+        Whether a prerequisite needs an edge depends on timing, and reuse compares edges. So earlier ones are repeated.
+        """
+        files, earlier_ids = self.evaluator.files, self._history.earlier_inputs.get(line["id"])
 
         def can_follow(task_id: str) -> bool:
             # Behind a failed task, the call's paths stay known, so that `select_all` of them yields the other samples.
-            is_failed = task_id in self.evaluator.files.results.failed_ids
-            return is_failed or (task_id in self._new_ids and not self._history.tasks[task_id].is_unchecked)
+            if task_id in files.results.failed_ids:
+                return True
+            is_new = task_id in self._new_ids and not self._history.tasks[task_id].is_unchecked
+            return is_new and (earlier_ids is None or task_id in earlier_ids)
 
         if position.group and position.prerequisites.sample_count > len(line["inputs"]):
             raise PendingError  # The edges, or the searches for a path, would be one for each pair of samples.
         after_ids = self._history.graph.add_task(line["id"], line["inputs"], position.prerequisites, can_follow)
+        if earlier_ids:
+            usable_ids = set(filter(files.is_committed, self._history.kept_ids.intersection(earlier_ids)))
+            usable_ids = usable_ids.union(after_ids).difference(line["inputs"])
+            after_ids = list(dict.fromkeys([*(each for each in earlier_ids if each in usable_ids), *after_ids]))
         self._new_ids.add(line["id"])
         fields = {"step": position.step, "group": position.group, "after": after_ids}
         return line | {name: value for name, value in fields.items() if value}

@@ -63,6 +63,8 @@ class WorkflowJob:
         try:
             if self._is_open:
                 self._submit_append(self.planner.plan_append(), priority)
+            if not self.planner.expansion.is_complete:
+                self._retry_operation(self._load_earlier_inputs)
             report = self._wait_for_end(partial(self._append_until_closed, on_progress), on_progress)
         except InvalidInputError as error:
             self._directory.record_failure()
@@ -86,6 +88,12 @@ class WorkflowJob:
                 if report.is_open and report.state != "running":
                     return report
         return self._client.wait(self.job_id, on_progress=on_progress)
+
+    def _load_earlier_inputs(self) -> None:
+        for job_id in reversed(self._reuse):
+            with suppress(InvalidInputError):  # It has been deleted.
+                results = self._client.iterate_results(job_id, follow=False, published_only=False)
+                self.planner.history.earlier_inputs.update((each.id, each.record.inputs) for each in results)
 
     def _adopt_interrupted_job(self, suffix: str) -> str | None:
         """Return its id if it has the same calls and files. A failed one is replaced: a tool may have been repaired."""

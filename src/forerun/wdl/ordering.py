@@ -1,7 +1,7 @@
 """Makes a call commit only after its prerequisites.
 
 One that is no ancestor of the call gets an `after` edge if both are appended together. Otherwise the call waits for its
-commit, so that a repeated run has the same edges whatever has committed by then, and reuses the call.
+commit, so that fewer edges depend on what has committed by then.
 """
 
 from collections import defaultdict

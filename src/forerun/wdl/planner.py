@@ -97,6 +97,8 @@ class JobPlanner:
     def record_append(self, append: Append) -> None:
         for line in append.lines:
             self.lines[line["id"]] = line
+            if "keep" in line:
+                self.history.kept_ids.add(line["id"])
             if line["publish"]:
                 self.results.publisher_ids.setdefault(line["id"].partition(PUBLISHER_SUFFIX)[0], []).append(line["id"])
         self._complete_groups.update(append.complete_groups, _list_groups(append.lines).difference(append.open_groups))
@@ -156,7 +158,7 @@ class JobPlanner:
                     line, "The call's group is complete, because an earlier expansion lacked it."
                 )
         for task_id in chain(line["inputs"], line.get("after", ())):
-            if task_id in self.lines and "keep" not in self.lines[task_id]:
+            if task_id in self.lines and task_id not in self.history.kept_ids:
                 return create_failing_line(line, f"The call needs a file of {task_id}, which no expression had named.")
         return line
 
