@@ -34,3 +34,17 @@ Only `BlobChecker` knows that a blob is one object. Packs of small blobs would c
 - A submission has each object of another job hashed by workers, or by a store if it knows none. Doing that in the client would send a reused night through one machine.
 - The commit of a reused result does not hash it again, and an append only looks for an object that its own job names. Neither adds a reference that was never checked.
 - `restore` [rewrites the object under its name](bugs/restored-object-is-lost-with-earlier-job.md).
+
+## Measurements
+
+`results --output-dir s3://...` from the cluster's bucket, as a new process, alternating with 9b454f4a. One busy 32-core machine (load 41 to 66), SeaweedFS on tmpfs without TLS, three stores.
+
+| Three runs each | 9b454f4a | Now |
+| --- | --- | --- |
+| 60 files of 33 MB | 10.2, 6.6, 6.3 s; 1.9 CPU s | 13.5, 8.2, 7.4 s; 10.5-11.2 CPU s |
+| 3,000 files of 8 KB | 14.9, 9.5, 11.1 s; 7.4-8.2 CPU s | 13.7, 13.9, 16.5 s; 9.2-10.6 CPU s |
+| The 60 copies by botocore alone, without start-up | | 3.7, 2.8, 3.9 s |
+| Their download by botocore alone | | 1.5, 1.5, 1.8 s |
+
+The check adds 17% to 32% for large files, and 4.5 CPU s for each GB, so 600 MB/s needs about 3 cores of the client. Neither version reached that rate here, where the server's copies alone
+ran at 510 to 710 MB/s. It has not been measured on an idle machine. Nor has the time that hashing adds to `submit --reuse`.

@@ -7,6 +7,8 @@ With a bucket they need not pass through a client at all. But a file that has it
 
 ## Which copy is sound
 
+This choice was wrong, and [every object is now read back](hashed-objects.md).
+
 | Option | Through the client | Verdict |
 | --- | --- | --- |
 | Download, hash and upload | 8 TB | Needed for blobs on the stores, and for another endpoint. |
