@@ -17,6 +17,7 @@ MAX_COPY_FRACTION = 1 / 2  # Of the free space. Optional copies leave as much ag
 OPAQUE_DIRECTORY = b"opaque"  # As the content of an Entry: the overlay ignores this directory in its lower layers.
 
 _COPY_CHUNK_BYTES = 64 << 20
+_MAX_REMOVAL_DEPTH = 200
 _HASH_CHUNK_BYTES = 64 << 10  # A larger buffer would cost each supervisor more page faults.
 _FICLONE, _FS_IOC_GETFLAGS = 0x4004_9409, 0x8008_6601
 _DIRECTORY_FLAGS = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
@@ -158,24 +159,26 @@ def open_directory(path: str, dir_fd: int | None) -> int:
         return os.open(path, _DIRECTORY_FLAGS, dir_fd=dir_fd)
 
 
-def remove_directory(path: str, dir_fd: int | None = None) -> None:
+def remove_directory(path: str, dir_fd: int | None = None, depth: int = 0) -> None:
     """Delete a tree without following symbolic links. Raises OSError or RecursionError."""
+    if depth > _MAX_REMOVAL_DEPTH:  # At the interpreter's own limit, any finalizer that runs would fail.
+        raise RecursionError(f"the tree is deeper than {_MAX_REMOVAL_DEPTH} levels")
     fd = open_directory(path, dir_fd)
     try:
         try:
-            _remove_entries(fd)
+            _remove_entries(fd, depth)
         except PermissionError:  # Only the directory's mode matters, and a file may have links elsewhere.
             os.chmod(fd, stat.S_IRWXU)
-            _remove_entries(fd)
+            _remove_entries(fd, depth)
         # With fd still open, rmdir does not free the block, which can wait for the disk, under the parent's lock.
         os.rmdir(path, dir_fd=dir_fd)
     finally:
         os.close(fd)
 
 
-def _remove_entries(dir_fd: int) -> None:
+def _remove_entries(dir_fd: int, depth: int) -> None:
     for entry in list(os.scandir(dir_fd)):
         if entry.is_dir(follow_symlinks=False):
-            remove_directory(entry.name, dir_fd)
+            remove_directory(entry.name, dir_fd, depth + 1)
         else:
             os.unlink(entry.name, dir_fd=dir_fd)
