@@ -46,7 +46,8 @@ The answer is kept for the job, and is not pinned. If every host with the direct
 | **Pause at the `execve`, and ask the worker** (chosen) | The script starts again only if a host has files there, and once for each step and worker. |
 
 Assignments in the script's text get their stubs from the start. That covers `PATH=/site/bin:$PATH; tool || echo skipped`, in which no program ever sees the variable.
-A computed path that no program sees is missed, and so is a directory that only a program's own run path, the loader's cache or code such as `sys.path.insert` names.
+The run path of each executed program and the directories of the loader's cache count too, since mounting only an installation's `bin` is an easy mistake.
+A computed path that no program sees is missed, and so is a directory that only a library's run path or code such as `sys.path.insert` names.
 
 ## Libraries and modules
 

@@ -1,7 +1,7 @@
 # A search path that the script set fell back to the system's program
 
 Found by a model-run check of the manual's caveats. `export PATH=/site/bin:$PATH; sort` released the output of the system's `sort`, and `LD_LIBRARY_PATH` loaded the system's library.
-2a12099, which traced every lookup, had refused both. Reading showed the same for a link in `/usr/local/bin` whose target is not mounted.
+2a12099, which traced every lookup, had refused both. Reading showed the same for a link in `/usr/local/bin` whose target is not mounted, for a program's run path and for the loader's cache.
 
 Stubs covered only the `PATH` of the job's `environment`.
 

@@ -9,11 +9,14 @@ from forerun.job.format.paths import normalize_mount
 from forerun.sandbox import linux
 from forerun.sandbox.protocol import Launch, SearchDirectory
 from forerun.sandbox.root import is_inside
+from forerun.sandbox.run_paths import read_run_path
 
-PROGRAM_VARIABLE, LIBRARY_VARIABLE = "PATH", "LD_LIBRARY_PATH"
+PROGRAM_VARIABLE = "PATH"
+RUN_PATH, LOADER_CACHE = "a program's run path", "/etc/ld.so.cache"  # These stand in for the name of a variable.
+LIBRARY_VARIABLES = ("LD_LIBRARY_PATH", RUN_PATH, LOADER_CACHE)
 # A search passes over a missing directory of these without an error.
 SEARCH_VARIABLES = (
-    *(PROGRAM_VARIABLE, LIBRARY_VARIABLE, "PYTHONPATH", "PERL5LIB", "PERLLIB", "R_LIBS", "R_LIBS_USER", "R_LIBS_SITE"),
+    *(PROGRAM_VARIABLE, "LD_LIBRARY_PATH", "PYTHONPATH", "PERL5LIB", "PERLLIB", "R_LIBS", "R_LIBS_USER", "R_LIBS_SITE"),
     *("CLASSPATH", "RUBYLIB", "NODE_PATH", "JULIA_LOAD_PATH"),
 )
 
@@ -26,7 +29,7 @@ def list_search_directories(variables: Iterable[tuple[str, str]]) -> set[SearchD
     return {
         (name, normalize_mount(each.removesuffix("/*")))
         for name, value in variables
-        for each in (value.split(":") if name in SEARCH_VARIABLES else ())
+        for each in (value.split(":") if name in SEARCH_VARIABLES or name == RUN_PATH else ())
         if each.startswith("/")
     }
 
@@ -48,8 +51,8 @@ class SearchPathWatcher:
         """Call this at the exec stop of pid. Returns False if the thread must stay stopped. Raises OSError."""
         if self.is_refused or not self._launch.has_host_system:
             return not self.is_refused
-        assignments = set(_find_assignments("\0" + linux.read_process_file(pid, "environ"))) - self._known_assignments
-        if assignments:
+        variables = _find_assignments("\0" + linux.read_process_file(pid, "environ"))
+        if assignments := {*variables, (RUN_PATH, read_run_path(pid))} - self._known_assignments:
             if len(self._known_assignments) > _MAX_KNOWN_COUNT:
                 self._known_assignments.clear()
                 self._known_directories.clear()

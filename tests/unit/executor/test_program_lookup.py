@@ -1,6 +1,7 @@
 """A command runs the programs and libraries that its search paths name, or says which mount it lacks."""
 
 import shutil
+import subprocess
 import tempfile
 from contextlib import nullcontext
 from pathlib import Path
@@ -125,6 +126,31 @@ def test_hidden_library_is_not_replaced_by_that_of_the_system(worker, tmp_path, 
     assert f"'{directory}' of LD_LIBRARY_PATH" in str(error)
     for mount in directory, directory / "libc.so.6":
         assert f"{directory}/libc" in worker.read_stdout(command, mounts=[str(mount)], environment=environment)
+
+
+def build_library(directory, text):
+    directory.mkdir(parents=True)
+    command = ["cc", "-shared", "-Wl,-soname,libsite.so.1", "-o", directory / "libsite.so.1", "-xc", "-"]
+    subprocess.run(command, input=f'char *name = "{text}";', text=True, check=True)
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+@pytest.mark.parametrize("option", ["--enable-new-dtags,-rpath,$ORIGIN/../lib", "--disable-new-dtags,-rpath,{}", ""])
+def test_library_that_a_run_path_or_the_cache_names_is_not_passed_over(worker, system_root, tmp_path, option):
+    build_library(directory := tmp_path / "opt/lib", "site")
+    (program := tmp_path / "opt/bin/tool").parent.mkdir()
+    options = [f"-Wl,{option.format(directory)}"] if option else []
+    source = "int puts(const char *); extern char *name; int main() { puts(name); }"
+    command = ["cc", "-o", program, "-xc", "-", "-xnone", directory / "libsite.so.1", *options]
+    subprocess.run(command, input=source, text=True, check=True)
+    if not option:
+        write_file((root := tmp_path / "root") / "etc/ld.so.conf", str(directory))
+        shutil.copytree(directory, root / directory.relative_to("/"))
+        subprocess.run(["/sbin/ldconfig", "-r", root], check=True)
+        shutil.copy(root / "etc/ld.so.cache", tmp_path / "configuration")
+    command = f"{program} || echo skipped"
+    assert f"add '{directory}'" in str(worker.get_error(f"exec > out; {command}", mounts=[str(program.parent)]))
+    assert worker.read_stdout(command, mounts=[str(tmp_path / "opt")]) == "site\n"
 
 
 @pytest.mark.parametrize("max_count", [1, 1000])

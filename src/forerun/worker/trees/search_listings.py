@@ -19,7 +19,7 @@ from forerun.net.rpc import RpcClient, RpcServer
 from forerun.net.tls import Credentials, Role
 from forerun.sandbox.protocol import SearchDirectory
 from forerun.sandbox.root import is_inside
-from forerun.sandbox.search_paths import LIBRARY_VARIABLE, PROGRAM_VARIABLE
+from forerun.sandbox.search_paths import LIBRARY_VARIABLES, PROGRAM_VARIABLE
 from forerun.worker.trees.calls import BlockingCalls, report_progress
 from forerun.worker.trees.peers import REPLY_TIMEOUT_S
 
@@ -110,7 +110,7 @@ def _list_directory(variable: str, directory: bytes, private_paths: list[str]) -
                 if os.path.isfile(entry):
                     if variable != PROGRAM_VARIABLE or os.access(entry, os.X_OK):
                         names.add(prefix + entry.name)
-                elif variable not in (PROGRAM_VARIABLE, LIBRARY_VARIABLE) and os.path.isdir(entry):
+                elif variable not in (PROGRAM_VARIABLE, *LIBRARY_VARIABLES) and os.path.isdir(entry):
                     pending.append(prefix + entry.name + b"/")
     return frozenset(names.union(each[:-1] for each in pending) - {b""})
 

@@ -12,13 +12,14 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
 from hashlib import sha256
+from pathlib import Path
 
 from forerun.job.format.paths import is_reserved_mount
 from forerun.job.format.spec import CommandSpec
 from forerun.messages.worker import ErrorKind
 from forerun.sandbox.protocol import DEFAULT_SEARCH_PATH, TEMPORARY_DIRECTORIES, SearchDirectory
 from forerun.sandbox.root import Root, is_inside
-from forerun.sandbox.search_paths import PROGRAM_VARIABLE, SEARCH_VARIABLES, list_search_directories
+from forerun.sandbox.search_paths import LOADER_CACHE, PROGRAM_VARIABLE, SEARCH_VARIABLES, list_search_directories
 from forerun.trees.manifest import ENTRY_BYTES, Entry, Part, encode_entries, get_parent
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.trees.cache import PartCopy, TreeCache
@@ -32,6 +33,7 @@ _STUB_LINK_PREFIX = "/dev/shm/.forerun-stub-"  # That filesystem is private, and
 _PROGRAM_CONTENT = b"#!/bin/sh\n"
 _DIRECTORY_MODE, _PROGRAM_MODE, _LINK_MODE = stat.S_IFDIR | 0o755, stat.S_IFREG | 0o111, stat.S_IFLNK | 0o777
 _find_assignments = re.compile(rf"\b({'|'.join(SEARCH_VARIABLES)})=([^\s;&|)]+)").findall
+_find_library_directories = re.compile(r"\0(/[^\0]*)/[^/\0]*\.so[^/\0]*(?=\0)").findall  # In the loader's cache.
 
 
 def list_declared_directories(request: ExecutionRequest) -> set[SearchDirectory]:
@@ -39,7 +41,7 @@ def list_declared_directories(request: ExecutionRequest) -> set[SearchDirectory]
     assert isinstance(request.spec, CommandSpec)
     environment = {PROGRAM_VARIABLE: DEFAULT_SEARCH_PATH} | request.settings.environment
     assignments = [(name, re.sub("['\"]", "", value)) for name, value in _find_assignments(request.spec.command)]
-    return list_search_directories([*environment.items(), *assignments])
+    return {(LOADER_CACHE, LOADER_CACHE), *list_search_directories([*environment.items(), *assignments])}
 
 
 def list_hidden_directories(view: RootView, root: Root, directory: SearchDirectory) -> list[SearchDirectory]:
@@ -53,7 +55,10 @@ def list_hidden_directories(view: RootView, root: Root, directory: SearchDirecto
     visible_prefixes = tuple(f"{destination}/" for _, destination in root.binds)
     with suppress(ValueError, OSError):  # A loop of links hides nothing.
         if is_hidden(destination := view.resolve_path(path)):
-            return [directory]
+            return [] if variable == LOADER_CACHE else [directory]
+        if variable == LOADER_CACHE and (host_path := view.find_host_path(destination)):
+            directories = set(_find_library_directories(os.fsdecode(Path(host_path).read_bytes())))
+            targets = {f"{view.resolve_path(each)}/" for each in directories}
         host_path = view.find_host_path(destination) if variable == PROGRAM_VARIABLE else None
         for entry in list(os.scandir(host_path)) if host_path else ():
             with suppress(ValueError):
@@ -109,10 +114,11 @@ class Stubs:
 
 
 def _build_error(subject: str, variable: str, directory: str) -> ExecutionError:
+    alternative = f", or remove it from {variable}" if variable in SEARCH_VARIABLES else ""
     return ExecutionError(
         ErrorKind.TASK_FAILED,
         f"the command needs {subject}, but the directory {directory!r} of {variable} is not in the sandbox; add "
-        f"{directory!r}, or the directory of its installation, to `mounts`, or remove it from {variable}",
+        f"{directory!r}, or the directory of its installation, to `mounts`{alternative}",
         is_inconclusive=True,
     )
 
