@@ -5,6 +5,7 @@ A model-run check of resources found this, with two busy workers behind a networ
 **Cause.** A scheduler stops counting the executions of a worker that does not answer, and that worker does not stop them.
 
 A scheduler cannot tell a dead worker from one that is cut off, and a worker cannot tell a partition from an outage of the schedulers. Each fix therefore breaks another promise. None was built.
+A second model's reading confirmed that: a limit and liveness together need a clock, on which no safety may depend.
 
 | Option | What it breaks |
 | --- | --- |

@@ -257,6 +257,28 @@ def test_changes_that_keep_the_fingerprint_of_a_mount_prevent_reuse(client, tmp_
         latest, _ = run_job(client, job, latest)
 
 
+def test_large_file_that_is_replaced_with_its_size_and_time_is_compared_by_content(client, tmp_path):
+    def replace_genome(base):
+        (path := tmp_path / "download").write_text(base)
+        os.truncate(path, 3 << 30)
+        os.utime(path, (0, 1))
+        path.rename(mount / "genome")
+        os.utime(mount, (0, 1))
+
+    (mount := tmp_path / "reference").mkdir()
+    job = Job("night", mounts=[mount])
+    job.add_command("read", "head -c 1 {path}/genome > base", path=str(mount), outputs="base")
+    replace_genome("A")
+    first, _ = run_job(client, job)
+
+    replace_genome("A")
+    assert client.preview_reuse(job, first).run_count == 0
+    replace_genome("N")
+    latest, _ = run_job(client, job, first)
+
+    assert [each.read_text() for each in client.iterate_results(latest)] == ["N"]
+
+
 def test_command_line_previews_and_reuses_a_job_of_several_partitions(client, shared_cluster, tmp_path):
     def write_job(output_bytes):
         tasks = [{"id": f"leaf{index}", "synthetic": {}} for index in range(5000)]

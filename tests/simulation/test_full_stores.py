@@ -161,3 +161,19 @@ def test_job_that_waits_for_space_names_the_other_running_jobs():
     cluster.run_for(30)
 
     assert f"shared with these running jobs: {holder.record.id!r}." in describe_waits(cluster)
+
+
+def test_result_that_frees_cuts_passes_those_that_wait_for_space():
+    cluster, lines = start_small_stores(100), make_join("s", 8, cpus=WIDE_CPUS)
+    lines[-1] = make_stamped("join", lines[-1]["inputs"], BLOB_BYTES // 4, cpus=WIDE_CPUS)
+    lines += [make_stamped(f"result{index}", [], 3 * BLOB_BYTES // 2, duration_s=30 + 2 * index) for index in range(5)]
+    job = cluster.submit_job(lines)
+    wait_for_commit(cluster, job["s7/call"])
+    cluster.run_for(1)
+    cluster.sink.storage.capacity_bytes = 9 * BLOB_BYTES
+    cluster.run_for(100)
+    assert len(list_stored(job)) == 8 and not job["result0"].committed_attempt
+
+    add_wide_workers(cluster)
+
+    cluster.run_until(lambda: job.record.state == "succeeded")

@@ -143,3 +143,14 @@ def test_random_job_finishes_within_its_resources(seed):
     for name, options in cluster.worker_options.items():
         assert peaks["gpu", name] <= gpu_count * bool(options.resources)
     assert has_faults or all(peaks[name] <= limit for name, limit in limits.items())
+
+
+def test_priority_task_keeps_a_free_gpu_while_it_gathers_slots():
+    cluster = start_cluster(make_gpu_workers(2, 1), tick_interval_s=0.1)
+    night = [make_synthetic(f"s{index}/align", sleep_ms=3000 + index % 7 * 150, cpus=3) for index in range(100)]
+    cluster.submit_job(night + make_tasks("call", 100, sleep_ms=1300, resources={"gpu": 1}))
+    cluster.run_for(10)
+
+    job = cluster.submit_job([make_synthetic("urgent", sleep_ms=500, cpus=4, resources={"gpu": 1})], priority=10)
+
+    cluster.run_until(lambda: job.record.state == "succeeded", timeout_s=10)

@@ -88,6 +88,12 @@ class Donors(Struct):
     reports: dict[str, dict[str, TreeReport]]  # By worker and name.
 
 
+class GetFileVersions(Struct, tag=True):
+    """A client's request to a scheduler. Answered by the version that most workers have of each large mounted file."""
+
+    files: list[str]
+
+
 class CompareTrees(Struct, tag=True):
     """A client's request to a scheduler. Answered by a TreeDifference, which is empty if no worker has a manifest."""
 

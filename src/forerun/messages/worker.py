@@ -274,6 +274,7 @@ class GetToolVersions(Message):
     job_key: int
     tools: list[str]
     repeat_count: int = 0  # The answers in a row that have differed from the pins, or from the other workers'.
+    may_read: bool = True  # Otherwise the answer omits the files that the host would have to hash.
 
 
 class EndedJobs(Message):

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import cache
 from itertools import accumulate
 from math import inf
 
@@ -103,14 +104,19 @@ class Election:
                 has_content = any(not self.reports[worker][name].is_empty for worker in ids)
                 if not (has_content and (is_sampled or _list_majority(ids, voters))):
                     return None
+        known = {**pins, **self._chosen}
+        donations = Counter(worker for pin in known.values() for worker in pin.donors)
+        count_defects = cache(self._count_defects)
         for group in self._group_overlapping([*pins, *names]):
             for name in group:
                 if name in offers and name not in self._chosen and _count_domains(offers[name], domains) > 1:
-                    known = {**pins, **self._chosen}
-                    ids = self._rank_offers(offers[name], known, group, domains)
+                    ids = _rank_offers(
+                        offers[name], known, group, domains, lambda each: (*count_defects(each), -donations[each])
+                    )
                     if (pin := self._choose_pin(name, ids, domains, now)) is None:
                         return None
-                    self._chosen[name] = pin
+                    self._chosen[name] = known[name] = pin
+                    donations.update(pin.donors)
         chosen, self._chosen, self._listings, self._listing_deadlines = self._chosen, {}, {}, {}
         return chosen
 
@@ -142,25 +148,10 @@ class Election:
         distinct = {id(group): sorted(group, key=ranks.__getitem__) for group in groups.values()}
         return sorted(distinct.values(), key=lambda group: ranks[group[0]])
 
-    def _rank_offers(
-        self, ids: dict[str, TreeId], pins: Mapping[str, TreePin], group: list[str], domains: Domains
-    ) -> dict[str, TreeId]:
-        """Overlapping trees share their donors. Otherwise a tie goes to the hosts that have the job's other trees, and
-        then to those that have the targets of their links.
-        """
-        donors = {
-            worker: ids[worker] for name in group if name in pins for worker in pins[name].donors if worker in ids
-        }
-        if _count_domains(donors, domains) > 1:
-            return donors
-        donations = Counter(worker for pin in pins.values() for worker in pin.donors)
-
-        def compute_rank(worker: str) -> tuple[int, int, int]:
-            reports = self.reports[worker].values()
-            dangling_count = sum(each.dangling_link_count for each in reports)
-            return sum(not each.id for each in reports), dangling_count, -donations[worker]
-
-        return {each: ids[each] for each in sorted(ids, key=compute_rank)}
+    def _count_defects(self, worker: str) -> tuple[int, int]:
+        """A tie goes to the hosts that have the job's other trees, and then to those that have their links' targets."""
+        reports = self.reports[worker].values()
+        return sum(not each.id for each in reports), sum(each.dangling_link_count for each in reports)
 
     def _choose_pin(self, name: str, ids: dict[str, TreeId], domains: Domains, now: float) -> TreePin | None:
         """ids are in order of preference. Return None while a listing is outstanding."""
@@ -232,6 +223,20 @@ class Election:
             if report and (report.error or report.is_empty):
                 workers_by_error[report.error or f"The mount {name} is empty."].append(worker)
         yield from (f"On {join_names(workers)}: {error}" for error, workers in workers_by_error.items())
+
+
+def _rank_offers(
+    ids: dict[str, TreeId],
+    pins: Mapping[str, TreePin],
+    group: list[str],
+    domains: Domains,
+    compute_rank: Callable[[str], tuple[int, ...]],
+) -> dict[str, TreeId]:
+    """Overlapping trees share their donors."""
+    donors = {worker: ids[worker] for name in group if name in pins for worker in pins[name].donors if worker in ids}
+    return (
+        donors if _count_domains(donors, domains) > 1 else {each: ids[each] for each in sorted(ids, key=compute_rank)}
+    )
 
 
 def _count_domains(workers: Iterable[str], domains: Domains) -> int:

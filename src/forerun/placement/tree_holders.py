@@ -75,7 +75,7 @@ class TreeHolders:
         for index, worker in enumerate(peers):
             holdings, copied_names = self._get_holdings(worker), [name for name in pins if worker in keepers[name]]
             missing = ids.keys() - holdings.usable
-            requests = {("copy", tree) for tree in ids.keys() - holdings.copied if tree[0] in copied_names}
+            requests = {("copy", tree) for tree in ids.keys() - holdings.copied if worker in keepers[tree[0]]}
             requests |= {("fetch" if sources[tree] else "bind", tree) for tree in missing}
             self._settled_state = None if requests else self._settled_state
             if requests and (asks_again or not requests <= self._requests.get(worker, set())):

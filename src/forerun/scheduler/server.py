@@ -22,7 +22,7 @@ from forerun.messages.early_start import StartSources
 from forerun.messages.peer import PeerHello, PeerMessage, split_frames
 from forerun.messages.status import ExplainTasks, GetCommittedTasks, GetStatus, GetWaitingWork, WaitingWork
 from forerun.messages.stored_outputs import StoreOutputs
-from forerun.messages.trees import CompareTrees, GetDonors
+from forerun.messages.trees import CompareTrees, GetDonors, GetFileVersions
 from forerun.messages.worker import FromWorker, Hello, PartitionKey, ToWorker
 from forerun.metrics import Sample, build_expiry_sample, serve_metrics
 from forerun.net.access import READERS, SUBMITTERS
@@ -133,6 +133,7 @@ class SchedulerServer:
         rpc.register(ExplainTasks, lambda request: explain_tasks(core, request), READERS)
         rpc.register(GetCommittedTasks, partial(encode_committed_tasks, core), READERS)
         rpc.register(GetDonors, self._tree_queries.choose_donors, SUBMITTERS)
+        rpc.register(GetFileVersions, self._tree_queries.read_file_versions, SUBMITTERS)
         rpc.register(CompareTrees, self._tree_queries.compare_trees, SUBMITTERS)
         rpc.register(StoreOutputs, partial(store_outputs, self._sink, core.tables.registry), SUBMITTERS)
         rpc.register(StartSources, lambda request: self._deliver_event(core.start_sources, request), SUBMITTERS)

@@ -1,15 +1,18 @@
 """Asks the workers about their trees on behalf of a client."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping, Sequence
 from itertools import count
 from math import inf
+from statistics import multimode
 
-from forerun.messages.trees import CompareTrees, Donors, GetDonors, GetTreeListing, TreeListing, Trees
-from forerun.messages.worker import FromWorker, Hello, ToWorker
+from forerun.messages.trees import CompareTrees, Donors, GetDonors, GetFileVersions, GetTreeListing, TreeListing, Trees
+from forerun.messages.worker import FromWorker, GetToolVersions, Hello, ToolVersions, ToWorker
 from forerun.placement.donors import ANSWER_TIMEOUT_S, Election
 from forerun.scheduler.core import Scheduler
 from forerun.tools.listings import Listing, decode_listing, describe_difference
+from forerun.tools.names import ABSENT
 from forerun.trees.versions import TreeDifference, TreeId
 
 POLL_INTERVAL_S = 0.02
@@ -25,6 +28,7 @@ class TreeQueries:
         self._send_to_worker = send_to_worker
         self._elections: dict[int, Election] = {}
         self._listings: dict[int, dict[tuple[str, TreeId], bytes]] = {}  # By query, worker and id.
+        self._versions: dict[int, dict[str, dict[str, bytes]]] = {}  # By query, worker and large file.
         self._keys = count(-1, -1)
 
     def record_autoscaler_poll(self, now: float) -> None:
@@ -56,6 +60,36 @@ class TreeQueries:
             self._scheduler.add_tree_queries(-1)
             del self._elections[key]
 
+    async def read_file_versions(self, request: GetFileVersions) -> dict[str, bytes]:
+        """Workers that know a file's present digest vote. One worker hashes a file that none knows. A tie is ABSENT."""
+        workers = self._registry.map_command_workers()
+        known = await self._ask_versions(dict.fromkeys(workers, request.files), may_read=False)
+        votes = {file: Counter(filter(None, (each.get(file) for each in known.values()))) for file in request.files}
+        readers = {file: [each for each in known if file not in known[each]] for file in votes if not votes[file]}
+        while readers := {file: names for file, names in readers.items() if names and not votes[file]}:
+            files_by_worker = defaultdict[str, list[str]](list)
+            for index, (file, names) in enumerate(readers.items()):
+                files_by_worker[names.pop(index % len(names))].append(file)
+            for versions in (await self._ask_versions(files_by_worker, may_read=True)).values():
+                votes |= {file: Counter([version]) for file, version in versions.items() if version}
+        modes = {file: multimode(each.elements()) for file, each in votes.items()}
+        return {file: each[0] if len(each) == 1 else ABSENT for file, each in modes.items()}
+
+    async def _ask_versions(self, files: Mapping[str, list[str]], may_read: bool) -> dict[str, dict[str, bytes]]:
+        """files and the result are by worker. The result lacks those that fall silent or reconnect."""
+        answers = self._versions[key := next(self._keys)] = {}
+        workers = [(each, each.hello) for each in map(self._registry.workers.get, files) if each and each.is_responsive]
+        try:
+            for worker, _ in workers:
+                self._send_to_worker(worker.name, [GetToolVersions(key, files[worker.name], may_read=may_read)])
+            while any(
+                each.name not in answers and each.is_responsive and each.hello is hello for each, hello in workers
+            ):
+                await asyncio.sleep(POLL_INTERVAL_S)
+            return answers
+        finally:
+            del self._versions[key]
+
     async def compare_trees(self, request: CompareTrees) -> TreeDifference:
         try:
             async with asyncio.timeout(ANSWER_TIMEOUT_S):
@@ -80,9 +114,11 @@ class TreeQueries:
         return None
 
     def record_answers(self, worker: str, messages: Sequence[FromWorker]) -> None:
-        for message in messages if self._elections or self._listings else ():
+        for message in messages if self._elections or self._listings or self._versions else ():
             if isinstance(message, Trees) and message.job_key in self._elections:
                 self._elections[message.job_key].record_reports(worker, message.reports)
+            elif isinstance(message, ToolVersions) and message.job_key in self._versions:
+                self._versions[message.job_key][worker] = message.versions
             elif isinstance(message, TreeListing):
                 for election in self._elections.values():
                     election.record_listing(worker, message)

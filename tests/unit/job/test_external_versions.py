@@ -1,6 +1,7 @@
 """An open job reads one version of each source and image file, whichever submission names it."""
 
 import os
+from contextlib import suppress
 
 import pytest
 
@@ -90,3 +91,14 @@ def test_image_file_may_be_saved_again_but_not_replaced(tmp_path):
 
     with pytest.raises(InvalidInputError, match=r"the image .* has changed"):
         append_with_image("s3", b"2.0", "caller:latest")
+
+
+@pytest.mark.xfail(reason="a rewritten reference cannot be told from a rewritten scratch file", strict=True)
+def test_stored_reference_that_is_overwritten_between_appends_has_one_version(references):
+    job = OpenJob([create_reader("s1", references / "panel.bed", in_place=False)])
+    (references / "panel.bed").write_text("version 2")
+
+    with suppress(InvalidInputError):
+        job.append([create_reader("s2", references / "panel.bed", in_place=False)])
+
+    assert len({digest for each in job.tail.manifests for digest in each.file_digests}) == 1

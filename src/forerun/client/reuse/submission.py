@@ -11,7 +11,7 @@ from forerun.client.reuse.log_process import read_columns_in_process
 from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.preview import ReusePreview
 from forerun.client.reuse.sources import SourceJob
-from forerun.client.reuse.tree_queries import explain_changes, query_donors
+from forerun.client.reuse.tree_queries import explain_changes, query_donors, query_file_versions
 from forerun.client.reuse.trees import TreeComparison
 from forerun.client.status.monitor import ClusterMonitor
 from forerun.errors import InvalidInputError
@@ -46,8 +46,13 @@ def plan_reuse(
     job = JobGraph(
         merge_manifests([*earlier_manifests, compiled.manifest]), blobs, compiled.manifest.partition_starts[0]
     )
-    trees = TreeComparison(loop.run(query_donors(monitor, job, sources)))
+    trees, present_versions = TreeComparison(loop.run(query_donors(monitor, job, sources))), dict[str, bytes]()
     selection = select_candidates(job, sources, trees)
+    while files := sorted(trees.file_versions.keys() - present_versions.keys()):  # Only those that results depend on.
+        present_versions |= loop.run(query_file_versions(monitor, files))
+        if not trees.file_versions.items() <= present_versions.items():
+            trees = TreeComparison(trees.donors, present_versions)
+            selection = select_candidates(job, sources, trees)
     preview = loop.run(explain_changes(monitor, trees, selection.preview))
     return attach_plans(compiled, job, sources, trees, selection), preview
 

@@ -14,7 +14,7 @@ from forerun.client.reuse.sources import SourceJob
 from forerun.client.reuse.trees import TreeComparison
 from forerun.client.status.monitor import ClusterMonitor
 from forerun.errors import ClusterUnavailableError
-from forerun.messages.trees import CompareTrees, Donors, GetDonors
+from forerun.messages.trees import CompareTrees, Donors, GetDonors, GetFileVersions
 from forerun.net.rpc import PeerUnreachableError
 from forerun.text import MAX_NAME_COUNT, join_names
 from forerun.tools.sets import decode_tool_set
@@ -34,6 +34,13 @@ async def query_donors(monitor: ClusterMonitor, job: JobGraph, sources: list[Sou
     if not (names and job.is_command.any()):
         return Donors({}, {})
     return await _call_scheduler(monitor, GetDonors(names), Donors, lambda donors: bool(donors.reports))
+
+
+async def query_file_versions(monitor: ClusterMonitor, files: list[str]) -> dict[str, bytes]:
+    """A tree has only the sizes and times of its large files, which a replacement can keep."""
+    return await _call_scheduler(
+        monitor, GetFileVersions(files), dict[str, bytes], lambda versions: versions.keys() >= set(files)
+    )
 
 
 async def explain_changes(monitor: ClusterMonitor, comparison: TreeComparison, preview: ReusePreview) -> ReusePreview:

@@ -1,6 +1,7 @@
 """Compares the trees of earlier results with those that a job would pin now. Performs no I/O."""
 
 from collections import defaultdict
+from collections.abc import Mapping
 
 import numpy as np
 
@@ -19,8 +20,11 @@ from forerun.trees.versions import SYSTEM, TreeId
 class TreeComparison:
     """Judges the results of all earlier jobs, and collects the pins that the accepted ones require of the new job."""
 
-    def __init__(self, donors: Donors) -> None:
+    def __init__(self, donors: Donors, present_versions: Mapping[str, bytes] = {}) -> None:
+        """present_versions are those of large mounted files, as far as the workers have been asked."""
         self.donors = donors
+        self.file_versions: dict[str, bytes] = {}  # The large mounted files that the accepted results opened.
+        self._present_versions = present_versions
         self.reuse_digests: dict[str, set[bytes]] = {}  # As in ReusePlan.
         self.file_pins: dict[bytes, bytes] = {}  # Of large mounted files, by compute_pin_key.
         self.outdated_trees: defaultdict[str, set[TreeId]] = defaultdict(set)  # Those of the refused results, by name.
@@ -59,11 +63,14 @@ class TreeComparison:
                 reason = min(reason, Reason.HOST_PROGRAMS if name == SYSTEM else Reason.MOUNTS)
         if reason != Reason.NONE:
             return reason
+        if any(self._present_versions.get(file, version) != version for file, version in tool_set.versions.items()):
+            return Reason.MOUNTS
         pins = {compute_pin_key(file): version for file, version in tool_set.versions.items()}
         pin_count = len(self.file_pins) + sum(key not in self.file_pins for key in pins)
         if pin_count > MAX_PIN_SET_SIZE or any(self.file_pins.get(key, each) != each for key, each in pins.items()):
             return Reason.PINS
         self.file_pins |= pins
+        self.file_versions |= tool_set.versions
         for name, digests in valid_digests.items():
             self.reuse_digests[name] = self.reuse_digests.get(name, digests) & digests
         return Reason.NONE

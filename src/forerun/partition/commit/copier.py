@@ -75,6 +75,7 @@ class OutputCopier:
             for has_objects, limit in limits.items()
         }
         self._retried: set[int] = set()  # Refused before the last retry.
+        self._reviewed_ids: set[int] = set()  # The batches of results that were in flight at the last retry.
         self._are_cuts_required = False
         self._copied: list[int] = []
         self._batch_ids = count()
@@ -120,15 +121,32 @@ class OutputCopier:
         for lane in self._lanes.values():
             lane.min_refused_bytes = inf
             lane.max_batch_bytes = min(2 * lane.max_batch_bytes + 1, MAX_COPY_BATCH_BYTES)
+        self._bypass_waiting_results()
 
     def start_batches(self) -> None:
         for lane in self._lanes.values():
             while lane.queue and len(lane.in_flight) < lane.max_in_flight:
-                if batch := self._take_batch(lane):
-                    lane.in_flight[batch_id := next(self._batch_ids)] = batch
-                    blobs = {digest: location for each in batch.values() for digest, location in each.blobs.items()}
-                    retained = frozenset(blobs if lane.has_cuts else ())
-                    self._instructions.copy_to_sink(batch_id, blobs, retained, self._are_cuts_required)
+                self._start_batch(lane, self._get_batch_limit_bytes(lane))
+
+    def _start_batch(self, lane: _Lane, max_bytes: int) -> None:
+        if batch := self._take_batch(lane, max_bytes):
+            lane.in_flight[batch_id := next(self._batch_ids)] = batch
+            blobs = {digest: location for each in batch.values() for digest, location in each.blobs.items()}
+            retained = frozenset(blobs if lane.has_cuts else ())
+            self._instructions.copy_to_sink(batch_id, blobs, retained, self._are_cuts_required)
+
+    def _bypass_waiting_results(self) -> None:
+        """While results wait for space, copy the smallest queued one if it is smaller. Its commit may free space."""
+        lane = self._lanes[False, False]
+        previous_ids, self._reviewed_ids = self._reviewed_ids, set(lane.in_flight)
+        is_stuck = lane.queue and len(previous_ids) >= lane.max_in_flight and previous_ids == self._reviewed_ids
+        if is_stuck and self.is_short_of_space():
+            waiting_bytes = min(sum(each.output.size for each in batch.values()) for batch in lane.in_flight.values())
+            blobs = {vertex: self._outputs.find_blob(vertex) for vertex in lane.queue if self._is_active(vertex)}
+            sizes = {vertex: blob.size if blob else 0 for vertex, blob in blobs.items()}
+            if min(sizes.values(), default=inf) < waiting_bytes:
+                lane.queue = deque(sorted(sizes, key=sizes.__getitem__))
+                self._start_batch(lane, max_bytes=0)
 
     def _get_lane(self, vertex: int) -> _Lane:
         has_objects = self.has_bucket and not (
@@ -143,8 +161,8 @@ class OutputCopier:
             return min(available_bytes // (2 * MAX_BATCHES_IN_FLIGHT), lane.max_batch_bytes)
         return lane.max_batch_bytes
 
-    def _take_batch(self, lane: _Lane) -> dict[int, _Copy]:
-        outputs, batch, max_bytes = self._outputs, dict[int, _Copy](), self._get_batch_limit_bytes(lane)
+    def _take_batch(self, lane: _Lane, max_bytes: int) -> dict[int, _Copy]:
+        outputs, batch = self._outputs, dict[int, _Copy]()
         blob_count = byte_count = 0
         while lane.queue and blob_count < MAX_COPY_BATCH_BLOBS:
             if not self._is_active(vertex := lane.queue.popleft()):

@@ -79,5 +79,7 @@ class FileRequests:
         self._send_reply(scheduler, self._executor.trees.hold_trees(message))
 
     async def _report_versions(self, scheduler: str, message: GetToolVersions) -> None:
-        versions = await self._executor.trees.own.read_file_versions(message.tools, message.repeat_count)
+        versions = await self._executor.trees.own.read_file_versions(
+            message.tools, message.repeat_count, message.may_read
+        )
         self._send_reply(scheduler, ToolVersions(message.job_key, versions))

@@ -386,6 +386,7 @@ class GrantTable:
             is_reserving = reserves and not (reservation or grant.has_space(key.cpus, key.memory_mb))
             if is_reserving:
                 reservation = self._plan_reservation(key, level, now)
+                units = units | {each: units[each] - count for each, count in key.resources}
                 self._reserved_since.setdefault(key.partition_key.job_key, now)
             if is_reserving or key.urgent:
                 waiting_priority = max(waiting_priority, priority)

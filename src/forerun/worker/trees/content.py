@@ -126,7 +126,11 @@ def set_attributes(path: bytes | int, entry: Entry) -> None:
     os.utime(path, ns=(entry.mtime_ns, entry.mtime_ns))
 
 
-def hash_large_file(path: bytes, image_id: bytes, is_rehash: bool) -> bytes:
+class UncachedDigestError(Exception):
+    """The host has not hashed the present version of a large file."""
+
+
+def hash_large_file(path: bytes, image_id: bytes, is_rehash: bool, may_read: bool = True) -> bytes:
     """Each version is read once per host. With is_rehash, no cache is trusted. Raises OSError."""
 
     def update_entry(entry: tuple[str, bytes] | None) -> tuple[str, bytes]:
@@ -135,6 +139,8 @@ def hash_large_file(path: bytes, image_id: bytes, is_rehash: bool) -> bytes:
             drop_cached_pages(path)
         elif entry and entry[0] == version:
             return entry
+        if not may_read:
+            raise UncachedDigestError
         is_cacheable, digest = not is_recently_changed(status.st_ctime_ns), _hash_blocks(path)
         return version if is_cacheable and get_version(os.lstat(path)) == get_version(status) else "", digest
 

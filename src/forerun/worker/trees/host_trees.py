@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from forerun.tools.names import ABSENT, describe_tree, split_large_file
 from forerun.trees.versions import SYSTEM, TreeId, TreeReport
 from forerun.worker.earlier_pins import find_changed_trees
-from forerun.worker.trees.content import hash_large_file
+from forerun.worker.trees.content import UncachedDigestError, hash_large_file
 from forerun.worker.trees.links import LinkTarget, encode_link_targets, read_link_targets
 from forerun.worker.trees.live import Host, LiveState, LiveTree
 from forerun.worker.trees.plans import format_path
@@ -85,7 +85,7 @@ class HostTrees:
         except OSError:
             return b""
 
-    async def read_file_versions(self, tools: list[str], repeat_count: int) -> dict[str, bytes]:
+    async def read_file_versions(self, tools: list[str], repeat_count: int, may_read: bool = True) -> dict[str, bytes]:
         """Answer GetToolVersions. A large file that is missing, unreadable or hanging is ABSENT."""
         versions, states, earliest_start = dict.fromkeys(tools, ABSENT), dict[str, LiveState](), time.monotonic()
         for tool in tools:
@@ -98,7 +98,9 @@ class HostTrees:
                 arguments = state.scan.get_source(path), tree.get_salt(state.location)
                 try:
                     is_rehash = repeat_count in _REHASH_REPEAT_COUNTS
-                    versions[tool] = await self._host.calls.run_call(hash_large_file, *arguments, is_rehash)
+                    versions[tool] = await self._host.calls.run_call(hash_large_file, *arguments, is_rehash, may_read)
+                except UncachedDigestError:
+                    del versions[tool]
                 except OSError as error:
                     logger.warning("cannot read %s: %s", format_path(name, path), error)
         return versions
