@@ -17,6 +17,7 @@ Five tests stood for "the bucket has these bytes": the index, a HEAD, the `sha25
 | **Copy to the final key, read it back, and delete it if it is wrong** | 4 TB | Chosen. |
 
 A wrong copy is visible until its check ends, and after a kill until the next export. No ledger line, announcement or backup index precedes the check.
+The first version also deleted a copy whose check was interrupted, which could remove a file that a concurrent backup had counted.
 A copy is written only to an absent key, because it could otherwise replace the last intact blob of a backup.
 
 Uploads are read back too. `Content-MD5` was an assumption about the server, and does not notice a write that was acknowledged and dropped.

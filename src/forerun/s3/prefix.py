@@ -15,7 +15,7 @@ from http import HTTPStatus
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
-from forerun.blocking import CHUNK_BYTES, run_blocking
+from forerun.blocking import CHUNK_BYTES, run_blocking, wait_for_completion
 from forerun.concurrency import run_until_all
 from forerun.errors import ForerunError
 from forerun.s3.client import MAX_PART_COUNT, S3Client
@@ -33,6 +33,7 @@ _MAX_RETRY_DELAY_S = 5.0
 _MAX_DAMAGED_READS = 3  # The network may have caused the damage.
 _MAX_DAMAGED_WRITES = 3
 _UNREADABLE_TIMEOUT_S = 10.0  # An object that is found but not served for this long is written again.
+_CANCELLED_COPY_TIMEOUT_S = 10.0  # After the failure of another file, a copy has this long to finish its check.
 _CONCURRENT_PARTS = 3  # Of one file.
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 _ALIAS_PATTERN = re.compile(r"\\|(^|/)\.{0,2}/")  # Some servers store such a key as a normalized path.
@@ -171,7 +172,7 @@ class S3Prefix:
     async def copy_parts(self, path: str, parts: Sequence[ObjectPart], digest: bytes) -> bool:
         """Try to concatenate write-once objects inside the server, and return whether the copy has digest.
 
-        A copy is unchecked when it appears. It therefore replaces nothing, and is deleted unless it passes the check.
+        A copy is unchecked when it appears. It therefore replaces nothing, and is deleted if it is found wrong.
         """
         location, fixed_parts = self.location.join(path), []
         if _ALIAS_PATTERN.search(location.key) or await self.find_file(path):
@@ -184,18 +185,25 @@ class S3Prefix:
                 fixed_parts.append(ObjectPart(part.location, part.size, source.etag))
         except PermanentS3Error:  # Another endpoint, no permission to read the source, or a lost object.
             return False
+
+        def cancel_later() -> None:
+            asyncio.get_running_loop().call_later(_CANCELLED_COPY_TIMEOUT_S, task.cancel)
+
+        task = asyncio.create_task(self._copy_and_check(path, fixed_parts, digest))
+        return await wait_for_completion(task, cancel_later)
+
+    async def _copy_and_check(self, path: str, parts: Sequence[ObjectPart], digest: bytes) -> bool:
+        """Never deletes an unchecked copy, because a concurrent writer may have hashed and counted it."""
         with suppress(S3Error):  # It may have succeeded nonetheless. An upload outlasts an outage.
-            await self._client.copy_object(fixed_parts, location, digest.hex())
+            await self._client.copy_object(parts, self.location.join(path), digest.hex())
         await self._abort_earlier_uploads(path)
         if (info := await self.find_file(path)) is None:
             return False
-        is_intact = False
-        try:
-            is_intact = await self.has_content(info, digest, OUTAGE_TIMEOUT_S)
-        finally:
-            if not is_intact:
-                await self._delete_object(info)
-        return is_intact
+        for _ in range(2):  # The network may have caused one mismatch.
+            if await self.has_content(info, digest, OUTAGE_TIMEOUT_S):
+                return True
+        await self._delete_object(info)
+        return False
 
     async def delete_files(self, paths: Iterable[str]) -> None:
         keys = [self.location.join(path).key for path in paths]

@@ -12,6 +12,7 @@ from forerun.s3.errors import ExpiredRequestError, PermanentS3Error, TransientS3
 from forerun.s3.locations import ObjectPart, S3Location
 from forerun.s3.prefix import S3Prefix
 from forerun.store.maintenance.retries import ErrorLog
+from tests.harness.coroutines import run_async, wait_until
 
 run = asyncio.run
 
@@ -45,6 +46,22 @@ def test_unchecked_copy_replaces_nothing(prefix, s3_proxy, s3_server, s3_bucket)
     assert not run(prefix.copy_parts("file", parts, digest))
     assert s3_proxy.deliver_late_uploads() == [412]
     assert s3_server.read_object(s3_bucket, "out/file") == b"correct"
+
+
+@pytest.mark.parametrize("content", [b"correct", b"damaged"])
+@run_async
+async def test_cancelled_copy_is_deleted_only_if_it_is_wrong(
+    prefix, s3_proxy, s3_server, s3_bucket, monkeypatch, content
+):
+    """A concurrent export may have counted a correct one."""
+    monkeypatch.setattr("forerun.s3.prefix._CANCELLED_COPY_TIMEOUT_S", 3600)
+    parts, delay = write_parts(s3_server, s3_bucket, [content]), s3_proxy.add_fault("delay", "GET", "file")
+    task = asyncio.create_task(prefix.copy_parts("file", parts, sha256(b"correct").digest()))
+    await wait_until(lambda: delay.hit_count)
+    task.cancel()
+    delay.remove()
+    await asyncio.wait([task])
+    assert task.cancelled() and s3_server.list_keys(s3_bucket, "out/file") == ["out/file"] * (content == b"correct")
 
 
 @pytest.mark.parametrize("delayed_index", [0, 1])
