@@ -4,7 +4,7 @@ A model-run check of `check` put a negative control first. It failed the QC gate
 
 **Cause.** The report listed the steps that the one sample's expansion had. For a job file it listed the others as `not checked`, but that counted as a pass too.
 
-**Rule.** The steps are those that the workflow may run with all of its inputs, so a call that an input disables is not among them. Only a report in which each is reproducible passes.
+**Rule.** The steps are those that the workflow may run with all of its inputs, so a call that an input disables is not among them, also in `qc.passed && is_somatic`, which the first version missed. Only a report in which each is reproducible passes.
 If the sample skips a step, a second sample runs.
 
 Trying samples until every step has run was rejected: a branch that no sample takes would run the whole night.

@@ -16,7 +16,7 @@ giving every row all of its cells makes a surplus comma a cell too many.
 
 **Fix.** Both reported sheets do show a sign, which a program that writes CSV does not leave.
 
-- An unquoted comma and space, where the header has none, makes the syntax of that row doubtful. It is then compared with the other rows, like a row in a sheet with short rows. A stray space alone is not refused.
+- An unquoted comma and space, which is neither in every row nor at each of its row's commas, makes the syntax of that row doubtful. It is then compared with the other rows, like a row in a sheet with short rows. A stray space alone is not refused.
 - A lone word of letters that is unlike the ids, precedes other samples and leaves empty a column that every sample fills is refused as a possible subheading.
 
 | Lone value that is refused if it is unlike the ids and precedes other rows | Valid generated sheets that were refused |
@@ -27,6 +27,9 @@ giving every row all of its cells makes a surplus comma a cell too many.
 
 Two public sheets were rewritten in 113 ways, and the second of these readers accepted the same ones as before.
 
-**Cost.** `NTC,,,` between samples that all have reads is refused, with the advice to fill in a column. The manual no longer promises to refuse every shifted cell.
+A model-run test of this fix found two valid sheets that it refused: one with a space after each comma of its rows but not of its header, and `NTC,,,` between samples. The usual
+names of controls are therefore no subheadings.
+
+**Cost.** Another such word without values, between samples that all have reads, is refused with the advice to fill in a column. The manual no longer promises to refuse every shifted cell.
 
 **Tests.** The last three of `tests/unit/job/test_sample_sheet_shapes.py`. The last has two slips without a sign, and is expected to fail.

@@ -6,7 +6,7 @@ A model-run check of WDL found this. A `read_json` failed, so the last call was 
 next run closed, for a refused append, and for an input that had changed. If the failing expression came after the last call, the job was closed before it was evaluated.
 
 **Rule.** A job stays open while any expression can fail. `create_placeholders`, which both ways of giving up use, always adds a failing task without a group. It follows a failed call where
-there is one, so it counts as blocked, and `retry` cannot make the job succeed either.
+there is one, so it counts as blocked, and `retry` cannot make the job succeed either. The run's error does not count it as a failed call, as the first version did.
 
 **Cost.** A workflow that ends in an expression such as `read_json` needs its client until that is evaluated, and one more poll. A failed run has one more task.
 

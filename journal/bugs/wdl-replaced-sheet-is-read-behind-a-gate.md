@@ -15,7 +15,10 @@ which is why the bug needed `--no-images`. It now always runs, as `wdl/preview.p
 | Copy each input of at most 64 MiB at the start | It doubles the disk of a night of small read files. |
 | Refuse a file whose ctime is after the start | It depends on the file server's clock, misses a swapped link, and refuses a new hard link. |
 
+At first only the inputs had a digest. A model-run test of the fix copied the same bytes over a small file that the sheet named, which failed the run. Every small file that a run with
+appends knows at its start is now hashed then, and the compiler takes over those digests.
+
 **Cost.** A second, cheaper expansion at the start with `--no-images`. A file above 64 MiB, or in a directory, that is touched before its first call now fails the run. A directory that the first
 submission stages is taken as it is by then, because it may hold the run's own log.
 
-**Tests.** `test_input_that_changes_before_its_first_use_ends_the_run` and the next one in `tests/wdl/test_input_versions.py`.
+**Tests.** `test_input_that_changes_before_its_first_use_ends_the_run` and the next two in `tests/wdl/test_input_versions.py`.

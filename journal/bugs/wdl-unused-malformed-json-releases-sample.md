@@ -15,6 +15,7 @@ checks the types too. A loop checks a table's widths, keys and numbers. Any othe
 
 **Limits.** miniwdl turns any array into a `String`. From its second level of nesting, only the tokens of such an array are checked. An unused struct with a date needs `--postprocess`.
 
-**Cost.** On a busy machine, 0.2 to 0.4 s for 300 kB of JSON and 1.1 to 3.2 s for 3 MB. A `read_map` took 0.7 s for 10,000 rows and 8 s for 100,000.
+**Cost.** On a busy machine, 0.2 to 0.4 s for 300 kB of JSON and 1.1 to 3.2 s for 3 MB. A `read_map` took 0.8 s for 10,000 rows and 8 s for 100,000.
+The first version cut each field off its line, which is quadratic: a model-run test had no result after 75 s for five rows of 40,000 columns. `read` takes 2.7 s, and a `read_tsv` of strings needs no check.
 
 **Tests.** `test_parsing_check_agrees_with_miniwdl` in `tests/wdl/test_script_checks.py`, and `test_unused_output_without_a_value_fails_its_call` in `tests/wdl/test_task_outputs.py`.

@@ -129,7 +129,7 @@ def test_check_lists_the_calls_behind_a_condition_that_its_sample_fails(workflow
       task genotype { command <<< date +%N >>> output { File vcf = stdout() } }
       workflow w { input { Array[String] names Boolean is_somatic = false }
         scatter (name in names) { call qc { input: name }
-          if (qc.passed) { call genotype } if (is_somatic) { call genotype as disabled } } }""")
+          if (qc.passed) { call genotype } if (qc.passed && is_somatic) { call genotype as disabled } } }""")
 
     report = check_wdl(workflow, {"names": names})
 

@@ -78,7 +78,7 @@ def test_sample_that_continues_with_the_known_items_of_a_collection_is_released(
 def test_job_fails_with_an_expression_outside_every_sample(run_source, body):
     reports = []
 
-    with pytest.raises(ForerunError, match=r"line \d"):
+    with pytest.raises(ForerunError, match=r"'failed'\n.*line \d"):  # It counts no failed call.
         run_source(f"{ECHO} {PARSE} workflow w {{ {body} }}", on_progress=reports.append)
 
     assert reports[-1].state == "failed"

@@ -108,6 +108,17 @@ def test_sheet_behind_a_condition_is_that_of_the_start(run_source, tmp_path, exp
     assert result.outputs == {"w.text": "monday"}
 
 
+def test_file_that_a_sheet_names_may_be_rewritten_before_its_first_call(run_source, tmp_path):
+    (panel := tmp_path / "panel").write_text("genes")
+    (sheet := tmp_path / "sheet").write_text(str(panel))
+    text = f"""{SHOW.replace("TYPE", "File")} {GATE} workflow w {{ input {{ File sheet }} call gate
+      if (gate.passed) {{ call show {{ source = read_string(sheet) }} }} }}"""
+
+    result = run_source(text, {"sheet": str(sheet)}, on_progress=lambda _: os.utime(panel, (1e9, 1e9)))
+
+    assert result.outputs["w.show.count"] == 1
+
+
 @pytest.mark.parametrize("change", ["edit", "external_link", "internal_link", "mode"])
 def test_repetition_sees_each_change_that_staging_sees(run_source, tmp_path, change):
     root = tmp_path / "references"

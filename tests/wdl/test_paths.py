@@ -101,6 +101,16 @@ def test_printed_path_of_a_call_output_is_a_file_in_the_next_call(run_source, it
     assert (outputs["w.text"], Path(outputs["w.path"]).read_text()) == ("b", "b\n")
 
 
+def test_path_may_be_built_from_the_directory_of_a_call_output(run_source):
+    text = """task make { command <<< echo a > f >>> output { File f = "f" } }
+      task locate { input { String d } command <<< echo ~{d}/f >>> output { String path = read_string(stdout()) } }
+      task show { input { File f } command <<< cat ~{f} >>> output { String text = read_string(stdout()) } }
+      workflow w { call make call locate { d = sub(make.f, "/f$", "") } call show { f = locate.path }
+        output { String text = show.text } }"""
+
+    assert run_source(text).outputs == {"w.text": "a"}
+
+
 def test_sample_may_have_the_name_of_a_call(run_source):
     text = """task t { input { String s = "" } command <<< echo ~{s}1 >>> output { String n = read_string(stdout()) } }
       workflow w { call t as gatk scatter (name in ["gatk", "gatk_2"]) { call t { s = gatk.n } } }"""

@@ -15,7 +15,7 @@ from WDL._util import byte_size_units
 
 from forerun.errors import ForerunError
 from forerun.wdl.files import RunFiles
-from forerun.wdl.manifests import iterate_referenced_outputs
+from forerun.wdl.manifests import iterate_referenced_ids, iterate_referenced_outputs
 from forerun.wdl.partial_collections import PARTIAL_FUNCTIONS, PartialUses, derive_items, list_partial_items
 from forerun.wdl.paths import parse_output_path, select_match
 from forerun.wdl.references import can_embed_path
@@ -310,7 +310,7 @@ class Evaluator:
     def can_name_outputs(self, value: PartialValue) -> bool:
         """Return whether value has, or may come to have, a call's output as a path or within a text."""
         if id(value) not in self._referring_values:
-            is_referring = can_contain_outputs(value) or any(iterate_referenced_outputs(value, self.files))
+            is_referring = can_contain_outputs(value) or any(iterate_referenced_ids(value, self.files))
             self._referring_values[id(value)] = value, is_referring
         return self._referring_values[id(value)][1]
 

@@ -27,7 +27,7 @@ from forerun.wdl.document import describe_error
 from forerun.wdl.evaluation import Evaluator, iterate_nodes, list_items
 from forerun.wdl.files import RunFiles
 from forerun.wdl.labels import LabelTable, can_name_group, find_names, list_item_names
-from forerun.wdl.manifests import iterate_referenced_outputs
+from forerun.wdl.manifests import iterate_referenced_ids, iterate_referenced_outputs
 from forerun.wdl.ordering import (
     BLOCKED,
     SATISFIED,
@@ -333,8 +333,8 @@ class Expansion:
         for value in task.outputs.values():
             outputs = chain(iterate_outputs(value), iterate_referenced_outputs(value, files))
             if not are_outputs_listed(value) or any(each.task_id != task_id for each in outputs):
-                named = chain.from_iterable(iterate_referenced_outputs(each, files) for each in task.inputs.values())
-                return [*task.line["inputs"], *(each.task_id for each in named)]
+                named_ids = chain.from_iterable(iterate_referenced_ids(each, files) for each in task.inputs.values())
+                return [*task.line["inputs"], *(each for each in named_ids if each in self._history.tasks)]
         return []
 
 
@@ -745,6 +745,8 @@ class _WorkflowScope(TracedScope):
             )
 
         if self._expansion.visits_pending_nodes and isinstance(value, Unknown) and value.items is None:
+            if self._has_false_operand(section.expr):
+                return []
             self._pending_sections.add(id(section))
             return [create_scope(position, 0, Unknown())]
         if not isinstance(section, Tree.Scatter):
@@ -757,6 +759,13 @@ class _WorkflowScope(TracedScope):
             labels, get_segment = self._list_labels(section, items), self._expansion.labels.get_segment
             positions = [position._replace(group=label, segment=get_segment(label)) for label in labels]
         return list(map(create_scope, positions, items, items.values()))
+
+    def _has_false_operand(self, condition: Expr.Base) -> bool:
+        """Return whether condition is false whatever the other operands of its `&&` are."""
+        if isinstance(condition, Expr.Apply) and condition.function_name == "_land":
+            return any(map(self._has_false_operand, condition.arguments))
+        value = self._expansion.evaluator.evaluate_operand(condition, self)
+        return isinstance(value, Value.Boolean) and not value.value
 
     def _list_labels(self, scatter: Tree.Scatter, items: Mapping[int, PartialValue]) -> list[str]:
         """Return the group of each iteration of an outermost scatter."""

@@ -5,6 +5,7 @@ import os
 import re
 import stat
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import cache
 from hashlib import sha256
@@ -15,6 +16,7 @@ from WDL import Error
 from WDL._util import pathsize
 
 from forerun.errors import InvalidInputError
+from forerun.job.compile.sources import FileContent, hash_file
 from forerun.job.format.paths import find_path_violation
 from forerun.job.format.versions import format_file_version
 from forerun.paths import parse_local_path
@@ -73,6 +75,22 @@ class HostPaths:
     def hash_file(self, path: str) -> str:
         """Return the SHA-256 of an input. From now on, the file may be rewritten with that content."""
         return self._digests.setdefault(path, sha256(Path(path).read_bytes()).hexdigest())
+
+    def hash_small_files(self) -> dict[str, FileContent]:
+        """Like hash_file, for each one so far that lies in no directory input. Returns the results by real path."""
+        paths = {path for path, (size, _) in self.versions.items() if size <= MAX_SAMPLE_SHEET_BYTES}
+        paths.difference_update(self._digests, *(each.versions for each in self.listings.values()))
+        contents = {}
+
+        def record_digest(path: str) -> None:
+            with suppress(OSError, ValueError):
+                content = contents[os.path.realpath(path)] = hash_file(path)
+                if (content.size, content.mtime_ns) == self.versions[path]:
+                    self._digests[path] = content.digest.hex()
+
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(record_digest, paths))
+        return contents
 
     def has_changed(self, path: str, version: FileVersion | None, digest: str) -> bool:
         """Return whether a file that now has version and digest differs from the one that the invocation first saw."""

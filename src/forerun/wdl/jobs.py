@@ -51,6 +51,13 @@ class WorkflowJob:
         self.planner, self.job_id = self._create_planner(), ""
         self.errors: list[str] = []  # Those that are no call's or expression's.
 
+    def record_files(self, in_place: bool) -> None:
+        """Fix what a later append or expression may use. A file that is hashed may be rewritten with its content."""
+        host_paths, contents = self._invocation.host_paths, self._listeners.file_contents
+        assert contents is not None
+        host_paths.record_named_files()
+        contents |= {} if in_place else host_paths.hash_small_files()  # The compiler does not hash them again.
+
     def run_job(
         self, client: Client, reuse: Sequence[str], priority: int, on_progress: ProgressListener | None
     ) -> Report:

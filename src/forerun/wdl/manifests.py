@@ -19,11 +19,20 @@ _PATH_END = re.compile(r"[^\w.+/-]|$")
 
 
 def iterate_referenced_outputs(value: PartialValue, files: RunFiles) -> Iterator[CallOutput]:
+    return filter(None, (_find_output(match, files) for match in _iterate_references(value, files)))
+
+
+def iterate_referenced_ids(value: PartialValue, files: RunFiles) -> Iterator[str]:
+    """Unlike iterate_referenced_outputs, this includes a task of which the text has only a directory."""
+    return (get_task_id(match[1]) for match in _iterate_references(value, files))
+
+
+def _iterate_references(value: PartialValue, files: RunFiles) -> Iterator[re.Match[str]]:
     for part in _iterate_texts(value, files):
         text = _read_text(part, files)
-        yield from filter(None, (_find_output(match, files) for match in _REFERENCE.finditer(text)))
+        yield from _REFERENCE.finditer(text)
         for path in filter(files.is_written, files.written_path_pattern.findall(text)):
-            yield from iterate_referenced_outputs(Value.File(path), files)
+            yield from _iterate_references(Value.File(path), files)
 
 
 def rewrite_references(value: Value.Base, files: RunFiles, locate_directory: Callable[[CallOutput], str]) -> Value.Base:

@@ -105,13 +105,13 @@ def run_wdl(
         job = WorkflowJob(invocation, options, run, order)
         if job.planner.expansion.errors:
             raise InvalidInputError(_format_errors(job.planner.expansion.errors))
-        if job.planner.expansion.open_nodes or job.planner.expansion.unverified_groups:
-            invocation.host_paths.record_named_files()
         if not job.planner.expansion.is_complete:
             files = RunFiles(run.path / "files", invocation.host_paths, JobResults())
             references = Preview(invocation.target, invocation.inputs, files).image_references
             if images:
                 image_table.pin_images(sorted(references))
+        if job.planner.expansion.open_nodes or job.planner.expansion.unverified_groups:
+            job.record_files(in_place)
         errors = []
         if job.planner.expansion.lines:
             client = client or stack.enter_context(start_local_cluster(run.cluster_path, workers=LOCAL_WORKER_COUNT))
@@ -167,10 +167,11 @@ def _list_failures(report: Report, planner: JobPlanner) -> list[str]:
     """A message shows a call's command instead of the script around it."""
     if report.state == "succeeded":
         return []
-    errors = [
-        f"the job {report.job_id!r} has the state {report.state!r}, and {report.failed_count:,} of its calls failed"
-    ]
-    for failure in (each for each in report.failures if not each.id.startswith(PLACEHOLDER_STEP)):
+    failures = [each for each in report.failures if not each.id.startswith(PLACEHOLDER_STEP)]
+    errors = [f"the job {report.job_id!r} has the state {report.state!r}"]
+    if failures:
+        errors[0] += f", and {report.failed_count - len(report.failures) + len(failures):,} of its calls failed"
+    for failure in failures:
         message = failure.message
         if task := planner.history.tasks.get(failure.id):
             script, command = (format_failure("", each, None) for each in (task.line["command"], task.command))

@@ -58,10 +58,11 @@ UTF8_FUNCTION = (
 # The arguments are the name of a read function and Precondition.syntax.
 PARSING_FUNCTION = (
     "_can_parse() (LC_ALL=C _syntax=^\\($2\\)$; "
+    "[[ $1/$2 != 'read_tsv/.*' ]] || exit 0; "
     "if [[ $1 = read_json ]]; then ! IFS= read -r -d '' _text && [[ $_text =~ $_syntax ]]; exit; fi; "
     "declare -A _keys; _count=0 _width=2; while IFS= read -r _line || [[ $_line ]]; do "
-    r"_line=${_line%$'\r'}$'\t' _values=() _names=(); "
-    r"""while [[ $_line ]]; do _values+=("${_line%%$'\t'*}"); _line=${_line#*$'\t'}; done; """
+    r"[[ $_line != *$'\r' ]] || _line=${_line:0:${#_line}-1}; _values=() _names=(); "  # `%` would be quadratic.
+    r"""while IFS= read -r -d $'\t' _value; do _values+=("$_value"); done <<<"$_line"$'\t'; """
     "if [[ $1 = read_object* ]] && ((!_count)); then _width=${#_values[@]}; fi; "
     "[[ $1 = read_tsv ]] || ((${#_values[@]} == _width)) || exit 1; "
     'case $1/$_count in read_map/*) _names=("_${_values[0]}") _values=("${_values[1]}");; '

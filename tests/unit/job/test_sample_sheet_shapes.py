@@ -88,12 +88,21 @@ def test_full_row_with_a_sign_of_another_reading_is_refused(tmp_path, rows, mess
 
 
 @pytest.mark.parametrize(
-    "rows", ['s3,"low, redo",F,tumor,', "s3,low, F,tumor,third", "s3,,,,\ns4,ok,F,tumor,fourth", "NTC,,,,\nwater,,,,"]
+    "rows", ['s3,"low, redo",F,tumor,', "s3,low, F,tumor,third", "s3,,,,\ns4,ok,F,tumor,fourth", "NTC,,,,\nwater,,,,", "NTC,,,,\ns4,ok,F,tumor,fourth"]
 )
 def test_stray_space_or_sample_without_values_is_read(tmp_path, rows):
     (path := tmp_path / "sheet.csv").write_text(FULL_ROWS + rows)
 
     assert [each.id for each in read_sample_sheet(path)][2:] == [row.partition(",")[0] for row in rows.split("\n")]
+
+
+@pytest.mark.parametrize("template", ["K{}, k.fq, {}, {}, {}", "K{}, k.fq,{},{},{}"])
+def test_rows_with_the_same_spaces_are_not_compared(tmp_path, template):
+    rows = [(1, 29, 24, 41), (2, 61, 33, 38), (3, 47, 29, 33), (4, 55, 22, 40)]
+    lines = ["sample,fastq_1,age,bmi,coverage", *(template.format(*row) for row in rows)]
+    (path := tmp_path / "sheet.csv").write_text("\n".join(lines))
+
+    assert len(read_sample_sheet(path)) == 4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each slip gives the bytes of another valid sheet")

@@ -157,12 +157,13 @@ def check_lone_ids(rows: list[Row], header: Row, sample_index: int, data_rows: l
 def check_alignment(header: Row, data_rows: list[Row], delimiter: str) -> None:
     """Refuse a row with a cell too few or too many, which the cell count cannot show if rows omit trailing cells.
 
-    If every row has all of its cells, only one with an unquoted ", " that the header lacks may have omitted one.
+    If every row has all of its cells, only one with an unquoted ", " unlike the others may have omitted one.
     """
     doubtful_rows = data_rows
     if all(row.cell_count == header.cell_count for row in data_rows):
-        is_spaced = delimiter != "," or _has_spaced_comma(header)
-        doubtful_rows = [] if is_spaced else list(filter(_has_spaced_comma, data_rows))
+        counts = list(map(_count_spaced_commas, data_rows)) if delimiter == "," else []
+        style_counts = {min(counts, default=0), header.cell_count - 1}
+        doubtful_rows = [row for row, count in zip(data_rows, counts, strict=False) if count not in style_counts]
     if not doubtful_rows:
         return
     profiles = ColumnProfiles([row.cells for row in data_rows if any(row.cells[:-1])], header.cell_count)
@@ -178,8 +179,8 @@ def check_alignment(header: Row, data_rows: list[Row], delimiter: str) -> None:
                 )
 
 
-def _has_spaced_comma(row: Row) -> bool:
-    return ", " in re.sub(r'"[^"]*"', "", "".join(row.lines))
+def _count_spaced_commas(row: Row) -> int:
+    return re.sub(r'"[^"]*"', "", "".join(row.lines)).count(", ")
 
 
 def check_commas(data_rows: list[Row]) -> None:
@@ -187,7 +188,7 @@ def check_commas(data_rows: list[Row]) -> None:
 
     def count_doubtful_commas(row: Row) -> int:
         decimal_count = sum(left.isdigit() and right.isdigit() for left, right in pairwise(row.cells))
-        return decimal_count + _has_spaced_comma(row)
+        return decimal_count + bool(_count_spaced_commas(row))
 
     complete_rows = [row for row in data_rows if any(row.cells[:-1])]
     min_cell_count = min((row.cell_count for row in complete_rows), default=0)

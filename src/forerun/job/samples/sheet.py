@@ -45,6 +45,8 @@ _is_reads_file = re.compile(
 _is_rounded_number = re.compile(r"\d([.,]\d+)?[Ee]\+\d+").fullmatch
 _MONTH = "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)"
 _is_spreadsheet_date = re.compile(rf"\d\d?-{_MONTH}(-\d\d)?|{_MONTH}-\d\d").fullmatch
+# A word of letters, except the usual names of controls, which have no values.
+_may_be_heading = re.compile(r"(?i)(?!(ntc|water|blank|control|neg(ative)?|pos(itive)?)$)[^\W\d_]+").fullmatch
 _is_summary_label = re.compile(r"(?i)(grand |sub)?totals?( samples)?(:.*)?|[\W_]+").fullmatch
 
 
@@ -233,8 +235,8 @@ def _check_notes(rows: list[Row], sample_index: int, column_count: int) -> None:
     filled_column_count = sum(map(all, zip(*(row.cells for row in samples), strict=False)))
     for row in lone_rows:
         is_id = row.cell_count >= column_count and is_single_word(row.cells[-1]) and not row.follows_empty_row
-        is_heading = row.cells[-1].isalpha() and filled_column_count > 1 and row.line_number < samples[-1].line_number
-        if not ((is_id and not is_heading) or list_traits(row) <= expected_traits):
+        is_heading = filled_column_count > 1 and row.line_number < samples[-1].line_number
+        if not ((is_id and not (is_heading and _may_be_heading(row.cells[-1]))) or list_traits(row) <= expected_traits):
             reason = f"cannot tell whether {quote_value(row.cells[-1])}, the row's only value, is a sample or a note"
             raise LineError(row.line_number, f"{reason}; fill in another column, or start the row with '#'")
 
