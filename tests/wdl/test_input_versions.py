@@ -1,10 +1,12 @@
 """An invocation uses one version of each file of the client's host, and exports what has committed."""
 
 import os
+from unittest.mock import Mock
 
 import pytest
 
 from forerun import ForerunError
+from forerun.wdl import jobs
 from tests.wdl.test_continuation import interrupt_when
 
 SHOW = """task show { input { TYPE source Int n = 0 } command <<< grep -Rh . ~{source} # ~{n} >>>
@@ -106,6 +108,38 @@ def test_sheet_behind_a_condition_is_that_of_the_start(run_source, tmp_path, exp
     result = run_source(text, {"sheet": str(sheet)}, images=False, on_progress=lambda _: sheet.write_text(content))
 
     assert result.outputs == {"w.text": "monday"}
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        """scatter (line in read_lines(sheet)) { if (gate.passed) { String path = line } }
+          scatter (each in select_all(path)) { call show { source = each } }""",
+        "if (gate.passed) { call show }",
+    ],
+    ids=["sheet", "default"],
+)
+def test_file_that_only_a_text_names_is_fixed_at_the_start(run_source, tmp_path, body):
+    (reads := tmp_path / "source/reads").parent.mkdir()
+    reads.write_text("monday")
+    (sheet := tmp_path / "sheet").write_text(str(reads))
+    task = SHOW.replace("TYPE source", 'File source = "reads"' if "scatter" not in body else "File source")
+    text = f"{task} {GATE} workflow w {{ input {{ File sheet }} call gate {body} }}"
+
+    with pytest.raises(ForerunError, match="reads' has changed"):
+        run_source(text, {"sheet": str(sheet)}, on_progress=lambda _: reads.write_text("friday"))
+
+
+def test_deleted_file_of_many_calls_costs_one_more_compilation(run_source, tmp_path, monkeypatch):
+    monkeypatch.setattr(jobs, "prepare_job", prepare_job := Mock(wraps=jobs.prepare_job))
+    (panel := tmp_path / "panel").touch()
+    text = f"""{SHOW.replace("TYPE", "File")} {GATE} workflow w {{ input {{ File source }} call gate
+      if (gate.passed) {{ scatter (n in range(5)) {{ call show {{ source, n }} }} }} }}"""
+
+    with pytest.raises(ForerunError, match="5 of its calls failed"):
+        run_source(text, {"source": str(panel)}, on_progress=lambda _: panel.unlink(missing_ok=True))
+
+    assert prepare_job.call_count <= 4  # Also the first submission and the placeholders.
 
 
 def test_file_that_a_sheet_names_may_be_rewritten_before_its_first_call(run_source, tmp_path):

@@ -39,6 +39,7 @@ class Invocation:
         for each in documents:
             if has_source_relative_paths(each.effective_wdl_version) and not is_uri(each.pos.abspath):
                 self.host_paths.add_path(each.source_dir)
+                self.host_paths.source_directories.add(each.source_dir)
         try:
             bindings = WDL.values_from_json(
                 dict(inputs), self.target.available_inputs, self.target.required_inputs, self.target.name

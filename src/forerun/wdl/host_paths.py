@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import cache
 from hashlib import sha256
+from itertools import product
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
@@ -41,6 +42,8 @@ class HostPaths:
         self._roots: set[str] = set()
         self._allowed_roots: set[str] = set()
         self._named_paths: set[str] = set()
+        self._strings: set[str] = set()  # Those that name _named_paths.
+        self.source_directories: set[str] = set()  # Where relative paths start from WDL 1.2 on.
         self._unread_files: list[str] = []
         self._is_sorted = False
         self.objects = objects = ObjectTable()
@@ -102,9 +105,11 @@ class HostPaths:
         return {url: self.objects.list_etags(url)[url] for url in urls}
 
     def record_named_files(self) -> None:
-        """Fix the version of each file that a string names, because an expression may use it much later."""
-        for path in (each for each in self._named_paths if not is_uri(each)):
-            self._record_file(path)
+        """Fix the version of each file that a string or a read sheet names, since it may be used much later."""
+        fields = (field for path in self.snapshot_paths for field in _iterate_fields(self._open_sheet(path)))
+        for directory, string in product({os.getcwd(), *self.source_directories}, self._strings.union(fields)):
+            if not is_uri(path := resolve_host_path(directory, string)):
+                self._record_file(path)
 
     def _record_file(self, path: str) -> bool:
         with suppress(OSError, ValueError):
@@ -149,8 +154,9 @@ class HostPaths:
         return os.path.getsize(path) if self.is_file(path) else int(pathsize(path))
 
     def add_strings(self, strings: Iterable[str]) -> None:
-        directory = os.getcwd()
-        self._named_paths.update(resolve_host_path(directory, string) for string in strings)
+        directory, added = os.getcwd(), set(strings)
+        self._strings |= added
+        self._named_paths.update(resolve_host_path(directory, string) for string in added)
 
     def check_path(self, path: str) -> str:
         """Return path, or raise miniwdl's InputError."""

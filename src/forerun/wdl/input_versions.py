@@ -34,7 +34,7 @@ class InputVersions:
 
         The first submission takes a directory as it is by then, since it may hold a growing log.
         """
-        for source_path in _list_source_paths(lines):
+        for source_path in list_source_paths(lines):
             digests = {
                 path: each if isinstance(each, str) else each.hex() for path, each in get_digests(source_path).items()
             }
@@ -59,7 +59,7 @@ class InputVersions:
 
     def adopt_sources(self, sources: Mapping[str, StagedSource], lines: Iterable[TaskLine]) -> bool:
         """Take the sources of lines, which another process has appended, unless one has changed or was touched."""
-        paths, objects = _list_source_paths(lines), self._host_paths.objects
+        paths, objects = list_source_paths(lines), self._host_paths.objects
         if not all(
             path in sources
             and sources[path].matches_listing(read_listing(path))
@@ -93,6 +93,6 @@ class InputVersions:
         return copy_path is not None and self._digests[path] not in (os.path.basename(copy_path), versions[path])
 
 
-def _list_source_paths(lines: Iterable[TaskLine]) -> list[str]:
+def list_source_paths(lines: Iterable[TaskLine]) -> list[str]:
     sources = (source for line in lines for source in line.get("files", {}).values())
     return sorted({each if isinstance(each, str) else each["path"] for each in sources})

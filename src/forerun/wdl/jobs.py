@@ -5,7 +5,7 @@ import time
 import warnings
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from hashlib import sha256
 from itertools import chain
 from pathlib import Path
@@ -26,7 +26,9 @@ from forerun.job.format.schema import LineError, Order
 from forerun.outputs import FileSet
 from forerun.wdl.calls import CallOptions, TaskLine
 from forerun.wdl.document import Invocation
-from forerun.wdl.input_versions import InputVersions
+from forerun.wdl.input_versions import InputVersions, list_source_paths
+from forerun.wdl.listings import find_staging_error
+from forerun.wdl.paths import is_object_url
 from forerun.wdl.planner import Append, JobPlanner, create_failing_line, create_placeholders, pause_garbage_collection
 from forerun.wdl.run_directory import RunDirectory
 
@@ -184,16 +186,24 @@ class WorkflowJob:
                 self._reuse = readable_ids
 
     def _compile_valid_calls(self, append: Append, path: Path, tail: JobTail) -> PreparedJob:
-        """A call that the compiler refuses, as for an unreadable file, only fails with the reason."""
-        lines = list(append.lines)
+        """A call that the compiler refuses, as for an unreadable file, only fails with the reason.
+
+        The compiler names one line at a time, so the others with an unreadable file or that image are found here.
+        """
+        lines, find_error = list(append.lines), cache(find_staging_error)
         while True:
             try:
                 return self._compile_append(append._replace(lines=lines), path, tail)
             except LineError as error:
-                if (index := error.line_number - 2) < 0 or "outputs" not in lines[index]:
+                if error.line_number < 2 or "outputs" not in (refused := lines[error.line_number - 2]):
                     raise
-                line = {name: value for name, value in lines[index].items() if name != "image"}  # It may be the cause.
-                lines[index] = create_failing_line(line, f"The call is invalid: {error.reason}")
+                image = refused.get("image") if "': image: " in error.reason else None
+                for index, line in enumerate(lines):
+                    errors = (find_error(each) for each in list_source_paths([line]) if not is_object_url(each))
+                    is_refused = line is refused or (image and line.get("image") == image)
+                    if reason := error.reason if is_refused else next(filter(None, errors), None):
+                        fields = {name: value for name, value in line.items() if name != "image" or not image}
+                        lines[index] = create_failing_line(fields, f"The call is invalid: {reason}")
 
     @pause_garbage_collection()
     def _compile_append(self, append: Append, path: Path, tail: JobTail) -> PreparedJob:

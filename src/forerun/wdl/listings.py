@@ -18,6 +18,16 @@ class Listing(NamedTuple):
     layout_digest: str  # Covers the names, the targets of links and the executable bits.
 
 
+def find_staging_error(root: str) -> str | None:
+    """Return why no call can stage the file or directory of this host at root, if that is so."""
+    try:
+        entries = list_source(Path(), root, os.path.realpath, {})
+    except (InvalidInputError, OSError, ValueError) as error:
+        return f"cannot read {root!r}: {error}"
+    paths = (each.path for each in entries if not each.suffix.endswith("/"))
+    return next((f"cannot read {path!r}" for path in paths if not os.access(path, os.R_OK)), None)
+
+
 def read_listing(root: str) -> Listing:
     """An object, and a path that no call can stage, has an empty one."""
     try:

@@ -88,7 +88,14 @@ def test_full_row_with_a_sign_of_another_reading_is_refused(tmp_path, rows, mess
 
 
 @pytest.mark.parametrize(
-    "rows", ['s3,"low, redo",F,tumor,', "s3,low, F,tumor,third", "s3,,,,\ns4,ok,F,tumor,fourth", "NTC,,,,\nwater,,,,", "NTC,,,,\ns4,ok,F,tumor,fourth"]
+    "rows",
+    [
+        's3,"low, redo",F,tumor,',
+        "s3,low, F,tumor,third",
+        "s3,,,,\ns4,ok,F,tumor,fourth",
+        "NTC,,,,\nwater,,,,",
+        "NTC,,,,\ns4,ok,F,tumor,fourth",
+    ],
 )
 def test_stray_space_or_sample_without_values_is_read(tmp_path, rows):
     (path := tmp_path / "sheet.csv").write_text(FULL_ROWS + rows)
