@@ -171,6 +171,7 @@ def test_append_with_reuse_waits_until_a_worker_answers(run_source, start_cluste
     with Client(cluster.directory) as client:
         job_ids = run_source(text, client=client).job_ids
         monkeypatch.setattr(warnings, "showwarning", start_workers)
+        monkeypatch.setattr("forerun.client.retry.MAX_OUTAGE_S", 0)  # Until then, an append retries without a warning.
         run_source(text.replace('"1"', '"2"'), client=client, reuse=job_ids, on_progress=kill_workers)
 
     assert any("no worker answers" in message for message in messages)
