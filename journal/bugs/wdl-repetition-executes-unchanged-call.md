@@ -7,6 +7,9 @@ In the repetition both values were reused at once, so it got an edge. Reuse comp
 
 **Fix.** An appended call that a reusable job has committed repeats that job's edges. It waits for a prerequisite that had none, and gets an edge from a committed one that had.
 
+The first version repeated every earlier input. A model-run test corrected a swap of two samples, and the new ledger still listed the other patient's call. An edge is now repeated only
+if the call was seen to reference that task. One behind a pending condition may therefore still run again.
+
 | Option | Problem |
 | --- | --- |
 | Edges only in the first submission | Behind a condition, each subworkflow would wait for the last one's commit, and the stores would keep all of its outputs. |
@@ -15,4 +18,4 @@ In the repetition both values were reused at once, so it got an edge. Reuse comp
 
 **Cost.** A run with appends reads the records of the jobs that it reuses once. Not measured.
 
-**Test.** `test_reuse_does_not_depend_on_which_values_commit_together` in `tests/wdl/test_continuation.py`.
+**Tests.** `test_reuse_does_not_depend_on_which_values_commit_together` and the next one in `tests/wdl/test_continuation.py`.

@@ -386,3 +386,13 @@ def test_reuse_does_not_depend_on_which_values_commit_together(run_source, monke
         job_ids = result.job_ids
 
     assert all("reused_from" in line for line in read_ledger(result.directory).values())
+
+
+def test_call_repeats_no_edge_from_a_call_that_it_no_longer_references(run_source):
+    text = f"""{ECHO} task show {{ input {{ File f Int n }} command <<< cat ~{{f}} # ~{{n}} >>> }}
+      workflow w {{ input {{ Int index }} scatter (s in ["1", "2"]) {{ call echo {{ s }} }}
+        call show {{ f = echo.f[index], n = length(read_lines(echo.f[0])) + read_int(echo.f[1]) }} }}"""
+
+    result = run_source(text, {"index": 1}, reuse=run_source(text, {"index": 0}).job_ids)
+
+    assert read_ledger(result.directory)["show"]["inputs"] == ["2/echo"]

@@ -115,6 +115,7 @@ class History:
     partial_use_keys: set[Hashable] = field(default_factory=set)
     kept_ids: set[str] = field(default_factory=set)  # The tasks that the job has with `keep`.
     earlier_inputs: dict[str, Sequence[str]] = field(default_factory=dict)  # Of the results to reuse, with `after`.
+    awaited_ids: dict[str, set[str]] = field(default_factory=dict)  # The prerequisites so far of each of those calls.
 
 
 class ScatterGroups(NamedTuple):
@@ -270,6 +271,9 @@ class Expansion:
         """added_outputs has, for each earlier execution of the call, the outputs that it did not keep."""
         files, prerequisites = self.evaluator.files, position.prerequisites
         task_id = position.task_id + f"+rerun{len(added_outputs)}" * bool(added_outputs)
+        is_awaited = task_id in self._history.earlier_inputs and task_id not in self._history.tasks
+        if is_awaited and not (position.group and prerequisites.sample_count):  # That would take quadratic time.
+            self._history.awaited_ids.setdefault(task_id, set()).update(iterate_task_ids([prerequisites]))
         if prerequisites.is_blocked:
             raise PendingError
         is_committed, expanded = files.is_committed(task_id), self._history.tasks.get(task_id)
@@ -320,7 +324,8 @@ class Expansion:
             raise PendingError  # The edges, or the searches for a path, would be one for each pair of samples.
         after_ids = self._history.graph.add_task(line["id"], line["inputs"], position.prerequisites, can_follow)
         if earlier_ids:
-            usable_ids = set(filter(files.is_committed, self._history.kept_ids.intersection(earlier_ids)))
+            awaited_ids = self._history.kept_ids & self._history.awaited_ids.get(line["id"], set())
+            usable_ids = set(filter(files.is_committed, awaited_ids))
             usable_ids = usable_ids.union(after_ids).difference(line["inputs"])
             after_ids = list(dict.fromkeys([*(each for each in earlier_ids if each in usable_ids), *after_ids]))
         self._new_ids.add(line["id"])
