@@ -136,9 +136,9 @@ class SourceFileReader:
             except ExecutionError as error:
                 if error.kind is not ErrorKind.INPUT_UNAVAILABLE:
                     raise
-                read.problem = str(error)
+                read.record_problem(error)
             except ClusterUnavailableError as error:
-                read.problem = str(error)
+                read.record_problem(error)
             delay_s = (
                 min(2 * delay_s, _MAX_RETRY_DELAY_S) if progressed_at == read.progressed_at else _FIRST_RETRY_DELAY_S
             )
@@ -148,7 +148,7 @@ class SourceFileReader:
         """Blocks. Removes each complete file from pairs, and creates the copies of empty objects too."""
         while pairs:
             (file, version), copy = pairs[0]
-            read.path = str(file.shared_path)
+            read.start_file(str(file.shared_path))
             for chunk in () if _is_object(file) else read_in_place_file(file, version, self._private_paths, copy.size):
                 read.record_progress()
                 copy.append_chunk(chunk)
@@ -169,9 +169,10 @@ class SourceFileReader:
         sign_objects = self.sign_objects or partial(signer.sign_requests, reply_type=list[PresignedRequest])
         while objects:
             try:
-                read.path = objects[0].url
+                read.start_file(objects[0].url)
                 for request in await sign_objects(SignSources(job_key, [each.get_request() for each in objects])):
-                    read.path, offset = objects[0].url, objects[0].copy.size
+                    read.start_file(objects[0].url)
+                    offset = objects[0].copy.size
                     await download_range(request, offset, objects[0].size - offset, append_chunk)
                     read.record_progress()
                     objects.pop(0).check_content()

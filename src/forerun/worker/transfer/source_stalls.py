@@ -18,12 +18,18 @@ _MAX_ABANDONED_READS = 64  # For each job. Further reads wait for one of them, s
 class SourceRead:
     """The progress of one read. Its thread may still run when the caller has deleted the files that it writes."""
 
-    def __init__(self) -> None:
-        self.path = ""
+    def __init__(self, path: str) -> None:
+        self.path = path
         self.problem = ""  # The last error since progressed_at.
         self.progressed_at = time.monotonic()
         self.is_stopped = False
         self.late_response_s = 0.0  # How long the source took, if it sent a byte after the read was stopped.
+
+    def start_file(self, path: str) -> None:
+        self.path = path
+
+    def record_problem(self, error: Exception) -> None:
+        self.problem = str(error)
 
     def record_progress(self) -> None:
         """Call this before each write. It ends a stopped read."""
@@ -45,8 +51,7 @@ class StallMonitor:
 
     async def run_read(self, path: str, read_files: Callable[[SourceRead], Coroutine[Any, Any, None]]) -> None:
         """path is that of the first file. A cancellation waits until the read has ended or stalled."""
-        read = SourceRead()
-        read.path = path
+        read = SourceRead(path)
 
         async def read_when_admitted() -> None:
             while len(self._abandoned) >= _MAX_ABANDONED_READS and not read.is_stopped:
