@@ -111,8 +111,8 @@ class TreeHolders:
         for worker in workers:
             if error := self.get_error(worker, name, pin):
                 workers_by_error[error].append(worker)
-        usable = {tree for worker in workers for tree in self._get_holdings(worker).usable}
-        if workers_by_error and not usable.issuperset(_list_trees(name, pin)):
+        trees = _list_trees(name, pin) if workers_by_error else ()
+        if not all(any(tree in self._get_holdings(worker).usable for worker in workers) for tree in trees):
             yield (
                 f"The job has pinned {describe_tree(name)} of {' and '.join(pin.donors)}, and no connected worker has "
                 f"a copy. Reconnect one that has, restore the files on one host, or {RETRY_REMEDY}."
