@@ -120,7 +120,7 @@ async def test_space_of_packed_files_is_freed_on_full_disks(tmp_path, require_mo
             cluster.start_nodes(*cluster.stores)
             await cluster.wait_until_ready()
         await wait_until(lambda: sum(map(count_packed_bytes, disks)) < 3 << 20)
-        assert all(link.read_bytes() == content for link, content in contents.items())
+        assert all(link.read_bytes().startswith(content) for link, content in contents.items())  # The seal may follow.
         await writer.check_log()
 
 
