@@ -22,7 +22,8 @@ A plan cannot be void while an uncommitted task would read a result that has com
 | Keep the plan, as before | It is the wrong result. |
 | Never commit without bytes | A result that crosses partitions commits before its consumers can be verified. An unchanged night would recompute every such input. |
 | The stores refuse | They see only summaries, and a producer's does not say whether its consumers in other partitions have committed. |
-| The client reads the logs and refuses (chosen) | Exact for a job that has ended. In a running job, such a commit can cross the check. The result is then recomputed, and if it differs its consumers fail and name `--reuse`. No wrong result commits. |
+| The client reads the logs and refuses | In a running job, such a commit can cross the check. This was built first, and [a job failed for good](bugs/changed-pins-cross-reused-commit.md). |
+| The same, and the command names the count of reused commits that the check saw (chosen) | The client repeats the check while results are being reused. |
 
 ## What an append reads by name
 
@@ -30,8 +31,8 @@ Each submission's index has the hashes of the locations that it is the first to 
 
 | Kind | Location | Version |
 | --- | --- | --- |
-| A file of a source | Its real path or URL | Size, and modification time or ETag |
-| A source that is a directory, a prefix or a link | As declared, made absolute | The listing of its files, without the times of directories |
+| A file of a source | Its real path or URL, and its path as declared | Real path, size, and modification time or ETag |
+| A source that is a directory or a prefix | As declared, made absolute | The listing of its files, without the times of directories |
 | An image file | Likewise | The image's id, or a SIF file's digest |
 
 The first idea was to name a source's pin after its location, so that the first audited digest binds later appends too. It accepts a file that was only touched. But a changed one is then found only by

@@ -111,10 +111,10 @@ class Executor:
         """A routine that returns (output, input digest, CommandRecord or None) or raises ExecutionError."""
         record, program_version, started_at = None, REFERENCE_VERSION, self._cluster.loop.now
         if isinstance(request.spec, CommandSpec):
-            source_digests = yield from self._read_sources(request)
+            source_digests = yield from self._read_sources(request, role)
             if role == HASH:
                 return b"".join(source_digests), b"", None
-            tools = self.trees.observe_tools(request, role)
+            tools = self.trees.observe_tools(request, role, attempt_id)
             if not all(self.trees.has_tree(name, each.version) for name, each in tools.trees.items()):
                 yield COLLECTION_DURATION_S
                 raise ExecutionError(ErrorKind.MOUNT_CHANGED, "a pinned tree has changed")
@@ -130,15 +130,19 @@ class Executor:
             record = replace(record, duration_s=self._cluster.loop.now - started_at)
         return *result, record
 
-    def _read_sources(self, request):
+    def _read_sources(self, request, role):
         """Each is a real file. No output depends on it, so only the checks of its digest can find a bad read."""
         digests, spec = [], request.spec
         for source in spec.sources:
             yield COLLECTION_DURATION_S + self._cluster.network.draw_delay()
             path = next(file.shared_path for file in spec.files if file.name == source.name)
             if self._worker_name in self._cluster.workers_without_sources or not Path(path).exists():
-                host = self._cluster.worker_options[self._worker_name].host
-                self._cluster.sink.jobs[request.job_key][spec.id].hosts_without_sources.add(host)
+                job, host = (
+                    self._cluster.sink.jobs[request.job_key],
+                    self._cluster.worker_options[self._worker_name].host,
+                )
+                if role == HASH:
+                    job[spec.id].failed_hash_hosts[job.record.execution_run].add(host)
                 raise ExecutionError(ErrorKind.BAD_IN_PLACE_FILE, f"{path} does not exist")
             if self._rng.random() < self.source_fault_rate:
                 raise ExecutionError(ErrorKind.INPUT_UNAVAILABLE, f"{path} is unavailable")

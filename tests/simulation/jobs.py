@@ -149,11 +149,11 @@ class Task:
         # What the checks have observed.
         self.failing_hosts = set()  # Those that reported an error, a wrong output, or two outputs for equal inputs.
         self.first_digests = {}  # By host and input digest.
-        self.hosts_without_sources = set()  # Those that could not find one of its sources.
+        self.failed_hash_hosts = defaultdict(set)  # By execution run: those that found no source to hash for reuse.
         self.data_error_hosts = set()  # Those that reported exit status 65.
         self.omissions = defaultdict(dict)  # Run -> input's index -> the log index of its omission.
         self.is_omitted_by_commit = False
-        self.has_used_all_audits = False  # In some epoch.
+        self.exhausted_runs = set()  # Those in which one owner has seen all of its audits fail.
         self.termination_count = 0
         self.command_error_count = 0
         self.attempts = []
@@ -251,7 +251,7 @@ class Job:
         self.summaries = []
         self.pins = {}  # Of large files.
         self.trees = {}
-        self.deleted_trees = []  # A worker uses them until it hears of the next run. No such result may be logged.
+        self.deleted_trees = []  # Each is a pair of repinned_epochs, and the trees that those epochs had.
         self.repinned_epochs = []  # By partition: its epoch at the latest `retry --accept-changed-mounts`.
 
     def __getitem__(self, task_id):

@@ -358,9 +358,8 @@ class LineageChecker:
                 require(not self.is_live(attempt), "rollback missed", "{} survives its failed audit", attempt)
                 self._counts["failed audits"] += 1
                 self._count_retry(attempt, self._mismatch_counts)
-                attempt.task.has_used_all_audits |= (
-                    self._mismatch_counts[attempt.task.index] >= MIN_COMMAND_MISMATCH_COUNT
-                )
+                if self._mismatch_counts[attempt.task.index] >= MIN_COMMAND_MISMATCH_COUNT:
+                    attempt.task.exhausted_runs.add(self._claim.job.run)
             elif attempt.has_error and not self.is_live(attempt):  # A takeover may adopt and supersede it at once.
                 self._count_error(attempt)
         self._reported.clear()
@@ -504,7 +503,7 @@ class LineageChecker:
         """No task of the partition's step is verified in this job, and two of the step have failed all their audits."""
         members = self.job.list_step_tasks(task)
         released = filter(None, (self._verified.get(each.index) for each in members if self._is_own(each)))
-        exhausted = [each for each in members if each.has_used_all_audits]
+        exhausted = [each for each in members if self._claim.job.run in each.exhausted_runs]
         return task.program.is_command and all(attempt.origin for attempt in released) and len(exhausted) > 1
 
     def _has_whole_step_failed(self, task):

@@ -32,7 +32,7 @@ def check_omissions(job, batch, log_index):
         require(is_own_fault or not failure.is_omissible, "omission", "machines caused the failure of {}", task)
         if not (failure.attempt or task.is_omitted_by_commit):
             causes = {each.task for each in job.list_failures() if not each.is_omissible}
-            has_failed_hash = len(task.hosts_without_sources) > 1
+            has_failed_hash = len(task.failed_hash_hosts[job.record.execution_run]) > 1
             require(causes & task.ancestors or has_failed_hash, "needless failure", "{} fails without an attempt", task)
     omissible = find_lost_tasks(job, omissible_only=True) if batch.omissions else ()
     for index, input_index in batch.omissions:

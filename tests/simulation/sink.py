@@ -188,7 +188,7 @@ class Sink:
             return False
         job.pins = {name: pin for name, pin in job.pins.items() if name.startswith(SOURCE_PIN_PREFIX)}
         job.repinned_epochs = [each.epoch for each in job.owners]
-        job.deleted_trees.append(job.trees)
+        job.deleted_trees.append((job.repinned_epochs, job.trees))
         self.retry_job(job, accept_changed_mounts=True)
         self.counts["changes of pins"] += 1
         return True

@@ -1,6 +1,7 @@
 """A model of a worker's trees. Each has one file, whose content is the tree's version."""
 
 from forerun.job.format.spec import CommandSpec
+from forerun.lineage.tags import get_attempt_epoch
 from forerun.messages.trees import GetTreeListing, GetTrees, HeldTrees, HoldTrees, TreeListing, Trees
 from forerun.messages.worker import AUDIT, GetToolVersions, ToolVersions
 from forerun.tools.listings import encode_listing
@@ -54,12 +55,17 @@ class HostTrees:
             case GetToolVersions(job_key, tools):
                 return ToolVersions(job_key, dict.fromkeys(tools, self.large_file_version or b""))
 
-    def observe_tools(self, request, role):
+    def observe_tools(self, request, role, attempt_id):
         """Return the ToolSet of a command, which must have been given the trees that the sink has pinned."""
         assert isinstance(request.spec, CommandSpec)
         names, job = [SYSTEM, *request.settings.mounts], self._cluster.sink.jobs[request.job_key]
+        # A worker starts the attempts of an earlier run until it hears of the next.
+        epoch, partition = get_attempt_epoch(attempt_id), request.partition
+        deleted = [
+            trees for epochs, trees in job.deleted_trees if epoch <= max(epochs[partition : partition + 1], default=0)
+        ]
         for name in names:
-            pins = (each[name] for each in (job.trees, *job.deleted_trees) if name in each)
+            pins = (each[name] for each in (job.trees, *deleted) if name in each)
             is_pinned = any(request.trees.get(name) == pin.ids[role == AUDIT] for pin in pins)
             require(is_pinned, "invariant 16", "{} starts without the pinned tree {}", request.spec.id, name)
         files = [name_large_file(mount, b"/genome") for mount in names[1:] if self.large_file_version]

@@ -526,8 +526,12 @@ class Client:
         if accept_changed_mounts:
             from forerun.client.reuse.reliance import check_plans_are_dispensable
 
-            self._loop.run(check_plans_are_dispensable(self._sink, job_id))
-        return self._loop.run(self._sink.retry_job(job_id, accept_changed_mounts)).run != job.run
+            while True:  # Another reused result may commit after the check.
+                reused_count = self._loop.run(check_plans_are_dispensable(self._sink, job_id))
+                current = self._loop.run(self._sink.retry_job(job_id, True, reused_count))
+                if (current.key, current.run) != (job.key, job.run):
+                    return True
+        return self._loop.run(self._sink.retry_job(job_id)).run != job.run
 
     def delete(self, job_id: str, *, files_only: bool = False, dry_run: bool = False) -> DeletedJob:
         """Remove a job that has ended, and all of its results, from the sink. With files_only, its ledger stays."""

@@ -169,13 +169,17 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             if job.state != "running":
                 return job
 
-    async def retry_job(self, job_id: str, accept_changed_mounts: bool = False) -> JobRecord:
+    async def retry_job(
+        self, job_id: str, accept_changed_mounts: bool = False, reused_count: int | None = None
+    ) -> JobRecord:
         """Start the next run of a failed or cancelled job. A running one needs to be open and have a failed task.
 
-        accept_changed_mounts clears the job's pins, and starts the next run of a running job too.
+        accept_changed_mounts clears the job's pins, and starts the next run of a running job too. reused_count is as
+        in protocol.RetryJob.
         """
         return _require_job(
-            job_id, await self._change_job(lambda job: protocol.RetryJob(job, accept_changed_mounts), job_id)
+            job_id,
+            await self._change_job(lambda job: protocol.RetryJob(job, accept_changed_mounts, reused_count), job_id),
         )
 
     async def delete_job(self, job_id: str) -> None:

@@ -180,6 +180,7 @@ class RetryJob(Struct, tag=True):
 
     job: JobRecord
     accept_changed_mounts: bool = False
+    reused_count: int | None = None  # If set, the job stays as it is unless it has committed this many reused results.
 
 
 class DeleteJob(Struct, tag=True):

@@ -154,6 +154,7 @@ class CancelJob(Struct, tag=True):
 class RetryJob(Struct, tag=True):
     job: JobRecord
     accept_changed_mounts: bool
+    reused_count: int | None = None
 
     def execute(self, transaction: Transaction) -> JobRecord | None:
         current = _get_same_run(transaction, self.job)
@@ -165,10 +166,13 @@ class RetryJob(Struct, tag=True):
             raise InvalidInputError(f"job {self.job.id!r} has succeeded; only a failed or cancelled job can be retried")
         if current.job.has_expired_files:
             raise InvalidInputError(f"job {self.job.id!r} cannot be retried, because its files were deleted")
+        logs = tables.list_log_states(transaction, current.job)
+        if self.reused_count not in (None, sum(log.summary.counters.reused_count for log in logs)):
+            return current.job
         job = replace(current.job, state="running", run=current.job.run + 1)
         if current.job.state == "running" and not self.accept_changed_mounts:
             job = replace(job, continued_run_count=job.continued_run_count + 1)
-        for partition, log in enumerate(tables.list_log_states(transaction, job)):
+        for partition, log in enumerate(logs):
             summary = replace(log.summary, settled=False, failed_count=0, blocked_count=0)
             put_log_state(transaction, job, partition, replace(log, summary=summary))
         if self.accept_changed_mounts:

@@ -1,6 +1,7 @@
 """An open job reads one version of each source and image file, whichever submission names it."""
 
 import os
+import shutil
 from contextlib import suppress
 
 import pytest
@@ -59,6 +60,18 @@ def test_link_to_another_source_is_refused(references):
         job.append([create_reader("s2", link)])
 
     job.append([create_reader("s2", references / "panel-2.bed")])
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_file_below_a_link_to_another_directory_is_refused(references, order):
+    (link := references.with_name("current")).symlink_to(references)
+    first, second = [link, link / "panel.bed"][::order]
+    job = OpenJob([create_reader("s1", first)])
+    link.unlink()
+    link.symlink_to(shutil.copytree(references, references.with_name("next")))
+
+    with pytest.raises(InvalidInputError, match="has changed"):
+        job.append([create_reader("s2", second)])
 
 
 def test_concurrent_append_of_another_version_is_refused_when_it_is_linked(references):

@@ -42,12 +42,16 @@ class CommittedOutputs:
         return tasks
 
 
-async def check_plans_are_dispensable(sink: SinkClient, job_id: str) -> None:
-    """Raise InvalidInputError unless every uncommitted task of the job could run instead of being reused."""
+async def check_plans_are_dispensable(sink: SinkClient, job_id: str) -> int:
+    """Raise InvalidInputError unless every uncommitted task of the job could run instead of being reused.
+
+    Returns the number of committed reused results for which that holds.
+    """
     image = await sink.get_job_image(job_id, has_pin_sets=False)
     job, partitions = image.assignment.job, [i for i, each in enumerate(image.summaries) if each.committed_count]
-    if job.is_final or not any(summary.counters.reused_count for summary in image.summaries):
-        return
+    reused_count = sum(summary.counters.reused_count for summary in image.summaries)
+    if job.is_final or not reused_count:
+        return reused_count
     outputs = CommittedOutputs(graph := await load_graph(sink, job))
     for log in (await read_image_logs(sink, image, partitions)).values():
         for page in split_batches(log, BATCHES_PER_READ):
@@ -57,3 +61,4 @@ async def check_plans_are_dispensable(sink: SinkClient, job_id: str) -> None:
             f"job {job_id!r} cannot change its tools: it has reused {graph.read_task_id(tasks[0])!r} without its "
             f"files, which an uncommitted task would then need; submit the job again with `--reuse {job_id}`"
         )
+    return reused_count

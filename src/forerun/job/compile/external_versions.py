@@ -26,17 +26,16 @@ class ExternalVersion(NamedTuple):
 
 
 def iterate_source_versions(location: str, entries: list[SourceEntry]) -> Iterator[ExternalVersion]:
-    """Yield the version of each file, which another source may contain too, and then that of the whole source.
+    """Yield the version of each file, by its real and its declared path, and then that of a directory's listing.
 
     The same bytes may be uploaded again, so an object counts by its ETag and not by its time or version id.
     """
-    versions = [(each.size, parse_object_version(each.version)[0]) for each in entries]
-    for entry, version in zip(entries, versions, strict=True):
-        if entry.version:
-            yield ExternalVersion("source", entry.path, version)
-    if [each.path for each in entries] != [location]:
-        listing = sorted((each.suffix, each.path, version) for each, version in zip(entries, versions, strict=True))
-        yield ExternalVersion("source", location, listing)
+    versions = {each.suffix: (each.path, each.size, parse_object_version(each.version)[0]) for each in entries}
+    for entry in entries:
+        for path in dict.fromkeys([entry.path, location.removesuffix("/") + entry.suffix]) if entry.version else ():
+            yield ExternalVersion("source", path, versions[entry.suffix])
+    if entries[0].suffix:
+        yield ExternalVersion("source", location, sorted(versions.items()))
 
 
 def select_new_versions(versions: Iterable[ExternalVersion], known: Mapping[bytes, bytes]) -> VersionTable:
