@@ -12,7 +12,8 @@ A model-run check of the filters found this. `gzip` of an extracted member exite
 | Unchanged if it is older than the job | Rejected on paper: `touch -d yesterday` differs between executions. |
 | From the CRC-32 of all names and contents | **Built.** One of 2^28 times from 2000 to 2017, the same for all members. |
 
-Which of two archives is the newer is lost, as it was before.
+**Open.** Which of two archives is the newer is lost, as it was before, so `cp -u` may keep the older member. Two executions agree on no time that has this order.
+`test_member_of_the_later_archive_stays_newer` is expected to fail.
 
 **Cost.** A tar archive is read once more, and inflated once more if it is compressed: [figures](../filtered-descriptions.md#cost). A zip archive's directory has the CRCs.
 

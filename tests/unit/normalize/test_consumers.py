@@ -119,3 +119,16 @@ def test_cram_header_can_still_grow_in_place(tmp_path, version):
         samtools reheader --no-PG -i header x.cram; samtools view --no-PG -h x.cram | grep -v ^@PG
     """
     assert run_script(filtered, query) == run_script(original, query)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the time of an archive depends only on its content")
+def test_member_of_the_later_archive_stays_newer():
+    def filter_time(name, mtime):
+        with tarfile.open(fileobj=(buffer := io.BytesIO()), mode="w") as archive:
+            (info := tarfile.TarInfo(name)).mtime = mtime
+            archive.addfile(info)
+        with tarfile.open(fileobj=io.BytesIO(filter_files({"x": buffer.getvalue()})["x"])) as archive:
+            return archive.next().mtime
+
+    for earlier, later in "ab", "ba":
+        assert filter_time(earlier, 1_700_000_000) < filter_time(later, 1_800_000_000)

@@ -129,8 +129,9 @@ def test_offset_that_another_task_has_extracted_stays_valid():
     [
         (COMPRESSED_VCF, lambda data: struct.pack("<Q", len(data))),
         (VCF, lambda data: b"adler32=%x" % zlib.adler32(data)),
+        (VARIABLE_VCF, lambda data: b"a\t5\nb\t%d\n" % data.index(b"chr1\t9")),
     ],
-    ids=["compressed_size", "checksum"],
+    ids=["compressed_size", "checksum", "mixed_column"],
 )
 def test_unrecognized_description_of_a_filtered_file_stays_valid(content, describe):
     with suppress(NormalizationError):
