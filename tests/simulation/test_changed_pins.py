@@ -90,3 +90,14 @@ def test_pins_stay_while_a_commit_without_bytes_relies_on_the_plan():
     cluster.sink.retry_job(job)
     finish_job(cluster, job)
     assert list_executed(job) == set()
+
+
+@pytest.mark.xfail(reason="no candidate is matched until every tree of its plan is pinned", strict=True)
+def test_reused_task_does_not_wait_for_the_missing_mount_of_another():
+    lines = [make_command("trim", [], Program(), mounts=["/trimmer"]), make_command("other", [], Program())]
+    cluster, first = run_first_night(lines)
+    submit_with_reuse(cluster, job := Job(lines), [first])
+    for worker in cluster.list_workers():
+        worker.executor.trees.mount_version = MISSING_VERSION
+
+    cluster.run_until(lambda: job["other"].committed_attempt, timeout_s=40)

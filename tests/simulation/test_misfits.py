@@ -35,3 +35,16 @@ def test_jobs_end_although_one_scheduler_is_cut_off_from_the_large_workers(field
     cluster.wait_for_jobs()
     assert [job.record.state for job in jobs] == ["succeeded"] * 2
     assert cluster.counts["takeovers"] in (1, 2)
+
+
+@pytest.mark.xfail(reason="a scheduler that reaches under half of the workers gets no partition", strict=True)
+def test_job_ends_although_only_a_scheduler_with_few_workers_reaches_the_large_ones():
+    workers = [*make_workers(5), *(WorkerOptions(f"large-{index}", 4) for index in range(2))]
+    cluster = start_cluster(workers, scheduler_count=2, tick_interval_s=0.26)
+    links = [(f"scheduler-{int(index < 5)}", f"worker-{index}") for index in range(7)]
+    cluster.network.cut_links([*links, *(link[::-1] for link in links)], inf)
+    cluster.run_for(20)
+
+    job = cluster.submit_job([make_synthetic("assemble", cpus=4)])
+
+    cluster.run_until(lambda: job.record.state == "succeeded", timeout_s=30)

@@ -553,7 +553,7 @@ class Scheduler:
         self._handover.record_progress(movable, now)  # One scheduler owns all partitions of a job with limits.
         if move := self._handover.plan_move(self.tables.progress.by_scheduler, now):
             self._peers.queue_message(move[0], Offer(move[1]))
-        for offer in list_misfit_offers(self.tables, self._active):
+        for offer in self._handover.select_lasting_misfits(list_misfit_offers(self.tables, self._active), now):
             self._peers.broadcast_message(offer)
 
     def _update_quarantines(self) -> None:

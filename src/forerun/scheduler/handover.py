@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Mapping
 from math import inf
 
+from forerun.messages.peer import Offer
 from forerun.messages.worker import PartitionKey
 
 RATE_SAMPLE_COUNT = 5  # One sample is taken at each liveness check.
@@ -21,6 +22,7 @@ class HandoverPlanner:
         self._samples: deque[tuple[float, int]] = deque(maxlen=RATE_SAMPLE_COUNT)  # (time, remaining tasks)
         self._unused_since: dict[str, float] = {}  # For the schedulers without a partition.
         self._offered_at: dict[str, float] = {}  # By scheduler.
+        self._misfit_since: dict[PartitionKey, float] = {}
         self._changed_at = -inf
         self._accepted_at = -inf
 
@@ -35,6 +37,13 @@ class HandoverPlanner:
             return False
         self._accepted_at = now
         return True
+
+    def select_lasting_misfits(self, offers: list[Offer], now: float) -> list[Offer]:
+        """Workers that start or return reach the schedulers at slightly different times."""
+        since = self._misfit_since = {
+            each.partition_key: self._misfit_since.get(each.partition_key, now) for each in offers
+        }
+        return [each for each in offers if now >= since[each.partition_key] + MOVE_INTERVAL_S]
 
     def plan_move(self, peers: Mapping[str, dict[PartitionKey, int]], now: float) -> tuple[str, PartitionKey] | None:
         """Given the peers' remaining counts, return the scheduler to send an offer to, and the partition."""

@@ -23,6 +23,8 @@ def list_misfit_offers(tables: PlacementTables, partitions: Mapping[PartitionKey
     """A partition with executions stays, because its next owner may not reach their workers."""
     waiting, registry = tables.executions.waiting, tables.registry
     is_placeable = cache(lambda size: fits_two_domains(registry, size))
+    if not is_placeable(TaskSize(1, 0, ())):
+        return []  # The heartbeats then show any peer that has workers.
     sizes = defaultdict[PartitionKey, set[TaskSize]](set)
     for key in filter(waiting.find_first, waiting.list_keys()):  # The dispatcher opens an attempt of each unfit class.
         if not is_placeable(TaskSize(key.size.slots, key.size.memory_mb, key.size.resources)):

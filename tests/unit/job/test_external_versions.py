@@ -5,8 +5,10 @@ import shutil
 from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
 
 from forerun.errors import InvalidInputError
+from forerun.job.compile.appends import INDEX_FORMAT, JobTail
 from tests.images import create_base_layer, create_image, create_tar
 from tests.unit.job.test_appends import OpenJob
 
@@ -115,3 +117,15 @@ def test_stored_reference_that_is_overwritten_between_appends_has_one_version(re
         job.append([create_reader("s2", references / "panel.bed", in_place=False)])
 
     assert len({digest for each in job.tail.manifests for digest in each.file_digests}) == 1
+
+
+@pytest.mark.xfail(reason="version 1 of submission-index has no versions", strict=True)
+def test_source_of_a_submission_of_an_earlier_release_is_bound(references):
+    job = OpenJob([create_reader("s1", references)])
+    index = INDEX_FORMAT.decode(job.blobs[digest := job.first.manifest.index_digest])
+    job.blobs[digest], job.tail = INDEX_FORMAT.encode(replace(index, versions={})), JobTail(job.tail.read_blobs)
+    job.tail.add_manifests([job.first.manifest])
+    (references / "panel.bed").write_text("version 2")
+
+    with pytest.raises(InvalidInputError, match="has changed"):
+        job.append([create_reader("s2", references)])
