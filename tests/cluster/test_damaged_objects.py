@@ -6,6 +6,7 @@ from hashlib import sha256
 import pytest
 
 from forerun import Client, InvalidInputError
+from forerun.sink.objects.names import OBJECT_CHUNK_BYTES
 from forerun.sink.objects.reader import ObjectReader
 from tests.harness.objects import BucketView, create_content, create_producer, list_large_store_files
 from tests.harness.support import TIMEOUT_S, wait_until, write_job_file
@@ -139,3 +140,43 @@ def test_restored_cuts_and_superseded_lists_are_deleted(cluster, view, tmp_path)
 
         client.delete("job", files_only=True)
         wait_until(lambda: client._loop.run(client._sink.blobs.find_missing_digests([first_list_digest])))
+
+
+def append_reader(client, directory, task_id, label):
+    (directory / label).write_bytes(create_content(label))
+    task = {"id": task_id, "files": {"reads": label}, "command": "true"}
+    client.submit(write_job_file(directory / "append.jsonl", [task]), append="job")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an append only looks for an object that its job names")
+def test_append_replaces_a_damaged_object_of_its_own_job(cluster, view, tmp_path):
+    with Client(cluster.directory) as client:
+        client.submit(write_job_file(tmp_path / "first.jsonl", []), job_id="job", open=True)
+        append_reader(client, tmp_path, "s1", "reference")
+        view.server.write_object(view.name, find_keys(view, "reference")[0], create_content("Reference"))
+        append_reader(client, tmp_path, "s2", "reference")
+        assert create_content("reference") in [
+            view.server.read_object(view.name, key) for key in find_keys(view, "reference")
+        ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each append writes the names of all earlier objects")
+def test_list_of_objects_that_an_append_writes_does_not_grow(cluster, tmp_path):
+    with Client(cluster.directory) as client:
+        client.submit(write_job_file(tmp_path / "first.jsonl", []), job_id="job", open=True)
+        sizes = []
+        for label in "abcd":
+            append_reader(client, tmp_path, label, label)
+            sizes.append(len(client._loop.run(client._sink.read_blob(client._get_job("job").objects.list_digest))))
+        assert sizes[-1] < 2 * sizes[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all chunks of an upload are signed once")
+def test_upload_continues_when_its_signatures_expire(cluster, s3_proxy, tmp_path):
+    with open(tmp_path / "reads", "wb") as file:
+        file.truncate(OBJECT_CHUNK_BYTES + 1)
+    s3_proxy.add_fault("expired", "PUT", r"\.1$", count=1)
+    with Client(cluster.directory) as client:
+        task = {"id": "s1", "files": {"reads": "reads"}, "command": "true", "cpus": 1000}
+        client.submit(write_job_file(tmp_path / "job.jsonl", [task]))
+    assert len({each.key for each in s3_proxy.requests if each.method == "PUT" and each.key.endswith(".1")}) == 1

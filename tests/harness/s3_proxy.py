@@ -18,6 +18,7 @@ FAULT_KINDS = {
     "down": "resets the connection before it reads the body",
     "throttle": "answers 503 SlowDown",
     "conflict": "answers 409 ConditionalRequestConflict",
+    "expired": "answers 400 ExpiredToken",
     "error_in_200": "answers 200 with an InternalError in the body, as S3 may for a copy",
     "empty_200": "answers 200 without a body, as S3 may if it fails after it has sent the status",
     "drop_request": "resets the connection after half of the request's body",
@@ -29,6 +30,7 @@ FAULT_KINDS = {
 _ERRORS = {
     "throttle": (503, "SlowDown"),
     "conflict": (409, "ConditionalRequestConflict"),
+    "expired": (400, "ExpiredToken"),
     "error_in_200": (200, "InternalError"),
 }
 _HOP_HEADERS = {"connection", "content-length", "expect", "transfer-encoding"}

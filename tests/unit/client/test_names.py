@@ -19,6 +19,7 @@ from forerun.client.groups.names import NameTable, OtherNames
 def test_other_groups_are_recognized_as_whole_words(text, expected):
     names = OtherNames(["samples/P1-tumor"], NameTable(["samples/P1", "samples/O'Neil 2", "samples/NA 12878"]))
     assert names.mask_text(text) == expected
+    assert names.may_occur_in(text) == (text != expected)
 
 
 @pytest.mark.parametrize("name", ["NA12878", "alice", "1234", "7", "B", "NA 12878"])

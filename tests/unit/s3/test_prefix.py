@@ -64,6 +64,18 @@ async def test_cancelled_copy_is_deleted_only_if_it_is_wrong(
     assert task.cancelled() and s3_server.list_keys(s3_bucket, "out/file") == ["out/file"] * (content == b"correct")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy inside the server is checked under its final key")
+@run_async
+async def test_wrong_copy_is_never_visible(prefix, s3_proxy, s3_server, s3_bucket):
+    parts, delay = write_parts(s3_server, s3_bucket, [b"damaged"]), s3_proxy.add_fault("delay", "GET", ".")
+    task = asyncio.create_task(prefix.copy_parts("file", parts, sha256(b"correct").digest()))
+    await wait_until(lambda: delay.hit_count)
+    keys = s3_server.list_keys(s3_bucket, "out/file")
+    delay.remove()
+    await task
+    assert keys == []
+
+
 @pytest.mark.parametrize("delayed_index", [0, 1])
 def test_late_write_replaces_no_later_one(prefix, s3_proxy, s3_server, s3_bucket, delayed_index):
     """The first content returns, and with it its ETag."""

@@ -10,6 +10,7 @@ import pytest
 from forerun.job.format.spec import ExternalFile
 from forerun.job.format.versions import format_object_version
 from forerun.s3.client import S3Client
+from forerun.s3.etags import EtagChecker
 from forerun.s3.locations import S3Location, parse_location
 from forerun.worker.request import ExecutionError
 from forerun.worker.transfer import source_files
@@ -21,10 +22,10 @@ CONTENT = os.urandom(10 << 20)
 def write_object(server, bucket, content, part_mib):
     if not part_mib:
         return server.write_object(bucket, "reads", content)
-    upload = {"Bucket": bucket, "Key": "reads"}
+    upload, part_bytes = {"Bucket": bucket, "Key": "reads"}, int(part_mib * 2**20)
     upload["UploadId"], parts = server.client.create_multipart_upload(**upload)["UploadId"], []
-    for number, offset in enumerate(range(0, len(content), part_mib << 20), 1):
-        reply = server.client.upload_part(**upload, PartNumber=number, Body=content[offset : offset + (part_mib << 20)])
+    for number, offset in enumerate(range(0, len(content), part_bytes), 1):
+        reply = server.client.upload_part(**upload, PartNumber=number, Body=content[offset : offset + part_bytes])
         parts.append({"PartNumber": number, "ETag": reply["ETag"]})
     return server.client.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
 
@@ -58,6 +59,14 @@ def test_restored_object_is_read_only_if_it_has_the_submitted_bytes(
         asyncio.run(reader.hash_files(1, files))
     write_object(s3_server, s3_bucket, CONTENT, restored_part_mib)
     assert asyncio.run(reader.hash_files(1, files)) == [sha256(CONTENT).digest()]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ETag does not give the size of the parts")
+def test_restored_object_with_unusual_parts_is_recognized(s3_server, s3_bucket):
+    """An ETag under SSE-KMS is no MD5 at all."""
+    etag = write_object(s3_server, s3_bucket, CONTENT, 5.5)["ETag"]
+    (checker := EtagChecker(etag, len(CONTENT))).add_chunk(memoryview(CONTENT))
+    assert checker.has_matched()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="SeaweedFS omits these directories from every listing")
