@@ -45,6 +45,6 @@ def test_job_ends_although_only_a_scheduler_with_few_workers_reaches_the_large_o
     cluster.network.cut_links([*links, *(link[::-1] for link in links)], inf)
     cluster.run_for(20)
 
-    job = cluster.submit_job([make_synthetic("assemble", cpus=4)])
+    jobs = [cluster.submit_job([make_synthetic("assemble", sleep_ms=15_000, cpus=4)]) for _ in range(2)]
 
-    cluster.run_until(lambda: job.record.state == "succeeded", timeout_s=30)
+    cluster.run_until(lambda: all(job.record.state == "succeeded" for job in jobs), timeout_s=120)
