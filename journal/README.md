@@ -34,6 +34,7 @@ places where the manual promised less than the README.
 - [Open jobs](open-jobs.md)
 - [Tools that write dates](unreproducible-steps.md)
 - [Filters that remove dates from outputs](normalize.md)
+- [Filters overwrite values, and descriptions of the original bytes](filtered-descriptions.md)
 - [Checking one sample](check.md)
 
 ## Schedulers and placement
@@ -117,6 +118,7 @@ places where the manual promised less than the README.
 - [Cold starts with generations](cold-start.md)
 - [Starting etcd on disks that may be old or empty](etcd-start-up.md)
 - [Changing the membership of a running cluster](membership.md)
+- [Merging the versions of the membership](membership-merging.md)
 - [Users, roles and revocation](users.md)
 - [Forked histories, empty majorities and stalled disks](forked-histories.md)
 - [Stores on full disks](full-disks.md)
@@ -124,6 +126,7 @@ places where the manual promised less than the README.
 - [Large blobs in a bucket](bucket.md)
 - [The S3 client, and what S3 promises](s3-client.md)
 - [Exports and backups in a bucket](s3-outputs.md)
+- [An object counts only once it has been hashed where it is](hashed-objects.md)
 - [Deleting a job's files and keeping its ledger](expiry.md)
 - [Space for cuts, without eviction](cut-space.md)
 - [Restoring into a cluster that holds jobs](restore.md)
@@ -144,6 +147,7 @@ places where the manual promised less than the README.
 - [WDL as one open job](wdl-open-job.md)
 - [Reusing the results of earlier jobs](reuse.md)
 - [Reuse on trees and revocable rows](reuse-on-trees.md)
+- [One version of everything, across appends, reuse and retries](one-version.md)
 - [Provenance in the ledger, and the export of one sample](provenance.md)
 - [Exporting results: ledger format, order, resumption and speed](result-export.md)
 - [Client behaviour: waiting, progress, and what `run` keeps](client-behaviour.md)
