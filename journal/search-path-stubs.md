@@ -34,7 +34,7 @@ With names from the worker's own host, [the retries gathered](bugs/unmounted-pat
 | Ask the system tree's donors | They may be the two that lack it. |
 | **Ask one worker in each of up to 16 failure domains** (chosen) | A name counts if two list it, which is also what a mount needs. |
 
-The answer is kept for the job, and is not pinned. If every host with the directory is unreachable at a worker's query, its commands give what bash would give on the reachable ones.
+The names are kept for the job, and are not pinned. If every host with the directory is unreachable at a worker's query, its commands give what bash would give on the reachable ones.
 
 ## Paths that the script sets
 
@@ -55,6 +55,17 @@ The loader passes over an unreadable file, and a script can hide the error of an
 
 So each stub is a link to one dangling link in the command's private `/dev/shm`. Following a link sets its access time, which the supervisor reads at the end. That notices `stat`, `open` and `execve` alike,
 costs nothing for a lookup, and tells the directory but not the file. Subdirectories of modules are real, or Perl's search for `File/Spec.pm` would fail a task whose hidden directory has only `File/Which.pm`.
+
+## Mistakes
+
+A model-run check of this design found five faults, three of them new.
+
+- `find -type f` and `grep -r` skip links, so a forgotten mount that was also on `PYTHONPATH` gave an empty result instead of an error. Listing such a directory now counts as a use.
+  Python and Java must list the top level, so there only modules are links, and other files are unreadable.
+- Stubs from the script's text covered `/tmp/bin`, which the script was about to create. A temporary directory is now asked about at the script's end, and only if it never existed.
+- A paused worker cost 10 s for each sample's directory, and that time counted towards `timeout_s`. A silent host is now asked once, and the wait does not count.
+- A worker never learned of hosts that joined later, so the retries gathered on the earlier ones. Each change of the list is now sent, and a new host is asked about every directory.
+- A jar or a zip file on a search path had no stub.
 
 ## Cost
 

@@ -41,6 +41,7 @@ class TreeHolders:
         self._send_message = send_message
         self._holdings: dict[str, _Holdings] = {}  # By worker.
         self._requests: dict[str, set[tuple[str, _Tree]]] = {}  # By worker: what its last HoldTrees asked or offered.
+        self._sent_hosts: dict[str, tuple[str, ...]] = {}  # By worker, as in its last HoldTrees.
         self._settled_state: object = None  # The pins and peers for which no worker had anything left to do.
 
     def record_holdings(self, worker: str, message: HeldTrees) -> None:
@@ -53,6 +54,7 @@ class TreeHolders:
     def forget_worker(self, worker: str) -> None:
         self.version += self._holdings.pop(worker, None) is not None
         self._requests.pop(worker, None)
+        self._sent_hosts.pop(worker, None)
         self._settled_state = None
 
     def has_tree(self, worker: str, name: str, pin: TreePin) -> bool:
@@ -78,8 +80,9 @@ class TreeHolders:
             requests = {("copy", tree) for tree in ids.keys() - holdings.copied if worker in keepers[tree[0]]}
             requests |= {("fetch" if sources[tree] else "bind", tree) for tree in missing}
             self._settled_state = None if requests else self._settled_state
-            if requests and (asks_again or not requests <= self._requests.get(worker, set())):
-                self._requests[worker] = requests
+            has_other_hosts = bool(pins) and self._sent_hosts.get(worker) != hosts
+            if has_other_hosts or (requests and (asks_again or not requests <= self._requests.get(worker, set()))):
+                self._requests[worker], self._sent_hosts[worker] = requests, hosts
                 trees = [
                     (name, PinnedTree(each, _select_sources(sources[name, each.version], index)))
                     for name, pin in pins.items()

@@ -41,6 +41,8 @@ TEMPORARY_DIRECTORIES = ("tmp", "var/tmp")  # Below ROOT_NAME.
 
 Mount = tuple[str, str]  # A read-only bind: (source on the host, destination in the sandbox).
 SearchDirectory = tuple[str, str]  # The name of a variable such as PATH, and one of its absolute directories.
+# A dangling link for the supervisor to create, the directory whose stubs lead to it, and whether a search lists that.
+StubLink = tuple[str, str, bool]
 # A file, link or directory to create: (relative path, st_mode, content, mtime_ns or None for the present). The content
 # is a file's bytes, the path of a file that has them, or a link's target. Below the working directory, such a path
 # ends in the content's digest.
@@ -91,7 +93,8 @@ class Launch(NamedTuple):
     devices: tuple[str, ...] = ()  # Of the host. They are added to /dev under their base names.
     digests: tuple[tuple[str, bytes], ...] = ()  # By path in the sandbox. The script starts only if these files match.
     has_host_system: bool = False  # Otherwise it has an image, and no search is expected to find a file of the host.
-    stub_links: tuple[str, ...] = ()  # As in Root.
+    stub_links: tuple[StubLink, ...] = ()
+    script_directories: tuple[SearchDirectory, ...] = ()  # The temporary ones that the script's text assigns.
 
 
 class ProcessResult(NamedTuple):
@@ -105,7 +108,7 @@ class ProcessResult(NamedTuple):
     peak_memory_mb: float = 0.0
     files: tuple[CollectedFile, ...] = ()  # In path order.
     programs: tuple[str, ...] = ()  # The absolute paths that were executed, and their interpreters, in order.
-    followed_links: tuple[str, ...] = ()  # Of Launch.stub_links.
+    followed_links: tuple[str, ...] = ()  # Of Launch.stub_links, also if only their stubs were listed.
     search_directories: tuple[SearchDirectory, ...] = ()  # For "search-path".
     freed_bytes: int = 0  # After "disk-full": in deleted files that the command or its supervisor had open.
     refused_bytes: int = 0  # After "disk-full": the length of a failed fallocate.

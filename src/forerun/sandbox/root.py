@@ -7,7 +7,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from forerun.job.format.paths import iterate_ancestors
-from forerun.sandbox.protocol import TEMPORARY_DIRECTORIES, Entry, Launch, Mount
+from forerun.sandbox.protocol import TEMPORARY_DIRECTORIES, Entry, Launch, Mount, StubLink
 
 
 class Root(NamedTuple):
@@ -22,7 +22,7 @@ class Root(NamedTuple):
     # system_key must change whenever one of their sources or mount points may have been replaced.
     system_bind_count: int = 0
     system_key: tuple[int, ...] = ()
-    stub_links: tuple[str, ...] = ()  # The supervisor creates these dangling links, and reports which were followed.
+    stub_links: tuple[StubLink, ...] = ()
 
 
 @lru_cache(maxsize=64)

@@ -2,12 +2,13 @@
 
 import os
 import re
+import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 from forerun.job.format.paths import normalize_mount
 from forerun.sandbox import linux
-from forerun.sandbox.protocol import Launch, SearchDirectory
+from forerun.sandbox.protocol import TEMPORARY_DIRECTORIES, Launch, SearchDirectory
 from forerun.sandbox.root import is_inside
 from forerun.sandbox.run_paths import read_run_path
 
@@ -22,6 +23,7 @@ SEARCH_VARIABLES = (
 
 _MAX_KNOWN_COUNT = 10_000
 _find_assignments = re.compile(f"\0({'|'.join(SEARCH_VARIABLES)})=([^\0]*)").findall
+_find_script_assignments = re.compile(rf"\b({'|'.join(SEARCH_VARIABLES)})=([^\s;&|)]+)").findall
 
 
 def list_search_directories(variables: Iterable[tuple[str, str]]) -> set[SearchDirectory]:
@@ -34,16 +36,32 @@ def list_search_directories(variables: Iterable[tuple[str, str]]) -> set[SearchD
     }
 
 
+def list_script_directories(script: str, are_temporary: bool) -> set[SearchDirectory]:
+    """A supervisor finds the others. The text matters if no program starts after an assignment."""
+    assignments = ((name, re.sub("['\"]", "", value)) for name, value in _find_script_assignments(script))
+    return {each for each in list_search_directories(assignments) if _is_temporary(each) == are_temporary}
+
+
+def _is_temporary(directory: SearchDirectory) -> bool:
+    return is_inside(directory[1], *(f"/{name}" for name in TEMPORARY_DIRECTORIES))
+
+
 class SearchPathWatcher:
-    """Create this in the sandbox. confirm_directories asks the worker whether the script may go on without them."""
+    """Create this in the sandbox. confirm_directories asks the worker whether the script may do without them.
+
+    A script may yet create a temporary directory, which stubs would prevent. So that question waits for its end.
+    """
 
     def __init__(self, launch: Launch, confirm_directories: Callable[[tuple[SearchDirectory, ...]], bool]) -> None:
-        self.is_refused = False
+        self.is_refused = self.is_waiting = False
+        self.paused_s = 0.0  # While waiting for the worker.
         self._launch = launch
         self._confirm_directories = confirm_directories
         self._known_assignments = set(launch.environment.items())
         self._known_directories = list_search_directories(self._known_assignments)
-        for path in launch.stub_links:
+        self._deferred_directories = set(launch.script_directories)
+        self._listed_links: set[str] = set()
+        for path, _, _ in launch.stub_links:
             os.symlink(f"{path}-missing", path)
             os.utime(path, (0, 0), follow_symlinks=False)
 
@@ -59,13 +77,35 @@ class SearchPathWatcher:
             self._known_assignments |= assignments
             directories = list_search_directories(assignments) - self._known_directories
             self._known_directories |= directories
-            if missing := tuple(sorted(each for each in directories if not self._is_complete(each[1]))):
-                self.is_refused = not self._confirm_directories(missing)
+            self._deferred_directories.update(filter(_is_temporary, directories))
+            self._check_directories(directories - self._deferred_directories)
+        if self._deferred_directories:
+            self._deferred_directories = {each for each in self._deferred_directories if not self._is_complete(each[1])}
         return not self.is_refused
 
+    def check_deferred_directories(self) -> None:
+        """Call this once the script has exited."""
+        self._check_directories(self._deferred_directories)
+
+    def record_listing(self, pid: int, fd: int) -> None:
+        """Call this before pid reads the directory fd. `find` and `grep -r` would pass over its links."""
+        path, mounts = os.readlink(f"/proc/{pid}/fd/{fd}"), (*self._launch.system_mounts, *self._launch.mounts)
+        mount_point = max((each for _, each in mounts if is_inside(path, each)), key=len, default=None)
+        for link, directory, is_listable in self._launch.stub_links:
+            if directory == mount_point and not (is_listable and path == directory):
+                self._listed_links.add(link)
+
     def list_followed_links(self) -> list[str]:
-        """Return those of Launch.stub_links that a lookup has followed, which sets their access time, or may have."""
-        return [path for path in self._launch.stub_links if _read_access_time(path) != 0]
+        """Return ProcessResult.followed_links. Following a link sets its access time."""
+        links = (path for path, _, _ in self._launch.stub_links)
+        return [path for path in links if path in self._listed_links or _read_access_time(path) != 0]
+
+    def _check_directories(self, directories: set[SearchDirectory]) -> None:
+        if missing := tuple(sorted(each for each in directories if not self._is_complete(each[1]))):
+            started_at, self.is_waiting = time.monotonic(), True
+            self.is_refused = not self._confirm_directories(missing)
+            self.paused_s += time.monotonic() - started_at
+            self.is_waiting = False
 
     def _is_complete(self, directory: str) -> bool:
         """Return whether a tree has it or the command has created it. The parent of a mount has only that mount."""

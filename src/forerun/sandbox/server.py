@@ -173,6 +173,8 @@ class _Session:
         if not self._exchange_messages(END):
             return
         result = self._run_script(supervisor, launch)
+        if result.outcome == "exited" and not search_paths.is_refused:
+            search_paths.check_deferred_directories()
         if not search_paths.is_refused and self._exchange_messages(result):
             self._exchange_messages(collector.collect_outputs(result))
 

@@ -143,7 +143,8 @@ class Supervisor:
         """
         self._stalled_check_count += 1
         duration_s = time.monotonic() - self._started_at
-        is_due = is_cancelled or duration_s >= (self._launch.timeout_s or math.inf)
+        timeout_s = math.inf if self._search_paths.is_waiting else self._launch.timeout_s or math.inf
+        is_due = is_cancelled or duration_s - self._search_paths.paused_s >= timeout_s
         if not is_due or self._stalled_check_count < _MIN_STALLED_CHECK_COUNT:
             return None
         _signal_descendants()
@@ -189,7 +190,10 @@ class Supervisor:
             ends_task = self._exit_status is not None and (self._exit_status != 0 or self._is_shell)
             if ends_task and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
                 return "exited"
-            if launch.timeout_s is not None and now - self._started_at >= launch.timeout_s:
+            if (
+                launch.timeout_s is not None
+                and now - self._started_at - self._search_paths.paused_s >= launch.timeout_s
+            ):
                 return "timeout"
             if is_sample_due := now >= next_sample_at:
                 self._machine_files.update_statistics()

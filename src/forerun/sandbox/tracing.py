@@ -65,7 +65,8 @@ class Tracer:
 
     def load_program(self) -> int:
         """Return the id of a tracee with launch.arguments, which stays stopped until start_program. Raises OSError."""
-        program = seccomp.FILTERS[self._launch.memory_mb > 0, self._stops_closing, self._launch.directory_order != 0]
+        stops_listing = bool(self._launch.directory_order or self._launch.stub_links)
+        program = seccomp.FILTERS[self._launch.memory_mb > 0, self._stops_closing, stops_listing]
         options = _OPTIONS | _TRACE_EXIT * self._stops_closing
         self._tracees.add(pid := spawn_tracee(self._launch.arguments, self._launch.environment, program, options))
         with suppress(OSError):
@@ -169,7 +170,9 @@ class Tracer:
             registers[ORIG_RAX], registers[RAX] = -1, machine_size.answer_call(pid, call, self._launch)
             linux.write_registers(pid, registers)
         elif call.number in seccomp.LISTING_CALLS:
-            if (result := self._lister.answer_call(pid, call)) is not None:
+            if self._launch.stub_links:
+                self._search_paths.record_listing(pid, call.arguments[0] & 0xFFFF_FFFF)
+            if self._launch.directory_order and (result := self._lister.answer_call(pid, call)) is not None:
                 registers[ORIG_RAX], registers[RAX] = -1, result
                 linux.write_registers(pid, registers)
         elif call.number in (seccomp.SIGACTION, *seccomp.TIMER_CALLS):

@@ -1,5 +1,6 @@
 """A command runs the programs and libraries that its search paths name, or says which mount it lacks."""
 
+import asyncio
 import shutil
 import subprocess
 import tempfile
@@ -110,9 +111,42 @@ def test_script_may_add_a_hidden_directory_that_it_does_not_need(worker, tmp_pat
     assert worker.read_stdout(f"{command}; perl -MFile::Spec -e 1") == "system\n"
 
 
-def test_script_may_search_a_directory_that_it_creates_later(worker):
-    command = "export PATH=$HOME/forerun-own:$PATH; mkdir ~/forerun-own; cp /bin/echo ~/forerun-own/own; own ran"
-    assert worker.read_stdout(command) == "ran\n"
+def test_script_may_create_a_temporary_search_directory_that_the_host_has_too(worker):
+    with tempfile.TemporaryDirectory(dir="/tmp") as path:
+        install_program(Path(path, "own"), "#!/bin/sh")
+        command = (
+            f"export PATH={path}:$PATH; cat /dev/null; mkdir {path}; cp /bin/echo {path}/own; own ran; rm -r {path}"
+        )
+        assert worker.read_stdout(command) == "ran\n"
+
+
+@pytest.mark.parametrize("variable", ["PYTHONPATH", "PERL5LIB"])
+@pytest.mark.parametrize("name", ["", "/panels"])
+def test_walk_of_a_hidden_directory_gives_no_empty_result(worker, tmp_path, variable, name):
+    for each in "genes.txt", "panels/genes.txt":
+        write_file(tmp_path / "lab" / each, "BRCA1")
+    command = f"find {tmp_path}/lab{name} -maxdepth 1 -type f -exec cat {{}} + > out"
+    assert worker.get_error(command, environment={variable: f"{tmp_path}/lab"}).kind == ErrorKind.TASK_FAILED
+
+
+def test_hidden_archive_of_modules_is_not_passed_over(worker, tmp_path):
+    write_file(path := tmp_path / "lib/site.jar")
+    options = {"environment": {"CLASSPATH": str(path)}}
+    assert f"add '{path}'" in str(worker.get_error('test -e "$CLASSPATH" || touch out', **options))
+    assert worker.read_stdout("echo unused", **options) == "unused\n"
+
+
+def test_silent_host_is_asked_once_and_uses_none_of_the_timeout(harness, worker, monkeypatch):
+    async def query_peer(_, address, request):
+        addresses.append(address)
+        await asyncio.sleep(5)
+        return []
+
+    addresses = []
+    monkeypatch.setattr(search_listings.SearchListings, "_query_peer", query_peer)
+    harness.call(worker.executor.trees.hold_trees, HoldTrees(JOB_KEY, [], hosts=("silent",)))
+    command = "for name in a b; do directory=/missing/$name; PATH=$directory:$PATH basename /$name; done"
+    assert worker.read_stdout(command, timeout_s=4) == "a\nb\n" and addresses == ["silent"]
 
 
 @pytest.mark.parametrize("is_declared", [False, True])
@@ -170,9 +204,11 @@ def test_host_without_a_hidden_directory_refuses_what_two_others_have(
     install_program(tmp_path / "opt/basename", "#!/bin/sh\necho site")
     hosts = [worker.address, *(harness.start_worker().address for _ in range(owner_count))]
     monkeypatch.setattr(worker.executor.trees._search_listings, "_private_paths", [tmp_path / "opt"])  # It lacks that.
+    environment = {"PATH": f"{tmp_path}/opt:{DEFAULT_PATH}"}
+    assert worker.read_stdout("basename /system", environment=environment) == "system\n"  # Before the others join.
     harness.call(worker.executor.trees.hold_trees, HoldTrees(JOB_KEY, [], hosts=tuple(hosts)))
     with pytest.raises(ExecutionError, match="of PATH") if is_refused else nullcontext():
-        worker.read_stdout("basename /system", environment={"PATH": f"{tmp_path}/opt:{DEFAULT_PATH}"})
+        worker.read_stdout("basename /system", environment=environment)
 
 
 def test_private_temporary_file_may_have_the_path_of_a_program_of_the_host(worker):

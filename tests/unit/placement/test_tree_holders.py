@@ -30,3 +30,13 @@ def test_draining_donor_waits_for_a_copy_although_other_hosts_were_equal(holding
         holders.record_holdings(worker, holdings)
     holders.record_holdings("e", HeldTrees(1, TREES, [], {}))
     assert holders.is_needed("a", PINS, peers) == is_needed
+
+
+def test_worker_that_has_every_tree_learns_of_later_hosts():
+    messages, pins = {}, {"/": TreePin((TreeId(b"v1", b"", b""),) * 2, ("a", "b"))}
+    holders = TreeHolders(1, messages.__setitem__)
+    for names in "ab", "abc":
+        for name in names:
+            holders.record_holdings(name, HeldTrees(1, [("/", b"v1")], [("/", b"v1")]))
+        holders.send_requests(pins, {name: Peer(name, name, False) for name in names}, asks_again=False)
+    assert messages["a"].hosts == ("a", "b", "c")

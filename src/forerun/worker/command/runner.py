@@ -24,6 +24,7 @@ from forerun.sandbox.directory import measure_tree, remove_tree
 from forerun.sandbox.launcher import Launcher, SupervisorConnection
 from forerun.sandbox.protocol import SHELL, Entry, Launch, ProcessResult
 from forerun.sandbox.root import list_root_entries
+from forerun.sandbox.search_paths import list_script_directories
 from forerun.sandbox.trees import create_tree
 from forerun.sink.records import CommandRecord
 from forerun.worker.cache.blobs import BlobCache
@@ -304,6 +305,7 @@ class CommandRunner:
             digests=staging.digests,
             has_host_system=not image,
             stub_links=root.stub_links,
+            script_directories=() if image or request.shell_fds else tuple(list_script_directories(spec.command, True)),
             directory_order=1 if DIRECTORY_ORDER in settings.filters else request.directory_order,
             copied_root=image.root if image and not method.has_overlay else "",
         )

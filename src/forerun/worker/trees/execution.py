@@ -57,7 +57,7 @@ class SharedRoot:
         self._cache = cache
         self._programs: dict[str, Program | None] = {}  # By path in the sandbox.
         self._digest = sha256(msgpack.encode([(plan.name, plan.manifest_digest) for plan in plans])).digest()
-        self._stubs = LruCache[frozenset[SearchDirectory], Stubs](_MAX_STUBS_COUNT)
+        self._stubs = LruCache[frozenset[tuple[SearchDirectory, Listing]], Stubs](_MAX_STUBS_COUNT)
 
     async def list_hidden_directories(
         self, directories: Iterable[SearchDirectory], known: HiddenDirectories, calls: BlockingCalls
@@ -72,8 +72,9 @@ class SharedRoot:
 
     async def get_stubs(self, listings: dict[SearchDirectory, Listing], calls: BlockingCalls) -> Stubs:
         """Raises OSError."""
-        if not ((stubs := self._stubs.get(key := frozenset(listings))) and await check_copies(stubs.copies, calls)):
-            stubs = self._stubs[key] = await calls.run_call(self._create_stubs, frozenset(listings.items()))
+        key = frozenset(listings.items())
+        if not ((stubs := self._stubs.get(key)) and await check_copies(stubs.copies, calls)):
+            stubs = self._stubs[key] = await calls.run_call(self._create_stubs, key)
         return stubs
 
     async def describe_programs(self, paths: Sequence[str], calls: BlockingCalls) -> dict[str, Program]:

@@ -10,6 +10,7 @@ from collections import Counter, deque
 from collections.abc import Iterable
 from contextlib import closing, suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -30,12 +31,18 @@ MAX_EXPANDED_ENTRY_COUNT = 5000  # Beyond this many entries, a subdirectory of m
 _MAX_CACHED_ENTRY_COUNT = 500_000
 
 Listing = frozenset[bytes]  # Relative paths. That of a directory whose entries are listed too ends in a slash.
+FILE_LISTING = frozenset([b"."])  # That of an archive of modules, such as a jar.
 
 
 class ListSearchDirectories(Struct, tag="trees.list_search_directories", frozen=True):
     """Answered by the Listing of each directory."""
 
     directories: tuple[tuple[str, bytes], ...]  # As in SearchDirectory.
+
+
+class _Answer(NamedTuple):
+    listing: Listing
+    hosts: frozenset[str]  # Those that have answered.
 
 
 class SearchListings:
@@ -45,15 +52,15 @@ class SearchListings:
         self._calls = calls
         self._credentials = credentials
         self._private_paths = private_paths
-        self._hosts: dict[int, tuple[str, ...]] = {}  # By job key, as in HoldTrees.
-        self._listings = LruCache[tuple[int, SearchDirectory], Listing](_MAX_CACHED_ENTRY_COUNT, _weigh_listing)
+        self._hosts: dict[int, set[str]] = {}  # By job key: those of the last HoldTrees that have not failed since.
+        self._listings = LruCache[tuple[int, SearchDirectory], _Answer](_MAX_CACHED_ENTRY_COUNT, _weigh_answer)
         self._locks: dict[int, asyncio.Lock] = {}  # By job key. Its first commands share one query.
 
     def register_handlers(self, server: RpcServer) -> None:
         server.register_bulk(ListSearchDirectories, self._list_own_directories, [Role.WORKER])
 
     def set_hosts(self, job_key: int, hosts: tuple[str, ...]) -> None:
-        self._hosts[job_key] = hosts
+        self._hosts[job_key] = set(hosts)
 
     def drop_job(self, job_key: int) -> None:
         self._hosts.pop(job_key, None)
@@ -62,24 +69,34 @@ class SearchListings:
     async def get_listings(
         self, job_key: int, directories: Iterable[SearchDirectory]
     ) -> dict[SearchDirectory, Listing]:
-        """Return what this host or two failure domains had in each at the job's first query. Raises TimeoutError."""
-        listings = {each: self._listings.get((job_key, each)) for each in directories}
-        if None in listings.values():
+        """Return what this host or two failure domains have had in each. Raises TimeoutError."""
+        answers = {each: self._listings.get((job_key, each)) for each in directories}
+        if self._select_outdated(job_key, answers):
             async with self._locks.setdefault(job_key, asyncio.Lock()):
-                listings = {each: self._listings.get((job_key, each)) for each in listings}
-                missing = [each for each, listing in listings.items() if listing is None]
-                for each, listing in zip(missing, await self._query_hosts(job_key, missing), strict=True):
-                    listings[each] = self._listings[job_key, each] = listing
-        return {each: listing for each, listing in listings.items() if listing}
+                answers = {each: self._listings.get((job_key, each)) for each in answers}
+                outdated = self._select_outdated(job_key, answers)
+                for each, answer in zip(outdated, await self._query_hosts(job_key, outdated), strict=True):
+                    if previous := answers[each]:
+                        answer = answer._replace(listing=answer.listing | previous.listing)
+                    answers[each] = self._listings[job_key, each] = answer
+        return {each: answer.listing for each, answer in answers.items() if answer and answer.listing}
 
-    async def _query_hosts(self, job_key: int, directories: list[SearchDirectory]) -> list[Listing]:
+    def _select_outdated(self, job_key: int, answers: dict[SearchDirectory, _Answer | None]) -> list[SearchDirectory]:
+        hosts = self._hosts.get(job_key, set())
+        return [each for each, answer in answers.items() if not (answer and hosts <= answer.hosts)]
+
+    async def _query_hosts(self, job_key: int, directories: list[SearchDirectory]) -> list[_Answer]:
         if not directories:
             return []
         request = ListSearchDirectories(tuple((name, os.fsencode(path)) for name, path in directories))
-        queries = (self._query_peer(address, request) for address in self._hosts.get(job_key, ()))
+        addresses = list(self._hosts.get(job_key, ()))
+        queries = (self._query_peer(address, request) for address in addresses)
         own, *others = await asyncio.gather(self._list_own_directories(request), *queries)
-        answers = [each for each in others if len(each) == len(own)]
-        return [_merge_listings(*listings) for listings in zip(own, *answers, strict=True)]
+        replies = {address: each for address, each in zip(addresses, others, strict=True) if len(each) == len(own)}
+        self._hosts.get(job_key, set()).difference_update(addresses - replies.keys())
+        return [
+            _Answer(_merge_listings(*each), frozenset(replies)) for each in zip(own, *replies.values(), strict=True)
+        ]
 
     async def _query_peer(self, address: str, request: ListSearchDirectories) -> list[Listing]:
         try:
@@ -99,6 +116,8 @@ class SearchListings:
 
 def _list_directory(variable: str, directory: bytes, private_paths: list[str]) -> Listing:
     """Return the entries that a search of variable can find."""
+    if variable not in (PROGRAM_VARIABLE, *LIBRARY_VARIABLES) and os.path.isfile(directory):
+        return FILE_LISTING
     names, pending = set[bytes](), deque([b""])
     while pending and len(names) + len(pending) <= MAX_EXPANDED_ENTRY_COUNT:
         names.add(prefix := pending.popleft())
@@ -121,5 +140,5 @@ def _merge_listings(own: Listing, *others: Listing) -> Listing:
     return own.union(name for name, count in counts.items() if count > 1)
 
 
-def _weigh_listing(listing: Listing) -> int:
-    return len(listing) + 10
+def _weigh_answer(answer: _Answer) -> int:
+    return len(answer.listing) + 20

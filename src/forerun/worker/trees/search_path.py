@@ -17,39 +17,46 @@ from pathlib import Path
 from forerun.job.format.paths import is_reserved_mount
 from forerun.job.format.spec import CommandSpec
 from forerun.messages.worker import ErrorKind
-from forerun.sandbox.protocol import DEFAULT_SEARCH_PATH, TEMPORARY_DIRECTORIES, SearchDirectory
+from forerun.sandbox.protocol import DEFAULT_SEARCH_PATH, TEMPORARY_DIRECTORIES, SearchDirectory, StubLink
 from forerun.sandbox.root import Root, is_inside
-from forerun.sandbox.search_paths import LOADER_CACHE, PROGRAM_VARIABLE, SEARCH_VARIABLES, list_search_directories
+from forerun.sandbox.search_paths import (
+    LOADER_CACHE,
+    PROGRAM_VARIABLE,
+    SEARCH_VARIABLES,
+    list_script_directories,
+    list_search_directories,
+)
 from forerun.trees.manifest import ENTRY_BYTES, Entry, Part, encode_entries, get_parent
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.trees.cache import PartCopy, TreeCache
 from forerun.worker.trees.calls import report_progress
 from forerun.worker.trees.content import write_file
 from forerun.worker.trees.layout import RootView
-from forerun.worker.trees.search_listings import Listing
+from forerun.worker.trees.search_listings import FILE_LISTING, Listing
 
 _TREE_NAME = "PATH"  # In the cache. No mount has a relative path.
 _STUB_LINK_PREFIX = "/dev/shm/.forerun-stub-"  # That filesystem is private, and keeps access times.
 _PROGRAM_CONTENT = b"#!/bin/sh\n"
 _DIRECTORY_MODE, _PROGRAM_MODE, _LINK_MODE = stat.S_IFDIR | 0o755, stat.S_IFREG | 0o111, stat.S_IFLNK | 0o777
-_find_assignments = re.compile(rf"\b({'|'.join(SEARCH_VARIABLES)})=([^\s;&|)]+)").findall
+# A search of these lists the directory itself. There, a file that it cannot find is no link, which `find` would skip.
+_LISTING_VARIABLES = ("PYTHONPATH", "CLASSPATH")
+_MODULE_SUFFIXES = (b".py", b".pyc", b".so", b".jar", b".class")
 _find_library_directories = re.compile(r"\0(/[^\0]*)/[^/\0]*\.so[^/\0]*(?=\0)").findall  # In the loader's cache.
 
 
 def list_declared_directories(request: ExecutionRequest) -> set[SearchDirectory]:
-    """A supervisor reports the others. The script's text matters if no program starts after an assignment."""
+    """A supervisor reports the others."""
     assert isinstance(request.spec, CommandSpec)
     environment = {PROGRAM_VARIABLE: DEFAULT_SEARCH_PATH} | request.settings.environment
-    assignments = [(name, re.sub("['\"]", "", value)) for name, value in _find_assignments(request.spec.command)]
-    return {(LOADER_CACHE, LOADER_CACHE), *list_search_directories([*environment.items(), *assignments])}
+    directories = list_search_directories(environment.items()) | list_script_directories(request.spec.command, False)
+    return {(LOADER_CACHE, LOADER_CACHE), *directories}
 
 
 def list_hidden_directories(view: RootView, root: Root, directory: SearchDirectory) -> list[SearchDirectory]:
     """Return what a search of directory would read outside the sandbox: itself, or where its links lead. Blocks."""
 
     def is_hidden(path: str) -> bool:
-        is_own = is_reserved_mount(path) or any(is_inside(f"/{name}", path) for name in TEMPORARY_DIRECTORIES)
-        return not (is_own or f"{path}/".startswith(visible_prefixes))
+        return not (_is_own_directory(path) or f"{path}/".startswith(visible_prefixes))
 
     (variable, path), targets = directory, set[str]()
     visible_prefixes = tuple(f"{destination}/" for _, destination in root.binds)
@@ -68,6 +75,11 @@ def list_hidden_directories(view: RootView, root: Root, directory: SearchDirecto
     return [(variable, each) for each in sorted(parents) if is_hidden(each)]
 
 
+def _is_own_directory(path: str) -> bool:
+    """Return whether stubs at path would cover a directory of the sandbox itself."""
+    return is_reserved_mount(path) or any(is_inside(f"/{name}", path) for name in TEMPORARY_DIRECTORIES)
+
+
 class Stubs:
     """listings are those of hidden directories. resolve_path follows the links of root. Blocks, and raises OSError."""
 
@@ -82,21 +94,33 @@ class Stubs:
         self._visible_paths = [destination for _, destination in root.binds]
         self._directories: dict[str, SearchDirectory] = {}  # By destination.
         self._linked_directories: dict[str, SearchDirectory] = {}  # By the path of their stub link.
+        links: dict[str, StubLink] = {}
         entries = defaultdict[str, dict[bytes, Entry]](lambda: {b"": Entry(b"", _DIRECTORY_MODE, 0, 0, b"")})
         for directory in sorted(listings, key=lambda each: (each[0] == PROGRAM_VARIABLE, each)):
-            destination, link = resolve_path(directory[1]), ""
+            destination, link, listing = resolve_path(directory[1]), "", listings[directory]
+            is_listed = directory[0] in _LISTING_VARIABLES and listing != FILE_LISTING
+            if listing == FILE_LISTING:
+                destination, name = os.path.split(destination)
+                listing = frozenset([os.fsencode(name)])
+            if _is_own_directory(destination):
+                continue
             if directory[0] == PROGRAM_VARIABLE:
                 self._directories[destination] = directory
             else:
                 link = _STUB_LINK_PREFIX + sha256(os.fsencode(destination)).hexdigest()[:16]
                 self._linked_directories.setdefault(link, directory)
-            _add_entries(entries[destination], listings[directory], link.encode())
+                links[link] = link, destination, is_listed or (link in links and links[link][2])
+            if is_listed:
+                self._directories.setdefault(destination, directory)
+                others = frozenset(name for name in listing if b"/" not in name and not name.endswith(_MODULE_SUFFIXES))
+                _add_entries(entries[destination], others, b"")
+            _add_entries(entries[destination], listing, link.encode())
         for destination in entries:
             _clear_mount_points(entries[destination], destination, [*entries, *self._visible_paths])
         copies = {path: _open_stubs(list(entries[path].values()), cache) for path in sorted(entries)}
         self.copies = list(copies.values())
         binds = tuple((os.fsdecode(copy.root), destination) for destination, copy in copies.items())
-        self.root = root._replace(binds=binds + root.binds, stub_links=tuple(self._linked_directories))
+        self.root = root._replace(binds=binds + root.binds, stub_links=tuple(links.values()))
         if root.system_bind_count:
             key = *root.system_key, *(os.stat(copy.root).st_ino for copy in self.copies)
             self.root = self.root._replace(system_bind_count=len(binds) + root.system_bind_count, system_key=key)
