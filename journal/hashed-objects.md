@@ -33,7 +33,7 @@ Only `BlobChecker` knows that a blob is one object. Packs of small blobs would c
 ## The cluster's own objects
 
 - A submission has each object of another job hashed by workers, or by a store if it knows none. Doing that in the client would send a reused night through one machine.
-- The commit of a reused result does not hash it again, and an append only looks for an object that its own job names. Neither adds a reference that was never checked.
+- The commit of a reused result does not hash it again. Nor does an append, if a store has just hashed that object for the same job's previous one.
 - `restore` [rewrites the object under its name](bugs/restored-object-is-lost-with-earlier-job.md).
 
 ## Measurements

@@ -6,7 +6,8 @@
 
 **Fix.** `StallMonitor` gives up a read after 20 s without a byte, and the execution ends as `SOURCE_UNAVAILABLE`, which uses no retry and which `status` quotes.
 The blocked thread is left behind, outside the worker's shared pool, and writes nothing when it returns. A job has at most 64 of those for each worker.
-If it does return a byte, the job's timeout becomes twice that delay, so a file on tape gets through at the next try.
+If it does return a byte, the next read of those files gets twice that delay, so a file on tape gets through.
+At first the whole job got that timeout. A second check showed that one long outage then hid the next for twice as long.
 
 A timeout alone was not enough, by the scheduling rules: a job of higher priority would take each freed slot again, and the scheduler rested the whole worker after such an error.
 The worker is no longer rested. It serves that job last for 60 s instead.

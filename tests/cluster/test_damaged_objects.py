@@ -148,7 +148,6 @@ def append_reader(client, directory, task_id, label):
     client.submit(write_job_file(directory / "append.jsonl", [task]), append="job")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an append only looks for an object that its job names")
 def test_append_replaces_a_damaged_object_of_its_own_job(cluster, view, tmp_path):
     with Client(cluster.directory) as client:
         client.submit(write_job_file(tmp_path / "first.jsonl", []), job_id="job", open=True)

@@ -91,3 +91,26 @@ def test_follower_of_a_failed_group_writes_files_only_with_a_ledger(
     assert s3_server.list_keys(s3_bucket) == []
     run_forerun(*follow, "--output-dir", f"s3://{s3_bucket}", "--ledger", tmp_path / "ledger", expected_status=1)
     assert s3_server.list_keys(s3_bucket) == ["align/output"]
+
+
+def test_backup_replaces_objects_that_the_server_cannot_serve(
+    start_cluster, s3_proxy, s3_server, s3_bucket, tmp_path, monkeypatch
+):
+    def match_faults(request):
+        if request.method == "POST" and request.key in faults:
+            faults[request.key].remove()
+        return original_match_faults(request)
+
+    with Client(start_cluster(workers=2, schedulers=1).directory) as client:
+        run_job(client, tmp_path, "job", "a")
+        client.backup(url := f"s3://{s3_bucket}")
+        keys = ["checks", get_blob_path(client._get_job("job").manifest_digest)]
+        faults, original_match_faults = (
+            {key: s3_proxy.add_fault("throttle", "GET", key) for key in keys},
+            s3_proxy.match_faults,
+        )
+        monkeypatch.setattr(s3_proxy, "match_faults", match_faults)
+        for module in "s3.prefix", "sink.backup_checks":
+            monkeypatch.setattr(f"forerun.{module}.UNREADABLE_TIMEOUT_S", 0.01)
+        assert client.backup(url).copied_blob_count == 1
+        assert all(fault.removed.is_set() for fault in faults.values())

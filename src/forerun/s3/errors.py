@@ -21,8 +21,8 @@ class S3Error(ForerunError):
 
     @property
     def is_signature_refused(self) -> bool:
-        """Whether the request may succeed with other credentials."""
-        return self.status == HTTPStatus.FORBIDDEN or self.code in ("ExpiredToken", "InvalidToken")
+        """Whether the request may succeed with other credentials, or at another endpoint."""
+        return self.status == HTTPStatus.FORBIDDEN or self.code in ("ExpiredToken", "InvalidToken", "NoSuchBucket")
 
 
 class TransientS3Error(S3Error, ClusterUnavailableError):

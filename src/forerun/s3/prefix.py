@@ -26,13 +26,13 @@ from forerun.s3.transfer import download_range
 T = TypeVar("T")
 
 OUTAGE_TIMEOUT_S = 300.0
+UNREADABLE_TIMEOUT_S = 10.0  # An object that is found but not served for this long is written again.
 PART_BYTES = 16 << 20
 CONCURRENT_REQUESTS = 16
 
 _MAX_RETRY_DELAY_S = 5.0
 _MAX_DAMAGED_READS = 3  # The network may have caused the damage.
 _MAX_DAMAGED_WRITES = 3
-_UNREADABLE_TIMEOUT_S = 10.0  # An object that is found but not served for this long is written again.
 _CANCELLED_COPY_TIMEOUT_S = 10.0  # After the failure of another file, a copy has this long to finish its check.
 _CONCURRENT_PARTS = 3  # Of one file.
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
@@ -94,13 +94,14 @@ class S3Prefix:
     async def has_file(self, path: str, digest: bytes, size: int | None = None) -> bool:
         """Hash the object at path, and return whether it has digest. size saves requests."""
         await self._check_key(path)
-        while await self._has_digest(path, digest, size, _UNREADABLE_TIMEOUT_S):
+        while await self._has_digest(path, digest, size, UNREADABLE_TIMEOUT_S):
             if not await self._abort_earlier_uploads(path):  # One of them may have been completed since the read.
                 return True
         return False
 
-    async def has_content(self, info: ObjectInfo, digest: bytes, timeout_s: float = _UNREADABLE_TIMEOUT_S) -> bool:
+    async def has_content(self, info: ObjectInfo, digest: bytes, timeout_s: float | None = None) -> bool:
         """Hash an object once. Return False if it has changed since info, or is not served for timeout_s."""
+        timeout_s = UNREADABLE_TIMEOUT_S if timeout_s is None else timeout_s
         try:
             return await self.read_file(info, None, timeout_s) == digest
         except (ObjectNotFoundError, PreconditionFailedError):

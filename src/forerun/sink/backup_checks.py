@@ -10,7 +10,8 @@ from msgspec import Struct
 from forerun.concurrency import run_for_each, run_until_all
 from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
-from forerun.s3.prefix import CONCURRENT_REQUESTS, S3Prefix
+from forerun.s3.errors import TransientS3Error
+from forerun.s3.prefix import CONCURRENT_REQUESTS, UNREADABLE_TIMEOUT_S, S3Prefix
 from forerun.sink.backup_archive import (
     BackupArchive,
     DamagedBackupError,
@@ -54,9 +55,10 @@ class BlobChecker:
 
     async def load_record(self) -> None:
         """Without a readable record, every blob counts as never hashed."""
-        if await self._prefix.download_file(_RECORD_PATH, buffer := io.BytesIO()):
-            with suppress(InvalidInputError):
-                self._record = _RECORD_FORMAT.decode(buffer.getvalue())
+        if info := await self._prefix.find_file(_RECORD_PATH):
+            with suppress(InvalidInputError, TransientS3Error):
+                digest = await self._prefix.read_file(info, buffer := io.BytesIO(), UNREADABLE_TIMEOUT_S)
+                self._record = _RECORD_FORMAT.decode(buffer.getvalue()) if digest.hex() == info.sha256 else self._record
 
     def mark_intact(self, digest: bytes) -> None:
         self._intact_digests.add(digest)

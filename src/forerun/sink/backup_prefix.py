@@ -11,7 +11,7 @@ from typing import BinaryIO
 from forerun.blocking import run_blocking
 from forerun.concurrency import run_for_each
 from forerun.errors import InvalidInputError
-from forerun.s3.errors import PreconditionFailedError
+from forerun.s3.errors import PreconditionFailedError, TransientS3Error
 from forerun.s3.prefix import CONCURRENT_REQUESTS, S3Prefix
 from forerun.sink.backup_archive import (
     BackupArchive,
@@ -38,6 +38,7 @@ class BackupPrefix(BackupArchive):
         self._prefix = prefix
         self._sink = sink
         self._checker = BlobChecker(prefix, self)
+        self._is_writing = False
 
     @asynccontextmanager
     async def open_for_writing(self) -> AsyncIterator[None]:
@@ -46,6 +47,7 @@ class BackupPrefix(BackupArchive):
             raise InvalidInputError(f"{self.name} is neither empty nor a backup")
         await self._prefix.find_earlier_uploads()
         await self._checker.load_record()
+        self._is_writing = True
         yield
 
     async def list_numbers(self) -> list[int]:
@@ -119,8 +121,12 @@ class BackupPrefix(BackupArchive):
             await run_blocking(directory.cleanup)
 
     async def _read_index_file(self, path: str) -> bytes:
-        if not await self._prefix.download_file(path, buffer := io.BytesIO()):
-            raise DamagedBackupError(f"{self.name}{path} is missing")
+        try:
+            if not await self._prefix.download_file(path, buffer := io.BytesIO()):
+                raise DamagedBackupError(f"{self.name}{path} is missing")
+        except TransientS3Error as error:
+            await self._prefix.check_access()  # Unless the whole server is down, only this index is lost.
+            raise DamagedBackupError(str(error)) from None
         return buffer.getvalue()
 
     async def _write_index_file(self, path: str, data: bytes) -> None:
@@ -142,6 +148,8 @@ class BackupPrefix(BackupArchive):
         return sizes
 
     async def _download_blob(self, digest: bytes, file: BinaryIO) -> None:
+        if self._is_writing and await self.select_damaged([digest]):  # A backup replaces a blob that is not served.
+            raise self._create_damage_error(digest)
         info = await self._prefix.find_file(get_blob_path(digest))
         if info is None or not await self._prefix.read_checked_file(info, digest, file):
             raise self._create_damage_error(digest)

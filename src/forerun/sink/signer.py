@@ -4,7 +4,7 @@ from typing import Any
 
 from msgspec import Struct
 
-from forerun.s3.errors import S3Error
+from forerun.s3.errors import S3Error, TransientS3Error
 from forerun.sink.pool import StoreLink, StorePool
 
 
@@ -23,8 +23,11 @@ class RequestSigner:
 
     def record_failure(self, error: S3Error) -> bool:
         """Return whether the server has refused the signature, and another store's may still be accepted."""
-        if self._link is None or not error.is_signature_refused:
+        if self._link is None:
             return False
-        self._pool.demote_link(self._link)
+        if error.is_signature_refused or isinstance(error, TransientS3Error):  # Only its endpoint may be wrong.
+            self._pool.demote_link(self._link)
+        if not error.is_signature_refused:
+            return False
         self._refusal_count += 1
         return self._refusal_count < len(self._pool.links)

@@ -54,8 +54,13 @@ async def test_hung_read_is_named_and_writes_nothing_later(reader, files, tmp_pa
     finally:
         has_returned.set()
     assert caught.value.kind is ErrorKind.SOURCE_UNAVAILABLE
-    await wait_until(lambda: reader._monitors.get(1)._timeout_s > 1)  # A source that is that slow now gets through.
+    await wait_until(lambda: (monitor := reader._monitors.get(1))._late_responses_s and not monitor._abandoned)
     assert not list(directory.iterdir())
+
+    # Only that file gets more time, so that the next outage is noticed as soon.
+    with pytest.raises(ExecutionError, match="no response for 0 s"):
+        await reader._monitors.get(1).run_read("other", lambda _: asyncio.sleep(0.5))
+    await reader._monitors.get(1).run_read(files[0].file.shared_path, lambda _: asyncio.sleep(0.2))
 
 
 def test_job_with_a_stalled_source_yields_to_a_lower_priority():

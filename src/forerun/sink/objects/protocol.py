@@ -73,7 +73,7 @@ class CheckObject(Struct, tag=True):
 class ShareObjects(Struct, tag=True):
     """Like FindObjects, for those that a submission may name if no job has been deleted since before this request.
 
-    Each is hashed first, unless it is in checked_names or the job with job_key names it already.
+    Each is hashed first, unless it is in checked_names, or the job with job_key names it and has just had it hashed.
     """
 
     digests: DigestBatch

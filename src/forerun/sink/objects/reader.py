@@ -16,7 +16,7 @@ from forerun.blocking import read_chunks as read_file_chunks
 from forerun.concurrency import call_concurrently, split_batches
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.rpc import InternalError
-from forerun.s3.errors import ObjectNotFoundError, PreconditionFailedError, S3Error
+from forerun.s3.errors import ObjectNotFoundError, PreconditionFailedError, S3Error, TransientS3Error
 from forerun.s3.locations import PresignedRequest
 from forerun.s3.transfer import save_objects
 from forerun.sink.objects.chunks import read_chunks
@@ -61,9 +61,9 @@ class ObjectReader:
 
         def record_failure(error: S3Error) -> bool:
             nonlocal refusal_count
-            if error.is_signature_refused:
+            if error.is_signature_refused or isinstance(error, TransientS3Error):  # Only its endpoint may be wrong.
                 self._client.demote_source(signer)
-                refusal_count += 1
+            refusal_count += error.is_signature_refused
             return error.is_signature_refused and refusal_count < len(self._list_stores())
 
         with _translate_errors(digest):

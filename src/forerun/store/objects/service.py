@@ -1,6 +1,7 @@
 """Serves the requests for objects. A store without a bucket finds none, and refuses to write any."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -23,7 +24,7 @@ from forerun.sink.pool import StorePool
 from forerun.store import tables
 from forerun.store.catalog import Catalog
 from forerun.store.holds import HeldKeys
-from forerun.store.maintenance.retries import REPAIR_INTERVAL_S
+from forerun.store.maintenance.retries import DUTY_CYCLE, REPAIR_INTERVAL_S
 from forerun.store.objects.bucket import Bucket
 from forerun.store.objects.garbage import GarbageSelector
 from forerun.store.objects.index import ObjectIndex
@@ -83,6 +84,7 @@ class ObjectService:
         self._readers = ReaderTable()
         self._write_limit = asyncio.Semaphore(_CONCURRENT_WRITES)
         self._recent_names: LruCache[bytes, str] = LruCache(_MAX_RECENT_NAMES)
+        self._next_check_times: LruCache[str, float] = LruCache(_MAX_RECENT_NAMES)  # Of objects that appends repeat.
         self._held_uploads = HeldKeys()  # By the owner of an upload.
 
     def close(self) -> None:
@@ -216,9 +218,15 @@ class ObjectService:
         own_names = {each.name for objects in found.values() for each in objects if each.job_key == request.job_key}
 
         async def is_usable(name: str) -> bool:
-            if name in own_names:  # Otherwise each append of a night would read its reference genome.
+            if name in checked_names:
+                return True
+            # Otherwise each append of a burst would read the job's reference genome.
+            if name in own_names and time.monotonic() < (self._next_check_times.get(name) or 0):
                 return await self._bucket.has_object(name)
-            return name in checked_names or await self._is_intact(name, request.can_upload)
+            started_at = time.monotonic()
+            if (is_intact := await self._is_intact(name, request.can_upload)) and name in own_names:
+                self._next_check_times[name] = started_at + (time.monotonic() - started_at) / DUTY_CYCLE
+            return is_intact
 
         async def share_object(digest: bytes) -> None:
             candidates = dict.fromkeys(each.name for each in found[digest] if each.job_key in job_keys)

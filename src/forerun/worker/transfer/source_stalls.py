@@ -43,7 +43,7 @@ class StallMonitor:
     """Runs the reads of one job."""
 
     def __init__(self) -> None:
-        self._timeout_s = OUTAGE_TIMEOUT_S
+        self._late_responses_s: dict[str, float] = {}  # By the first path of a read, until it succeeds.
         self._abandoned = BackgroundTasks()
 
     def close(self) -> None:
@@ -64,17 +64,21 @@ class StallMonitor:
             task.cancel()
 
         task = asyncio.create_task(read_when_admitted())
-        await wait_for_completion(asyncio.create_task(self._watch_read(read, task)), stop_read)
+        await wait_for_completion(asyncio.create_task(self._watch_read(path, read, task)), stop_read)
+        self._late_responses_s.pop(path, None)
 
-    async def _watch_read(self, read: SourceRead, task: asyncio.Task[None]) -> None:
+    async def _watch_read(self, path: str, read: SourceRead, task: asyncio.Task[None]) -> None:
+        timeout_s = max(OUTAGE_TIMEOUT_S, 2 * self._late_responses_s.get(path, 0))
+
         def adapt_timeout(_: object) -> None:
             """A source that is merely slow, such as a file on tape, must get through the next time."""
-            self._timeout_s = max(self._timeout_s, 2 * read.late_response_s)
+            if read.late_response_s:
+                self._late_responses_s[path] = read.late_response_s
 
-        while (remaining_s := read.progressed_at + self._timeout_s - time.monotonic()) > 0:
+        while (remaining_s := read.progressed_at + timeout_s - time.monotonic()) > 0:
             if (await asyncio.wait([task], timeout=remaining_s))[0]:
                 return None if task.cancelled() and read.is_stopped else task.result()
         read.is_stopped = True
         self._abandoned.add_task(task).add_done_callback(adapt_timeout)
-        problem = read.problem or f"no response for {self._timeout_s:.0f} s"
+        problem = read.problem or f"no response for {timeout_s:.0f} s"
         raise ExecutionError(ErrorKind.SOURCE_UNAVAILABLE, f"{read.path!r} is unavailable: {problem}")
