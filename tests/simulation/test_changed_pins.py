@@ -15,6 +15,7 @@ from tests.simulation.scenarios import (
 )
 from tests.simulation.test_reuse import list_executed, run_first_night, run_next_night
 from tests.simulation.trees import MISSING_VERSION
+from tests.simulation.turnover import drain_workers
 
 
 def fail_after_one_reused_commit(**trim_fields):
@@ -101,3 +102,19 @@ def test_reused_task_does_not_wait_for_the_missing_mount_of_another():
         worker.executor.trees.mount_version = MISSING_VERSION
 
     cluster.run_until(lambda: job["other"].committed_attempt, timeout_s=40)
+
+
+@pytest.mark.xfail(reason="only workers keep copies of a job's trees", strict=True)
+def test_open_job_outlives_the_last_worker_with_its_trees():
+    cluster = start_cluster(tick_interval_s=0.26)
+    job = cluster.submit_job([make_command(name, [], Program()) for name in ("s1", "s2")], append_starts=[1])
+    cluster.run_until(lambda: job["s1"].committed_attempt)
+    drain_workers(cluster, earlier_workers := cluster.list_workers(), timeout_s=10)
+    cluster.run_until(lambda: not any(worker.is_alive for worker in earlier_workers))
+    for worker in cluster.list_workers():
+        worker.executor.trees.system_version = b"v2"
+
+    cluster.sink.append_tasks(job)
+    cluster.sink.close_job(job)
+
+    finish_job(cluster, job)

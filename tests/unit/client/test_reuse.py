@@ -237,3 +237,9 @@ def test_each_task_gets_its_own_output_in_any_partition_layout(layout):
     expected = [[outputs[name] for name in names if name in outputs] for names in layout.split()]
     rows = [map(CandidateTable(plan).decode_result, range(len(plan.has_short_output))) for plan in plans]
     assert [[result.output for result in results] for results in rows] == expected
+
+
+def test_result_of_another_release_has_that_reason_whatever_else_differs(find_reasons):
+    """That release may have described equal files in another way."""
+    record = replace(RECORD, sandbox_version=RECORD.sandbox_version - 1)
+    assert find_reasons({"files": {"r": "other"}}, record=record) == {"sandbox": {"call", "count"}}

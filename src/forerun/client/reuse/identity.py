@@ -16,7 +16,7 @@ from forerun.client.reuse.sources import SourceJob
 from forerun.client.reuse.trees import TreeComparison
 from forerun.job.arrays import Array, RaggedArray
 from forerun.job.compile.strings import StringColumn
-from forerun.job.format.spec import CommandSpec, JobSettings, TaskSpec, decode_spec, get_task_settings
+from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec, JobSettings, TaskSpec, decode_spec, get_task_settings
 from forerun.outputs import SKIPPED_DIGEST
 
 # Any other field of a spec or of the settings, a future one too, counts as Reason.DEFINITION.
@@ -110,6 +110,10 @@ def compare_jobs(job: JobGraph, source: SourceJob, trees: TreeComparison) -> Com
     commands = tasks[job.is_command[tasks]]
     if len(commands := commands[source.digests[rows[commands]] != np.void(SKIPPED_DIGEST)]):  # A skip sees no tree.
         add_reason(commands, trees.compare_results(job, commands, source, rows[commands]))
+    # Another release may describe an equal definition in another way.
+    is_outdated = np.array([bool(each and each.sandbox_version != SANDBOX_VERSION) for each in source.templates])
+    tasks = np.flatnonzero((rows >= 0) & (reasons != Reason.NEW_TASK) & (reasons != Reason.NONE))
+    reasons[tasks[is_outdated[source.template_indices[rows[tasks]]]]] = Reason.SANDBOX
     return Comparison(rows, reasons, earlier_keys)
 
 
