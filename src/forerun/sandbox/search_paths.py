@@ -62,6 +62,7 @@ class SearchPathWatcher:
         self._deferred_directories = set(launch.script_directories)
         self._listed_links: set[str] = set()
         for path, _, _ in launch.stub_links:
+            os.makedirs(os.path.dirname(path), exist_ok=True)
             os.symlink(f"{path}-missing", path)
             os.utime(path, (0, 0), follow_symlinks=False)
 

@@ -133,7 +133,7 @@ def test_hidden_archive_of_modules_is_not_passed_over(worker, tmp_path):
     write_file(path := tmp_path / "lib/site.jar")
     options = {"environment": {"CLASSPATH": str(path)}}
     assert f"add '{path}'" in str(worker.get_error('test -e "$CLASSPATH" || touch out', **options))
-    assert worker.read_stdout("echo unused", **options) == "unused\n"
+    assert worker.read_stdout("ls -lA /dev/shm > /dev/null; echo unused", **options) == "unused\n"
 
 
 def test_silent_host_is_asked_once_and_uses_none_of_the_timeout(harness, worker, monkeypatch):

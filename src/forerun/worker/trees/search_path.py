@@ -35,7 +35,8 @@ from forerun.worker.trees.layout import RootView
 from forerun.worker.trees.search_listings import FILE_LISTING, Listing
 
 _TREE_NAME = "PATH"  # In the cache. No mount has a relative path.
-_STUB_LINK_PREFIX = "/dev/shm/.forerun-stub-"  # That filesystem is private, and keeps access times.
+# That filesystem is private, and keeps access times. `ls -l` would set those of links at its top level.
+_STUB_LINK_PREFIX = "/dev/shm/.forerun-stubs/"
 _PROGRAM_CONTENT = b"#!/bin/sh\n"
 _DIRECTORY_MODE, _PROGRAM_MODE, _LINK_MODE = stat.S_IFDIR | 0o755, stat.S_IFREG | 0o111, stat.S_IFLNK | 0o777
 # A search of these lists the directory itself. There, a file that it cannot find is no link, which `find` would skip.
