@@ -16,3 +16,13 @@ def test_staged_file_and_added_executable_bit_are_differences(client, tmp_path):
     (staging / "s2.vcf").touch()
     (directory / "s1/call/output").chmod(0o755)
     assert verify_ledger(ledger, directory).difference_counts == {"extra file": 1, "altered file": 1}
+
+
+def test_object_that_the_listing_hides_is_verified(client, s3_bucket, tmp_path):
+    path, url = (
+        write_job_file(tmp_path / "job.jsonl", [{"id": "panel.versions", "synthetic": {}}]),
+        f"s3://{s3_bucket}/out",
+    )
+    job_id = client.wait(client.submit(path), timeout_s=TIMEOUT_S).job_id
+    client.export_results(job_id, ledger=tmp_path / "ledger", output_directory=url)
+    assert (verification := verify_ledger(tmp_path / "ledger", url)).passed and verification.file_count == 1

@@ -251,7 +251,7 @@ class S3Client:
 
         try:
             await run_for_each(copy_range, range(len(ranges)), _COPY_CONCURRENCY)
-            await self.complete_upload(destination, upload_id, etags, if_absent=True)
+            await self.complete_upload(destination, upload_id, etags, "")
         except BaseException:
             await self.abort_upload(destination, upload_id)
             raise
@@ -270,16 +270,18 @@ class S3Client:
         return await self._put_data(location, data, {}, _describe_part(upload_id, index))
 
     async def complete_upload(
-        self, location: S3Location, upload_id: str, etags: Sequence[str], if_absent: bool = False
+        self, location: S3Location, upload_id: str, etags: Sequence[str], replaced_etag: str | None = None
     ) -> None:
+        """Raises PreconditionFailedError unless the object has replaced_etag, which is "" for an absent one."""
         parts = {"Parts": [{"PartNumber": number, "ETag": etag} for number, etag in enumerate(etags, start=1)]}
         parameters = {"Key": location.key, "UploadId": upload_id, "MultipartUpload": parts}
-        parameters |= {"IfNoneMatch": "*"} if if_absent else {}
+        if replaced_etag is not None:
+            parameters |= {"IfMatch": replaced_etag} if replaced_etag else {"IfNoneMatch": "*"}
         await self._call("write", location, "complete_multipart_upload", itemgetter("ETag"), **parameters)
 
-    async def abort_upload(self, location: S3Location, upload_id: str) -> None:
+    async def abort_upload(self, location: S3Location, upload_id: str, ignored_type: type[S3Error] = S3Error) -> None:
         """Free the parts if the server answers."""
-        with suppress(S3Error):
+        with suppress(ignored_type):
             await self._call("write", location, "abort_multipart_upload", bool, Key=location.key, UploadId=upload_id)
 
     async def delete_object(self, location: S3Location, etag: str) -> None:

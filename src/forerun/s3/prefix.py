@@ -43,7 +43,7 @@ class S3Prefix:
     """Paths are relative to the prefix. Only check_access fails at once; other methods outlast OUTAGE_TIMEOUT_S.
 
     A write returns once the object has been read back with its digest, which is also in its metadata. No request can
-    replace a later write: it either requires an absent key, or belongs to a multipart upload that has ended by then.
+    replace a later write: it needs an absent key, or one ETag and a multipart upload that has not ended.
     """
 
     def __init__(self, location: S3Location) -> None:
@@ -95,7 +95,8 @@ class S3Prefix:
         """Hash the object at path, and return whether it has digest. size saves requests."""
         await self._check_key(path)
         while await self._has_digest(path, digest, size, UNREADABLE_TIMEOUT_S):
-            if not await self._abort_earlier_uploads(path):  # One of them may have been completed since the read.
+            # They may expect this very object. One of them may also have been completed since the read.
+            if not await self._abort_earlier_uploads(path, PermanentS3Error):
                 return True
         return False
 
@@ -231,15 +232,16 @@ class S3Prefix:
                 if if_absent or error.status != HTTPStatus.NOT_IMPLEMENTED:  # The server lacks conditional writes.
                     raise
         for _ in range(_MAX_DAMAGED_WRITES):
-            with suppress(ObjectNotFoundError):  # An upload ends when a lost try, or another writer, completes it.
-                await self._upload_parts(location, file, size, digest)
+            with suppress(ObjectNotFoundError, PreconditionFailedError):  # A lost try, or another writer, was first.
+                await self._upload_parts(path, file, size, digest)
             if await self._confirm_write(path, digest, size):
                 return
         if (info := await self.find_file(path)) and info.sha256 == digest.hex():
             await self._delete_object(info)
         raise TransientS3Error(f"cannot write {location}: {_MAX_DAMAGED_WRITES} uploads were not read back intact")
 
-    async def _upload_parts(self, location: S3Location, file: BinaryIO, size: int, digest: bytes) -> None:
+    async def _upload_parts(self, path: str, file: BinaryIO, size: int, digest: bytes) -> None:
+        location = self.location.join(path)
         hasher, part_bytes = hashlib.sha256(), max(PART_BYTES, -(-size // MAX_PART_COUNT))
         etags = [""] * max(-(-size // part_bytes), 1)
         indices, read_lock = iter(range(len(etags))), asyncio.Lock()
@@ -259,7 +261,13 @@ class S3Prefix:
         try:
             await run_until_all(*(send_parts() for _ in range(_CONCURRENT_PARTS)))
             _check_source(location, hasher.digest(), digest)
-            await _retry(partial(self._client.complete_upload, location, upload_id, etags))
+            complete = partial(self._client.complete_upload, location, upload_id, etags)
+            try:  # After a kill, no request ends the upload, so only this condition fences a late completion.
+                await _retry(partial(complete, info.etag if (info := await self.find_file(path)) else ""))
+            except PermanentS3Error as error:
+                if error.status != HTTPStatus.NOT_IMPLEMENTED:
+                    raise
+                await _retry(complete)
         except BaseException:
             await self._client.abort_upload(location, upload_id)
             raise
@@ -302,11 +310,11 @@ class S3Prefix:
         with suppress(S3Error):
             await self._client.delete_object(S3Location(self.location.bucket, info.key), info.etag)
 
-    async def _abort_earlier_uploads(self, path: str) -> bool:
+    async def _abort_earlier_uploads(self, path: str, ignored_type: type[S3Error] = S3Error) -> bool:
         """Return whether path had any."""
         location = self.location.join(path)
         for upload_id in (upload_ids := self._earlier_uploads.pop(location.key, ())):
-            await self._client.abort_upload(location, upload_id)
+            await _retry(partial(self._client.abort_upload, location, upload_id, ignored_type))
         return bool(upload_ids)
 
 

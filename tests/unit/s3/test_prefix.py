@@ -4,6 +4,7 @@ import asyncio
 import os
 from datetime import UTC, datetime, timedelta
 from hashlib import sha256
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -88,6 +89,26 @@ def test_late_write_replaces_no_later_one(prefix, s3_proxy, s3_server, s3_bucket
     assert s3_server.read_object(s3_bucket, "out/file") == content
 
 
+@pytest.mark.parametrize("has_object", [False, True])
+def test_late_completion_of_a_killed_writer_replaces_nothing(
+    prefix, s3_proxy, s3_server, s3_bucket, tmp_path, monkeypatch, has_object
+):
+    """Nobody may abort its upload."""
+    if has_object:
+        run(prefix.write_bytes("file", b"first"))
+    (tmp_path / "file").write_bytes(b"killed")
+    with monkeypatch.context() as patch:
+        patch.setattr("forerun.s3.prefix.OUTAGE_TIMEOUT_S", 0)
+        patch.setattr(S3Client, "abort_upload", AsyncMock())
+        fault = s3_proxy.add_fault("late_upload", "POST", skip=1)
+        with pytest.raises(TransientS3Error):
+            run(prefix.upload_file("file", tmp_path / "file", sha256(b"killed").digest(), is_mutable=True))
+    fault.remove()
+    run(prefix.write_bytes("file", b"later"))
+    assert set(s3_proxy.deliver_late_uploads()) == {412}
+    assert s3_server.read_object(s3_bucket, "out/file") == b"later"
+
+
 def test_write_that_the_server_drops_is_repeated(prefix, s3_proxy, s3_server, s3_bucket):
     faults = [s3_proxy.add_fault("empty_200", "PUT", count=1), s3_proxy.add_fault("empty_200", "POST", count=1, skip=1)]
     run(prefix.write_bytes("file", b"content"))
@@ -167,3 +188,19 @@ def test_unforeseen_exception_does_not_end_the_maintenance():
     with (errors := ErrorLog()).record_errors():
         raise RuntimeError("unforeseen")
     assert "unforeseen" in errors.last_error
+
+
+@pytest.mark.parametrize("setting", ["", "encryption", "versioning"])
+def test_every_kind_of_object_can_be_replaced(prefix, s3_server, s3_bucket, setting):
+    if setting == "encryption":
+        rules = {"Rules": [{"ApplyServerSideEncryptionByDefault": {"SSEAlgorithm": "AES256"}}]}
+        s3_server.client.put_bucket_encryption(Bucket=s3_bucket, ServerSideEncryptionConfiguration=rules)
+    elif setting == "versioning":
+        s3_server.client.put_bucket_versioning(Bucket=s3_bucket, VersioningConfiguration={"Status": "Enabled"})
+    parts = write_parts(s3_server, s3_bucket, [os.urandom(MIN_PART_BYTES), os.urandom(9 << 20)])
+    for path, sources in ("copied", parts[1:]), ("joined", parts), ("new", []):
+        if sources:
+            run(S3Client(None).copy_object(sources, prefix.location.join(path)))
+        for content in b"first", b"second", b"third":
+            run(prefix.write_bytes(path, content))
+            assert s3_server.read_object(s3_bucket, f"out/{path}") == content

@@ -41,6 +41,22 @@ async def test_read_continues_after_an_outage_of_the_filesystem(reader, files, m
     assert await reader.hash_files(1, files) == [sha256(CONTENT).digest()]
 
 
+@pytest.mark.parametrize(
+    ("is_up", "expected_kind"), [(True, ErrorKind.BAD_IN_PLACE_FILE), (False, ErrorKind.SOURCE_UNAVAILABLE)]
+)
+@run_async
+async def test_persistent_io_error_uses_a_retry_only_if_the_filesystem_answers(
+    reader, files, monkeypatch, is_up, expected_kind
+):
+    monkeypatch.setattr(source_stalls, "OUTAGE_TIMEOUT_S", 2.0)
+    monkeypatch.setattr(in_place, "raise_if_cancelled", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+    if not is_up:
+        monkeypatch.setattr(in_place.os, "statvfs", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+    with pytest.raises(ExecutionError, match="Input/output error") as caught:
+        await reader.hash_files(1, files)
+    assert caught.value.kind is expected_kind
+
+
 @run_async
 async def test_hung_read_is_named_and_writes_nothing_later(reader, files, tmp_path, monkeypatch):
     monkeypatch.setattr(source_stalls, "OUTAGE_TIMEOUT_S", 0.1)

@@ -53,6 +53,13 @@ async def _inspect_prefix(location: S3Location, ledger_url: str, expected_files:
     objects = await prefix.list_files()
     if is_url(ledger_url):
         objects.pop(str(parse_location(ledger_url).normalize()).removeprefix(str(prefix.location.normalize())), None)
+
+    async def find_unlisted_object(path: str) -> None:
+        if not path.endswith("/") and (info := await prefix.find_file(path)):
+            objects[path] = info
+
+    # SeaweedFS omits some directories from its listings.
+    await run_for_each(find_unlisted_object, expected_files.keys() - objects.keys(), CONCURRENT_REQUESTS)
     findings = dict.fromkeys(filter(None, objects), "")
 
     async def hash_object(path: str) -> None:

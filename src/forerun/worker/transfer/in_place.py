@@ -22,6 +22,10 @@ _PATH_ERRORS = FileNotFoundError, IsADirectoryError, NotADirectoryError, Permiss
 _PATH_ERRNOS = errno.ELOOP, errno.ENAMETOOLONG, errno.ENXIO
 
 
+class UnreadableFileError(ExecutionError):
+    """A read has failed although the filesystem answers. If that persists, the file has a bad block."""
+
+
 def read_in_place_file(
     file: ExternalFile, version: str | None, private_paths: list[Path], offset: int = 0
 ) -> Iterator[bytes]:
@@ -84,9 +88,20 @@ def _read_chunks(file: ExternalFile, path: Path, version: str | None, offset: in
             check_status(os.fstat(source.fileno()), size)
     except OSError as error:
         reason = f"cannot read in-place file {file.shared_path!r}: {error.strerror}"
+        if error.errno == errno.EIO and _is_filesystem_up(path):
+            raise UnreadableFileError(ErrorKind.BAD_IN_PLACE_FILE, reason) from error
         is_definite = isinstance(error, _PATH_ERRORS) or error.errno in _PATH_ERRNOS
         kind = ErrorKind.BAD_IN_PLACE_FILE if is_definite else ErrorKind.INPUT_UNAVAILABLE
         raise ExecutionError(kind, reason) from error
+
+
+def _is_filesystem_up(path: Path) -> bool:
+    """A network filesystem asks its server for this, whatever it has cached."""
+    try:
+        os.statvfs(path.parent)
+    except OSError:
+        return False
+    return True
 
 
 def _build_change_error(file: ExternalFile, version: str | None) -> ExecutionError:

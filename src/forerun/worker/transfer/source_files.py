@@ -24,7 +24,7 @@ from forerun.s3.transfer import download_range
 from forerun.sink.pool import StorePool
 from forerun.sink.signer import RequestSigner
 from forerun.worker.request import ExecutionError
-from forerun.worker.transfer.in_place import read_in_place_file
+from forerun.worker.transfer.in_place import UnreadableFileError, read_in_place_file
 from forerun.worker.transfer.source_stalls import SourceRead, StallMonitor
 
 _FIRST_RETRY_DELAY_S = 0.1
@@ -134,9 +134,10 @@ class SourceFileReader:
                     await wait_for_completion(future, lambda: None)
                 return await self._read_objects(job_key, objects, read, signer)
             except ExecutionError as error:
-                if error.kind is not ErrorKind.INPUT_UNAVAILABLE:
+                is_unreadable = isinstance(error, UnreadableFileError)
+                if not is_unreadable and error.kind is not ErrorKind.INPUT_UNAVAILABLE:
                     raise
-                read.record_problem(error)
+                read.record_problem(error, is_unreadable)
             except ClusterUnavailableError as error:
                 read.record_problem(error)
             delay_s = (

@@ -21,6 +21,7 @@ class SourceRead:
     def __init__(self, path: str) -> None:
         self.path = path
         self.problem = ""  # The last error since progressed_at.
+        self.is_file_unreadable = False  # Every error since then came from a filesystem that answers.
         self.progressed_at = time.monotonic()
         self.is_stopped = False
         self.late_response_s = 0.0  # How long the source took, if it sent a byte after the read was stopped.
@@ -28,7 +29,8 @@ class SourceRead:
     def start_file(self, path: str) -> None:
         self.path = path
 
-    def record_problem(self, error: Exception) -> None:
+    def record_problem(self, error: Exception, is_file_unreadable: bool = False) -> None:
+        self.is_file_unreadable = is_file_unreadable and (self.is_file_unreadable or not self.problem)
         self.problem = str(error)
 
     def record_progress(self) -> None:
@@ -80,5 +82,7 @@ class StallMonitor:
                 return None if task.cancelled() and read.is_stopped else task.result()
         read.is_stopped = True
         self._abandoned.add_task(task).add_done_callback(adapt_timeout)
+        if read.problem and read.is_file_unreadable:
+            raise ExecutionError(ErrorKind.BAD_IN_PLACE_FILE, read.problem)
         problem = read.problem or f"no response for {timeout_s:.0f} s"
         raise ExecutionError(ErrorKind.SOURCE_UNAVAILABLE, f"{read.path!r} is unavailable: {problem}")
