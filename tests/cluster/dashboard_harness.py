@@ -6,7 +6,7 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
@@ -65,7 +65,11 @@ class StubMonitor(ClusterMonitor):
     """Replaces the sink and the scheduler: 1,000 workers run a job of 2M tasks and 1M levels in two partitions."""
 
     def __init__(self):
-        with patch("forerun.client.status.monitor.SinkClient", return_value=self):
+        with (
+            patch("forerun.client.status.monitor.SinkClient", return_value=self),
+            patch("forerun.client.status.monitor.follow_renewals", Mock()),
+            patch("forerun.client.status.monitor.asyncio"),  # No event loop runs yet.
+        ):
             super().__init__(create_config({}, {"scheduler-0": "unused:1"}))
         self.status_count = 0
         self.history = b""
