@@ -14,9 +14,12 @@ The marker is now a directory in the host's `/dev/shm`, named after the device, 
 | The root of the filesystem | Workers can rarely write there. |
 | `/dev/shm` (chosen) | Local, common to all users, and never on the disk that is full. |
 
+A second check then gave each worker its own `/dev/shm`, as containers and Slurm do, and the count was wrong again. Such workers may share nothing but the free space. So a supervisor that finds the disk full also
+keeps it so for five intervals of the samples. That fails only for a supervisor that gets no CPU time for half a second and cannot see the marker.
+
 A signal without a gap was also sought for programs that no supervisor of the host follows, by reading only. `/proc/PID/io` counts a failed write like any other, inotify reports none, seccomp sees
-no results, and tracepoints need privileges. That leaves two stops for every `write`. So a disk that another program, or a worker with another `/dev/shm`, fills and frees between two samples is still missed.
+no results, and tracepoints need privileges. That leaves two stops for every `write`. So a disk that another program fills and frees between two samples is still missed.
 
-Cost: none for a check. A full disk or quota now repeats the commands of every worker on that device.
+Cost: none for a check. A full disk or quota now repeats the commands of every worker on that device, and is freed half a second later.
 
-Test: `test_disk_that_a_command_of_another_worker_has_filled_briefly_yields_no_result` in `tests/unit/executor/test_full_disk.py`, which turns sampling off.
+Tests: `test_full_disk_lasts_for_the_samples_of_workers_that_cannot_see_the_marker` and `test_disk_that_a_command_of_another_worker_has_filled_briefly_yields_no_result` in `tests/unit/executor/test_full_disk.py`, which turn sampling off.

@@ -16,6 +16,8 @@ _MIN_RESERVES = (1 << 20, 16)
 _MAX_RESERVES = (1 << 30, 1 << 14)
 _MAX_USE_PER_S = (8 << 30, 200_000)
 _MIN_SAMPLE_INTERVAL_S, _MAX_SAMPLE_INTERVAL_S = 0.001, 0.1
+# Nothing is freed for this long, so that supervisors with another /dev/shm, as in a container, sample the full disk.
+_FULL_DURATION_S = 5 * _MAX_SAMPLE_INTERVAL_S
 _UNLIMITED = 1 << 62
 
 _SHARED_MEMORY = "/dev/shm"
@@ -110,6 +112,7 @@ class DiskMonitor:
                 self.is_over_quota = disk_remaining_s >= 0
                 with suppress(OSError):  # A copy-on-write filesystem may lack the space even for this.
                     os.utime(self._marker_fd)
+                time.sleep(_FULL_DURATION_S)
             memory_remaining_s = self._memory_gauge.measure_remaining_s() if self._memory_gauge else _UNLIMITED
             if memory_remaining_s < 0:
                 self.full_directory = _SHARED_MEMORY

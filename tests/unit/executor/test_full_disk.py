@@ -108,6 +108,16 @@ def test_disk_that_a_command_of_another_worker_has_filled_briefly_yields_no_resu
 
 
 @use_small_disk
+def test_full_disk_lasts_for_the_samples_of_workers_that_cannot_see_the_marker(harness, monkeypatch):
+    """A supervisor's own clock shows how long it keeps the space, however late the test looks."""
+    patch_launcher(monkeypatch, DISABLE_SAMPLING)
+    request = create_command(f"{FILL_BLOCKS}; rm filler; touch out")
+    with pytest.raises(ExecutionError) as caught:
+        start_worker(harness).run(request)
+    assert caught.value.__cause__.command.duration_s >= 0.5
+
+
+@use_small_disk
 def test_inodes_that_another_program_has_taken_are_a_fault_of_the_worker(harness):
     worker = start_worker(harness)
     worker.run_command("touch out")
