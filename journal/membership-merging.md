@@ -32,8 +32,8 @@ Our first guess was the second option, because it looked smallest. Offline chang
   and surface at any time.
 - **`renew` and `add-user` try that step, and use the confirmed record if it fails.** They must work before the first start, and after the stores' certificates have expired. They say so.
 
-A removal of a scheduler has no version of its own, and counts with that of its record. So an offline change from a backup that lists a removal repeats it, if a scheduler of that name was added again meanwhile.
-That costs one `add-scheduler`, and avoided a new format of `membership`.
+At first a scheduler's removal had no version of its own, to avoid a new format, and counted with that of its record. We judged it harmless that an offline change from a backup then repeats the removal. A model-run check
+showed that removing and adding one name is how a scheduler moves, and that [the jobs then hang](bugs/offline-change-repeats-scheduler-removal.md).
 
 ## Offline changes
 
@@ -49,7 +49,7 @@ The first entry shows that no packet separates a machine that is off from one be
 
 ## Cost
 
-`signed-membership` has version 2, and reads version 1. A change takes one more round trip to the stores. `renew` and `add-user` now connect to the stores, and take up to about 13 s longer if no address replies, by their timeouts.
+`membership` and `signed-membership` have version 2, and read version 1. A change takes one more round trip to the stores. `renew` and `add-user` now connect to the stores, and take up to about 13 s longer if no address replies, by their timeouts.
 Peers with different records both send theirs after a handshake, instead of one. No job's path changed.
 
 ## Checks

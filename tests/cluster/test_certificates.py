@@ -12,7 +12,7 @@ from forerun import Client
 from forerun.cluster import certificates, provision
 from forerun.cluster.local import LocalCluster
 from forerun.cluster.provision import PORTS_PER_STORE, issue_certificates
-from forerun.net.tls import Role
+from forerun.net.tls import RENEWAL_POLL_INTERVAL_S, Role
 from tests.harness.cluster import ProcessCluster
 from tests.harness.network import LoopbackNetwork
 from tests.harness.support import TIMEOUT_S, run_forerun, wait_until, write_job_file
@@ -86,6 +86,10 @@ def test_running_client_loads_its_renewed_certificate(cluster, tmp_path):
     cluster.start_nodes(*cluster.stores, bootstrap=True)
     with Client(path) as client:
         wait_until(lambda: all("expired" in store.detail for store in client.get_status().stores))
+        path.unlink()
+        path.symlink_to("x" * 300)  # Its stat fails, as on a mount that is disconnected.
+        time.sleep(2 * RENEWAL_POLL_INTERVAL_S)
+        path.unlink()
         path.write_bytes(valid_content)
         wait_until(lambda: all(store.state == "ready" for store in client.get_status().stores))
 

@@ -1,6 +1,7 @@
 """Changes of membership under load and faults. run_cluster checks each history against P1 to P5."""
 
 import shutil
+import socket
 import time
 from contextlib import closing
 from functools import partial
@@ -233,7 +234,8 @@ def test_offline_move_of_a_majority_is_refused_while_it_is_cut_off(open_cluster)
         assert load_cluster_config(operator.directory).get_membership().version == 0
 
 
-def test_stores_that_ran_during_their_offline_move_set_their_writes_aside(open_cluster):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_stores_that_ran_during_their_offline_move_set_their_writes_aside(open_cluster, is_restarted):
     with open_cluster(namespaces=True, scheduler_count=1, worker_count=0) as cluster:
         operator, client = Operator(cluster), cluster.connect_client("extra")
         retry_operation(client.submit_job, "before", generate_tasks("before"))
@@ -248,12 +250,18 @@ def test_stores_that_ran_during_their_offline_move_set_their_writes_aside(open_c
         cluster.start_nodes("store-0", options=["--config", operator.directory])
         cluster.start_nodes(*processes)
         wait_until(lambda: all(cluster.count_messages(process, "ready as incarnation") for process in processes))
+        if is_restarted:  # As after saving the record, and before the stores have answered.
+            cluster.kill_nodes(*successors)
+            for name in successors:
+                shutil.copy(cluster.get_data_dir("store-0") / "membership", cluster.get_data_dir(name))
+            cluster.start_nodes(*successors)
         cluster.network.heal_partitions()
-        cluster.wait_for_exits(*successors)
+        if not is_restarted:
+            cluster.wait_for_exits(*successors)
 
         for name in successors:
-            (copy,) = cluster.get_data_dir(name).glob("set-aside/*")
-            location = f"{cluster.network.get_address(name)}:{copy}"
+            (copy,) = wait_until(lambda: list(cluster.get_data_dir(name).glob("set-aside/*")))  # noqa: B023
+            location = f"{socket.gethostname() if is_restarted else cluster.network.get_address(name)}:{copy}"
             wait_until(lambda: any(location in notice.text for notice in cluster.get_status().notices))  # noqa: B023
             assert "forked" in run_forerun("salvage", copy).stdout
 
@@ -280,15 +288,24 @@ def test_old_copy_of_the_authority_signs_nothing_without_the_stores_and_undoes_n
 def test_files_from_an_old_copy_of_the_authority_have_the_membership_of_the_stores(open_cluster, tmp_path):
     with open_cluster(scheduler_count=1, worker_count=0) as cluster:
         operator = Operator(cluster)
-        renewed, extended = (shutil.copytree(operator.directory, tmp_path / name) for name in ("renewed", "extended"))
+        renewed, extended, offline = (shutil.copytree(operator.directory, tmp_path / name) for name in "abc")
+        (renewed / "worker.json").write_bytes(b"")
         operator.run_command("add-user", "alice", "--role=reader")
         operator.run_command("revoke", "alice")
-        operator.move_store("store-0")
+        successor = operator.move_store("store-0")
         cluster.wait_for_exits("store-0")
         run_forerun("cluster", "renew", renewed)
         assert load_cluster_config(renewed, Role.STORE).stores == load_cluster_config(operator.directory).stores
         file = run_forerun("cluster", "add-user", "alice", "--role=reader", "--cluster", extended).stdout.strip()
         run_forerun("status", "--cluster", file)
+
+        wait_until(lambda: cluster.count_messages("scheduler-0", "adopted version") == 2)
+        cluster.kill_nodes("store-1", "store-2")
+        arguments = "cluster", "revoke", "client", "--offline", "--cluster", offline
+        assert "store-0 answers" in run_forerun(*arguments, expected_status=2).stderr
+        cluster.kill_nodes(successor)
+        assert "etcd/" not in run_forerun(*arguments).stdout
+        assert load_cluster_config(offline, Role.STORE).stores == load_cluster_config(operator.directory).stores
 
 
 def test_scheduler_and_earlier_file_follow_an_offline_move_of_every_store(open_cluster, tmp_path):

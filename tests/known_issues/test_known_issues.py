@@ -14,6 +14,7 @@ from tests.harness.network import find_missing_namespace_support
 
 SCRIPTS = [
     "autoscaler_starts_no_worker_beside_oversized_task",
+    "concurrent_moves_stop_a_majority",
     "idle_open_job_blocks_closed_job_with_half_empty_stores",
     "idle_worker_of_open_job_exits_while_scheduler_restarts",
     "limit_is_exceeded_while_workers_are_cut_off",

@@ -242,7 +242,7 @@ def _describe_remaining_steps(directory: Path, is_offline: bool) -> str:
     if not is_offline or _find_local_cluster(directory):
         return ""
     return (
-        f"not yet in effect: before any store starts, copy store.json and etcd/ from {directory} to every store, "
+        f"not yet in effect: before any store starts, copy store.json from {directory} to every store, "
         "and scheduler.json to every scheduler"
     )
 

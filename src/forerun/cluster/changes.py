@@ -58,8 +58,11 @@ def remove_scheduler(name: str, membership: Membership) -> Membership:
     if name not in (*(each.name for each in membership.schedulers), *membership.removed_schedulers):
         names = ", ".join(each.name for each in membership.schedulers)
         raise InvalidInputError(f"unknown scheduler {name!r}; the schedulers are {names}")
+    if membership.find_member(name) not in membership.schedulers:
+        return membership
     return replace(
         membership,
+        removal_versions=membership.removal_versions | {name: membership.version},
         schedulers=[each for each in membership.schedulers if each.name != name],
         removed_schedulers=sorted({name, *membership.removed_schedulers}),
     )
@@ -96,20 +99,20 @@ def change_membership(directory: Path, edit: Edit, is_offline: bool = False) -> 
                 asyncio.run(_save_membership(config))
             except ClusterUnavailableError as error:
                 raise ClusterUnavailableError(f"the change is not complete; repeat this command: {error}") from None
-        _write_membership(directory, definition, config)
+        write_membership_files(directory, _update_definition(directory, definition, config))
         if is_offline:  # They may know no store's new address.
             asyncio.run(exchange_membership(config))
         return config.get_membership()
 
 
 def refresh_membership(directory: Path) -> bool:
-    """Write the membership and the bucket of the stores' majority to the files. Return False if no majority answers."""
+    """Write the stores' membership and bucket to authority.json. Return False if no majority answers."""
     with lock_definition(directory) as definition:
         try:
             bucket = asyncio.run(_save_membership(config := _create_admin_config(definition), timeout_s=0))
         except ClusterUnavailableError:
             return False
-        _write_membership(directory, replace(definition, bucket=definition.bucket or bucket), config)
+        _update_definition(directory, replace(definition, bucket=definition.bucket or bucket), config)
         return True
 
 
@@ -119,7 +122,8 @@ def check_stores_stopped(directory: Path, excluded: Collection[str]) -> None:
     The kernel accepts connections for a store that is paused or overloaded, although that answers no request.
     """
     with lock_definition(directory) as definition:
-        stores = definition.stores
+        asyncio.run(exchange_membership(config := _create_admin_config(definition)))
+    stores = config.get_membership().stores
     if unknown := set(excluded).difference(names := [store.name for store in stores]):
         raise InvalidInputError(f"unknown store {min(unknown)!r}; the stores are {', '.join(names)}")
     silent = []
@@ -147,19 +151,21 @@ def _create_admin_config(definition: ClusterDefinition) -> ClusterConfig:
     return config
 
 
-def _write_membership(directory: Path, definition: ClusterDefinition, config: ClusterConfig) -> None:
+def _update_definition(directory: Path, definition: ClusterDefinition, config: ClusterConfig) -> ClusterDefinition:
     membership = config.get_membership()
     definition = replace(definition, stores=membership.stores, schedulers=membership.schedulers, pending_membership=b"")
     definition = replace(definition, signed_membership=config.credentials.tracker.signed)
     write_definition(directory, definition)
-    write_membership_files(directory, definition)
+    return definition
 
 
 async def _sign_change(definition: ClusterDefinition, config: ClusterConfig, edit: Edit, is_offline: bool) -> bytes:
     deadline = time.monotonic() + OUTAGE_TIMEOUT_S
     async with SinkClient(config) as sink:
         while True:
-            if not is_offline:
+            if is_offline:
+                await exchange_membership(config)
+            else:
                 try:
                     await _save_membership(config)
                 except ClusterUnavailableError as error:

@@ -19,6 +19,7 @@ from forerun.cluster.renewal import follow_renewals
 from forerun.config import ClusterConfig, NodeConfig, decode_json, load_cluster_config
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.machine import limit_malloc_arenas, raise_descriptor_limit
+from forerun.net.address import parse_address
 from forerun.net.membership import Membership
 from forerun.net.tls import Role
 
@@ -93,7 +94,7 @@ async def _serve_until_removal(config: ClusterConfig, node: NodeConfig) -> None:
     except asyncio.CancelledError:
         if node.role != Role.STORE or cast(asyncio.Task[None], asyncio.current_task()).cancelling():
             raise
-        await resolve_name(_MOVED_STORE_HANDLER)(config, member, node.data_dir)
+        await resolve_name(_MOVED_STORE_HANDLER)(config, parse_address(member.address)[0], node.data_dir)
 
 
 async def _serve_until_signal(config: ClusterConfig, node: NodeConfig) -> None:

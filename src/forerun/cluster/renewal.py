@@ -15,9 +15,11 @@ logger = logging.getLogger(__name__)
 
 async def follow_renewals(config: ClusterConfig) -> None:
     """Run until cancelled. Ignores a file that is missing or incomplete, or belongs to another cluster or role."""
-    while config.path and not config.path.is_fifo():  # A pipe can be read only once.
+    while config.path:
         await asyncio.sleep(RENEWAL_POLL_INTERVAL_S)
-        with suppress(InvalidInputError):
+        with suppress(InvalidInputError, OSError):
+            if await asyncio.to_thread(config.path.is_fifo):  # A pipe can be read only once.
+                return
             latest = await asyncio.to_thread(load_cluster_config, config.path, config.role)
             is_same_owner = (latest.cluster_id, latest.role) == (config.cluster_id, config.role)
             renewed = replace(latest.credentials, store_list=config.credentials.store_list)

@@ -48,12 +48,13 @@ class Membership(Struct, frozen=True):
     schedulers: list[Member]
     removed_schedulers: list[str] = []  # Tells a repeated removal from a misspelled name.
     revoked_users: dict[str, int] = {}  # By name: the certificates from before this version are revoked.
+    removal_versions: dict[str, int] = {}  # Of removed_schedulers. Format version 1 dates them with its own version.
 
     def find_member(self, name: str) -> Member | None:
         return next((member for member in self.stores + self.schedulers if member.name == name), None)
 
 
-MEMBERSHIP_FORMAT = StoredFormat("membership", 1, Membership)
+MEMBERSHIP_FORMAT = StoredFormat("membership", 2, Membership, oldest_version=1)
 # Each encoded Membership is followed by its signature. Format version 1 has exactly one.
 SIGNED_FORMAT = StoredFormat("signed-membership", 2, tuple[bytes, ...], oldest_version=1)
 
@@ -91,9 +92,10 @@ def _split_record(signed: bytes) -> list[_SignedVersion]:
 
 
 def _list_node_changes(membership: Membership) -> dict[str, tuple[int, str]]:
-    """Return the version of each node's last change, and its address. A removal has the record's version."""
+    """Return the version of each node's last change, and its address, which is empty after a removal."""
     members = membership.stores + membership.schedulers
-    removals = dict.fromkeys(membership.removed_schedulers, (membership.version, ""))
+    versions = dict.fromkeys(membership.removed_schedulers, membership.version) | membership.removal_versions
+    removals = {name: (version, "") for name, version in versions.items()}
     return removals | {member.name: (member.version, member.address) for member in members}
 
 
@@ -120,6 +122,7 @@ def _merge_memberships(memberships: list[Membership]) -> Membership:
         select_latest([member for each in memberships for member in each.schedulers]) or memberships[0].schedulers,
         sorted({name for each in memberships for name in each.removed_schedulers}),
         dict(sorted(item for each in memberships for item in each.revoked_users.items())),
+        {name: version for name, (version, address) in latest.items() if not address},
     )
 
 

@@ -41,6 +41,7 @@ from forerun.store.metadata import Metadata
 from forerun.store.objects.bucket import Bucket, open_bucket
 from forerun.store.objects.service import ObjectService, register_refusals
 from forerun.store.ordering.service import OrderingService
+from forerun.store.recovery.moved_store import watch_for_successor
 from forerun.store.recovery.service import RecoveryService
 from forerun.store.sealing import seal_continuously
 from forerun.store.source_urls import SourceSigner
@@ -80,7 +81,11 @@ async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
         listener = Listener(node.listen_address, config.credentials, store.server.get_acceptors(), store.raw_acceptors)
         stack.callback(listener.close)
         await stack.enter_async_context(serve_metrics(node.metrics_address, config.credentials, store.get_samples))
-        await run_until_first(ordering.run_member(store.serve_requests), store.histories.observe_continuously())
+        await run_until_first(
+            ordering.run_member(store.serve_requests),
+            store.histories.observe_continuously(),
+            watch_for_successor(config, node, ordering.exchange.process_id),
+        )
 
 
 class _Store:

@@ -98,6 +98,19 @@ def test_every_order_of_every_three_changes_on_any_branches_gives_one_record_wit
         assert merge_records(merged, successor) == successor
 
 
+def test_later_change_from_an_old_copy_does_not_repeat_the_removal_of_a_scheduler():
+    def apply_edit(record, version, edit):
+        membership = edit(replace(decode_membership(record), version=version))
+        return SIGNED_FORMAT.encode((MEMBERSHIP_FORMAT.encode(membership), b"signature"))
+
+    initial = Membership(0, [], [Member("moved", "127.0.0.1:1"), Member("other", "127.0.0.1:2")])
+    record = SIGNED_FORMAT.encode((MEMBERSHIP_FORMAT.encode(initial), b"signature"))
+    backup = apply_edit(record, 1, partial(changes.remove_scheduler, "moved"))
+    current = apply_edit(backup, 2, partial(changes.add_scheduler, "moved", "127.0.0.1:3"))
+    merged = decode_membership(merge_records(current, apply_edit(backup, 3, partial(changes.revoke_user, "alice"))))
+    assert (merged.find_member("moved").address, merged.revoked_users) == ("127.0.0.1:3", {"alice": 3})
+
+
 def test_record_of_format_version_1_is_restored(network, tmp_path):
     signed = sign_record(network.authority, 1, revoked_users={"alice": 1})
     (tmp_path / "membership").write_bytes(msgpack.encode(("signed-membership", 1, SIGNED_FORMAT.decode(signed))))

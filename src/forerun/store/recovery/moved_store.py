@@ -4,14 +4,18 @@ import asyncio
 import logging
 import math
 import os
-from contextlib import closing
+import socket
+from contextlib import closing, suppress
 from pathlib import Path
+from typing import NoReturn
 
-from forerun.config import ClusterConfig
-from forerun.net.address import parse_address
-from forerun.net.membership import Member
-from forerun.sink.pool import StorePool, retry_operation
+from forerun.config import ClusterConfig, NodeConfig
+from forerun.errors import ClusterUnavailableError
+from forerun.net.rpc import RpcClient
+from forerun.net.tls import Role
+from forerun.sink.pool import OUTAGE_TIMEOUT_S, StorePool, retry_operation
 from forerun.store.ordering.files import RecordFile
+from forerun.store.ordering.protocol import GetProcessId
 from forerun.store.recovery.protocol import CheckHistory, ReportSetAsideCopy
 from forerun.store.set_aside import set_copy_aside
 
@@ -20,7 +24,21 @@ logger = logging.getLogger(__name__)
 _RETRY_INTERVAL_S = 1.0
 
 
-async def set_own_writes_aside(config: ClusterConfig, member: Member, data_dir: Path) -> None:
+async def watch_for_successor(config: ClusterConfig, node: NodeConfig, process_id: bytes) -> NoReturn:
+    """An old process that restarts with the record of its move takes the address of its successor for its own."""
+    answering_id = None
+    with closing(RpcClient(config.get_member(node.name).address, config.credentials, Role.STORE)) as client:
+        while answering_id is None:
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+            with suppress(ClusterUnavailableError):
+                answering_id = await client.call(GetProcessId(), bytes, OUTAGE_TIMEOUT_S)
+    if answering_id != process_id:
+        await set_own_writes_aside(config, socket.gethostname(), node.data_dir)
+    while True:
+        await asyncio.Event().wait()
+
+
+async def set_own_writes_aside(config: ClusterConfig, host: str, data_dir: Path) -> None:
     """Keep the writes in data_dir that the stores lack, and tell them where. Waits until a majority of them serves.
 
     A store can have such writes if it ran behind a network partition during an offline move.
@@ -35,7 +53,7 @@ async def set_own_writes_aside(config: ClusterConfig, member: Member, data_dir: 
                 path = await asyncio.to_thread(
                     set_copy_aside, data_dir, head.position, lambda target: os.link(file.path, RecordFile(target).path)
                 )
-                request = ReportSetAsideCopy(f"{parse_address(member.address)[0]}:{path.absolute()}")
+                request = ReportSetAsideCopy(f"{host}:{path.absolute()}")
                 await pool.run_on_majority(lambda link: link.call(request, None))
 
         logger.info("asking the stores whether they have every write of %s", file.path)
