@@ -390,7 +390,7 @@ def test_wrong_secret_and_dead_endpoint_are_named(client, bucket, proxy, monkeyp
 def test_job_is_refused_if_only_the_client_reaches_the_bucket(client, bucket, proxy, monkeypatch):
     monkeypatch.setenv("AWS_ENDPOINT_URL", bucket.server.endpoint_url)
     proxy.add_fault("down")
-    with pytest.raises(InvalidInputError, match=f"store .* its own AWS configuration.*{proxy.endpoint_url}"):
+    with pytest.raises(ClusterUnavailableError, match=f"store .* its own AWS configuration.*{proxy.endpoint_url}"):
         client.submit(create_job({"t": bucket.write_file("reads", b"ACGT")}))
 
 
