@@ -60,9 +60,9 @@ costs nothing for a lookup, and tells the directory but not the file. Subdirecto
 
 A model-run check of this design found six faults, four of them new.
 
-- `find -type f` and `grep -r` skip links, so a forgotten mount that was also on `PYTHONPATH` gave an empty result instead of an error. Listing such a directory now counts as a use.
+- `find -type f` and `grep -r` skip links, so a forgotten mount that was also on `PYTHONPATH` gave an empty result instead of an error. Listing a directory of stubs now counts as a use. The first repair left out those of `PATH`, which show only the programs.
   Python and Java must list the top level, so there only modules are links, and other files are unreadable.
-- Stubs from the script's text covered `/tmp/bin`, which the script was about to create. A temporary directory is now asked about at the script's end, and only if it never existed.
+- Stubs from the script's text covered `/tmp/bin`, which the script was about to create. A temporary directory is now asked about at the script's end, and only if it never existed. The first repair left out those that `environment` names.
 - A paused worker cost 10 s for each sample's directory, and that time counted towards `timeout_s`. A silent host is now asked once, and the wait does not count.
 - A worker never learned of hosts that joined later, so the retries gathered on the earlier ones. Each change of the list is now sent, and a new host is asked about every directory.
 - `ls -lA /dev/shm` read the private link, which failed the task. The link now lies in a subdirectory.

@@ -42,6 +42,7 @@ TEMPORARY_DIRECTORIES = ("tmp", "var/tmp")  # Below ROOT_NAME.
 Mount = tuple[str, str]  # A read-only bind: (source on the host, destination in the sandbox).
 SearchDirectory = tuple[str, str]  # The name of a variable such as PATH, and one of its absolute directories.
 # A dangling link for the supervisor to create, the directory whose stubs lead to it, and whether a search lists that.
+# The link is empty for a directory with only programs.
 StubLink = tuple[str, str, bool]
 # A file, link or directory to create: (relative path, st_mode, content, mtime_ns or None for the present). The content
 # is a file's bytes, the path of a file that has them, or a link's target. Below the working directory, such a path
@@ -94,7 +95,7 @@ class Launch(NamedTuple):
     digests: tuple[tuple[str, bytes], ...] = ()  # By path in the sandbox. The script starts only if these files match.
     has_host_system: bool = False  # Otherwise it has an image, and no search is expected to find a file of the host.
     stub_links: tuple[StubLink, ...] = ()
-    script_directories: tuple[SearchDirectory, ...] = ()  # The temporary ones that the script's text assigns.
+    temporary_directories: tuple[SearchDirectory, ...] = ()  # Those of the declared search paths that it may create.
 
 
 class ProcessResult(NamedTuple):
@@ -108,7 +109,7 @@ class ProcessResult(NamedTuple):
     peak_memory_mb: float = 0.0
     files: tuple[CollectedFile, ...] = ()  # In path order.
     programs: tuple[str, ...] = ()  # The absolute paths that were executed, and their interpreters, in order.
-    followed_links: tuple[str, ...] = ()  # Of Launch.stub_links, also if only their stubs were listed.
+    followed_links: tuple[str, ...] = ()  # Of Launch.stub_links, and those of their directories that were listed.
     search_directories: tuple[SearchDirectory, ...] = ()  # For "search-path".
     freed_bytes: int = 0  # After "disk-full": in deleted files that the command or its supervisor had open.
     refused_bytes: int = 0  # After "disk-full": the length of a failed fallocate.

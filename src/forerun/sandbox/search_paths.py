@@ -3,7 +3,7 @@
 import os
 import re
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 
 from forerun.job.format.paths import normalize_mount
@@ -36,10 +36,11 @@ def list_search_directories(variables: Iterable[tuple[str, str]]) -> set[SearchD
     }
 
 
-def list_script_directories(script: str, are_temporary: bool) -> set[SearchDirectory]:
-    """A supervisor finds the others. The text matters if no program starts after an assignment."""
-    assignments = ((name, re.sub("['\"]", "", value)) for name, value in _find_script_assignments(script))
-    return {each for each in list_search_directories(assignments) if _is_temporary(each) == are_temporary}
+def list_declared_directories(environment: Mapping[str, str], script: str, are_temporary: bool) -> set[SearchDirectory]:
+    """A supervisor finds the others. The script's text matters if no program starts after an assignment."""
+    assignments = [(name, re.sub("['\"]", "", value)) for name, value in _find_script_assignments(script)]
+    directories = list_search_directories([*environment.items(), *assignments])
+    return {each for each in directories if _is_temporary(each) == are_temporary}
 
 
 def _is_temporary(directory: SearchDirectory) -> bool:
@@ -59,9 +60,10 @@ class SearchPathWatcher:
         self._confirm_directories = confirm_directories
         self._known_assignments = set(launch.environment.items())
         self._known_directories = list_search_directories(self._known_assignments)
-        self._deferred_directories = set(launch.script_directories)
-        self._listed_links: set[str] = set()
-        for path, _, _ in launch.stub_links:
+        self._deferred_directories = set(launch.temporary_directories)
+        self._listed_directories: set[str] = set()
+        self._links = [path for path, _, _ in launch.stub_links if path]
+        for path in self._links:
             os.makedirs(os.path.dirname(path), exist_ok=True)
             os.symlink(f"{path}-missing", path)
             os.utime(path, (0, 0), follow_symlinks=False)
@@ -89,17 +91,16 @@ class SearchPathWatcher:
         self._check_directories(self._deferred_directories)
 
     def record_listing(self, pid: int, fd: int) -> None:
-        """Call this before pid reads the directory fd. `find` and `grep -r` would pass over its links."""
+        """Call this before pid reads the directory fd. `find` and `grep -r` would miss files among stubs."""
         path, mounts = os.readlink(f"/proc/{pid}/fd/{fd}"), (*self._launch.system_mounts, *self._launch.mounts)
         mount_point = max((each for _, each in mounts if is_inside(path, each)), key=len, default=None)
-        for link, directory, is_listable in self._launch.stub_links:
+        for _, directory, is_listable in self._launch.stub_links:
             if directory == mount_point and not (is_listable and path == directory):
-                self._listed_links.add(link)
+                self._listed_directories.add(directory)
 
     def list_followed_links(self) -> list[str]:
         """Return ProcessResult.followed_links. Following a link sets its access time."""
-        links = (path for path, _, _ in self._launch.stub_links)
-        return [path for path in links if path in self._listed_links or _read_access_time(path) != 0]
+        return [*sorted(self._listed_directories), *(path for path in self._links if _read_access_time(path) != 0)]
 
     def _check_directories(self, directories: set[SearchDirectory]) -> None:
         if missing := tuple(sorted(each for each in directories if not self._is_complete(each[1]))):
@@ -110,6 +111,8 @@ class SearchPathWatcher:
 
     def _is_complete(self, directory: str) -> bool:
         """Return whether a tree has it or the command has created it. The parent of a mount has only that mount."""
+        if is_inside(directory, *(each for _, each, _ in self._launch.stub_links)):  # A lookup would count as a use.
+            return False
         real_path, mounts = os.path.realpath(directory), (*self._launch.system_mounts, *self._launch.mounts)
         return os.path.isdir(real_path) and not any(is_inside(destination, real_path) for _, destination in mounts)
 

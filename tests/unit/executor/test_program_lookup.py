@@ -111,13 +111,21 @@ def test_script_may_add_a_hidden_directory_that_it_does_not_need(worker, tmp_pat
     assert worker.read_stdout(f"{command}; perl -MFile::Spec -e 1") == "system\n"
 
 
-def test_script_may_create_a_temporary_search_directory_that_the_host_has_too(worker):
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_script_may_create_a_temporary_search_directory_that_the_host_has_too(worker, is_declared):
     with tempfile.TemporaryDirectory(dir="/tmp") as path:
         install_program(Path(path, "own"), "#!/bin/sh")
         command = (
             f"export PATH={path}:$PATH; cat /dev/null; mkdir {path}; cp /bin/echo {path}/own; own ran; rm -r {path}"
         )
-        assert worker.read_stdout(command) == "ran\n"
+        assert worker.read_stdout(command, environment={"PERL5LIB": path} if is_declared else {}) == "ran\n"
+
+
+def test_walk_of_a_hidden_directory_of_programs_gives_no_empty_result(worker, tmp_path):
+    install_program(tmp_path / "lab/tool", "#!/bin/sh")
+    write_file(tmp_path / "lab/panel.bed")
+    command = f"export PATH={tmp_path}/lab:$PATH; find {tmp_path}/lab -name '*.bed' > out"
+    assert f"add '{tmp_path}/lab'" in str(worker.get_error(command, environment={"PATH": f"{tmp_path}/lab:/usr/bin"}))
 
 
 @pytest.mark.parametrize("variable", ["PYTHONPATH", "PERL5LIB"])

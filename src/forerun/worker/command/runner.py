@@ -24,7 +24,7 @@ from forerun.sandbox.directory import measure_tree, remove_tree
 from forerun.sandbox.launcher import Launcher, SupervisorConnection
 from forerun.sandbox.protocol import SHELL, Entry, Launch, ProcessResult
 from forerun.sandbox.root import list_root_entries
-from forerun.sandbox.search_paths import list_script_directories
+from forerun.sandbox.search_paths import list_declared_directories
 from forerun.sandbox.trees import create_tree
 from forerun.sink.records import CommandRecord
 from forerun.worker.cache.blobs import BlobCache
@@ -283,6 +283,10 @@ class CommandRunner:
         if image and (environment.setup_script or (image.entrypoint and settings.entrypoint)):
             arguments[:0] = list_entrypoint_arguments(image, settings.entrypoint, environment.setup_script)
             entries.append(WRAPPER_ENTRY)
+        may_repeat = not (image or request.shell_fds)  # With stubs.
+        temporary_directories = (
+            list_declared_directories(settings.environment, spec.command, True) if may_repeat else ()
+        )
         return Launch(
             arguments=arguments,
             environment=environment.variables,
@@ -305,7 +309,7 @@ class CommandRunner:
             digests=staging.digests,
             has_host_system=not image,
             stub_links=root.stub_links,
-            script_directories=() if image or request.shell_fds else tuple(list_script_directories(spec.command, True)),
+            temporary_directories=tuple(temporary_directories),
             directory_order=1 if DIRECTORY_ORDER in settings.filters else request.directory_order,
             copied_root=image.root if image and not method.has_overlay else "",
         )

@@ -33,7 +33,7 @@ from forerun.worker.trees.overlaps import find_entry, list_other_names
 from forerun.worker.trees.peers import TreeServer
 from forerun.worker.trees.plans import UnavailableTreeError
 from forerun.worker.trees.search_listings import SearchListings
-from forerun.worker.trees.search_path import Stubs, list_declared_directories
+from forerun.worker.trees.search_path import Stubs, list_initial_directories
 from forerun.worker.trees.watcher import Watcher
 
 _MAX_ROOT_COUNT = 256
@@ -109,11 +109,15 @@ class TreeProvider:
         self._execution_counts.update(keys)
         stubs: Stubs
         is_checked, step_key = False, (request.job_key, request.step)
-        directories = list_declared_directories(request) | (self._searched_directories.get(step_key) or set())
+        directories, deferred = list_initial_directories(request)
+        directories |= (searched := self._searched_directories.get(step_key) or set())
+        deferred -= searched
 
         async def add_stubs(new_directories: Sequence[SearchDirectory]) -> bool:
             nonlocal stubs
-            previous, stubs = stubs, await self._get_stubs(request, shared_root, {*directories, *new_directories})
+            deferred.difference_update(new_directories)
+            previous = stubs
+            stubs = await self._get_stubs(request, shared_root, {*directories, *new_directories}, deferred)
             if stubs.root == previous.root:
                 return False
             directories.update(new_directories)
@@ -138,7 +142,7 @@ class TreeProvider:
             trees = [await self._bind_tree(*key) for key in keys]
             try:
                 shared_root = await self._get_root(request, trees, image_root)
-                stubs = await self._get_stubs(request, shared_root, directories)
+                stubs = await self._get_stubs(request, shared_root, directories, deferred)
                 request.set_root(stubs.root, shared_root.mounted_files.has_file, add_stubs)
                 yield check_trees
             except (ExecutionError, OSError) as error:
@@ -215,10 +219,17 @@ class TreeProvider:
                 raise ExecutionError(ErrorKind.TERMINATED, f"cannot read the task's mounts: {error}") from error
         return root
 
-    async def _get_stubs(self, request: ExecutionRequest, root: SharedRoot, directories: set[SearchDirectory]) -> Stubs:
+    async def _get_stubs(
+        self,
+        request: ExecutionRequest,
+        root: SharedRoot,
+        directories: set[SearchDirectory],
+        deferred: set[SearchDirectory],
+    ) -> Stubs:
+        """Those of directories that are also in deferred get no stubs."""
         try:
             hidden_directories = await root.list_hidden_directories(directories, self._hidden_directories, self._calls)
-            listings = await self._search_listings.get_listings(request.job_key, hidden_directories)
+            listings = await self._search_listings.get_listings(request.job_key, hidden_directories - deferred)
             return await root.get_stubs(listings, self._calls)
         except OSError as error:
             raise ExecutionError(ErrorKind.TERMINATED, f"cannot read the task's search paths: {error}") from error

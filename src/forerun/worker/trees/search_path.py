@@ -19,13 +19,7 @@ from forerun.job.format.spec import CommandSpec
 from forerun.messages.worker import ErrorKind
 from forerun.sandbox.protocol import DEFAULT_SEARCH_PATH, TEMPORARY_DIRECTORIES, SearchDirectory, StubLink
 from forerun.sandbox.root import Root, is_inside
-from forerun.sandbox.search_paths import (
-    LOADER_CACHE,
-    PROGRAM_VARIABLE,
-    SEARCH_VARIABLES,
-    list_script_directories,
-    list_search_directories,
-)
+from forerun.sandbox.search_paths import LOADER_CACHE, PROGRAM_VARIABLE, SEARCH_VARIABLES, list_declared_directories
 from forerun.trees.manifest import ENTRY_BYTES, Entry, Part, encode_entries, get_parent
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.trees.cache import PartCopy, TreeCache
@@ -45,12 +39,12 @@ _MODULE_SUFFIXES = (b".py", b".pyc", b".so", b".jar", b".class")
 _find_library_directories = re.compile(r"\0(/[^\0]*)/[^/\0]*\.so[^/\0]*(?=\0)").findall  # In the loader's cache.
 
 
-def list_declared_directories(request: ExecutionRequest) -> set[SearchDirectory]:
-    """A supervisor reports the others."""
+def list_initial_directories(request: ExecutionRequest) -> tuple[set[SearchDirectory], set[SearchDirectory]]:
+    """Return those that are known before a command starts, and the temporary ones among them, which it may create."""
     assert isinstance(request.spec, CommandSpec)
     environment = {PROGRAM_VARIABLE: DEFAULT_SEARCH_PATH} | request.settings.environment
-    directories = list_search_directories(environment.items()) | list_script_directories(request.spec.command, False)
-    return {(LOADER_CACHE, LOADER_CACHE), *directories}
+    others, temporary = (list_declared_directories(environment, request.spec.command, each) for each in (False, True))
+    return {(LOADER_CACHE, LOADER_CACHE), *others, *temporary}, temporary
 
 
 def list_hidden_directories(view: RootView, root: Root, directory: SearchDirectory) -> list[SearchDirectory]:
@@ -94,8 +88,8 @@ class Stubs:
         self._resolve_path = resolve_path
         self._visible_paths = [destination for _, destination in root.binds]
         self._directories: dict[str, SearchDirectory] = {}  # By destination.
-        self._linked_directories: dict[str, SearchDirectory] = {}  # By the path of their stub link.
-        links: dict[str, StubLink] = {}
+        self._linked_directories: dict[str, SearchDirectory] = {}  # By each path of ProcessResult.followed_links.
+        links: dict[str, StubLink] = {}  # By destination.
         entries = defaultdict[str, dict[bytes, Entry]](lambda: {b"": Entry(b"", _DIRECTORY_MODE, 0, 0, b"")})
         for directory in sorted(listings, key=lambda each: (each[0] == PROGRAM_VARIABLE, each)):
             destination, link, listing = resolve_path(directory[1]), "", listings[directory]
@@ -107,10 +101,12 @@ class Stubs:
                 continue
             if directory[0] == PROGRAM_VARIABLE:
                 self._directories[destination] = directory
+                links.setdefault(destination, ("", destination, False))
             else:
                 link = _STUB_LINK_PREFIX + sha256(os.fsencode(destination)).hexdigest()[:16]
                 self._linked_directories.setdefault(link, directory)
-                links[link] = link, destination, is_listed or (link in links and links[link][2])
+                links[destination] = link, destination, is_listed or (destination in links and links[destination][2])
+            self._linked_directories.setdefault(destination, directory)
             if is_listed:
                 self._directories.setdefault(destination, directory)
                 others = frozenset(name for name in listing if b"/" not in name and not name.endswith(_MODULE_SUFFIXES))
