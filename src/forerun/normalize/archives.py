@@ -6,7 +6,7 @@ import re
 import struct
 import time
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from itertools import chain
 from typing import IO, NamedTuple
 
@@ -17,15 +17,12 @@ from forerun.normalize.edits import Edit, MalformedFileError, compute_crc, itera
 ZIP_MAGIC = b"PK\3\4"
 TAR_MAGIC, TAR_MAGIC_OFFSET = b"ustar", 257
 
-# All members get one time, so that an index is not older than its file. It depends on their content, because rsync
-# takes two files of one size and time for equal. gzip refuses the time 0, and zip any before 1980.
-_FIRST_TIME, _TIME_COUNT = 946_684_800, 1 << 28  # From 2000-01-01 to 2017, in steps of 2 s.
-
 _DATED_GZIP_HEADER = re.compile(rb"\x1f\x8b\x08[\0-\x1f](?!\0{4})....[\0\2\4][\0-\x14\xff]", re.DOTALL)
 _INFLATED_READ_BYTES = 1 << 16
 
 _TAR_BLOCK_BYTES = 512
 _TAR_SIZE, _TAR_MTIME, _TAR_CHECKSUM = slice(124, 136), slice(136, 148), slice(148, 156)
+_TAR_NAME = slice(100)
 _GNU_TIMES = slice(345, 357), slice(357, 369)
 _TAR_TYPE_OFFSET, _GNU_SPARSE_EXTENSION_OFFSET = 156, 482
 _PAX_RECORD = re.compile(rb"([1-9]\d{0,9}) ([^=\n]+)=")
@@ -40,8 +37,9 @@ _NTFS_FIELD, _NTFS_EPOCH_OFFSET_S = 0x000A, 11_644_473_600
 _ZIP_TIME_FIELDS = {_NTFS_FIELD: (8, 3), 0x000D: (0, 2), 0x5455: (1, 3), 0x5855: (0, 2)}
 
 
-def _derive_time(chunks: Iterable[bytes]) -> int:
-    return _FIRST_TIME + 2 * (compute_crc(chunks) % _TIME_COUNT)
+class Summary(NamedTuple):
+    crc: int  # Of an archive's names and contents, without its times.
+    file_names: set[bytes]
 
 
 def iterate_gzip_edits(file: IO[bytes]) -> Iterator[Edit]:
@@ -89,14 +87,18 @@ class _TarEntry(NamedTuple):
     records: list[tuple[bytes, bytes, bytes]] | None  # Of a pax header.
 
 
-def compute_tar_time(file: IO[bytes]) -> int:
+def summarize_tar(file: IO[bytes]) -> Summary:
+    names = set()
+
     def iterate_content() -> Iterator[bytes]:
         for entry in _iterate_tar_entries(file):
             if entry.records is None:
+                if chr(entry.header[_TAR_TYPE_OFFSET]) in "0\0":
+                    names.add(entry.header[_TAR_NAME].rstrip(b"\0"))
                 yield entry.header[: _TAR_MTIME.start]
                 yield from iterate_chunks(file, entry.size)
 
-    return _derive_time(iterate_content())
+    return Summary(compute_crc(iterate_content()), names)
 
 
 def iterate_tar_edits(file: IO[bytes], mtime: int) -> Iterator[Edit]:
@@ -186,8 +188,15 @@ class _ZipEntry(NamedTuple):
     local_offset: int
 
 
-def iterate_zip_edits(file: IO[bytes]) -> Iterator[Edit]:
-    mtime = _derive_time(entry.name + entry.header[16:20] for entry in _iterate_zip_entries(file))  # With each CRC.
+def summarize_zip(file: IO[bytes], dated_suffix: bytes) -> Summary:
+    """Leaves out the members whose names end in dated_suffix."""
+    crcs = {
+        each.name: each.header[16:20] for each in _iterate_zip_entries(file) if not each.name.endswith(dated_suffix)
+    }
+    return Summary(compute_crc(map(b"".join, crcs.items())), {name for name in crcs if not name.endswith(b"/")})
+
+
+def iterate_zip_edits(file: IO[bytes], mtime: int) -> Iterator[Edit]:
     year, month, day, hour, minute, second, *_ = time.gmtime(mtime)
     dos_time = struct.pack("<HH", hour << 11 | minute << 5 | second // 2, year - 1980 << 9 | month << 5 | day)
     unix_time, ntfs_time = struct.pack("<I", mtime), struct.pack("<Q", (mtime + _NTFS_EPOCH_OFFSET_S) * 10**7)

@@ -18,7 +18,13 @@ from forerun.normalize.edits import NormalizationError, compute_crc, iterate_chu
 from forerun.normalize.workspace import FORMAT_ERRORS, Workspace, open_content
 from forerun.outputs import OutputFile
 
-_SIGNATURE_SUFFIXES = (".asc", ".sig", ".sign", ".minisig", ".p7s", ".crc")
+_WORKING_DIRECTORY_PREFIX = "/forerun/work/"
+_SUMS = r"(?:md5|sha\d*|b[23]|ck|check)?sums?"
+_ALGORITHM = rf"(?:md5|sha[\d_-]*|b[23]|blake\w*|xxh\d*|crc\w*|sfv|{_SUMS})"
+# After the whole name of a file, this marks its checksum or signature. A sample's name cannot have that position.
+_COMPANION_SUFFIX = re.compile(rf"(?i)(?:[._-]{_ALGORITHM}(?:\.txt)?|\.(?:asc|sig|sign|minisig|p7s))$")
+_LISTING_NAME = re.compile(rf"(?i)(?:(?:^|[._-])(?:{_SUMS}|md5|sha\d+)|\.{_ALGORITHM})(?:\.txt)?$")
+_LISTED_VALUE = re.compile(rb"(?=\D*\d)[\w+/=]{8,}|[A-Za-z+/=]{20,}|=")  # In such a file, a checksum or its tag's sign.
 _DIGEST = re.compile(rb"(?<![0-9A-Za-z])[0-9A-Fa-f]{32,128}(?![0-9A-Za-z])")
 _ALGORITHMS = {
     32: ["md5"],
@@ -28,14 +34,15 @@ _ALGORITHMS = {
     96: ["sha384"],
     128: ["sha512", "blake2b"],
 }  # By the number of hexadecimal digits.
-# A line of md5sum and its relatives, without a tag or with one. A shorter decimal number is a count.
+_LONG_CHECKSUM = rb"(?:(?:XXH3_)?[0-9A-Fa-f]{16,}|[A-Za-z0-9+/]{20,}={1,2})"  # A shorter one may be a count or an id.
+# A line of md5sum and its relatives, without a tag or with one.
 _CHECKSUM_LINE = re.compile(
-    rb"^(?!\d{1,15} )(?:\w+_)?[0-9A-Fa-f]{8,} [ *]([^\n]+?)\r?$|^[\w/-]+ ?\(([^\n]+)\) ?= \S+\r?$", re.MULTILINE
+    rb"^%s [ *]([^\n]+?)\r?$|^[\w/-]+ ?\(([^\n]+)\) ?= %s\r?$" % (_LONG_CHECKSUM, _LONG_CHECKSUM), re.MULTILINE
 )
 _SUM_LINE = re.compile(rb"^\d{5,10} +(\d{1,19}) ([^\n]+?)\r?$", re.MULTILINE)  # Of cksum or sum. wc indents its lines.
 _SUM_UNITS = (1, 512, 1024)  # Of the size in such a line.
 _CRC_LINE = re.compile(rb"^([^\n]+) ([0-9A-Fa-f]{8})\r?$", re.MULTILINE)  # As in an SFV file, but also of a count.
-_BARE_CHECKSUM = re.compile(rb"(?:[0-9A-Fa-f]{16,}|[A-Za-z0-9+/]{20,}={0,2})(?: [ *](?:-|stdin))?\s*")
+_BARE_CHECKSUM = re.compile(rb"(?:[\w/-]+ ?\((?:-|stdin)\) ?= )?%s(?: [ *](?:-|stdin))?\s*" % _LONG_CHECKSUM)
 _BARE_CRC = re.compile(rb"([0-9A-Fa-f]{8})\s*|\d{5,10} (\d+)\s*")  # Of crc32, or of cksum with the size.
 
 
@@ -152,7 +159,7 @@ class ChecksumUpdater:
 
 
 class _DescriptionFinder:
-    """Recognizes a checksum of any algorithm by the format of its line."""
+    """Recognizes a checksum of any algorithm by the format of its line, or by a name that no sample has."""
 
     def __init__(self, workspace: Workspace) -> None:
         self._workspace = workspace
@@ -166,10 +173,14 @@ class _DescriptionFinder:
     def iterate_described_paths(self, path: str) -> Iterator[str]:
         """Yield the changed files of which the file at path has a checksum or a signature."""
         changed_paths, text = self._workspace.filter_names, self._workspace.read_text(path)
-        (stem, suffix), directory = posixpath.splitext(path), posixpath.dirname(path)
-        if suffix in _SIGNATURE_SUFFIXES or _BARE_CHECKSUM.fullmatch(text):
-            visible_stem = posixpath.join(directory, posixpath.basename(stem).removeprefix("."))  # For `.x.bam.crc`.
-            yield from (each for each in (stem, visible_stem) if each in changed_paths)
+        directory, file_name = posixpath.split(path)
+        if (suffix := _COMPANION_SUFFIX.search(file_name)) or _BARE_CHECKSUM.fullmatch(text):
+            stem = file_name[: suffix.start()] if suffix else posixpath.splitext(file_name)[0]
+            stems = (posixpath.join(directory, each) for each in (stem, stem.removeprefix(".")))  # For `.x.bam.crc`.
+            yield from (each for each in stems if each in changed_paths)
+        for line in text.splitlines() if _LISTING_NAME.search(file_name) else ():
+            if any(map(_LISTED_VALUE.fullmatch, words := re.findall(rb"[^\s*()]+", line))):
+                yield from (each for word in words for each in self._resolve_name(directory, word))
         if match := _BARE_CRC.fullmatch(text):
             if match[2] in self._paths_by_size:
                 yield self._paths_by_size[match[2]]
@@ -186,7 +197,7 @@ class _DescriptionFinder:
 
     def _resolve_name(self, directory: str, encoded_name: bytes) -> list[str]:
         """A name that is no output in directory is relative to a directory above or below that."""
-        name = posixpath.normpath(encoded_name.decode(errors="replace"))
+        name = posixpath.normpath(encoded_name.decode(errors="replace").removeprefix(_WORKING_DIRECTORY_PREFIX))
         if (path := posixpath.normpath(posixpath.join(directory, name))) in self._workspace.originals:
             return [path] if path in self._workspace.filter_names else []
         prefix = posixpath.join(directory, "")

@@ -6,6 +6,7 @@ from functools import partial
 from typing import IO
 
 from forerun.normalize import archives
+from forerun.normalize.archive_times import ArchiveTimes
 from forerun.normalize.compression import GZIP_MAGIC, compress_gzip, is_bgzf, read_gzip_header
 from forerun.normalize.cram import CRAM_MAGICS, find_cram_edit
 from forerun.normalize.edits import Edit, apply_edits, peek_edits
@@ -18,13 +19,15 @@ from forerun.normalize.reports import FASTQC_MEMBER_SUFFIX, edit_fastqc_member, 
 from forerun.normalize.workspace import FORMAT_ERRORS, HEAD_BYTES, Workspace, open_content
 
 
-def filter_file(workspace: Workspace, path: str, filters: Collection[str], offsets: OffsetFinder) -> Relocation | None:
+def filter_file(
+    workspace: Workspace, path: str, filters: Collection[str], offsets: OffsetFinder, times: ArchiveTimes
+) -> Relocation | None:
     """Return where the records have moved, if an index could follow them.
 
     A file in which a filter meets damage stays as it is, so that its readers notice the damage too.
     """
     with suppress(*FORMAT_ERRORS), ExitStack() as files:
-        return _FileEditor(workspace, path, filters, files).apply_filters(offsets)
+        return _FileEditor(workspace, path, filters, files).apply_filters(offsets, times)
     workspace.restore_file(path)
     return None
 
@@ -34,17 +37,17 @@ class _FileEditor:
         self._workspace, self._path, self._filters, self._files = workspace, path, filters, files
         self._head = workspace.read_head(path)
 
-    def apply_filters(self, offsets: OffsetFinder) -> Relocation | None:
+    def apply_filters(self, offsets: OffsetFinder, times: ArchiveTimes) -> Relocation | None:
         head, relocation = self._head, None
         content_head = open_content(self._open_file()).read(HEAD_BYTES) if head.startswith(GZIP_MAGIC) else head
         if content_head.startswith(archives.TAR_MAGIC, archives.TAR_MAGIC_OFFSET):
             if "tar" in self._filters and not is_bgzf(head):
-                mtime = archives.compute_tar_time(open_content(self._open_file()))
+                mtime = times.get_time(self._path)
                 self._edit_content({"tar"}, archives.iterate_tar_edits(open_content(self._open_file()), mtime))
         elif head.startswith(archives.ZIP_MAGIC):
             edit_report = partial(archives.iterate_member_edits, suffix=FASTQC_MEMBER_SUFFIX)
             self._edit_file("fastqc", partial(edit_report, edit_member=edit_fastqc_member))
-            self._edit_file("zip", archives.iterate_zip_edits)
+            self._edit_file("zip", lambda file: archives.iterate_zip_edits(file, times.get_time(self._path)))
         elif head.startswith(CRAM_MAGICS):
             if edit := find_cram_edit(self._open_file(), self._filters):
                 relocation = Relocation("cram", self._workspace.files[self._path].size, edit.size, len(edit.data))

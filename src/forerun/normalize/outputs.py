@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection, Container
 
 from msgspec.structs import replace
 
+from forerun.normalize.archive_times import ArchiveTimes
 from forerun.normalize.checksums import ChecksumUpdater
 from forerun.normalize.companions import check_block_tables, update_indexes
 from forerun.normalize.formats import filter_file
@@ -20,19 +21,20 @@ def apply_filters(
     input_digests: Container[bytes],
     selectors: Collection[Callable[[str], bool]],
     has_mounted_file: Callable[[bytes, int], bool] = lambda digest, size: False,
+    level: int = 0,
 ) -> None:
     """Raises NormalizationError. Each of selectors tests whether one entry of the task's `outputs` matches a path.
 
     A copy of an input is reproducible, and its index may be elsewhere, so no filter applies to a file with one of
-    input_digests, or with the digest and the size of a mounted file. A file that such a copy describes is reproducible
-    too.
+    input_digests, or with the digest and the size of a mounted file. A file whose digest is in such a copy is
+    reproducible too. An index proves nothing, because many files have the same. level is the task's depth in its job.
     """
 
     def is_input(digest: bytes, size: int) -> bool:
         return digest in input_digests or has_mounted_file(digest, size)
 
     limits: dict[str, set[str]] = {}  # By path, the only filters that may apply.
-    offsets = OffsetFinder(workspace)
+    offsets, times = OffsetFinder(workspace), ArchiveTimes(workspace, level)
     while True:
         relocations = {}
         for path, file in workspace.originals.items():
@@ -43,7 +45,7 @@ def apply_filters(
                 del workspace.files[path]
                 workspace.filter_names[path].add("multiqc")
                 continue
-            relocation = filter_file(workspace, path, names, offsets)
+            relocation = filter_file(workspace, path, names, offsets, times)
             if path in workspace.filter_names and has_mounted_file(file.digest, file.size):  # Few tasks get this far.
                 workspace.restore_file(path)
             elif relocation:
@@ -54,7 +56,7 @@ def apply_filters(
         checksums = ChecksumUpdater(workspace, is_input)
         new_limits = {path: {"gzip"} if each else set() for path, each in checksums.find_fixed_files().items()}
         for path, data_path in data_paths.items():
-            if path in new_limits or is_input(workspace.originals[path].digest, workspace.originals[path].size):
+            if path in new_limits:
                 new_limits[data_path] = set()
         if not any(workspace.filter_names.get(path, set()) - names for path, names in new_limits.items()):
             check_block_tables(workspace, relocations, offsets)

@@ -1,5 +1,7 @@
 """`normalize` in an execution: links, inputs, inline files, errors and the order of directories."""
 
+import io
+import tarfile
 from shlex import quote
 
 import pytest
@@ -136,3 +138,13 @@ def test_job_of_the_previous_release_still_has_its_filters(worker):
     names = "command-lines cutadapt directory-order fastqc gzip multiqc picard sam tar vcf zip"
 
     assert worker.read_outputs(WRITE_VCF % ("1", 0, "out"), filters=dict.fromkeys(names.split(), 1)) == {"out": HEADER}
+
+
+def test_archive_is_newer_than_those_of_the_ancestors_of_its_task(worker):
+    source, times = worker.run_command(": > out", task_id="source"), []
+    for options, levels in ({}, []), *(({"inputs": [source]}, each) for each in ([], [1], [2], [30])):
+        request = replace(create_command("echo a > a; tar -cf out a", filters=FILTERS, **options), input_levels=levels)
+        with tarfile.open(fileobj=io.BytesIO(worker.read_file(worker.run(request).output.files[0]))) as archive:
+            times.append(archive.next().mtime)
+
+    assert times == sorted(set(times))

@@ -127,7 +127,7 @@ def test_compressed_bytes_are_those_of_this_sandbox_version_and_need_no_deflater
     monkeypatch.delattr(zlib, "compress")
     monkeypatch.delattr(zlib, "compressobj")
 
-    assert hashlib.sha256(b"".join(filter_files(files).values())).hexdigest()[:16] == "433d2a2e4d7655f4"
+    assert hashlib.sha256(b"".join(filter_files(files).values())).hexdigest()[:16] == "de832e9d445067f1"
 
 
 def test_report_in_an_archive_changes_only_for_fastqc():

@@ -76,7 +76,6 @@ def test_work_is_linear_in_the_number_of_checksum_files(has_equal_files):
         ("md5sum x.vcf > MD5SUMS", "MD5SUMS"),
         ("md5sum x.vcf > x.md5; sha1sum x.md5 > SHA1SUMS", "SHA1SUMS"),
         ("md5sum x.vcf > MD5SUMS; bgzip x.vcf", "MD5SUMS"),
-        ("bgzip x.vcf; tabix x.vcf.gz", "x.vcf.gz.tbi"),
         ("bgzip x.vcf; tabix x.vcf.gz; md5sum *.tbi > MD5SUMS", "MD5SUMS"),
     ],
 )
@@ -97,3 +96,40 @@ def test_gzip_time_is_removed_although_an_input_lists_the_uncompressed_content()
 
     assert filtered["MD5SUMS"] == listing
     assert filtered["x.vcf.gz"][4:8] == bytes(4) and gzip.decompress(filtered["x.vcf.gz"]) == DATED_VCF
+
+
+@require_programs("bgzip", "tabix")
+def test_file_is_filtered_although_its_index_equals_an_input(tmp_path):
+    content = create_vcf(3, [FIXED_VCF_LINES[0][0]])  # It has no records.
+    files = read_tree(create_files(tmp_path / "a", "x.vcf", content, "bgzip x.vcf; tabix x.vcf.gz"))
+
+    filtered = filter_files(files, input_contents=[files["x.vcf.gz.tbi"]])
+
+    assert gzip.decompress(filtered["x.vcf.gz"]) == create_vcf(3, [FIXED_VCF_LINES[0][2]])
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("x.vcf.cksum", b"1234567890\n"),
+        ("x.vcf.md5", bytes(range(16))),
+        ("x.vcf.sha3", b"SHA3-256(stdin)= " + b"a" * 64),
+        ("x.vcf.digest", b"SHA3-256(stdin)= " + b"a" * 64),
+        ("x.vcf_md5.txt", b"?"),
+        ("checksums.txt", b"x.vcf\t0a1b2c3d\n"),
+        ("delivery.txt", b"1B2M2Y8AsgTpgAmY7PhCfg==  x.vcf\n"),
+        ("delivery.txt", b"1234567890 %d /forerun/work/x.vcf\n" % len(DATED_VCF)),
+    ],
+)
+def test_checksum_in_another_form_is_an_error(name, content):
+    with pytest.raises(NormalizationError, match=rf"'x.vcf'.*'{name}'"):
+        filter_files({"x.vcf": DATED_VCF, name: content})
+
+
+def test_ids_counts_and_paths_are_no_checksums():
+    others = {
+        "samples.txt": b"LAB_20270110  x.vcf\nAB123456  x.vcf\nrecords(x.vcf) = 1\n",
+        "x.vcf.reference": b"/references/hg38/genome\n",
+    }
+
+    assert filter_files(others | {"x.vcf": DATED_VCF}).items() > others.items()

@@ -132,3 +132,13 @@ def test_member_of_the_later_archive_stays_newer():
 
     for earlier, later in "ab", "ba":
         assert filter_time(earlier, 1_700_000_000) < filter_time(later, 1_800_000_000)
+
+
+@require_programs("zip", "unzip")
+def test_archives_of_one_task_have_one_time(tmp_path):
+    script = "echo a > x.bam; echo b > x.bai; echo c > x.csi; tar -czf a.tgz x.bam; tar -cf b.tar x.bai; zip -q c x.csi"
+    run_script(tmp_path / "a", f"{script}; rm x.*")
+
+    times = run_script(filter_directory(tmp_path / "a"), "tar -xf a.tgz; tar -xf b.tar; unzip -q c; stat -c %Y x.*")
+
+    assert times.split() == times.split()[:1] * 3

@@ -137,3 +137,22 @@ def test_unrecognized_description_of_a_filtered_file_stays_valid(content, descri
     with suppress(NormalizationError):
         filtered = filter_files({"x": content, "description": describe(content)})
         assert filtered["description"] == describe(filtered["x"])
+
+
+@pytest.mark.parametrize("script", SIZE_SCRIPTS.values(), ids=SIZE_SCRIPTS)
+def test_old_size_of_a_resized_text_file_is_an_error(tmp_path, script):
+    log = b"This is cutadapt 4.2\nFinished in 10.451 s (56 us/read; 1.06 M reads/minute).\n"
+
+    with pytest.raises(NormalizationError, match=r"'calls/log'.*old size.*in a later task"):
+        filter_files(describe_file(tmp_path, "log", log, script))
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "date"),
+    [("x.vcf", VARIABLE_VCF, b"10 January 2027"), ("x.vcf.gz", COMPRESSED_VCF, b"20270110")],
+)
+def test_text_index_of_a_file_that_has_moved_is_an_error(name, content, date):
+    index = b"records\t2\nchr1\t%d\n" % len(HEADER % date)  # No column has only offsets.
+
+    with pytest.raises(NormalizationError, match=f"'{name}'.*'{name}.offsets'.*not supported"):
+        filter_files({name: content, f"{name}.offsets": index})

@@ -222,7 +222,7 @@ def indexed_files(tmp_path_factory):
     ],
 )
 def test_companion_that_cannot_be_updated_is_an_error(indexed_files, name, message):
-    content = indexed_files["x.vcf.gz.tbi"] if message == "under another name" else b"0" * 32 if "md5" in name else b"?"
+    content = indexed_files["x.vcf.gz.tbi"] if message == "under another name" else b"?"
     with pytest.raises(NormalizationError, match=f"'x.vcf.gz'.*'{name}'.*{message}"):
         filter_files({"x.vcf.gz": indexed_files["x.vcf.gz"], name: content})
 

@@ -29,9 +29,10 @@ def filter_outputs(
         raise ExecutionError(ErrorKind.PERMANENT, message)
     input_digests = {file.digest for each in request.inputs if isinstance(each, FileSet) for file in each.files}
     input_digests.update(file.digest for file in chain(spec.files, *(each.sources for each in layouts)))
+    level = max(request.input_levels, default=0) + 1 if request.inputs else 0
     workspace = Workspace(files, lambda file: open(directory / file.digest.hex(), "rb"), directory)  # noqa: SIM115
     try:
-        apply_filters(workspace, filters, input_digests, list_selectors(spec.outputs), request.has_mounted_file)
+        apply_filters(workspace, filters, input_digests, list_selectors(spec.outputs), request.has_mounted_file, level)
         return list_output_files(workspace, request.inline_bytes)
     except NormalizationError as error:
         raise ExecutionError(ErrorKind.TASK_FAILED, str(error)) from error

@@ -1,0 +1,21 @@
+# What the fixes of 0.6.0 cost
+
+Each run is `python benchmarks/run.py panel --seed 5201 --workers 6 --slots 16`, alternately with 9b454f4a, on an otherwise idle virtual machine with 32 cores. Its commands mostly
+sleep. *Wait* is the time for which its CPUs waited for the host's. Every ledger was correct.
+
+| Comparison | 9b454f4a | Wait | With the fixes | Wait |
+| --- | --- | --- | --- | --- |
+| With b4e83c65 | 160.5, 158.3, 158.9 s | 10 to 25 s | 166.3, 223.5, 166.9 s | 78 to 494 s |
+| With faa9ce26, on another machine | 159.9, 157.6, 165.2 s | 30, 7, 12 s | 160.6, 158.5, 157.8 s | 30, 2, 1 s |
+
+The first comparison suggested a loss of 5%, and we suspected the changes to dispatch and commits. The second has those changes too, and shows none: the ratio of its medians is 0.99.
+So the host's other tenants are the likely cause. b4e83c65 itself was not run again.
+
+| CPU seconds in the second comparison | 9b454f4a | faa9ce26 |
+| --- | --- | --- |
+| Schedulers | 173 to 176 | 161 to 180 |
+| Workers | 292 to 308 | 274 to 310 |
+| Stores | 124 to 126 | 114 to 128 |
+| Commands | 1,548 to 1,700 | 1,449 to 1,646 |
+
+`lab` took 90.6, 87.0 and 86.2 s at 9b454f4a, and 89.1, 86.7 and 87.3 s at b4e83c65.
