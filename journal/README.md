@@ -12,6 +12,7 @@ places where the manual promised less than the README.
 - [Prior art: what the design takes and what it rejects](prior-art.md)
 - [Detailed figures up to 0.5.0](detailed-figures.md)
 - [The figures of 0.5.0 at its end](figures-of-0.5.0.md)
+- [What the fixes of 0.6.0 cost](cost-of-fixes-0.6.0.md)
 - [The baseline](baseline.md)
 - [The figures of 8b1ddf2 on separate machines](final-figures.md)
 - [The roofline, and the way to it](roofline.md)
