@@ -176,6 +176,7 @@ places where the manual promised less than the README.
 - [The promise check of the durable frontier](promise-check-frontier.md)
 - [The promise check of the bucket, sources and expiry](promise-check-objects.md)
 - [The promise check of open jobs, skips, membership and limits](promise-check-open-jobs.md)
+- [The checks around the fixes of 0.6.0](promise-check-fixes.md)
 - [The promise check of upgrades, the built package and every reproduction](promise-check-upgrades.md)
 - [The promise check of combinations, and of autoscaling](promise-check-combinations.md)
 

@@ -19,3 +19,5 @@ So the host's other tenants are the likely cause. b4e83c65 itself was not run ag
 | Commands | 1,548 to 1,700 | 1,449 to 1,646 |
 
 `lab` took 90.6, 87.0 and 86.2 s at 9b454f4a, and 89.1, 86.7 and 87.3 s at b4e83c65.
+
+The fixes after faa9ce26, exports to a bucket on an idle machine, and `panel` from a bucket to a bucket are not in these figures.
