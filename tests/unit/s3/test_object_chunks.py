@@ -93,7 +93,8 @@ def download(s3_proxy, s3_bucket, small_chunks, tmp_path):
     async def fetch_from_stores(digests):
         raise BlobUnavailableError("missing", digests=digests)
 
-    reader = ObjectReader(SimpleNamespace(call_server=call_store, rank_sources=list), lambda: ["a"], True, 3600)
+    client = SimpleNamespace(call_server=call_store, rank_sources=list, demote_source=lambda address: None)
+    reader = ObjectReader(client, lambda: ["a"], True, 3600)
     return partial(reader.download_blobs, {sha256(CONTENT).digest(): [tmp_path / "file"]}, fetch_from_stores)
 
 
