@@ -20,4 +20,17 @@ So the host's other tenants are the likely cause. b4e83c65 itself was not run ag
 
 `lab` took 90.6, 87.0 and 86.2 s at 9b454f4a, and 89.1, 86.7 and 87.3 s at b4e83c65.
 
-The fixes after faa9ce26, exports to a bucket on an idle machine, and `panel` from a bucket to a bucket are not in these figures.
+## With every fix
+
+A third comparison used 390fd680, on a third machine. `panel` took 158.1, 159.4 and 159.4 s at 9b454f4a, and 159.7, 159.1 and 165.2 s with the fixes. The last run waited 299 s for its host, and the others 9 to 43 s.
+Before each, `python -m benchmarks.outputs --files 150 --bucket` measured what [reading back](hashed-objects.md) costs:
+
+| MB/s, to or from a bucket | 9b454f4a | 390fd680 |
+| --- | --- | --- |
+| Export | 406, 971, 905 | 664, 705, 726 |
+| Repeated export | 5,315 to 6,090 | 1,727 to 1,858 |
+| Backup | 983 to 1,031 | 658 to 825 |
+| Repeated backup | 4,919 to 5,166 | 1,271 to 1,647 |
+| Restore | 586 to 589 | 451 to 487 |
+
+An export takes 13 s of the client's CPU instead of 1 s, and stays above 600 MB/s. `panel` from a bucket to a bucket was not timed.

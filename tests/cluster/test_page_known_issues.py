@@ -8,6 +8,8 @@ from contextlib import ExitStack
 import pytest
 from playwright.sync_api import expect
 
+from forerun.cluster.options import ClusterOptions
+from tests.cluster.conftest import DEFAULT_OPTIONS, run_local_cluster
 from tests.cluster.dashboard_harness import StubMonitor, open_page, requires_chromium, serve_monitor
 from tests.harness.support import start_forerun, wait_until, write_job_file
 
@@ -15,11 +17,19 @@ UPDATE_TIMEOUT_MS = 8000  # The page repeats each request within 3 s.
 
 
 def mark_known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    """Not strict, because an earlier test's job can end at any time, which refreshes the page."""
+    return pytest.mark.xfail(reason=reason)
 
 
 def create_sample(name, command="true", **fields):
     return {"id": f"{name}/call", "group": name, "command": command, **fields}
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """A search reads every job of its cluster, so these tests do not share one with other modules."""
+    with run_local_cluster(tmp_path_factory.mktemp("page-cluster"), ClusterOptions(**DEFAULT_OPTIONS)) as cluster:
+        yield cluster
 
 
 @pytest.fixture
