@@ -15,6 +15,7 @@ from msgspec import Struct
 
 from forerun.cluster.data_lock import lock_data_directory
 from forerun.cluster.logs import create_log_handler
+from forerun.cluster.loop_monitor import monitor_event_loop
 from forerun.cluster.renewal import follow_renewals
 from forerun.config import ClusterConfig, NodeConfig, decode_json, load_cluster_config
 from forerun.errors import ForerunError, InvalidInputError
@@ -90,7 +91,8 @@ async def _serve_until_removal(config: ClusterConfig, node: NodeConfig) -> None:
     member, server = config.get_member(node.name), asyncio.create_task(resolve_name(_SERVERS[node.role])(config, node))
     config.credentials.tracker.add_listener(_listener := _RemovalListener(config, node.name, server))
     try:
-        await server
+        with monitor_event_loop():
+            await server
     except asyncio.CancelledError:
         if node.role != Role.STORE or cast(asyncio.Task[None], asyncio.current_task()).cancelling():
             raise

@@ -4,6 +4,7 @@ The caller delivers any number of events, then calls run_step. It also calls run
 it has a partition, and otherwise every LIVENESS_INTERVAL_S while there are running jobs.
 """
 
+import logging
 from collections.abc import Iterator, Sequence
 from itertools import count
 from math import inf
@@ -79,6 +80,8 @@ from forerun.scheduler.sources import SourceTracker
 from forerun.scheduler.tool_shortages import ToolShortages
 from forerun.sink.protocol import Pins, PinTools
 from forerun.sink.records import Assignments, Heartbeat
+
+logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.02
 PEER_PING_INTERVAL_S = 2.0
@@ -339,7 +342,7 @@ class Scheduler:
         for assignment in self.partitions.assignments.jobs:
             is_known = assignment.job.key == job_key and index < len(assignment.owners)
             if is_known and assignment.owners[index].scheduler == scheduler and self._decide_offer(scheduler, offer):
-                self._claim_partition(Claim(assignment.job, index, assignment.owners[index]))
+                self._claim_partition(Claim(assignment.job, index, assignment.owners[index]), f"{scheduler} offers it")
 
     def _decide_offer(self, scheduler: str, offer: Offer) -> bool:
         if not self._ownership.has_enough_workers(worker_count := self._count_pairable_workers()):
@@ -404,10 +407,13 @@ class Scheduler:
     def _claim_partitions(self) -> None:
         claims = [*self._ownership.find_claimable(self.partitions.assignments), *self.partitions.abandoned.values()]
         for expected in sorted(claims, key=lambda each: -each.job.priority):
-            self._claim_partition(expected)
+            is_abandoned = expected.key in self.partitions.abandoned
+            reason = "an append has failed" if is_abandoned else self._ownership.describe_owner(expected.ownership)
+            self._claim_partition(expected, reason)
 
-    def _claim_partition(self, expected: Claim) -> None:
+    def _claim_partition(self, expected: Claim, reason: str) -> None:
         if self._can_own_partitions() and expected.key not in self._pending_claims:
+            logger.info("claims partition %d of job %s: %s", expected.partition, expected.job.id, reason)
             self._pending_claims.add(expected.key)
             self.effects.claim_partition(expected)
 

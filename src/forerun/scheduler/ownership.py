@@ -132,6 +132,21 @@ class OwnershipTracker:
         best_count = max(each.worker_count for each in heartbeats if each)
         return max(MIN_WORKER_SHARE * best_count, MIN_WORKER_COUNT) if best_count >= MIN_WORKER_COUNT else 0
 
+    def describe_owner(self, ownership: Ownership) -> str:
+        """Return why find_claimable yields a partition with this ownership."""
+        if ownership.scheduler in (None, self._name):
+            return "an earlier incarnation owned it" if ownership.scheduler else "it has no owner"
+        if not (peer := self._peers.get(ownership.scheduler or "")):
+            return f"{ownership.scheduler} has been removed"
+        if peer.expired:
+            return (
+                f"{ownership.scheduler} has missed {peer.missed_beats} heartbeats, "
+                f"was {'silent' if peer.connected else 'disconnected'} for {peer.silent_beats}, "
+                f"and reported {peer.heartbeat.worker_count if peer.heartbeat else 'no'} workers"
+            )
+        is_unreachable = peer.unreachable_beats >= UNREACHABLE_TIMEOUT_BEATS
+        return f"{ownership.scheduler} is unreachable" if is_unreachable else "a job with limits has one owner"
+
     def find_claimable(self, assignments: Assignments) -> Iterator[Claim]:
         """Yield the present ownership of each partition that this scheduler should take."""
         return self._find_claimable(assignments, [name for name, peer in self._peers.items() if not peer.expired])
