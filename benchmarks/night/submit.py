@@ -55,11 +55,12 @@ def run_job(client, job_file):
 
 
 def check_job(client, job_id, expected_path):
-    """Return the violations by kind, and the time at which each sample was released."""
-    released_at, started_at = defaultdict(float), time.monotonic()
+    """Return the violations by kind, the time at which each sample was released, and the commits of each second."""
+    released_at, commit_counts, started_at = defaultdict(float), Counter(), time.monotonic()
 
     def read_records(ledger):
         for record in check_ledger.read_json_lines(ledger, ReleaseFields):
+            commit_counts[int(record["committed_at"])] += 1
             if group := record.get("group"):
                 released_at[group] = max(released_at[group], record["committed_at"])
             yield record
@@ -70,7 +71,12 @@ def check_job(client, job_id, expected_path):
         export_s = time.monotonic() - started_at
         violations = Counter(kind for kind, _ in check_ledger.find_record_violations(expected, read_records(ledger)))
     print(f"ledger exported in {export_s:.1f} s; violations: {dict(violations)}", flush=True)
-    return {"violations": violations, "released_at": released_at, "ledger_export_s": export_s}
+    return {
+        "violations": violations,
+        "released_at": released_at,
+        "commit_counts": commit_counts,
+        "ledger_export_s": export_s,
+    }
 
 
 def main():
