@@ -130,6 +130,14 @@ class BlobClient:
         await self._fetch_from_sources(digests, sources, save_small_blobs, save_large_blob)
         return blobs
 
+    async def read_small_blobs(self, digests: Iterable[bytes], sources: Sequence[str], save: SmallBlobSaver) -> None:
+        """Pass the blobs of up to CHUNK_BYTES to save, and skip the others."""
+
+        async def skip_large_blob(digest: bytes, size: int, chunks: Chunks) -> bool:
+            return True
+
+        await self._fetch_from_sources(digests, sources, save, skip_large_blob)
+
     async def has_intact_copy(self, digest: bytes, sources: Sequence[str], wait_for_slow_disks: bool) -> bool:
         """Return whether one of sources sends the whole blob. Uses no disk space."""
 

@@ -11,7 +11,7 @@ from hashlib import sha256
 from pathlib import Path
 from typing import TypeGuard, TypeVar
 
-from forerun.blobs.client import BlobClient
+from forerun.blobs.client import BlobClient, SmallBlobSaver
 from forerun.blobs.files import DigestMismatchError, DiskFullError
 from forerun.blobs.protocol import MAX_BATCH_BLOBS, ProbeServer, compute_copy_timeout_s
 from forerun.concurrency import run_for_each, run_until_first, split_batches
@@ -58,6 +58,7 @@ MAX_INLINE_BLOB_BYTES = 2 << 20
 MAX_LISTED_UPLOADS = 16_384
 _MAX_PULL_REQUEST_BYTES = 256 << 20
 _STREAM_COUNT = 4  # A stream idles while its receiver hashes and flushes a blob.
+_SMALL_READ_STREAM_COUNT = 8  # Each gets CHUNK_BYTES for each round trip.
 _BLOB_STALL_TIMEOUT_S = 5.0
 
 
@@ -99,6 +100,20 @@ class SinkBlobs:
             while batch := [digest for digest in batch if digest not in blobs]:  # A failed read returns no blob.
                 await self._retry_read(partial(self.objects.read_blobs, batch, blobs, read_from_stores))
         return blobs
+
+    async def read_small_blobs(self, digests: Sequence[bytes], save: SmallBlobSaver) -> None:
+        """Pass those of digests that are small and on a store to save, at least once. Skips large and lost blobs."""
+
+        async def read_batch(batch: list[bytes]) -> None:
+            objects = await self.objects.find_objects(batch) if self._has_bucket else {}
+            stored = [digest for digest in batch if digest not in objects]
+            try:
+                await self._retry_read(lambda: self._blob_client.read_small_blobs(stored, self._list_sources(), save))
+            except BlobUnavailableError as error:
+                if self._lacks_majority(error):
+                    raise
+
+        await run_for_each(read_batch, split_batches(digests, MAX_BATCH_BLOBS), _SMALL_READ_STREAM_COUNT)
 
     async def download_blobs(self, digests: Mapping[Path, bytes]) -> None:
         """Write any number of blobs of any size. A path appears when it is complete and checked, but is not flushed."""
