@@ -431,6 +431,9 @@ class PartitionReactor:
         queue = self.parts.queue
         return self.parts.commits.is_entry_due(now, queue.estimates.turnaround_s, queue.ready_count > 0)
 
+    def is_entry_deferrable(self) -> bool:
+        return self.parts.commits.is_entry_deferrable(self.parts.queue.ready_count > 0)
+
     def append_entry(self, now: float) -> None:
         self.parts.commits.append_entry(now)
 
@@ -442,6 +445,14 @@ class PartitionReactor:
     def start_copy_batches(self) -> None:
         self.parts.planner.advance_commits(self._instructions.get_time())
         self.parts.recovery.sink_checks.start_batch()
+
+    @property
+    def has_deferred_copies(self) -> bool:
+        return bool(self.parts.copier.deferred)
+
+    def start_deferred_copies(self) -> None:
+        self.parts.copier.queue_deferred()
+        self.start_copy_batches()
 
     def end_copy_batch(
         self,

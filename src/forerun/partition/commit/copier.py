@@ -21,6 +21,7 @@ MAX_BUCKET_BATCHES_IN_FLIGHT = 32  # One connection to a bucket may carry less t
 MAX_SMALL_BATCHES_IN_FLIGHT = 2  # Beside those. Every store serves each, so under load they must form batches.
 MAX_COPY_BATCH_BLOBS = 2048
 MAX_COPY_BATCH_BYTES = 64 << 20
+MAX_DEFERRED_BYTES = 4 << 20
 
 
 class _Copy(NamedTuple):
@@ -41,7 +42,10 @@ class _Lane:
 
 
 class OutputCopier:
-    """A requested output is queued, in flight, stalled because no copy is reachable, or refused for lack of space."""
+    """A requested output is deferred, queued, in flight, stalled without a reachable copy, or refused for space.
+
+    Outputs for the stores are deferred until queue_deferred, or until their bytes cost more than a request does.
+    """
 
     def __init__(
         self,
@@ -54,6 +58,7 @@ class OutputCopier:
         instructions: Instructions,
     ) -> None:
         self.requested: set[int] = set()
+        self.deferred: list[int] = []
         self.stalled: set[int] = set()
         self.refused: set[int] = set()
         self.errors: dict[int, str] = {}  # For those of refused that exceed the stores' disks.
@@ -77,6 +82,7 @@ class OutputCopier:
         self._retried: set[int] = set()  # Refused before the last retry.
         self._reviewed_ids: set[int] = set()  # The batches of results that were in flight at the last retry.
         self._are_cuts_required = False
+        self._deferred_bytes = 0
         self._copied: list[int] = []
         self._batch_ids = count()
 
@@ -95,7 +101,19 @@ class OutputCopier:
         for vertex in vertices:
             if vertex not in self.requested:
                 self.requested.add(vertex)
-                self._get_lane(vertex).queue.append(vertex)
+                blob = self._outputs.find_blob(vertex)
+                if blob and not (self.has_bucket and blob.size >= MIN_OBJECT_BYTES):
+                    self.deferred.append(vertex)
+                    self._deferred_bytes += blob.size
+                else:
+                    self._get_lane(vertex).queue.append(vertex)
+        if self._deferred_bytes >= MAX_DEFERRED_BYTES:
+            self.queue_deferred()
+
+    def queue_deferred(self) -> None:
+        for vertex in filter(self.requested.__contains__, self.deferred):
+            self._get_lane(vertex).queue.append(vertex)
+        self.deferred, self._deferred_bytes = [], 0
 
     def cancel_copies(self, vertices: list[int]) -> None:
         """The stores delete what no log lists."""
@@ -123,7 +141,9 @@ class OutputCopier:
             lane.max_batch_bytes = min(2 * lane.max_batch_bytes + 1, MAX_COPY_BATCH_BYTES)
         self._bypass_waiting_results()
 
-    def start_batches(self) -> None:
+    def start_batches(self, may_defer: bool = False) -> None:
+        if not may_defer:
+            self.queue_deferred()
         for lane in self._lanes.values():
             while lane.queue and len(lane.in_flight) < lane.max_in_flight:
                 self._start_batch(lane, self._get_batch_limit_bytes(lane))

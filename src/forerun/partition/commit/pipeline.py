@@ -184,6 +184,13 @@ class CommitPipeline:
             is_full = False
         return is_full or now >= self.appended_at + linger_s
 
+    def is_entry_deferrable(self, has_ready_tasks: bool) -> bool:
+        """Return whether a due entry delays no task, no other partition and not the end of the job."""
+        if self._is_urgent or self._failures or self._omissions.unlogged or self.rows.has_exports:
+            return False
+        is_full = len(self.rows.committing) >= MAX_BATCH_TASKS
+        return bool(self._tasks.live_count) and not is_full and (has_ready_tasks or not self._superseded)
+
     def append_entry(self, now: float) -> None:
         self.appended_at = now
         attempts, revocable = self.rows.take_committing(), self.rows.take_revocable()
