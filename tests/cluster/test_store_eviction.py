@@ -47,7 +47,7 @@ class NearlyFullStore:
     async def store_blobs(self, bucket, blobs, name="store-0"):
         """Return whether blobs fit."""
         try:
-            return bool(await self.cluster.call_store(Role.STORE, StoreBlobs(bucket, blobs), int, name))
+            return bool(await self.cluster.call_store(Role.STORE, StoreBlobs(bucket, blobs), object, name))
         except StoreFullError:
             return False
 

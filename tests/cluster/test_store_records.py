@@ -21,7 +21,7 @@ from tests.harness.stores import compile_job, restore_long_job, run_stores
 
 
 @run_async
-async def test_new_incarnation_revokes_acknowledgements(tmp_path):
+async def test_restart_revokes_acknowledgements_but_deletion_of_another_job_does_not(tmp_path):
     async with run_stores(tmp_path) as cluster:
         writer = await cluster.claim_partition(await cluster.submit_job("job"))
         entry = LogEntry(writer.job.manifest_digest, None)
@@ -30,9 +30,6 @@ async def test_new_incarnation_revokes_acknowledgements(tmp_path):
             arguments = writer.job, 0, writer.ownership, 0, entry, PartitionSummary(), acknowledgements
             await cluster.run_command(commands.AppendEntry(*arguments))
             return await writer.read_digests()
-
-        async def append_with_current_incarnation():
-            return await append_with(await cluster.get_acknowledgement("store-1"))
 
         old_acknowledgements = await cluster.get_acknowledgement("store-1")
         await cluster.restart_stores("store-1")
@@ -44,8 +41,7 @@ async def test_new_incarnation_revokes_acknowledgements(tmp_path):
         await cluster.client.cancel_job("garbage")
         await cluster.client.delete_job("garbage")
         await wait_until(lambda: garbage.manifest_digest not in cluster.list_blobs("store-0"))
-        assert await append_with(old_acknowledgements) == []
-        assert await wait_until(append_with_current_incarnation) == [entry.batch_digest]
+        assert await append_with(old_acknowledgements) == [entry.batch_digest]
 
 
 @run_async

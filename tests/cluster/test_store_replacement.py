@@ -84,7 +84,7 @@ async def test_store_exits_when_another_node_has_locked_its_path(tmp_path):
 @run_async
 async def test_incarnation_that_a_crashed_store_had_not_flushed_is_no_damage(tmp_path):
     async with run_stores(tmp_path) as cluster:
-        incarnation = (await cluster.get_acknowledgement("store-0"))["store-0"]
+        incarnation = (await cluster.get_acknowledgement("store-0"))["store-0"].incarnation
         await cluster.kill_stores("store-0")
         await cluster.run_command(RegisterIncarnation("store-0", incarnation))
         cluster.start_nodes("store-0")

@@ -474,7 +474,7 @@ async def test_repeated_restore_brings_a_retained_output_from_one_store_to_a_maj
         await cluster.kill_stores("store-2")
         (job,) = await cluster.client.list_jobs(deleted=True)
         with cluster.client.blobs.hold_uploads(job.id, job.bucket_key):  # As the interrupted restore did.
-            await cluster.call_store(Role.STORE, StoreBlobs(bucket, BlobSet({digest: content})), int)
+            await cluster.call_store(Role.STORE, StoreBlobs(bucket, BlobSet({digest: content})), object)
         assert await restore_and_count_holders(cluster, tmp_path / "backup", digest) == 2
 
 

@@ -21,7 +21,7 @@ from forerun.job.compile.compiler import compile_tasks
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcClient, RpcServer
 from forerun.net.tls import Role
-from forerun.sink.blob_protocol import BlobSet, StoreBlobs
+from forerun.sink.blob_protocol import Acknowledgement, BlobSet, StoreBlobs
 from forerun.sink.client import SinkClient
 from forerun.sink.formats import BATCH_FORMAT, SEGMENT_FORMAT
 from forerun.sink.pool import StorePool
@@ -67,7 +67,7 @@ class StoreCluster(ProcessCluster):
             return await client.call(request, reply_type, TIMEOUT_S)
 
     async def get_acknowledgement(self, name):
-        return {name: await self.call_store(Role.STORE, StoreBlobs("0" * 32, BlobSet()), int, name)}
+        return {name: await self.call_store(Role.STORE, StoreBlobs("0" * 32, BlobSet()), Acknowledgement, name)}
 
     async def run_command(self, command):
         """Put command into etcd as a store would, and return once it is durable."""

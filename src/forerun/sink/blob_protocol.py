@@ -9,7 +9,7 @@ An append is uploaded to a submission bucket without a job, from which the store
 
 from collections.abc import Iterable
 from hashlib import sha256
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
 
@@ -42,6 +42,18 @@ class OversizedBlobError(InvalidInputError):
         self.digests = list(digests)
 
 
+class Acknowledgement(NamedTuple):
+    """Identifies the write with which one store made blobs durable. The store can revoke it until it has committed."""
+
+    incarnation: int
+    sequence: int
+
+
+class LogPosition(NamedTuple):
+    partition: int
+    log_index: int
+
+
 class BlobSet(Struct):
     """The blobs that one write needs on a majority of stores, by where a store finds them."""
 
@@ -55,6 +67,7 @@ class BlobSet(Struct):
     )
     staging: "BlobSet | None" = None  # The retained blobs of a restored job, for its staging bucket.
     upload_bucket: Bucket | None = None  # Where an append was uploaded. This write makes that bucket garbage.
+    log_position: LogPosition | None = None  # Of the only entry that may commit with this write's acknowledgements.
 
     @property
     def has_worker_sources(self) -> bool:
@@ -134,7 +147,7 @@ class HoldFreedBlobs(Struct, tag=True):
 
 
 class StoreBlobs(Struct, tag=True):
-    """Answered by the store's incarnation, once the blobs are durable."""
+    """Answered by an Acknowledgement, once the blobs are durable."""
 
     bucket: Bucket
     blobs: BlobSet
@@ -173,6 +186,14 @@ def get_staging_bucket(bucket: str) -> str:
 def get_owning_bucket(bucket: str) -> str:
     """Return the result bucket of a retained bucket, or the parent of a staging bucket. Any other owns itself."""
     return get_parent_bucket(bucket) if bucket == get_staging_bucket(bucket) else bucket.removesuffix(_RETAINED_SUFFIX)
+
+
+def list_searched_buckets(bucket: str) -> set[str]:
+    """Return the buckets whose blobs count as present in bucket."""
+    buckets = {bucket, get_parent_bucket(bucket)}
+    if bucket != get_owning_bucket(bucket):
+        buckets.add(get_staging_bucket(bucket))
+    return buckets
 
 
 def get_bucket_job_key(bucket: str) -> int:

@@ -52,20 +52,20 @@ class RetainedBlobFollower(RetainedBlobs):
         self._max_page_entries = max_page_entries
         self._read_logs = read_logs
         self._read_blobs = read_blobs
-        self._log_lengths: dict[int, int] = {}
+        self.log_lengths: dict[int, int] = {}  # By partition: the number of applied entries.
 
     async def apply_new_entries(self, job: JobRecord) -> bool:
         """Returns False if a list is unavailable. A freed blob may then be retained again."""
-        self._log_lengths = dict.fromkeys(range(job.partition_count), 0) | self._log_lengths
+        self.log_lengths = dict.fromkeys(range(job.partition_count), 0) | self.log_lengths
         try:
             while True:
-                logs = await self._read_logs(job, self._log_lengths)
+                logs = await self._read_logs(job, self.log_lengths)
                 for partition, log in logs.items():
                     for entries in split_batches(log, LISTS_PER_READ):
                         digests = [entry.published_list_digest for entry in entries if entry.published_list_digest]
                         for data in await self._read_blobs(digests):
                             self.apply_list(partition, decode_published_list(data, job))
-                        self._log_lengths[partition] = self._log_lengths.get(partition, 0) + len(entries)
+                        self.log_lengths[partition] = self.log_lengths.get(partition, 0) + len(entries)
                 if sum(map(len, logs.values())) != self._max_page_entries:
                     return True
         except BlobUnavailableError:

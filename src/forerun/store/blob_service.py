@@ -23,6 +23,7 @@ from forerun.net.access import ADMINS, EVERYONE, READERS, SUBMITTERS
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.sink.blob_protocol import (
+    Acknowledgement,
     BlobSet,
     CheckSpace,
     CopyBlobs,
@@ -232,13 +233,13 @@ class BlobService:
         finally:
             discard_tasks(tasks)
 
-    async def _store_blobs(self, bucket: str, blobs: BlobSet) -> int:
+    async def _store_blobs(self, bucket: str, blobs: BlobSet) -> Acknowledgement:
         digests = [*blobs.inline, *blobs.uploaded, *blobs.published, *blobs.retained]
         with self._repairer.record_failed_writes(), self._track_write(bucket, digests):
-            incarnation = await self._run_while_disk_works(self._replica.store_blobs, bucket, blobs)
+            acknowledgement = await self._run_while_disk_works(self._replica.store_blobs, bucket, blobs)
         if blobs.upload_bucket:
             self._maintenance.collector.release_bucket(blobs.upload_bucket)
-        return incarnation
+        return acknowledgement
 
     async def _prepare_upload(self, request: PrepareUpload) -> list[bytes]:
         digests = request.digests
@@ -281,10 +282,10 @@ class BlobService:
             await self.space.check_submission(request.byte_count)
 
     async def _replicate_blobs(self, bucket: str, blobs: BlobSet) -> Acknowledgements:
-        async def store_blobs(link: StoreLink) -> int:
+        async def store_blobs(link: StoreLink) -> Acknowledgement:
             if link.name == self._replica.name:
                 return await self._store_blobs(bucket, blobs)
-            incarnation: int = await link.call(StoreBlobs(bucket, blobs), int)
-            return incarnation
+            acknowledgement: Acknowledgement = await link.call(StoreBlobs(bucket, blobs), Acknowledgement)
+            return acknowledgement
 
         return await self._pool.run_on_all(store_blobs)

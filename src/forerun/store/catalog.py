@@ -3,12 +3,13 @@
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple, Protocol
 
+from forerun.sink.blob_protocol import Acknowledgement
 from forerun.sink.protocol import LogEntry, Segment
 from forerun.sink.records import JobRecord
 
 MAX_PAGE_ENTRIES = 16_384
 
-Acknowledgements = Mapping[str, int]  # Store name -> the incarnation under which it made a write's blobs durable.
+Acknowledgements = Mapping[str, Acknowledgement]  # By store name.
 
 
 class StoredJob(NamedTuple):
@@ -20,13 +21,16 @@ ChangeReader = Callable[[], Awaitable[dict[int, StoredJob | None]]]  # By ascend
 
 
 class Catalog(Protocol):
-    """A read shows only durable writes, and every write that is ordered before an earlier register_incarnation.
+    """A read shows only durable writes, and every write that is ordered before an earlier revocation.
 
     Any method may raise a ForerunError, after which it is called again.
     """
 
     async def register_incarnation(self, store_name: str) -> int:
         """Return an incarnation that the store never had. Its earlier acknowledgements can no longer commit."""
+
+    async def revoke_acknowledgements(self, store_name: str, scope: str, last: Acknowledgement) -> None:
+        """Keep the store's acknowledgements of scope, up to last, from committing."""
 
     async def list_jobs(self) -> list[JobRecord]: ...
 

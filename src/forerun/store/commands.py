@@ -12,6 +12,7 @@ from msgspec import Struct, ValidationError, msgpack
 from msgspec.structs import replace
 
 from forerun.errors import FencedError, InvalidInputError
+from forerun.sink.blob_protocol import Acknowledgement, get_result_bucket, get_staging_bucket, get_submission_bucket
 from forerun.sink.protocol import MAX_WORKER_RECORD_BYTES, SEGMENT_LENGTH, JobImage, JobVersion, LogEntry, Pins, Segment
 from forerun.sink.records import Action, Assignment, JobRecord, JobState, Ownership, PartitionSummary, PinSet, TreePin
 from forerun.store import tables
@@ -33,7 +34,7 @@ class CreateJob(Struct, tag=True):
     image: JobImage
     segments: list[list[Segment]]
     deletion_revision: int
-    acknowledgements: dict[str, int]
+    acknowledgements: dict[str, Acknowledgement]
     replaced: JobVersion | None = None  # An earlier state of the restored job.
     action: Action | None = None
 
@@ -47,7 +48,8 @@ class CreateJob(Struct, tag=True):
         if (objects := assignment.job.objects) and transaction.get_record(tables.CLOSED_UPLOADS, objects.owner):
             raise FencedError(f"the stores have given up the uploads of job {assignment.job.id!r}")
         is_current = self.deletion_revision == tables.get_counter(transaction, tables.JOB_DELETION_REVISION)
-        if not (is_current and _are_incarnations_current(transaction, self.acknowledgements)):
+        bucket = get_submission_bucket(assignment.job.id, assignment.job.bucket_key)
+        if not is_current or _is_any_revoked(transaction, self.acknowledgements, bucket, get_staging_bucket(bucket)):
             return None
         if existing:
             DeleteJob(CancelJob(existing.job).execute(transaction) or existing.job).execute(transaction)
@@ -74,7 +76,7 @@ class ExtendJob(Struct, tag=True):
     job: JobRecord
     previous_digest: bytes
     deletion_revision: int
-    acknowledgements: dict[str, int]
+    acknowledgements: dict[str, Acknowledgement]
     pin_sets: dict[str, PinSet]
 
     def execute(self, transaction: Transaction) -> JobRecord | None:
@@ -87,7 +89,7 @@ class ExtendJob(Struct, tag=True):
         # A state recurs after a retry, which may also have deleted the pins that the append was planned for.
         if not job.is_open or (job.run, job.state, job.appends_digest) != (new.run, "running", self.previous_digest):
             return None
-        if not _are_incarnations_current(transaction, self.acknowledgements):
+        if _is_any_revoked(transaction, self.acknowledgements, get_submission_bucket(job.id, job.bucket_key)):
             return None
         if new.objects and new.objects != job.objects:
             is_current = self.deletion_revision == tables.get_counter(transaction, tables.JOB_DELETION_REVISION)
@@ -299,7 +301,7 @@ class AppendEntry(Struct, tag=True):
     log_index: int
     entry: LogEntry
     summary: PartitionSummary
-    acknowledgements: dict[str, int]
+    acknowledgements: dict[str, Acknowledgement]
     generation: int = 0
 
     def execute(self, transaction: Transaction) -> bool:
@@ -307,7 +309,9 @@ class AppendEntry(Struct, tag=True):
         if self.generation not in (0, transaction.start_revision):
             raise self.create_error("the stores have started another generation")
         current, log = self.check_fences(transaction)
-        if self.log_index < log.length or not _are_incarnations_current(transaction, self.acknowledgements):
+        if self.log_index < log.length or _is_any_revoked(
+            transaction, self.acknowledgements, get_result_bucket(self.job)
+        ):
             return False
         entry_key = format_entry_key(format_log_key(self.job.key, self.partition), self.log_index)
         transaction.put_record(tables.LOG_ENTRIES, entry_key, self.entry)
@@ -350,11 +354,11 @@ class SealEntries(Struct, tag=True):
 
     job_key: int
     segments: dict[int, tuple[int, Segment]]  # Partition -> the index of the segment's first entry, and the segment.
-    acknowledgements: dict[str, int]
+    acknowledgements: dict[str, Acknowledgement]
 
     def execute(self, transaction: Transaction) -> None:
         job = _get_job(transaction, self.job_key)
-        if job is None or not _are_incarnations_current(transaction, self.acknowledgements):
+        if job is None or _is_any_revoked(transaction, self.acknowledgements, get_result_bucket(job)):
             return
         for partition, (start_index, segment) in self.segments.items():
             log_key, log = format_log_key(job.key, partition), tables.get_log_state(transaction, job.key, partition)
@@ -372,7 +376,23 @@ class RegisterIncarnation(Struct, tag=True):
     def execute(self, transaction: Transaction) -> int:
         if transaction.get_record(tables.INCARNATIONS, self.store_name) == self.previous_incarnation:
             transaction.put_record(tables.INCARNATIONS, self.store_name, transaction.revision)
+            for key in transaction.list_keys(tables.REVOCATIONS):
+                if key.startswith(tables.format_revocation_key(self.store_name, "")):
+                    transaction.delete_records(key, tables.REVOCATIONS)
         return transaction.require_record(tables.INCARNATIONS, self.store_name)
+
+
+class RevokeAcknowledgements(Struct, tag=True):
+    """Keeps a store's acknowledgements of one scope, up to last, from committing. See store/acknowledgements.py."""
+
+    store_name: str
+    scope: str
+    last: Acknowledgement
+
+    def execute(self, transaction: Transaction) -> None:
+        if not _is_any_revoked(transaction, {self.store_name: self.last}, self.scope):
+            key = tables.format_revocation_key(self.store_name, self.scope)
+            transaction.put_record(tables.REVOCATIONS, key, self.last.sequence)
 
 
 class PutWorkerRecord(Struct, tag=True):
@@ -405,9 +425,8 @@ class PutWorkerRecord(Struct, tag=True):
 
 _JobCommand = CreateJob | AddJobFragment | CloseUpload | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
 _UserCommand = ChangeJob | RecordRecovery | ExtendJob
-Command = (
-    _JobCommand | _UserCommand | ClaimPartition | AppendEntry | SealEntries | RegisterIncarnation | PutWorkerRecord
-)
+_StoreCommand = SealEntries | RegisterIncarnation | RevokeAcknowledgements
+Command = _JobCommand | _UserCommand | _StoreCommand | ClaimPartition | AppendEntry | PutWorkerRecord
 _COMMAND_DECODER: "msgpack.Decoder[Command]" = msgpack.Decoder(Command)
 
 
@@ -479,8 +498,13 @@ def _clear_owners(owners: Sequence[Ownership]) -> list[Ownership]:
     return [Ownership(epoch=owner.epoch) for owner in owners]
 
 
-def _are_incarnations_current(records: RecordReader, acknowledgements: dict[str, int]) -> bool:
-    return all(records.get_record(tables.INCARNATIONS, name) == value for name, value in acknowledgements.items())
+def _is_any_revoked(records: RecordReader, acknowledgements: dict[str, Acknowledgement], *scopes: str) -> bool:
+    return any(
+        records.get_record(tables.INCARNATIONS, name) != incarnation
+        or sequence <= (records.get_record(tables.REVOCATIONS, tables.format_revocation_key(name, scope)) or 0)
+        for name, (incarnation, sequence) in acknowledgements.items()
+        for scope in scopes
+    )
 
 
 def _delete_entries(transaction: Transaction, log_key: str, start_index: int, end_index: int) -> None:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, FencedError
 from forerun.net.access import User
+from forerun.sink.blob_protocol import LogPosition
 from forerun.sink.protocol import AppendBatch, ExtendJob, RestoreJob, SubmitJob
 from forerun.sink.records import Action, JobRecord
 from forerun.store.actions import create_action
@@ -66,8 +67,9 @@ class Coordinator:
 
     async def _commit_batch(self, request: AppendBatch) -> None:
         started_at = time.monotonic()
+        blobs = replace(request.blobs, log_position=LogPosition(request.partition, request.log_index))
         try:
-            acknowledgements = await self._blobs.replicate_blobs(request.job, request.blobs)
+            acknowledgements = await self._blobs.replicate_blobs(request.job, blobs)
         except BlobUnavailableError:
             if await self._metadata.is_entry_appended(request):
                 return

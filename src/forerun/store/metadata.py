@@ -11,6 +11,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from forerun.errors import InvalidInputError
+from forerun.sink.blob_protocol import Acknowledgement
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.job_ids import check_job_id
 from forerun.sink.protocol import (
@@ -224,6 +225,9 @@ class Metadata(JobReader):
         """Return a new incarnation of a store. Its earlier acknowledgements can no longer commit anything."""
         previous = (await self._records.read_records()).get_record(tables.INCARNATIONS, store_name)
         return await self._records.run_command(commands.RegisterIncarnation(store_name, previous))
+
+    async def revoke_acknowledgements(self, store_name: str, scope: str, last: Acknowledgement) -> None:
+        await self._records.run_command(commands.RevokeAcknowledgements(store_name, scope, last))
 
 
 def take_page(items: Iterable[T]) -> tuple[list[T], bool]:

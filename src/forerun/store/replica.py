@@ -1,8 +1,8 @@
 """One store's copy of the blobs: how blobs get here, and their acknowledgements.
 
 An acknowledgement carries the store's incarnation, and a commit requires that incarnation to be current. A store
-therefore revokes all of its uncommitted acknowledgements by registering a new one, as it does after a restart and
-before it deletes anything.
+therefore revokes all of its uncommitted acknowledgements by registering a new one, as it does after a restart.
+maintenance/fence.py protects them from deletions.
 """
 
 import asyncio
@@ -22,15 +22,17 @@ from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.tls import Credentials, Role
 from forerun.sink.blob_protocol import (
     UPLOAD_LIST_FORMAT,
+    Acknowledgement,
     BlobSet,
     MissingUploadError,
     StoreFullError,
-    get_parent_bucket,
     get_retained_bucket,
     get_staging_bucket,
     is_result_bucket,
+    list_searched_buckets,
 )
 from forerun.sink.pool import StorePool
+from forerun.store.acknowledgements import PendingAcknowledgements
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
 from forerun.store.disk.write_queue import DiskError
 from forerun.store.fetchers.messages import FetcherConfig
@@ -118,6 +120,7 @@ class Replica:
     def __init__(self, name: str, storage: BlobStorage, credentials: Credentials, pool: StorePool) -> None:
         self.name = name
         self.incarnation: int | None = None  # None until the store has caught up.
+        self.pending_acknowledgements = PendingAcknowledgements()
         self.copied_count = 0  # Blobs that came from other stores.
         self._storage = storage
         self._pool = pool
@@ -141,13 +144,18 @@ class Replica:
         self._store_client.close()
         self._worker_client.close()
 
-    async def store_blobs(self, bucket: str, blobs: BlobSet) -> int:
-        """Make blobs durable, and return the incarnation that acknowledges them."""
-        await self._storage.wait_for_bucket(bucket)
-        incarnation = self.incarnation  # Read first: a collection that starts later must revoke this acknowledgement.
-        if incarnation is None:
+    async def store_blobs(self, bucket: str, blobs: BlobSet) -> Acknowledgement:
+        """Make blobs durable."""
+        if self.incarnation is None:
             raise ClusterUnavailableError("the store has not caught up")
+        # First, so that a deletion that starts later finds it.
+        acknowledgement = Acknowledgement(self.incarnation, self.pending_acknowledgements.add_write(bucket, blobs))
+        await self._write_blob_set(bucket, blobs)
+        return acknowledgement
+
+    async def _write_blob_set(self, bucket: str, blobs: BlobSet) -> None:
         async with self.open_bucket(bucket):
+            await self._storage.wait_for_bucket(bucket)
             try:
                 await self._write_inline_blobs(bucket, blobs)
             except StoreFullError:  # Only log entries free retained blobs.
@@ -161,8 +169,7 @@ class Replica:
             await self._require_outputs(bucket, blobs.published)
             await self._require_outputs(get_retained_bucket(bucket), blobs.retained)
             if blobs.staging:
-                await self.store_blobs(get_staging_bucket(bucket), blobs.staging)
-        return incarnation
+                await self._write_blob_set(get_staging_bucket(bucket), blobs.staging)
 
     async def prepare_upload(self, bucket: str, digests: Collection[bytes]) -> list[bytes]:
         if problem := self._storage.describe_problem():
@@ -211,8 +218,8 @@ class Replica:
 
     @asynccontextmanager
     async def open_bucket(self, bucket: str) -> AsyncIterator[_BucketTarget]:
-        """Every write passes here. It keeps bucket and its parent from being deleted, and follows a deletion."""
-        buckets = {bucket, get_parent_bucket(bucket)}
+        """Every write passes here. It follows a deletion of the buckets that it relies on, and prevents others."""
+        buckets = list_searched_buckets(bucket)
         self._user_counts.update(buckets)
         try:
             if deletions := [self._deletions[name] for name in buckets & self._deletions.keys()]:
@@ -235,6 +242,7 @@ class Replica:
         if self.get_use_time(bucket) >= unused_since or bucket in self._deletions:
             return False
         self._use_times.pop(bucket, None)
+        self.pending_acknowledgements.remove_bucket(bucket)
         deletion = self._deletions[bucket] = self._tasks.start_task(self._storage.delete_bucket(bucket))
         deletion.add_done_callback(lambda _: self._deletions.pop(bucket))
         await asyncio.shield(deletion)

@@ -31,6 +31,7 @@ SEALABLE_LOGS = Table("sealable-logs", bool)
 LOG_ENTRIES = Table("log-entries", LogEntry)  # By format_entry_key.
 JOB_FRAGMENTS = Table("job-fragments", list[bytes])  # By job id: the start of an encoded command.
 INCARNATIONS = Table("incarnations", int)  # By store name.
+REVOCATIONS = Table("revocations", int)  # By format_revocation_key: the last revoked sequence of this incarnation.
 WORKER_RECORDS = Table("worker-records", tuple[int, bytes])  # By worker name: the revision of the write, and the value.
 CLOSED_UPLOADS = Table("closed-uploads", bool)  # By SubmittedObjects.owner.
 APPEND_UPLOADS = Table("append-uploads", int)  # Likewise, for those that an append has replaced: the job's key.
@@ -55,6 +56,10 @@ def format_log_key(job_key: int, partition: int) -> str:
 
 def format_entry_key(log_key: str, log_index: int) -> str:
     return f"{log_key}/{log_index}"
+
+
+def format_revocation_key(store_name: str, scope: str) -> str:
+    return f"{store_name}/{scope}"
 
 
 def parse_log_key(log_key: str) -> tuple[int, int]:

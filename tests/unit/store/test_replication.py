@@ -20,6 +20,7 @@ from forerun.sink.pool import MAX_LAGGING_OPERATIONS, StoreLink, StorePool
 from forerun.sink.records import JobRecord
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.maintenance.collection import Collector
+from forerun.store.maintenance.fence import Fence
 from forerun.store.replica import Replica
 from tests.harness.config import create_config
 from tests.harness.coroutines import run_async, wait_until
@@ -142,12 +143,12 @@ class Store:
     """A replica and its collector. It is also their catalog."""
 
     def __init__(self, data_dir):
-        self.jobs, self.tombstones = [], []
+        self.jobs, self.tombstones, self.buckets_at_fence = [], [], None
         self.after_fence = lambda: asyncio.sleep(0)
         self.storage = BlobStorage(data_dir / "blobs")
         self.replica = Replica("a", self.storage, None, create_pool())
         self.replica.incarnation = 1
-        self.collector = Collector(self.replica, self.storage, self, self.renew_incarnation)
+        self.collector = Collector(self.replica, self.storage, self, Fence(self.replica, self.storage, self))
 
     async def list_jobs(self):
         return self.jobs
@@ -155,9 +156,8 @@ class Store:
     async def list_tombstones(self):
         return self.tombstones
 
-    async def renew_incarnation(self):
+    async def revoke_acknowledgements(self, store_name, scope, last):
         self.buckets_at_fence = set(await self.storage.list_buckets())
-        self.replica.incarnation += 1
         await self.after_fence()
 
     async def write_job(self, key):
@@ -240,7 +240,7 @@ async def test_hold_that_begins_during_a_collection_keeps_the_staging_bucket(tmp
 
     async def find_garbage_and_hold():
         garbage = await find_garbage()
-        if store.replica.incarnation > 1:  # After the fence.
+        if store.buckets_at_fence:
             holds.append(asyncio.create_task(store.collector.hold_bucket(SUBMISSION_BUCKET)))
         return await asyncio.sleep(0, garbage)
 

@@ -3,8 +3,8 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Collection, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
@@ -16,7 +16,7 @@ from forerun.blobs.protocol import CHUNK_BYTES, MIN_DISK_BYTES_PER_S, SLOW_READ_
 from forerun.blobs.reads import HANG_CHECK_INTERVAL_S, list_hanging_paths, run_reads
 from forerun.concurrency import run_until_first
 from forerun.errors import ClusterUnavailableError
-from forerun.sink.blob_protocol import get_owning_bucket, get_parent_bucket, get_staging_bucket, is_result_bucket
+from forerun.sink.blob_protocol import is_result_bucket, list_searched_buckets
 from forerun.store.disk.batcher import Batcher, WriteBatcher
 from forerun.store.disk.damage import BlobDamageLog
 from forerun.store.disk.index import BlobIndex
@@ -149,9 +149,10 @@ class BlobStorage:
         present = await self._run_reads(lambda: self._index.find_digests(digests, _list_searched_buckets(bucket)))
         return [digest for digest in digests if digest not in present]
 
-    @contextmanager
-    def lock_bucket(self, bucket: str) -> Iterator[None]:
+    @asynccontextmanager
+    async def lock_bucket(self, bucket: str) -> AsyncIterator[None]:
         """Every write begins with wait_for_bucket, so no later one relies on a blob that the context deletes."""
+        await self.wait_for_bucket(bucket)
         self._bucket_locks[bucket] = asyncio.Event()
         try:
             yield
@@ -159,8 +160,9 @@ class BlobStorage:
             self._bucket_locks.pop(bucket).set()
 
     async def wait_for_bucket(self, bucket: str) -> None:
-        while unlocked := self._bucket_locks.get(bucket):
-            await unlocked.wait()
+        """Return once no bucket is locked whose blobs count as present in bucket."""
+        while self._bucket_locks and (locked := self._bucket_locks.keys() & list_searched_buckets(bucket)):
+            await self._bucket_locks[locked.pop()].wait()
 
     async def adopt_blobs(
         self, bucket: str, digests: Collection[bytes], max_packed_bytes: int | None = None
@@ -368,9 +370,4 @@ class BlobStorage:
 
 
 def _list_searched_buckets(bucket: str | None) -> list[str]:
-    if bucket is None:
-        return []
-    buckets = {bucket, get_parent_bucket(bucket)}
-    if bucket != get_owning_bucket(bucket):
-        buckets.add(get_staging_bucket(bucket))
-    return list(buckets)
+    return [] if bucket is None else list(list_searched_buckets(bucket))

@@ -3,24 +3,27 @@
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable
 
+from forerun.concurrency import run_for_each
 from forerun.sink.blob_protocol import (
     get_owning_bucket,
     get_parent_bucket,
     get_result_bucket,
     get_staging_bucket,
     get_submission_bucket,
+    is_result_bucket,
 )
 from forerun.store.catalog import Catalog
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.holds import HeldKeys
+from forerun.store.maintenance.fence import Fence
 from forerun.store.replica import Replica
 
 logger = logging.getLogger(__name__)
 
-# Until then an interrupted upload can be resumed. The incarnation, not this timeout, provides the safety.
+# Until then an interrupted upload can be resumed. The fence, not this timeout, provides the safety.
 ABANDONED_UPLOAD_TIMEOUT_S = 6 * 3600.0
+_CONCURRENT_REVOCATIONS = 8
 
 
 class Collector:
@@ -34,13 +37,11 @@ class Collector:
     holds it, and afterwards until it expires, its space is needed or a job has linked its blobs.
     """
 
-    def __init__(
-        self, replica: Replica, storage: BlobStorage, catalog: Catalog, renew_incarnation: Callable[[], Awaitable[None]]
-    ) -> None:
+    def __init__(self, replica: Replica, storage: BlobStorage, catalog: Catalog, fence: Fence) -> None:
         self._replica = replica
         self._storage = storage
         self._catalog = catalog
-        self._renew_incarnation = renew_incarnation
+        self._fence = fence
         self._tombstone_times: dict[str, float] = {}  # By bucket: when this process first saw its latest tombstone.
         self._held_buckets = HeldKeys()
         self._hold_times: dict[str, float] = {}  # By bucket: when its latest hold began.
@@ -82,10 +83,10 @@ class Collector:
         # A write that began before the fence can no longer commit with this store's acknowledgement, and a later one
         # updates the use time of its bucket. What is garbage below thus stays garbage.
         fenced_at = time.monotonic()
-        if garbage - self._release_times.keys():  # No acknowledgement covers the upload of an append.
-            await self._renew_incarnation()
-            garbage = await self._find_garbage()
-        for bucket in garbage:
+        # The other buckets belong to jobs that accept no further entry.
+        uploads = [bucket for bucket in garbage if not is_result_bucket(bucket)]
+        await run_for_each(self._fence.revoke_acknowledgements, uploads, _CONCURRENT_REVOCATIONS)
+        for bucket in garbage & await self._find_garbage():
             is_held = get_owning_bucket(bucket) in self._held_buckets
             if not is_held and await self._replica.delete_bucket(bucket, unused_since=fenced_at):
                 self._hold_times.pop(bucket, None)

@@ -30,7 +30,7 @@ class ExpiredFiles:
             if is_result_bucket(bucket) or lost_digests:  # Otherwise the lists that appends have superseded go too.
                 digests &= expired
             if digests:
-                async with self._replica.open_bucket(bucket), self._fence.fence_bucket(bucket):
+                async with self._replica.open_bucket(bucket), self._fence.fence_blobs(bucket, digests):
                     # A later job with the same id can have the same submission bucket, but not while this one exists.
                     if job in await self._catalog.list_jobs():
                         await self._storage.delete_blobs(bucket, digests)

@@ -6,10 +6,12 @@ from forerun.sink.retained import RetainedBlobFollower
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.holds import HeldKeys
 from forerun.store.maintenance.fence import Fence
+from forerun.store.replica import Replica
 
 
 class FreedBlobs:
-    def __init__(self, storage: BlobStorage, fence: Fence) -> None:
+    def __init__(self, replica: Replica, storage: BlobStorage, fence: Fence) -> None:
+        self._pending = replica.pending_acknowledgements
         self._storage = storage
         self._fence = fence
         self._held_buckets = HeldKeys()  # By result bucket.
@@ -22,7 +24,7 @@ class FreedBlobs:
         return bucket in self._held_buckets
 
     async def delete_blobs(self, job: JobRecord, retained: RetainedBlobFollower) -> None:
-        """Bring retained up to date, and delete its freed_digests."""
+        """Bring retained up to date, and delete its freed_digests, apart from those that a commit may retain again."""
         bucket, storage = get_result_bucket(job), self._storage
         if job.state == "running" and bucket in self._held_buckets and not storage.space.has_recent_refusal:
             return
@@ -31,9 +33,16 @@ class FreedBlobs:
             return
         freed = retained.freed_digests.copy()
         if present := freed.difference(await storage.find_missing_digests(get_retained_bucket(bucket), freed)):
-            async with self._fence.fence_bucket(get_retained_bucket(bucket)):
-                if not await retained.apply_new_entries(job):
-                    return
-                for name in buckets:
-                    await storage.delete_blobs(name, present & retained.freed_digests)
+            for name in buckets:
+                async with storage.lock_bucket(name):
+                    if name == get_staging_bucket(bucket):  # A restore that replaces job may rely on it.
+                        await self._fence.revoke_acknowledgements(name)
+                        if not await retained.apply_new_entries(job):
+                            return
+                    # An entry that retained has not applied has no acknowledgement of this store, or a pending one.
+                    self._pending.remove_logged(bucket, retained.log_lengths)
+                    deleted = self._pending.select_uncovered(bucket, present & retained.freed_digests)
+                    if deleted:
+                        await storage.delete_blobs(name, deleted)
+                freed -= present - deleted
         retained.freed_digests -= freed

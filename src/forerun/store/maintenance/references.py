@@ -29,7 +29,7 @@ class ReferenceCursor:
         self._catalog = catalog
         self._read_blobs = read_blobs
         self._visited_sealed_digests: set[bytes] = set()
-        self._log_lengths = Counter[int]()
+        self.log_lengths = Counter[int]()  # By partition: the number of visited entries.
         self._append_count = -1  # As of the last complete visit of the submissions.
         self._manifest_count = 0  # Of those whose blobs have been visited.
 
@@ -52,12 +52,12 @@ class ReferenceCursor:
             self._visited_sealed_digests |= new_digests
         entry_count = MAX_PAGE_ENTRIES
         while entry_count == MAX_PAGE_ENTRIES:
-            logs = await self._catalog.read_logs(job, self._log_lengths)
+            logs = await self._catalog.read_logs(job, self.log_lengths)
             entries = [entry for log in logs.values() for entry in log]
             if entry_count := len(entries):
                 await self._visit_entries(job, entries, visit)
             for partition, log in logs.items():
-                self._log_lengths[partition] += len(log)
+                self.log_lengths[partition] += len(log)
 
     async def _visit_submissions(self, job: JobRecord, visit: Visitor) -> None:
         bucket = get_submission_bucket(job.id, job.bucket_key)

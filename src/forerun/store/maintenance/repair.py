@@ -201,6 +201,7 @@ class Repairer:
         is_loss_confirmed = has_ended and self._fingerprints.get(bucket) == fingerprint + _LOSS_MARKER
         repair_blobs = partial(self._repair_blobs, job, cursor, is_loss_confirmed)
         await cursor.visit_new_references(job, sealed_digests, repair_blobs)
+        self._replica.pending_acknowledgements.remove_logged(bucket, cursor.log_lengths)
         if has_undeleted_files:  # The repair has found out which of its lists are lost.
             await self._expired_files.delete_files(job, sealed_digests, self.get_lost_digests(job))
         if job.has_expired_files and not await self._expired_files.free_space(job):

@@ -27,9 +27,9 @@ class Maintenance:
         self, replica: Replica, storage: BlobStorage, catalog: Catalog, pool: StorePool, excluded_stores: set[str]
     ) -> None:
         self.errors = ErrorLog()
-        fence = Fence(replica, storage, catalog, self.errors)
-        self.collector = Collector(replica, storage, catalog, fence.renew_incarnation)
-        self.freed_blobs = FreedBlobs(storage, fence)
+        self._fence = fence = Fence(replica, storage, catalog)
+        self.collector = Collector(replica, storage, catalog, fence)
+        self.freed_blobs = FreedBlobs(replica, storage, fence)
         self.unlogged_blobs = UnloggedBlobs(replica, storage, catalog, fence, self.errors)
         expired_files = ExpiredFiles(replica, storage, catalog, fence)
         self.repairer = Repairer(
@@ -38,7 +38,6 @@ class Maintenance:
         self._scrubber = Scrubber(replica, storage, catalog, self.repairer, self.errors)
         self._replica = replica
         self._storage = storage
-        self._catalog = catalog
         self._excluded_stores = excluded_stores
         self._collection_requested = asyncio.Event()
         self._next_collection = asyncio.Event()  # Set once a collection that has not begun yet has ended.
@@ -71,13 +70,14 @@ class Maintenance:
 
     async def _catch_up(self) -> int:
         self.repairer.reset_cursors()
+        incarnation = None
         while True:
             with self.errors.record_errors():
-                await self.collector.collect_buckets()  # The repair may need the space.
-            with self.errors.record_errors():
+                # First: every commit that an earlier incarnation acknowledged is then visible to the steps below.
+                incarnation = incarnation or await self._fence.register_incarnation()
+                with self.errors.record_errors():
+                    await self.collector.collect_buckets()  # The repair may need the space.
                 await self.repairer.load_fingerprints()
-                # In this order: every commit that an earlier incarnation acknowledged is then visible to the repair.
-                incarnation = await self._catalog.register_incarnation(self._replica.name)
                 await self.unlogged_blobs.delete_if_needed()
                 await self.repairer.repair_jobs()
                 await self._storage.delete_migrated_files()

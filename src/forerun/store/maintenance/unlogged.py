@@ -75,11 +75,11 @@ class UnloggedBlobs:
         await cursor.visit_new_references(*stored, exclude_blobs)
         if not unlogged:
             self._clean_times[bucket] = started_at
-        elif self._select_expired(unlogged):
-            async with self._replica.open_bucket(bucket), self._fence.fence_bucket(bucket):
+        elif expired := self._select_expired(unlogged):
+            async with self._replica.open_bucket(bucket), self._fence.fence_blobs(bucket, expired):
                 if current := (await self._catalog.follow_jobs()()).get(stored.job.key):
                     await cursor.visit_new_references(*current, exclude_blobs)
-                    expired = self._select_expired(unlogged)
+                    expired = self._select_expired(expired & unlogged)
                     await self._storage.delete_blobs(bucket, expired)
                     logger.info("deleted %d blobs of job %r that no log lists", len(expired), current.job.id)
 
