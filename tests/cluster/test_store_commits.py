@@ -164,7 +164,7 @@ async def test_roles_heartbeats_and_metrics(tmp_path):
         entry = protocol.LogEntry(bytes(32), None)
         allowed_roles = [
             (protocol.AppendBatch(job, 0, ownership, 0, entry, PartitionSummary(), blobs), {Role.SCHEDULER}),
-            (protocol.ClaimPartition(job, 0, ownership), {Role.SCHEDULER}),
+            (protocol.ClaimPartitions(job, {0: 1}, "a", 7), {Role.SCHEDULER}),
             (protocol.ExchangeHeartbeat("a", Heartbeat(1, 1, 1)), {Role.SCHEDULER}),
             (blob_protocol.PullOutputs(bucket := "0" * 32, {}), {Role.SCHEDULER}),
             (blob_protocol.PrepareUpload(bucket, []), {Role.CLIENT, Role.SCHEDULER}),

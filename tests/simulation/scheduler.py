@@ -5,6 +5,7 @@ from itertools import filterfalse
 
 from msgspec import msgpack
 
+from forerun.job.format.manifest import AppendList
 from forerun.job.format.reuse import REUSE_PLAN_FORMAT
 from forerun.messages.peer import PeerHello, PeerMessage, Preempt, split_frames
 from forerun.messages.status import GetStatus
@@ -14,6 +15,7 @@ from forerun.partition.failures.sink_checks import CHECK_BATCH_ID
 from forerun.partition.interfaces import Append
 from forerun.partition.takeover.replay import collect_omitted_tasks
 from forerun.scheduler.core import Scheduler
+from forerun.scheduler.dormancy import select_dormant_partitions
 from forerun.scheduler.introspection import build_status
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
 from tests.simulation import internals
@@ -175,9 +177,21 @@ class SchedulerProcess(Process):
     def _start_operation(self, claim, routine):
         self._operations.setdefault(claim.key, []).append(self.start_routine(routine))
 
-    def _claim_partition(self, expected):
-        yield from self._try_request(self._sink.claim_partition, expected, self.name, self._incarnation)
-        self._deliver_event(self.core.end_claim, expected)
+    def _claim_partitions(self, expected):
+        yield from self._try_request(self._sink.claim_partitions, expected, self.name, self._incarnation)
+        self._deliver_event(self.core.end_claims, expected)
+
+    def _find_dormant_partitions(self, claims):
+        job, record = self._sink.jobs[claims[0].job.key], claims[0].job
+        summaries = yield from self._repeat_request(
+            lambda: {each.partition: job.summaries[each.partition] for each in claims}
+        )
+        first_partitions = [each.manifest.first_partition for each in job.submissions[1 : record.append_count + 1]]
+        appends = AppendList([], first_partitions, job.manifest.partition_starts[: record.partition_count + 1])
+        dormant_indices = select_dormant_partitions(appends, summaries)
+        self.loop.trace_event(self.name, "finds the dormant partitions", dormant_indices, "of job", record.key)
+        self._sink.counts["dormant partitions"] += len(dormant_indices)
+        self._deliver_event(self.core.start_loads, claims, dormant_indices)
 
     def _load_partition(self, claim):
         job, index = self._sink.jobs[claim.job.key], claim.partition
@@ -248,8 +262,11 @@ class SchedulerProcess(Process):
         for frame in split_frames(messages):
             self._endpoints[scheduler].send_frame(frame)
 
-    def claim_partition(self, expected):
-        self.start_routine(self._claim_partition(expected))
+    def claim_partitions(self, expected):
+        self.start_routine(self._claim_partitions(expected))
+
+    def find_dormant_partitions(self, claims):
+        self.start_routine(self._find_dormant_partitions(claims))
 
     def load_partition(self, claim):
         self._start_operation(claim, self._load_partition(claim))

@@ -214,14 +214,16 @@ class Sink:
         self._heartbeats[name] = heartbeat
         return self._heartbeats.copy()
 
-    def claim_partition(self, expected, name, incarnation):
-        job, ownership = self.jobs[expected.job.key], Ownership(name, incarnation, expected.ownership.epoch + 1)
-        is_spread, revision_count = self._is_spread_due(expected.ownership.scheduler, name), len(self.history)
-        self._execute_command(job, commands.ClaimPartition(expected.job, expected.partition, ownership))
-        if len(self.history) > revision_count:
-            self._loop.trace_event("partition", expected.key, "goes to", ownership)
-            self.counts["takeovers"] += expected.ownership.scheduler is not None
-            self.counts["spread partitions"] += is_spread
+    def claim_partitions(self, expected, name, incarnation):
+        job, epochs = self.jobs[expected[0].job.key], {each.partition: each.ownership.epoch + 1 for each in expected}
+        is_spread, previous_owners = self._is_spread_due(expected[0].ownership.scheduler, name), job.owners
+        for index, epoch in epochs.items():
+            command = commands.ClaimPartition(expected[0].job, index, Ownership(name, incarnation, epoch))
+            self._execute_command(job, command)
+        for claim in [each for each in expected if job.owners[each.partition] != previous_owners[each.partition]]:
+            self._loop.trace_event("partition", claim.key, "goes to", job.owners[claim.partition])
+            self.counts["takeovers"] += claim.ownership.scheduler is not None
+            self.counts["spread partitions"] += is_spread and claim is expected[0]
             self._claim_times[name] = self._loop.now
 
     def _is_spread_due(self, owner, claimant):

@@ -130,6 +130,7 @@ class Progress(Message):
 
     remaining_counts: list[tuple[PartitionKey, int]]
     weights: list[float]  # Likewise, see compute_weight.
+    dormant_counts: dict[int, int]  # By job key: the dormant partitions, which the other fields omit.
 
 
 class TaskSize(NamedTuple):

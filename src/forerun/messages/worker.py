@@ -82,6 +82,17 @@ class ForgetPartition(Message):
     has_ended: bool
 
 
+class DormantPartitions(Message):
+    """The sender owns these partitions, whose tasks are all committed, and has not loaded them.
+
+    The worker drops what earlier epochs have left of them: executions, results and holds.
+    """
+
+    job_key: int
+    epochs: dict[int, int]  # By partition.
+    generation: int
+
+
 class Dispatch(Message):
     """Executions of one role. Their ids count up from first_execution."""
 
@@ -520,6 +531,7 @@ CacheMessage = (
 ToWorker = (
     DefinePartition
     | ForgetPartition
+    | DormantPartitions
     | Dispatch
     | Revoke
     | Cancel

@@ -91,9 +91,9 @@ def _list_wait_reasons(parts: Components, now: float) -> Iterator[str]:
         yield "Tasks wait for outputs that only absent nodes hold, until that has cost as much as redoing them."
     elif parts.recovery.missing:
         yield "Tasks wait for lost outputs to return or be recomputed."
-    for subscription in parts.imports.subscriptions.values():
-        if subscription.state is not SubscriptionState.SYNCHRONIZED:
-            yield f"Tasks wait for a snapshot from partition {subscription.partition}."
+    awaited = (key for key, each in parts.imports.subscriptions.items() if each.state != SubscriptionState.SYNCHRONIZED)
+    for partition in islice(awaited, MAX_LISTED_STALLS):
+        yield f"Tasks wait for a snapshot from partition {partition}."
     if parts.copier.is_short_of_space():
         yield "Commits wait for space on the stores. They continue once space is added or other jobs are deleted."
     elif parts.copier.requested:

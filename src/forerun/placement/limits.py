@@ -1,7 +1,7 @@
 """Keeps each job within its `limits`. One scheduler owns all partitions of such a job. See journal/resources.md."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from math import inf
 
@@ -32,7 +32,12 @@ class LimitTable:
         self._holders: dict[Execution, _Holder] = {}
         self._used: defaultdict[int, Counter[str]] = defaultdict(Counter)  # By job key.
         self._awaited: defaultdict[int, set[str]] = defaultdict(set)  # By an earlier subqueue of this step.
-        self._partitions: Mapping[PartitionKey, object] = {}
+        self._has_all_executions: Callable[[int], bool] = lambda job_key: False
+        self._is_job_known: dict[int, bool] = {}  # Its results in this step.
+
+    def attach_job_check(self, has_all_executions: Callable[[int], bool]) -> None:
+        """has_all_executions tells for a job key whether each partition is dormant or has completed its takeover."""
+        self._has_all_executions = has_all_executions
 
     def add_holder(self, execution: Execution, units: Resources) -> None:
         self._holders[execution] = _Holder(units)
@@ -40,7 +45,7 @@ class LimitTable:
 
     def begin_step(self, partitions: Mapping[PartitionKey, object], now: float) -> None:
         """partitions are those whose takeover is complete."""
-        self._partitions = partitions
+        self._is_job_known.clear()
         if not (self._holders or self._used or self._awaited):
             return
         self._used.clear()
@@ -59,7 +64,9 @@ class LimitTable:
 
     def admit_execution(self, job: JobRecord, units: Resources) -> bool:
         """Return whether units are free. If not, they are kept from the later callers of this step."""
-        if not all(PartitionKey(job.key, index) in self._partitions for index in range(job.partition_count)):
+        if job.key not in self._is_job_known:
+            self._is_job_known[job.key] = self._has_all_executions(job.key)
+        if not self._is_job_known[job.key]:
             return False  # The executions of an earlier owner are not all known.
         awaited = self._awaited[job.key]
         awaited.update(list_lacking(units, Counter(dict(job.limits)) - self._used[job.key]))

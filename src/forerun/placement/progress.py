@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 
+from forerun.messages.peer import Progress
 from forerun.messages.worker import PartitionKey
 from forerun.sink.records import JobRecord
 
@@ -25,22 +26,38 @@ class JobProgress:
         self.urgent_jobs: set[int] = set()
         self.version = 0
         self._weights: dict[str, dict[PartitionKey, float]] = {}  # By scheduler.
+        self._dormant_counts: dict[str, dict[int, int]] = {}  # Likewise.
 
-    def set_counts(self, scheduler: str, remaining_counts: dict[PartitionKey, int], weights: list[float]) -> None:
-        self.by_scheduler[scheduler] = remaining_counts
-        self._weights[scheduler] = dict(zip(remaining_counts, weights, strict=True))
+    def set_counts(self, scheduler: str, progress: Progress) -> None:
+        counts = self.by_scheduler[scheduler] = dict(progress.remaining_counts)
+        self._weights[scheduler] = dict(zip(counts, progress.weights, strict=True))
+        self._dormant_counts[scheduler] = progress.dormant_counts
 
     def remove_counts(self, scheduler: str) -> None:
         self.by_scheduler.pop(scheduler, None)
         self._weights.pop(scheduler, None)
+        self._dormant_counts.pop(scheduler, None)
+
+    def change_partitions(self, added: dict[PartitionKey, JobRecord], removed_keys: set[PartitionKey]) -> None:
+        """An added partition has an equal part of its job until the next call of update_shares."""
+        self.version += 1
+        self.shares |= {key: 1 / job.partition_count for key, job in added.items()}
+        for key in removed_keys:
+            del self.shares[key]
 
     def update_shares(
-        self, own_counts: dict[PartitionKey, int], own_weights: list[float], jobs: list[JobRecord]
+        self,
+        own_counts: dict[PartitionKey, int],
+        own_weights: list[float],
+        own_dormant_counts: dict[int, int],
+        jobs: list[JobRecord],
     ) -> None:
         self.version += 1
         weights = dict(zip(own_counts, own_weights, strict=True))
-        totals = _estimate_totals([*self.by_scheduler.values(), own_counts], jobs)
-        total_weights = _estimate_totals([*self._weights.values(), weights], jobs)
+        dormant_counts = sum(map(Counter, self._dormant_counts.values()), Counter(own_dormant_counts))
+        partition_counts = {job.key: job.partition_count - dormant_counts.get(job.key, 0) for job in jobs}
+        totals = _estimate_totals([*self.by_scheduler.values(), own_counts], partition_counts)
+        total_weights = _estimate_totals([*self._weights.values(), weights], partition_counts)
         self.shares = {key: weight / total_weights[key.job_key] for key, weight in weights.items()}
         self.total_share = min(sum(self.shares.values()), 1)
         lowest_priority = min([job.priority for job in jobs], default=0)
@@ -52,10 +69,16 @@ class JobProgress:
         }
 
 
-def _estimate_totals(by_scheduler: list[Mapping[PartitionKey, float]], jobs: list[JobRecord]) -> dict[int, float]:
-    """Sum by job key. A partition without a value is assumed to resemble the others of its job."""
+def _estimate_totals(
+    by_scheduler: list[Mapping[PartitionKey, float]], partition_counts: dict[int, int]
+) -> dict[int, float]:
+    """Sum by job key. Of partition_counts, a partition without a value is assumed to resemble the others of its job."""
     values = {key: value for each in by_scheduler for key, value in each.items()}
     sums, known_counts = defaultdict[int, float](float), Counter([key.job_key for key in values])
     for key, value in values.items():
         sums[key.job_key] += value
-    return {job.key: sums[job.key] * job.partition_count / known_counts[job.key] for job in jobs if sums[job.key]}
+    return {
+        key: sums[key] * max(count, known_counts[key]) / known_counts[key]
+        for key, count in partition_counts.items()
+        if sums[key]
+    }

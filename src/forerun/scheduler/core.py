@@ -5,7 +5,7 @@ it has a partition, and otherwise every LIVENESS_INTERVAL_S while there are runn
 """
 
 import logging
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from itertools import count
 from math import inf
 
@@ -61,7 +61,6 @@ from forerun.placement.disk import DEPTH_FIRST_USAGE, DiskPressure
 from forerun.placement.dispatcher import Dispatcher
 from forerun.placement.early_start import EarlyStarter
 from forerun.placement.preemption import Preemptor
-from forerun.placement.progress import compute_weight
 from forerun.placement.registry import LIVENESS_INTERVAL_S, Worker
 from forerun.placement.replication import Replicator
 from forerun.placement.stragglers import Duplicator
@@ -76,6 +75,7 @@ from forerun.scheduler.ownership import MIN_WORKER_COUNT, OwnershipTracker
 from forerun.scheduler.partitions import OwnedPartitions
 from forerun.scheduler.reports import apply_inventory, apply_report
 from forerun.scheduler.routing import PeerOutbox
+from forerun.scheduler.shares import ShareUpdater
 from forerun.scheduler.sources import SourceTracker
 from forerun.scheduler.tool_shortages import ToolShortages
 from forerun.sink.protocol import Pins, PinTools
@@ -88,7 +88,6 @@ PEER_PING_INTERVAL_S = 2.0
 MAX_HEARTBEAT_AGE_S = 5.0  # After this long without the stores, a job that seems ended may have been retried.
 MAX_APPENDS_IN_FLIGHT = 3  # With many partitions, entries grow instead of overloading the stores.
 MAX_APPEND_TURN_S = 5.0  # An older entry no longer counts. It may wait for space that only another one can free.
-_GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
 class Scheduler:
@@ -114,7 +113,7 @@ class Scheduler:
         self._early_starter = EarlyStarter(tables)
         self._sources = SourceTracker(tables.outbox.queue_message)
         self._handover = HandoverPlanner()
-        self._position = sorted(scheduler_names).index(name) / len(scheduler_names)
+        self._shares = ShareUpdater(tables, self.partitions, sorted(scheduler_names).index(name) / len(scheduler_names))
         self._peer_rotation = count()
         self.forecasts = ForecastCache(tables, active)
         self._costs = CostExchange(self._peers, active)
@@ -139,6 +138,7 @@ class Scheduler:
             self.tables.demands.forget_worker(load)
         self.tables.loads.add_worker(self.tables.registry.connect_worker(hello))
         self._replicator.reset_worker(hello.name)
+        self.partitions.announce_dormant([hello.name], self.partitions.dormant_epochs)
         self.partitions.request_inventories(hello.name)
 
     def remove_worker(self, name: str) -> None:
@@ -183,6 +183,7 @@ class Scheduler:
                     registry.tools.record_answer(worker.site, message)
                 case CachedJobs(job_keys) if self.reaches_stores:
                     self.tables.outbox.queue_message(name, _find_ended_jobs(self.partitions.assignments, job_keys))
+                    self.partitions.announce_dormant([name], job_keys)
                 case FindSource() | SourceReport():
                     self._sources.receive_message(worker, message, now)
                 case EarlyOffers(offers):
@@ -193,6 +194,7 @@ class Scheduler:
                     self.tables.outbox.queue_message(name, ExecutionsWaiting())
                 case Draining():
                     registry.start_drain(worker)
+                    self.partitions.announce_dormant([name], self.partitions.dormant_epochs)
 
     def _has_work_for(self, worker: Worker) -> bool:
         """A partition is claimed only once two workers respond, so the first must stay for the second."""
@@ -258,7 +260,7 @@ class Scheduler:
         unknown = [
             each for each in occupancy.elapsed_s if each not in self.tables.executions.by_worker.get(worker.name, ())
         ]
-        if unknown and len(self._active) == len(self.partitions.claims):
+        if unknown and not self.partitions.has_inactive_claims:
             self.tables.outbox.queue_message(worker.name, Cancel(unknown))
 
     # Clients
@@ -273,7 +275,7 @@ class Scheduler:
 
     def set_schedulers(self, names: list[str]) -> None:
         """names includes this scheduler and every connected peer."""
-        self._position = sorted(names).index(self.name) / len(names)
+        self._shares.set_position(sorted(names).index(self.name) / len(names))
         self._ownership.set_schedulers(names)
         self._claim_partitions()
 
@@ -288,8 +290,7 @@ class Scheduler:
         self._peers.remove_peer(scheduler)
         self._ownership.record_contact(scheduler, connected=False)
         self.tables.progress.remove_counts(scheduler)
-        for partition in self._active.values():
-            partition.reactor.remove_peer(scheduler)
+        self.partitions.remove_peer(scheduler)
 
     def receive_from_peer(self, scheduler: str, messages: Sequence[PeerMessage]) -> None:
         if scheduler != self.name:
@@ -298,8 +299,8 @@ class Scheduler:
             match message:
                 case Envelope():
                     self._deliver_envelope(scheduler, message)
-                case Progress(remaining_counts, weights):
-                    self.tables.progress.set_counts(scheduler, dict(remaining_counts), weights)
+                case Progress():
+                    self.tables.progress.set_counts(scheduler, message)
                 case HubAliases(job_key, aliases):
                     for reactor, _ in self.partitions.mark_job_changed(job_key):
                         reactor.add_aliases(aliases)
@@ -332,6 +333,8 @@ class Scheduler:
         is_same_generation = envelope.generation == self.partitions.assignments.generation
         if partition and is_same_generation and partition.reactor.claim.ownership.epoch == envelope.receiver_epoch:
             self.stale_result_count += not partition.reactor.apply_envelope(scheduler, envelope)
+        elif self.partitions.hold_envelope(scheduler, envelope):
+            pass
         elif isinstance(envelope.body, Subscribe):
             self._peers.queue_message(scheduler, envelope.build_reply(NotLoaded()))
         else:
@@ -342,14 +345,14 @@ class Scheduler:
         for assignment in self.partitions.assignments.jobs:
             is_known = assignment.job.key == job_key and index < len(assignment.owners)
             if is_known and assignment.owners[index].scheduler == scheduler and self._decide_offer(scheduler, offer):
-                self._claim_partition(Claim(assignment.job, index, assignment.owners[index]), f"{scheduler} offers it")
+                self._send_claims([Claim(assignment.job, index, assignment.owners[index])], f"{scheduler} offers it")
 
     def _decide_offer(self, scheduler: str, offer: Offer) -> bool:
         if not self._ownership.has_enough_workers(worker_count := self._count_pairable_workers()):
             return False
         if offer.misfit_sizes:
             return any(fits_two_domains(self.tables.registry, each) for each in offer.misfit_sizes)
-        is_settled = not self._pending_claims and len(self._active) == len(self.partitions.claims)
+        is_settled = not (self._pending_claims or self.partitions.has_inactive_claims)
         has_equal_reach = worker_count >= self._ownership.get_worker_count(scheduler)
         return is_settled and has_equal_reach and self._handover.accept_offer(self.effects.get_time())
 
@@ -380,7 +383,7 @@ class Scheduler:
             self._costs.remove_ended_jobs(assignments)
             self._claim_partitions()
             self._update_quarantines()
-            self._update_shares()
+            self._shares.record_change()
 
     def add_tree_queries(self, change: int) -> None:
         self._tree_query_count += change
@@ -405,17 +408,23 @@ class Scheduler:
         return self._ownership.predict_claims(self.partitions.assignments)
 
     def _claim_partitions(self) -> None:
-        claims = [*self._ownership.find_claimable(self.partitions.assignments), *self.partitions.abandoned.values()]
-        for expected in sorted(claims, key=lambda each: -each.job.priority):
-            is_abandoned = expected.key in self.partitions.abandoned
-            reason = "an append has failed" if is_abandoned else self._ownership.describe_owner(expected.ownership)
-            self._claim_partition(expected, reason)
+        by_job: dict[int, dict[int, Claim]] = {}
+        for each in *self.partitions.abandoned.values(), *self._ownership.find_claimable(self.partitions.assignments):
+            by_job.setdefault(each.job.key, {})[each.partition] = each
+        for claims in sorted(([*each.values()] for each in by_job.values()), key=lambda each: -each[0].job.priority):
+            self._send_claims(claims)
 
-    def _claim_partition(self, expected: Claim, reason: str) -> None:
-        if self._can_own_partitions() and expected.key not in self._pending_claims:
-            logger.info("claims partition %d of job %s: %s", expected.partition, expected.job.id, reason)
-            self._pending_claims.add(expected.key)
-            self.effects.claim_partition(expected)
+    def _send_claims(self, claims: list[Claim], reason: str = "") -> None:
+        """claims belong to one job."""
+        claims = [each for each in claims if each.key not in self._pending_claims]
+        if claims and self._can_own_partitions():
+            first, others = claims[0], f" and {len(claims) - 1} more" if claims[1:] else ""
+            if not reason:
+                is_abandoned = first.key in self.partitions.abandoned
+                reason = "an append has failed" if is_abandoned else self._ownership.describe_owner(first.ownership)
+            logger.info("claims partition %d%s of job %s: %s", first.partition, others, first.job.id, reason)
+            self._pending_claims.update(each.key for each in claims)
+            self.effects.claim_partitions(claims)
 
     def _can_own_partitions(self) -> bool:
         """A single worker can complete no attempt, but needs an owner to take its outputs when it drains."""
@@ -425,8 +434,12 @@ class Scheduler:
             and any(worker.is_draining and worker.is_responsive for worker in registry.workers.values())
         )
 
-    def end_claim(self, expected: Claim) -> None:
-        self._pending_claims.discard(expected.key)
+    def end_claims(self, expected: list[Claim]) -> None:
+        self._pending_claims.difference_update(each.key for each in expected)
+
+    def start_loads(self, claims: list[Claim], dormant_indices: Collection[int]) -> None:
+        self.partitions.start_loads(claims, dormant_indices)
+        self._shares.record_change()
 
     def add_partition(self, partition: Partition) -> None:
         self._costs.add_partition(partition.reactor)
@@ -434,7 +447,7 @@ class Scheduler:
         if self._active.get(partition.reactor.key) is partition:
             self._early_starter.claim_executions(partition.reactor, self.effects.get_time())
             self.tables.outbox.flush_messages()
-        self._update_shares()
+        self._shares.record_change()
 
     def confirm_commit(self, claim: Claim) -> None:
         if reactor := self.partitions.find_reactor(claim):
@@ -478,7 +491,7 @@ class Scheduler:
         if takeover_count := len(self.partitions.takeovers):
             self.stale_result_count += self.partitions.complete_takeovers(self.effects.get_time())
             if len(self.partitions.takeovers) < takeover_count:
-                self._update_shares()
+                self._shares.record_change()
 
     def confirm_pins(self, request: PinTools, pins: Pins) -> None:
         self.tables.registry.tools.record_pins(request, pins)
@@ -554,7 +567,7 @@ class Scheduler:
             self._peers.queue_message(peers[next(self._peer_rotation) % len(peers)], request)
 
     def _exchange_progress(self, now: float) -> None:
-        self._peers.broadcast_message(progress := self._update_shares())
+        self._peers.broadcast_message(progress := self._shares.update_shares())
         movable = {key: count for key, count in progress.remaining_counts if not self.partitions.claims[key].job.limits}
         self._handover.record_progress(movable, now)  # One scheduler owns all partitions of a job with limits.
         if move := self._handover.plan_move(self.tables.progress.by_scheduler, now):
@@ -567,27 +580,6 @@ class Scheduler:
             self.partitions.assignments.worker_records
         ).items():
             self.effects.put_worker_record(worker, record)
-
-    def _update_shares(self) -> Progress:
-        tables, reactors = self.tables, [reactor for reactor, _ in self._active.values()]
-        remaining_counts = {reactor.key: reactor.count_remaining() + 1 for reactor in reactors}
-        has_changed = remaining_counts.keys() != tables.progress.shares.keys()
-        weights = [compute_weight(each.claim.job, remaining_counts[each.key] - 1, each.task_count) for each in reactors]
-        tables.progress.update_shares(
-            remaining_counts, weights, [each.job for each in self.partitions.assignments.jobs]
-        )
-        if has_changed:
-            tables.selector.set_positions({reactor.key: self._get_position(reactor.claim) for reactor in reactors})
-            tables.demands.drop_ended()
-            if not reactors:
-                tables.loads.forget_preparations()
-        return Progress(list(remaining_counts.items()), weights)
-
-    def _get_position(self, claim: Claim) -> float:
-        """Return an argument of order_workers. The golden ratio spaces any number of appended partitions evenly."""
-        if claim.job.may_grow:
-            return claim.partition * _GOLDEN_RATIO % 1
-        return claim.partition / claim.job.partition_count if claim.job.partition_count > 1 else self._position
 
 
 def _find_ended_jobs(assignments: Assignments, job_keys: list[int]) -> EndedJobs:

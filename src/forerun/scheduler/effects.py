@@ -27,8 +27,11 @@ class SchedulerEffects(Protocol):
 
     def send_to_peer(self, scheduler: str, messages: Sequence[PeerMessage]) -> None: ...
 
-    def claim_partition(self, expected: Claim) -> None:
-        """Replace expected.ownership. Success shows in Scheduler.apply_assignments; then Scheduler.end_claim."""
+    def claim_partitions(self, expected: list[Claim]) -> None:
+        """Replace ownerships of one job. Success shows in Scheduler.apply_assignments; then Scheduler.end_claims."""
+
+    def find_dormant_partitions(self, claims: list[Claim]) -> None:
+        """Read the summaries of these partitions of one job; then Scheduler.start_loads."""
 
     def load_partition(self, claim: Claim) -> None:
         """Read the graph and the log, retrying as needed; then Scheduler.build_partition and add_partition."""

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
+from itertools import islice
 
 from forerun.concurrency import ignore_exception
 from forerun.errors import ForerunError
@@ -10,6 +11,8 @@ from forerun.messages.worker import PartitionKey
 from forerun.partition.interfaces import Claim
 from forerun.placement.tables import Partition
 from forerun.sink.client import SinkClient
+
+MAX_PRELOAD_COUNT = 16  # The other partitions are loaded after their claim, in the order of LoadQueue.
 
 
 class Preloader:
@@ -20,7 +23,9 @@ class Preloader:
 
     def set_expected_claims(self, claims: Iterable[Claim]) -> None:
         """Drop every other load. A retried job is not preloaded, because it depends on other partitions' logs."""
-        expected = {claim.key: claim for claim in claims if claim.job.run == 1}
+        expected = {
+            each.key: each for each in islice((each for each in claims if each.job.run == 1), MAX_PRELOAD_COUNT)
+        }
         for key in [key for key, (claim, _) in self._loads.items() if expected.get(key) != claim]:
             self._loads.pop(key)[1].cancel()
         for key in expected.keys() - self._loads.keys():

@@ -43,7 +43,7 @@ from forerun.scheduler.core import TICK_INTERVAL_S, Scheduler
 from forerun.scheduler.ended_jobs import EndedJobHandover
 from forerun.scheduler.generations import GenerationConflicts
 from forerun.scheduler.introspection import build_status, describe_waiting_work, encode_committed_tasks, explain_tasks
-from forerun.scheduler.loading import read_partition
+from forerun.scheduler.loading import PartitionReader
 from forerun.scheduler.metrics import collect_samples
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
 from forerun.scheduler.preloading import Preloader
@@ -104,6 +104,7 @@ class SchedulerServer:
         self._generations = GenerationConflicts(
             sink, self._workers.by_name, lambda: core.partitions.assignments.generation
         )
+        self._reader = PartitionReader(sink, _LOADER)
         self._preloader = Preloader(sink, self._build_partition)
         self._objects: dict[Claim, ObjectUploader] = {}
         self._operations: dict[PartitionKey, set[asyncio.Task[None]]] = {}
@@ -265,8 +266,11 @@ class SchedulerServer:
             for frame in split_frames(messages):
                 connection.send(frame)
 
-    def claim_partition(self, expected: Claim) -> None:
-        self._tasks.create_task(self._claim_partition(expected))
+    def claim_partitions(self, expected: list[Claim]) -> None:
+        self._tasks.create_task(self._claim_partitions(expected))
+
+    def find_dormant_partitions(self, claims: list[Claim]) -> None:
+        self._tasks.create_task(self._find_dormant_partitions(claims))
 
     def load_partition(self, claim: Claim) -> None:
         self._start_operation(claim, self._load_partition(claim))
@@ -316,14 +320,25 @@ class SchedulerServer:
         operations.add(task := self._tasks.create_task(operation))
         task.add_done_callback(operations.discard)
 
-    async def _claim_partition(self, expected: Claim) -> None:
+    async def _claim_partitions(self, expected: list[Claim]) -> None:
+        job, epochs = expected[0].job, {each.partition: each.ownership.epoch + 1 for each in expected}
         try:
-            await self._sink.claim_partition(
-                expected.job, expected.partition, expected.ownership, self._node.name, self._incarnation
-            )
+            await self._sink.claim_partitions(job, epochs, self._node.name, self._incarnation)
         except ForerunError as error:
-            logger.warning("cannot claim partition %d of job %s: %s", expected.partition, expected.job.id, error)
-        self._deliver_event(self._core.end_claim, expected)
+            logger.warning("cannot claim partitions of job %s: %s", job.id, error)
+        self._deliver_event(self._core.end_claims, expected)
+
+    async def _find_dormant_partitions(self, claims: list[Claim]) -> None:
+        partitions = self._core.partitions
+        while claims := list(filter(partitions.is_current, claims)):
+            try:
+                return self._deliver_event(self._core.start_loads, claims, await self._reader.find_dormant(claims))
+            except InvalidInputError:  # Each load reports it.
+                return self._deliver_event(self._core.start_loads, claims, ())
+            except ForerunError as error:
+                if partitions.is_current(claims[0]):
+                    partitions.record_load_error(claims[0], str(error))
+                await asyncio.sleep(SINK_RETRY_INTERVAL_S)
 
     async def _load_partition(self, claim: Claim) -> None:
         while True:
@@ -338,7 +353,7 @@ class SchedulerServer:
         self._deliver_event(self._core.add_partition, partition)
 
     async def _build_partition(self, claim: Claim) -> Partition:
-        stored = await read_partition(self._sink, claim, _LOADER)
+        stored = await self._reader.read_partition(claim)
         return await self._loop.run_in_executor(_LOADER, self._core.partitions.build_partition, claim, stored)
 
     async def _append_batch(self, claim: Claim, append: Append, objects: ObjectUploader | None) -> None:

@@ -284,6 +284,9 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             lambda: asyncio.gather(*map(get_status, self._pool.links.values()))
         )
 
+    async def read_summaries(self, job: JobRecord, partitions: list[int]) -> dict[int, PartitionSummary]:
+        return await self._pool.call_any(protocol.ReadSummaries(job, partitions), dict[int, PartitionSummary])
+
     async def read_logs(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[bytes]]:
         """Return each partition's batch digests from its start index on, linearizably and at one revision."""
         logs = await self.read_log_entries(job, start_indices)
@@ -359,13 +362,19 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
 
         await asyncio.gather(*map(send_status, self._pool.links.values()))
 
+    async def claim_partitions(
+        self, job: JobRecord, epochs: dict[int, int], scheduler: str, incarnation: int
+    ) -> list[int]:
+        """Take the given epoch of each partition, and return the partitions that were won. Outlasts outages."""
+        request = protocol.ClaimPartitions(job, epochs, scheduler, incarnation)
+        return await retry_write(math.inf, lambda: self._pool.call_any(request, list[int]))
+
     async def claim_partition(
         self, job: JobRecord, partition: int, expected: Ownership, scheduler: str, incarnation: int
     ) -> Ownership | None:
         """Take the epoch after expected's, or return None if it is taken or the run has ended. Outlasts outages."""
-        ownership = Ownership(scheduler, incarnation, expected.epoch + 1)
-        request = protocol.ClaimPartition(job, partition, ownership)
-        return ownership if await retry_write(math.inf, lambda: self._pool.call_any(request, bool)) else None
+        is_won = await self.claim_partitions(job, {partition: expected.epoch + 1}, scheduler, incarnation)
+        return Ownership(scheduler, incarnation, expected.epoch + 1) if is_won else None
 
     async def append_batch(
         self,

@@ -79,6 +79,13 @@ class GetJob(Struct, tag=True):
     wait_s: Annotated[float, Meta(ge=0, le=MAX_POLL_S)] = 0
 
 
+class ReadSummaries(Struct, tag=True):
+    """Answered by the PartitionSummary of each of partitions."""
+
+    job: JobRecord
+    partitions: list[Index]
+
+
 class ReadLogs(Struct, tag=True):
     """Answered, for each partition in start_indices, by a page of LogEntry and by the length of its log."""
 
@@ -250,12 +257,13 @@ class ReportStatus(Struct, tag=True):
     status: SchedulerStatus
 
 
-class ClaimPartition(Struct, tag=True):
-    """Answered by whether the partition now has this ownership, whose epoch must be the next."""
+class ClaimPartitions(Struct, tag=True):
+    """Answered by the partitions that this process now owns in the given epoch, which must be the next."""
 
     job: JobRecord
-    partition: Index
-    ownership: Ownership
+    epochs: dict[Index, int]  # By partition.
+    scheduler: str
+    incarnation: int
 
 
 class LogEntry(Struct, frozen=True, array_like=True):

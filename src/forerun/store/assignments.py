@@ -5,10 +5,11 @@ from collections.abc import Callable
 from functools import partial
 from typing import NoReturn
 
-from forerun.sink.protocol import MAX_POLL_S, AssignmentPage, WatchAssignments
-from forerun.sink.records import Assignments, JobRecord
+from forerun.sink.protocol import MAX_POLL_S, AssignmentPage, ReadSummaries, WatchAssignments
+from forerun.sink.records import Assignments, JobRecord, PartitionSummary
 from forerun.store import tables
-from forerun.store.metadata import take_page
+from forerun.store.commands import check_partition
+from forerun.store.metadata import UnknownJobError, take_page
 from forerun.store.ordering.replication import ReplicatedRecords
 from forerun.store.ordering.table import RecordReader
 
@@ -33,6 +34,14 @@ async def wait_for_assignments(records: ReplicatedRecords, request: WatchAssignm
 async def read_generation(records: ReplicatedRecords) -> int:
     await records.read_records()  # This store may be in a generation that the others have left.
     return records.get_start_revision()
+
+
+async def read_summaries(records: ReplicatedRecords, request: ReadSummaries) -> dict[int, PartitionSummary]:
+    reader, job = await records.read_records(), request.job
+    if reader.get_record(tables.JOB_KEYS, job.id) != job.key:
+        raise UnknownJobError(f"job {job.id!r} was deleted")
+    check_partition(job, max(request.partitions, default=0))
+    return {each: tables.get_log_state(reader, job.key, each).summary for each in request.partitions}
 
 
 async def wait_for_job_end(records: ReplicatedRecords, job: JobRecord, timeout_s: float) -> None:

@@ -27,10 +27,16 @@ from forerun.net.tls import Role
 from forerun.sink import protocol
 from forerun.sink.heartbeats import AgedHeartbeats, HeartbeatTable
 from forerun.sink.pool import StorePool
-from forerun.sink.records import JobRecord, StoreState, StoreStatus
+from forerun.sink.records import JobRecord, Ownership, StoreState, StoreStatus
 from forerun.store import commands, tables
 from forerun.store.actions import check_job_owner, create_action, list_actions
-from forerun.store.assignments import follow_deletions, read_generation, wait_for_assignments, wait_for_job_end
+from forerun.store.assignments import (
+    follow_deletions,
+    read_generation,
+    read_summaries,
+    wait_for_assignments,
+    wait_for_job_end,
+)
 from forerun.store.blob_service import BlobService
 from forerun.store.coordinator import Coordinator
 from forerun.store.etcd.credentials import read_expiry_time
@@ -179,6 +185,7 @@ class _Store:
         register(protocol.ListJobs, lambda page: metadata.read_job_page(page.after_key, page.deleted), _SINK_USERS)
         register(protocol.GetJob, self._get_job, _SINK_USERS)
         register(protocol.ReadLogs, lambda page: metadata.read_log_page(page.job, page.start_indices), _SINK_USERS)
+        register(protocol.ReadSummaries, partial(read_summaries, self._records), _SINK_USERS)
         register(protocol.FindPreviousJob, metadata.find_previous_job, _SINK_USERS)
         register(protocol.GetGeneration, lambda _: read_generation(self._records), READERS)
         register(
@@ -221,9 +228,16 @@ class _Store:
         register(protocol.ExchangeHeartbeat, self._exchange_heartbeat, roles)
         register(protocol.AppendBatch, self._coordinator.append_batch, roles)
         register(protocol.WatchAssignments, partial(wait_for_assignments, self._records), roles)
-        register(protocol.ClaimPartition, lambda claim: run_command(commands.ClaimPartition(**asdict(claim))), roles)
+        register(protocol.ClaimPartitions, self._claim_partitions, roles)
         register(protocol.PinTools, lambda pin: run_command(commands.PinTools(**asdict(pin))), roles)
         register(protocol.PutWorkerRecord, lambda put: run_command(commands.PutWorkerRecord(**asdict(put))), roles)
+
+    async def _claim_partitions(self, request: protocol.ClaimPartitions) -> list[int]:
+        claims = [
+            commands.ClaimPartition(request.job, index, Ownership(request.scheduler, request.incarnation, epoch))
+            for index, epoch in request.epochs.items()
+        ]
+        return [claim.partition for claim in claims if await self._records.run_command(claim)]
 
     def _register_sink_handler(
         self, request_type: type[RequestT], handler: Callable[[RequestT], object], roles: Permission

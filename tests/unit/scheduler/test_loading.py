@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from forerun.job.compile.compiler import compile_tasks
 from forerun.job.format.codec import GRAPH_FORMAT, MANIFEST_FORMAT
 from forerun.partition.interfaces import Claim
-from forerun.scheduler.loading import read_partition
+from forerun.scheduler.loading import PartitionReader
 from forerun.sink.formats import BATCH_FORMAT
 from forerun.sink.records import JobRecord, Ownership
 
@@ -31,7 +31,7 @@ def test_graph_without_remote_levels_gets_them_from_the_other_partitions():
     )
     record = JobRecord("job", 5, "job", manifest_digest, b"", 4, 3, True, "running", 1, 0, 0)
 
-    stored = asyncio.run(read_partition(sink, Claim(record, 1, Ownership("s", 1, 1)), None))
+    stored = asyncio.run(PartitionReader(sink, None).read_partition(Claim(record, 1, Ownership("s", 1, 1))))
 
     assert stored.graph.remote_levels.tolist() == [1, 0, 2]
 

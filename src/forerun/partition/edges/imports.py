@@ -4,7 +4,6 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Container, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -49,10 +48,12 @@ class Imports:
         self._tasks = tasks
         self._outputs = outputs
         self._instructions = instructions
-        bounds = pairwise(tasks.task_count + bisect_left(tasks.remote_tasks, start) for start in partition_starts)
-        self.subscriptions = {
-            index: Subscription(index, range(start, stop)) for index, (start, stop) in enumerate(bounds) if start < stop
-        }
+        self.subscriptions: dict[int, Subscription] = {}
+        start, offset = 0, tasks.task_count
+        while start < len(tasks.remote_tasks):
+            index = self._find_partition(tasks.remote_tasks[start])
+            stop = bisect_left(tasks.remote_tasks, partition_starts[index + 1])
+            self.subscriptions[index], start = Subscription(index, range(offset + start, offset + stop)), stop
 
     def update_owners(self, owners: list[Ownership]) -> None:
         for subscription in self.subscriptions.values():

@@ -25,6 +25,7 @@ from forerun.messages.worker import (
     Demands,
     Discard,
     Dispatch,
+    DormantPartitions,
     DropHolds,
     EndedGenerations,
     EndedJobs,
@@ -175,6 +176,8 @@ class WorkerSlots:
                 case ForgetPartition(key, has_ended):
                     self._remove_partitions([key] if has_ended else [])
                     self._partitions.detach_owner(scheduler, key)
+                case DormantPartitions():
+                    self._drop_dormant_partitions(scheduler, message)
                 case EndedJobs():
                     self._remove_partitions(self._partitions.list_ended(message))
                     self._effects.handle_cache_message(scheduler, self._early.exclude_live_keys(message))
@@ -220,9 +223,16 @@ class WorkerSlots:
             if partition.owner is not None:
                 self._results.add_returned(partition, execution_id)
 
+    def _drop_dormant_partitions(self, scheduler: str, dormant: DormantPartitions) -> None:
+        keys = self._partitions.list_dormant(dormant)
+        self._remove_partitions([key for key in keys if key in self._partitions.by_key])
+        for key in keys:
+            if replicas := [(task, digest) for task, digest, _ in self._effects.list_replicas(key)]:
+                self._effects.handle_cache_message(scheduler, DropHolds(key, replicas))
+
     def _remove_partitions(self, keys: list[PartitionKey]) -> None:
-        if keys:
-            self._drop_executions(lambda partition, _id, _hubs: partition.key in keys)
+        if key_set := set(keys):
+            self._drop_executions(lambda partition, _id, _hubs: partition.key in key_set)
         for key in keys:
             if replicas := list_replicas(self._results.drop_partition(self._partitions.by_key[key])):
                 self._effects.handle_cache_message("", DropHolds(key, replicas))

@@ -8,7 +8,7 @@ from msgspec import msgpack
 
 from forerun.job.format.spec import JobSettings
 from forerun.lineage.tags import create_hub_matcher, encode_hub
-from forerun.messages.worker import DefinePartition, EndedJobs, PartitionKey, Revoke
+from forerun.messages.worker import DefinePartition, DormantPartitions, EndedJobs, PartitionKey, Revoke
 from forerun.worker.synthetic.outputs import FaultInjector
 
 MAX_REVOCATION_COUNT = 256  # Forgetting one only lets a superseded execution run.
@@ -89,8 +89,8 @@ class PartitionTable:
         return is_first
 
     def detach_owner(self, scheduler: str, key: PartitionKey | None = None) -> None:
-        for partition in self.by_key.values():
-            if partition.owner == scheduler and key in (None, partition.key):
+        for partition in filter(None, [self.by_key.get(key)] if key else self.by_key.values()):
+            if partition.owner == scheduler:
                 partition.owner = None
 
     def list_ended(self, ended: EndedJobs) -> list[PartitionKey]:
@@ -101,6 +101,17 @@ class PartitionTable:
             for key, each in self.by_key.items()
             if key.job_key in job_keys and (each.owner is None or each.definition.revision < ended.revision)
         ]
+
+    def list_dormant(self, dormant: DormantPartitions) -> list[PartitionKey]:
+        """Return the keys in dormant, known here or not, except those that the same or a later epoch has defined."""
+        if dormant.generation in self._ended_generations:
+            return []
+        keys = []
+        for index, epoch in dormant.epochs.items():
+            known = self.by_key.get(key := PartitionKey(dormant.job_key, index))
+            if not known or (known.definition.generation, known.definition.epoch) < (dormant.generation, epoch):
+                keys.append(key)
+        return keys
 
     def remove_partition(self, key: PartitionKey) -> None:
         self.by_key.pop(key).owner = None
