@@ -379,7 +379,6 @@ class Scheduler:
     def apply_assignments(self, assignments: Assignments) -> None:
         if assignments.revision >= self.partitions.assignments.revision:
             self.partitions.apply_assignments(assignments)
-            self._ownership.record_assignments(assignments)
             self._costs.remove_ended_jobs(assignments)
             self._claim_partitions()
             self._update_quarantines()

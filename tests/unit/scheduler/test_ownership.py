@@ -1,12 +1,13 @@
+from collections import Counter
 from itertools import count, repeat
 from types import SimpleNamespace
 
 import pytest
 
 from forerun.scheduler.ownership import (
-    ADOPTED_TASKS_PER_BEAT,
-    ADOPTION_WINDOW_BEATS,
     DISCONNECTED_TIMEOUT_BEATS,
+    GOSSIPING_TIMEOUT_BEATS,
+    RECOVERY_BEATS,
     SILENT_TIMEOUT_BEATS,
     UNREACHABLE_TIMEOUT_BEATS,
     OwnershipTracker,
@@ -34,7 +35,9 @@ def list_claimable(tracker, owners):
 @pytest.fixture
 def tracker():
     tracker = OwnershipTracker("a", 1, ["a", "b"])
-    exchange_heartbeat(tracker, HEARTBEAT)
+    for sequence in range(-RECOVERY_BEATS, HEARTBEAT.sequence + 1):
+        tracker.record_contact("b", connected=False)
+        exchange_heartbeat(tracker, Heartbeat(HEARTBEAT.incarnation, sequence, HEARTBEAT.worker_count))
     return tracker
 
 
@@ -93,27 +96,63 @@ def test_claim_is_predicted_before_the_timeout_and_until_the_owner_is_heard(trac
     assert not tracker.predict_claims(assignments)
 
 
-@pytest.mark.parametrize(
-    ("previous_owner", "elapsed_beats", "is_connected", "expected_beats"),
-    [
-        (Ownership("a", 1, 1), ADOPTION_WINDOW_BEATS - 1, True, SILENT_TIMEOUT_BEATS + 18),
-        (Ownership("a", 1, 1), ADOPTION_WINDOW_BEATS, True, SILENT_TIMEOUT_BEATS),
-        (Ownership("a", 1, 1), 1, False, DISCONNECTED_TIMEOUT_BEATS),
-        (Ownership(), 1, True, SILENT_TIMEOUT_BEATS),
-    ],
-)
-def test_timeout_is_longer_only_for_a_connected_peer_that_may_be_adopting(
-    tracker, previous_owner, elapsed_beats, is_connected, expected_beats
-):
-    job = SimpleNamespace(limits=(), key=0, task_count=18 * ADOPTED_TASKS_PER_BEAT, partition_count=1)
-    new_owner = Ownership("b", 2, previous_owner.epoch + 1)
-    for revision, owner in enumerate([previous_owner, new_owner, new_owner]):
-        tracker.record_assignments(Assignments(revision, [Assignment(job, [owner])]))
-    for index in range(elapsed_beats):
-        exchange_heartbeat(tracker, heartbeat := Heartbeat(2, 2 + index, 4))
-    tracker.record_contact("b", is_connected)
+def test_closed_connection_does_not_shorten_the_timeout_after_a_start():
+    tracker = OwnershipTracker("a", 1, ["a", "b"])
+    assert count_beats_until_lost(tracker, repeat(None)) == SILENT_TIMEOUT_BEATS
 
-    assert count_beats_until_lost(tracker, repeat(heartbeat)) == expected_beats
+
+def test_closed_connection_does_not_shorten_the_timeout_after_an_outage_of_the_stores(tracker):
+    tracker.build_heartbeat(4)
+    assert count_beats_until_lost(tracker, repeat(HEARTBEAT)) == SILENT_TIMEOUT_BEATS
+
+
+def test_restarted_peer_keeps_its_partitions_while_its_workers_connect(tracker):
+    assignments = Assignments(1, [Assignment(SimpleNamespace(limits=(), key=0), [Ownership("b", 2, 4)])])
+    for sequence in range(100):
+        assert not exchange_heartbeat(tracker, Heartbeat(3, sequence, sequence // 4), worker_count=600)
+        assert not tracker.predict_claims(assignments)
+
+
+def test_restarted_peer_is_lost_if_no_further_workers_connect(tracker):
+    heartbeats = (Heartbeat(3, sequence, sequence % 2) for sequence in count())
+    assert count_beats_until_lost(tracker, heartbeats) == 2 + GOSSIPING_TIMEOUT_BEATS
+
+
+NAMES = [f"scheduler-{index:02}" for index in range(16)]
+
+
+def map_claimants(owners, lost_names, job_key=0):
+    """Return the claimant of each partition, and require that none has two."""
+    assignments, claimants = Assignments(1, [Assignment(SimpleNamespace(limits=(), key=job_key), owners)]), {}
+    for name in sorted(set(NAMES) - set(lost_names)):
+        tracker = OwnershipTracker(name, 1, NAMES)
+        for lost_name in lost_names:
+            tracker.record_departure(lost_name, 1)
+        for claim in tracker.find_claimable(assignments):
+            assert claimants.setdefault(claim.partition, name) == name
+    return claimants
+
+
+@pytest.mark.parametrize("job_key", range(5))
+@pytest.mark.parametrize("lost_count", [1, 5, 11])
+def test_lost_partitions_are_spread_and_keep_their_claimants_while_claims_arrive(lost_count, job_key):
+    owners, lost_names = [Ownership(name, 1, 1) for name in 2 * NAMES], NAMES[:lost_count]
+    claimants = map_claimants(owners, lost_names, job_key)
+    assert len(claimants) == 2 * lost_count
+    assert 2 + max(Counter(claimants.values()).values()) <= -(-len(owners) // (len(NAMES) - lost_count))
+    for partition in sorted(claimants, reverse=True):
+        owners[partition] = Ownership(claimants.pop(partition), 1, 2)
+        assert map_claimants(owners, lost_names, job_key) == claimants
+
+
+def test_one_differing_name_changes_only_the_claimants_of_its_own_partitions():
+    complete, reduced = (map_claimants([Ownership()] * 32, lost_names) for lost_names in ([], NAMES[:1]))
+    assert {complete[index] for index in complete if complete[index] != reduced[index]} == {NAMES[0]}
+
+
+def test_lost_partition_goes_to_a_scheduler_without_one():
+    owners = [Ownership(name, 1, 1) for name in NAMES[:-1] + NAMES[1:3]]
+    assert map_claimants(owners, NAMES[:1]) == {0: NAMES[-1]}
 
 
 def test_peer_that_reaches_a_minority_of_stores_is_lost(tracker):
