@@ -99,7 +99,7 @@ MUTATIONS = {
         "partition/takeover/adoption", "if get_attempt_epoch(attempt_id) < self._adoption_epoch and", "if False and"
     ),
     "adopt-without-inputs": edit_source(
-        "partition/takeover/adoption", "RUNNING <= tasks.states[each] <= COMMITTED for", "True for"
+        "partition/takeover/adoption", "not RUNNING <= tasks.states[each] <= COMMITTED:", "False:"
     ),
     "adopt-any-remote-input": edit_source(
         "partition/launch/builder", "[numbers[each] for each in input_vertices if", "[1 for each in input_vertices if"
@@ -121,8 +121,10 @@ MUTATIONS = {
     "forget-executions-that-no-inventory-has": edit_source(
         "partition/takeover/adoption", "self._instructions.request_executions(attempts, role)", "pass"
     ),
-    "ignore-logged-launches": edit_source("partition/takeover/adoption", "self._add_pending(candidates)", "pass"),
-    "ignore-inventoried-holds": edit_source("scheduler/reports", "in inventory.replicas:", "in ():"),
+    "ignore-logged-launches": edit_source(
+        "partition/takeover/adoption", "yield from self._add_pending(candidates)", "pass"
+    ),
+    "ignore-inventoried-holds": edit_source("scheduler/takeover", "split_slices(inventory.replicas)", "()"),
     "never-discard-results": edit_source("partition/commit/pipeline", "self._instructions.discard_results(", "len("),
     "trust-recomputed-sizes": edit_source(
         "partition/state/outputs", "return not isinstance(output, FileSet) or", "return True or"

@@ -53,6 +53,8 @@ SMALL_LIMITS = {
 }
 # Limits that only many jobs reach. They have their own random numbers.
 MANY_JOB_LIMITS = {"MAX_LISTED_COUNT": 1, "MAX_POLLED_COUNT": 1}
+# Likewise, those of large partitions.
+SLICE_LIMITS = {"MAX_SLICE_LENGTH": 2, "MAX_ADOPTION_STEP_S": 0, "MAX_VERIFIED_PER_EVENT": 2}
 
 
 @contextmanager
@@ -64,7 +66,7 @@ def reduce_limits(names):
             holders = [module for module in modules if name in vars(module)]
             assert holders, f"no module defines {name}"
             for module in holders:
-                stack.enter_context(patch.object(module, name, (SMALL_LIMITS | MANY_JOB_LIMITS)[name]))
+                stack.enter_context(patch.object(module, name, (SMALL_LIMITS | MANY_JOB_LIMITS | SLICE_LIMITS)[name]))
         yield
 
 
@@ -79,6 +81,7 @@ class PartitionProbe:
     """Reports the tasks of a partition, remote inputs included, whose state or attempt has changed."""
 
     def __init__(self, partition):
+        self._reactor = partition.reactor
         self._parts = partition.reactor.parts
         self._table = self._parts.tasks
         self._candidates = partition.reactor._reuse and partition.reactor._reuse._candidates
@@ -113,6 +116,20 @@ class PartitionProbe:
         """Return whether an attempt of this partition is verified and not yet committed."""
         vertex = self._table.get_vertex(attempt_id & TASK_MASK)
         return self._table.states[vertex] == tasks.VERIFIED and self._table.get_attempt_id(vertex) == attempt_id
+
+    def is_deferred(self, attempt_id):
+        return any(each.id == attempt_id for each in self._parts.frontier.deferred)
+
+    def observe_inventory_results(self, callback):
+        """Call callback with the results of inventories as they are applied."""
+        accept_results = self._reactor.accept_results
+
+        def accept_and_report(site, executions, results, now, is_inventory=False):
+            if is_inventory:
+                callback(results)
+            return accept_results(site, executions, results, now, is_inventory)
+
+        self._reactor.accept_results = accept_and_report
 
     def is_committed(self, task_index):
         return self._table.states[self._table.get_vertex(task_index)] == tasks.COMMITTED

@@ -189,11 +189,13 @@ class LineageChecker:
         self.epoch = claim.ownership.epoch
         self.is_active = self.epoch == 1  # Otherwise it collects inventories.
         self.pending_outcomes = {}  # Worker name -> what it has reported during the takeover.
+        self.adopted_results = []  # Those that the takeover has applied. Their worker may have left since.
         self._claim = claim
         self._scheduler = scheduler_checker
         self._counts = scheduler_checker.counts
         self._probe = PartitionProbe(partition)
         self._probe.observe_launches(self._record_launches)
+        self._probe.observe_inventory_results(lambda results: self.is_active or self.adopted_results.extend(results))
         self._hubs_verified_at_launch = {}  # By attempt id: what list_newly_verified_hubs returned at its launch.
         self._live = {}
         self._verified = {}
@@ -399,7 +401,7 @@ class LineageChecker:
         for attempt in removed:
             if self._is_own(attempt.task) and attempt.has_error and not self.get_progress(attempt).has_mismatch:
                 self._count_error(attempt)
-            if attempt in failed:
+            if attempt in failed and self._has_current_inputs(attempt):  # Otherwise it fails through omissions.
                 self._check_failure(attempt.task)
             elif self._is_own(attempt.task):
                 is_root = self.get_progress(attempt).has_mismatch or attempt.has_error or self._is_lost(attempt)
@@ -529,6 +531,7 @@ class LineageChecker:
                 del self._audited[index]
             elif not self._awaits_pins(attempt):
                 is_due = self.has_released_inputs(attempt) and not self._is_left_by_drain(attempt)
+                is_due = is_due and not self._probe.is_deferred(attempt.id)
                 require(not is_due, "release missed", "{} has an empty tag", attempt)
 
     def _check_launch(self, task, attempt_id, original=None):

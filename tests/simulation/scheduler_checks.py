@@ -105,6 +105,8 @@ class SchedulerChecker:
         self.may_preempt = may_preempt
         for lineage in self.lineages.values():
             if internals.is_partition_active(self.core, lineage.partition):
+                while lineage.adopted_results:
+                    self._record_outcome(lineage, lineage.adopted_results.pop(0))
                 for name in list(lineage.pending_outcomes):
                     for outcome in lineage.pending_outcomes.pop(name):
                         self._record_outcome(lineage, outcome)

@@ -38,6 +38,7 @@ def run_seed(seed, is_tracing=False):
     limit_rate = rng.choice([0, 0.5])
     limit_names = [name for name in internals.SMALL_LIMITS if rng.random() < limit_rate]
     limit_names += internals.MANY_JOB_LIMITS if Random(f"many jobs {seed}").random() < limit_rate else ()
+    limit_names += internals.SLICE_LIMITS if Random(f"slices {seed}").random() < limit_rate else ()
     with internals.reduce_limits(limit_names):
         cluster = Cluster(options, rng.getrandbits(64), is_tracing)
         cluster.loop.trace_event(options, "with reduced", limit_names)

@@ -60,6 +60,11 @@ class Instructions(Protocol):
     def request_executions(self, attempts: list[Attempt], role: int) -> None:
         """Run role for each of attempts, unless it is running already."""
 
+    def defer_requests(self) -> None:
+        """Keep the later calls of request_executions from placement, until flush_requests."""
+
+    def flush_requests(self) -> None: ...
+
     def withdraw_executions(
         self, attempts: list[Attempt], cause: Cause | None, has_blobs: bool = False
     ) -> list[Message]:

@@ -1,6 +1,6 @@
 """Every event of one partition under one epoch. Events come in batches, and actions leave as Instructions."""
 
-from collections.abc import Callable, Container, Hashable, Sequence
+from collections.abc import Callable, Container, Hashable, Iterator, Sequence
 from itertools import compress
 from typing import Any
 
@@ -35,6 +35,7 @@ from forerun.partition.interfaces import Claim, Instructions, Replicas
 from forerun.partition.reuse.handler import ResultReuse
 from forerun.partition.state.attempts import CLOSED, Attempt, EndedExecution, Requirements
 from forerun.partition.state.outputs import BlobOutput
+from forerun.partition.takeover.slices import split_slices
 from forerun.sink.records import Assignment, Ownership
 
 
@@ -328,20 +329,20 @@ class PartitionReactor:
 
     # Inventories
 
-    def adopt_attempts(self, inventories: list[Inventory], now: float) -> None:
+    def adopt_attempts(self, inventories: list[Inventory], now: float) -> Iterator[None]:
         """Open the attempts of earlier epochs that can continue. The caller then applies their executions."""
         parts = self.parts
-        parts.restoration.verify_rows(parts.tools.has_trees)
+        self._instructions.defer_requests()
+        yield from parts.restoration.verify_rows(parts.tools.has_trees)
         verified_count = parts.commits.committed_count + parts.commits.count_verified() + parts.tasks.live_count
-        adopted = parts.adoption.adopt_attempts(inventories, parts.levels.tolist(), now)
+        adopted, result_count = yield from parts.adoption.adopt_attempts(inventories, parts.levels.tolist(), now)
         parts.commits.add_adopted([attempt.id for attempt in adopted])
         parts.commits.launches.add_launches(vertices := [attempt.vertex for attempt in adopted], now)
-        result_count = sum(
-            not entry.cpus and bool(self.find_awaiting_attempt(entry)) for each in inventories for entry in each.entries
-        )
         result_count -= sum(inventory.started_count for inventory in inventories)  # The caller adds these.
         parts.statistics.count_adoption(len(adopted), result_count, verified_count)
-        parts.adoption.check_inputs(vertices)
+        for each in split_slices(vertices):
+            parts.adoption.check_inputs(each)
+            yield
 
     def add_reported_successes(self, successes: list[tuple[int, bytes]]) -> None:
         if self._may_omit_inputs:
@@ -354,6 +355,7 @@ class PartitionReactor:
                 self.parts.adoption.check_late_execution(attempt, entry, now)
 
     def request_adopted_executions(self) -> None:
+        self._instructions.flush_requests()
         self.parts.adoption.request_executions()
 
     def find_awaiting_attempt(self, entry: InventoryEntry) -> Attempt | None:

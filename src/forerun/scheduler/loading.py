@@ -23,14 +23,13 @@ from forerun.partition.components import StoredPartition
 from forerun.partition.interfaces import Claim
 from forerun.partition.takeover.replay import collect_omitted_tasks
 from forerun.scheduler.dormancy import select_dormant_partitions
+from forerun.scheduler.log_reading import read_entries
 from forerun.sink.client import SinkClient
 from forerun.sink.manifests import read_append_list
 from forerun.sink.records import CommitBatch, Counters, JobRecord
-from forerun.sink.verified_rows import VerifiedRowFilter
 
 T = TypeVar("T")
 
-ENTRIES_PER_READ = 64
 MAX_SHARED_READ_COUNT = 48
 SEED_TIMEOUT_S = 1.0  # The partition starts without a seed if the stores that hold it are silent.
 
@@ -53,7 +52,7 @@ class PartitionReader:
         sink, job = self._sink, claim.job
         (manifest, partition_starts, graph, plan), (batches, counters), omitted_tasks, seeds = await asyncio.gather(
             self._read_submission(claim),
-            _read_log(sink, claim),
+            _read_log(sink, claim, self._executor),
             self._share_read(("omitted", job.key, job.run), lambda: _read_omitted_tasks(sink, job)),
             self._share_read(("seeds", job.key), lambda: _read_seeds(sink, job)),
         )
@@ -129,19 +128,9 @@ async def _read_omitted_tasks(sink: SinkClient, job: JobRecord) -> frozenset[int
     return collect_omitted_tasks(await sink.read_batches(digests))
 
 
-async def _read_log(sink: SinkClient, claim: Claim) -> tuple[list[CommitBatch], Counters]:
+async def _read_log(sink: SinkClient, claim: Claim, executor: Executor) -> tuple[list[CommitBatch], Counters]:
     if claim.ownership.epoch == 1:
         return [], Counters()
     job, partition = claim.job, claim.partition
     summaries, logs = await asyncio.gather(sink.read_summaries(job, [partition]), sink.read_logs(job, {partition: 0}))
-    return await _read_entries(sink, logs[partition]), summaries[partition].counters
-
-
-async def _read_entries(sink: SinkClient, digests: list[bytes]) -> list[CommitBatch]:
-    """Return log entries without provenance and obsolete revocable rows, which take most of their memory."""
-    row_filter, batches = VerifiedRowFilter(), []
-    for start in reversed(range(0, len(digests), ENTRIES_PER_READ)):
-        for batch in reversed(await sink.read_batches(digests[start : start + ENTRIES_PER_READ])):
-            batch = replace(batch, verified=row_filter.filter_rows(batch))
-            batches.append(replace(batch, input_digests=b"", workers=[], auditors=[], domains={}, commands={}))
-    return batches[::-1]
+    return await read_entries(sink, logs[partition], executor), summaries[partition].counters

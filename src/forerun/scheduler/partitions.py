@@ -6,7 +6,7 @@
 | dormant              | loading     | Another partition sends it a message               |
 | loading              | active      | It is loaded in its first epoch                    |
 | loading              | taking over | It is loaded in a later epoch                      |
-| taking over          | active      | The workers' inventories have arrived              |
+| taking over          | active      | The workers' inventories have been applied         |
 | active               | abandoned   | An append fails. It is claimed again.              |
 | Any                  | (none)      | The assignments name another owner, epoch or run   |
 """
@@ -28,9 +28,8 @@ from forerun.placement.replicas import ReplicaIndex
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.scheduler.effects import SchedulerEffects
 from forerun.scheduler.load_queue import LoadQueue
-from forerun.scheduler.reports import apply_takeover
 from forerun.scheduler.routing import PartitionRouter, PeerOutbox
-from forerun.scheduler.takeover import Takeover
+from forerun.scheduler.takeover import AdoptionRunner, Takeover
 from forerun.sink.records import Assignment, Assignments, Ownership
 
 logger = logging.getLogger(__name__)
@@ -58,6 +57,7 @@ class OwnedPartitions:
         self._unticked: dict[PartitionKey, None] = {}  # Changed since the previous tick.
         self._tick_order: dict[PartitionKey, None] = {}  # Those that the present round of ticks has yet to visit.
         self._by_job: dict[int, Assignment] = {}
+        self._adoptions = AdoptionRunner(tables, effects.get_time)
         self._tables = tables
         self._peers = peers
         self._is_own = is_own
@@ -230,10 +230,10 @@ class OwnedPartitions:
     def complete_takeovers(self, now: float) -> int:
         """Returns the number of results that were refused as superseded."""
         stale_count = 0
-        for key in [key for key, takeover in self.takeovers.items() if takeover.is_complete()]:
-            takeover = self.takeovers.pop(key)
+        for takeover in self._adoptions.advance_takeovers(self.takeovers.values(), now):
+            del self.takeovers[key := takeover.partition.reactor.key]
             self.active[key] = takeover.partition
-            stale_count += apply_takeover(self._tables, takeover, now)
+            stale_count += takeover.complete_adoption(self._tables, self._effects.get_time())
             self._update_reactor(takeover.partition.reactor)
         return stale_count
 

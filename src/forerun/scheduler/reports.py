@@ -4,14 +4,13 @@ from msgspec.structs import replace
 
 from forerun.costs.estimates import CostEstimates
 from forerun.lineage.tasks import SUPERSEDED, VERIFIED
-from forerun.messages.worker import AUDIT, Cancel, ErrorKind, Failure, Inventory, Report, Result
+from forerun.messages.worker import AUDIT, Cancel, ErrorKind, Failure, Inventory, InventoryEntry, Report, Result
 from forerun.partition.failures.retries import ATTEMPT_LIMITS, Site
 from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import Attempt
 from forerun.placement.executions import Execution
 from forerun.placement.registry import LIVENESS_INTERVAL_S, Worker
 from forerun.placement.tables import Partition, PlacementTables
-from forerun.scheduler.takeover import Takeover
 
 
 def apply_report(
@@ -106,11 +105,26 @@ def apply_inventory(
     tables: PlacementTables, partition: Partition, worker: Worker, inventory: Inventory, now: float
 ) -> int:
     """Reconcile the partition with the worker. Returns the number of results that were refused as superseded."""
+    tables.executions.confirm_executions(worker.name, partition.reactor.key, inventory.entries, now)
+    begin_inventory(partition, worker.name, inventory)
+    partition.reactor.add_replicas(worker.name, inventory.replicas)
+    return apply_entries(tables, partition, worker, inventory.entries, now)
+
+
+def begin_inventory(partition: Partition, worker: str, inventory: Inventory) -> None:
+    """Apply everything but the replicas and the entries."""
+    partition.reactor.add_reported_successes(inventory.successes)
+    partition.replicas.forget_content(worker, is_empty=not inventory.replicas)
+    partition.reactor.count_executions(inventory.started_count, 0)
+
+
+def apply_entries(
+    tables: PlacementTables, partition: Partition, worker: Worker, entries: list[InventoryEntry], now: float
+) -> int:
+    """Apply some entries of an inventory. Returns the number of results that were refused as superseded."""
     executions, reactor, name = tables.executions, partition.reactor, worker.name
-    executions.confirm_executions(name, reactor.key, inventory.entries, now)
-    reactor.add_reported_successes(inventory.successes)
     results, cancelled, discarded, stale_count = [], [], [], 0
-    for entry in inventory.entries:
+    for entry in entries:
         if attempt := reactor.find_awaiting_attempt(entry):
             if entry.execution not in executions.by_worker.get(name, ()):
                 executions.attach_execution(tables.loads.by_name[name], attempt, entry, now)
@@ -127,25 +141,7 @@ def apply_inventory(
     if cancelled:
         tables.outbox.queue_message(name, Cancel(cancelled))
     tables.outbox.discard_executions(name, discarded)
-    partition.replicas.forget_content(name, is_empty=not inventory.replicas)
-    for task, digest, is_complete in inventory.replicas:
-        reactor.add_replica(task, digest, name, is_complete)
-    reactor.count_executions(inventory.started_count, stale_count)
+    reactor.count_executions(0, stale_count)
     return stale_count + apply_report(
         tables, partition, worker, Report(reactor.key, results=results), now, is_inventory=True
     )
-
-
-def apply_takeover(tables: PlacementTables, takeover: Takeover, now: float) -> int:
-    """Adopt what the inventories show. Returns the number of results that were refused as superseded."""
-    partition, stale_count = takeover.partition, 0
-    partition.reactor.adopt_attempts(list(takeover.inventories.values()), now)
-    partition.replicas.expect_late_inventories()
-    # Attempts with two different results are not adopted, so the others would lower the baseline mismatch rate.
-    with tables.registry.ignore_verdicts():
-        for name, inventory in takeover.inventories.items():
-            worker = tables.registry.workers[name]
-            stale_count += apply_inventory(tables, partition, worker, inventory, now)
-            stale_count += sum(apply_report(tables, partition, worker, each, now) for each in takeover.reports[name])
-    partition.reactor.request_adopted_executions()
-    return stale_count

@@ -57,6 +57,7 @@ class PartitionRouter:
         self._tables = tables
         self._peers = peers
         self._effects = effects
+        self._deferred_requests: list[tuple[list[Attempt], int]] | None = None
 
     def get_time(self) -> float:
         return self._effects.get_time()
@@ -65,7 +66,18 @@ class PartitionRouter:
         return self._effects.get_wall_time()
 
     def request_executions(self, attempts: list[Attempt], role: int) -> None:
-        self._tables.executions.request_executions(attempts, role)
+        if self._deferred_requests is None:
+            self._tables.executions.request_executions(attempts, role)
+        else:
+            self._deferred_requests.append((attempts.copy(), role))
+
+    def defer_requests(self) -> None:
+        self._deferred_requests = []
+
+    def flush_requests(self) -> None:
+        requests, self._deferred_requests = self._deferred_requests, None
+        for attempts, role in requests or ():
+            self.request_executions(attempts, role)
 
     def withdraw_executions(
         self, attempts: list[Attempt], cause: Cause | None, has_blobs: bool = False

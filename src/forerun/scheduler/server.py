@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 import secrets
+import sys
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -61,6 +62,8 @@ logger = logging.getLogger(__name__)
 IDLE_INTERVAL_S = 2.0  # Replaces the tick and heartbeat intervals while no job runs.
 SINK_RETRY_INTERVAL_S = 0.2
 WATCH_PAUSE_PER_JOB_S = 50e-6  # Each reading of the assignments costs a store about a fifth of this for every job.
+# While the loader runs, the event loop waits this long for the GIL after each system call. The default is 5 ms.
+THREAD_SWITCH_INTERVAL_S = 0.0002
 
 _LOADER = ThreadPoolExecutor(1, "loader")  # One thread, so that the temporary arrays of loads do not add up.
 
@@ -212,8 +215,9 @@ class SchedulerServer:
                 continue
             if not known.revision:
                 self._tasks.create_task(self._sink.blobs.open_connection())
-            elif assignments.generation != known.generation:
-                raise _GenerationEndedError
+            elif assignments.generation != known.generation and not self._stopped.done():
+                # An exception of this task would cancel serve_forever, which would hand the partitions over.
+                return self._stopped.set_exception(_GenerationEndedError())
             self._deliver_event(self._core.apply_assignments, assignments)
             for event, items in (self._has_jobs, assignments.jobs), (self._has_claims, self._core.partitions.claims):
                 if items:
@@ -428,6 +432,7 @@ async def run_scheduler(config: ClusterConfig, node: NodeConfig) -> None:
     """Run until cancelled. An internal error or a new generation starts a new incarnation, exactly as a crash does."""
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)  # The hot path creates no reference cycles.
+    sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     fix_mmap_threshold()
     while True:
         sink = SinkClient(config)

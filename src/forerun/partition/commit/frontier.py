@@ -1,6 +1,7 @@
 """The last checks between an empty tag and the commit planner."""
 
 import logging
+from collections import deque
 
 from forerun.lineage.tasks import TaskTable
 from forerun.outputs import DIGEST_BYTES, combine_input_digests
@@ -15,6 +16,9 @@ from forerun.partition.state.statistics import Statistics
 from forerun.partition.state.steps import StepTable
 
 logger = logging.getLogger(__name__)
+
+# With blobs, each verified attempt is planned singly. One hub or remote input can release a whole partition.
+MAX_VERIFIED_PER_EVENT = 4096
 
 
 class Frontier:
@@ -32,6 +36,7 @@ class Frontier:
         statistics: Statistics,
         replicas: Replicas,
     ) -> None:
+        self.deferred: deque[Attempt] = deque()  # Their tags are empty, but their event had verified too many others.
         self._job_id = job_id
         self._steps = steps
         self._tasks = tasks
@@ -43,11 +48,13 @@ class Frontier:
         self._statistics = statistics
         self._recovery = recovery
         self._replicas = replicas
+        self._remaining_count = 0  # Of MAX_VERIFIED_PER_EVENT.
         self._rejected: list[Attempt] = []
         self._withheld: list[Attempt] = []  # Their outputs have left with drained workers.
 
     def verify_attempts(self, candidates: list[int]) -> None:
         """Advance the frontier from audited tasks and committed remote inputs."""
+        self._remaining_count = MAX_VERIFIED_PER_EVENT
         if verified := self._tasks.advance_frontier(candidates, self._select_verified):
             self._steps.record_verified(attempts := self._attempts.close_attempts(verified))
             self._planner.add_verified(attempts)
@@ -59,8 +66,14 @@ class Frontier:
             if attempt.phase != CLOSED:
                 self._rollbacks.supersede_attempt(attempt)
 
+    def verify_deferred(self) -> None:
+        attempts = [self.deferred.popleft() for _ in range(min(len(self.deferred), MAX_VERIFIED_PER_EVENT))]
+        self.verify_attempts([each.vertex for each in attempts if each.phase != CLOSED])
+
     def verify_withheld(self) -> None:
-        """Verify the withheld attempts whose output is back. Recovery supersedes the others."""
+        """Verify some deferred attempts, and the withheld ones whose output is back. Recovery supersedes the others."""
+        if self.deferred:
+            self.verify_deferred()
         live, missing = [each for each in self._withheld if each.phase != CLOSED], self._recovery.missing
         self._withheld = [each for each in live if each.vertex in missing]
         self.verify_attempts([each.vertex for each in live if each.vertex not in missing])
@@ -75,6 +88,10 @@ class Frontier:
 
     def _select_verified(self, vertices: list[int]) -> list[int]:
         live, histories = self._attempts.live, self._attempts.histories
+        if self._outputs.has_blobs:
+            self.deferred += map(live.__getitem__, vertices[self._remaining_count :])
+            vertices = vertices[: self._remaining_count]
+            self._remaining_count -= len(vertices)
         edges, offsets = self._tasks.inputs, self._tasks.input_offsets
         digests, has_seen_drain = self._outputs.digests, self._outputs.has_blobs and self._replicas.has_seen_drain
         verified, verified_digests = [], []

@@ -9,7 +9,7 @@ A *pending* attempt is one that only the log shows. It is adopted like the other
 duplicate those of its absent workers.
 """
 
-from collections.abc import Iterable
+from collections.abc import Generator, Iterable, Iterator
 from itertools import chain
 
 from forerun.lineage.tags import TASK_BITS, TASK_MASK, get_attempt_epoch, make_attempt_id
@@ -21,6 +21,7 @@ from forerun.partition.interfaces import Instructions
 from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.takeover.launches import LoggedLaunches
+from forerun.partition.takeover.slices import split_slices
 from forerun.sink.records import CommitBatch
 
 
@@ -51,38 +52,56 @@ class Adoption:
             tasks, [batch.launches for batch in batches[start:] if batch.launches and batch.run == run]
         )
 
-    def adopt_attempts(self, inventories: list[Inventory], levels: list[int], now: float) -> list[Attempt]:
-        """Open the adoptable attempts, without results. Call once, before anything is launched."""
-        tasks, adopted = self._tasks, []
-        candidates = self._collect_candidates(inventories)
-        self._add_pending(candidates)
+    def adopt_attempts(
+        self, inventories: list[Inventory], levels: list[int], now: float
+    ) -> Generator[None, None, tuple[list[Attempt], int]]:
+        """Open the adoptable attempts, without results. Call once, before anything is launched.
+
+        Returns them, and the number of their executions that have left their slot.
+        """
+        tasks, adopted, ended_count = self._tasks, [], 0
+        candidates: dict[int, list[InventoryEntry]] = {}
+        self._superseded_ids.update(*(inventory.revoked for inventory in inventories))
+        for entries in split_slices(list(chain.from_iterable(inventory.entries for inventory in inventories))):
+            self._add_candidates(candidates, entries)
+            yield
+        yield from self._add_pending(candidates)
         self._adopted_ids, self._superseded_ids, self._launches = set(), set(), LoggedLaunches(tasks, [])
         remote_numbers: dict[int, int] = {}  # The latest attempt of each remote input that a candidate read.
-        for vertex, entries in candidates.items():
-            for remote_vertex, number in self._list_remote_attempts(vertex, entries[0]):
-                remote_numbers[remote_vertex] = max(number, remote_numbers.get(remote_vertex, 0))
-        for vertex in sorted(candidates, key=levels.__getitem__):
-            first, *_ = entries = candidates[vertex]
-            local_inputs = (each for each in tasks.get_inputs(vertex) if each < tasks.task_count)
-            remote_attempts = self._list_remote_attempts(vertex, first)
-            if (
-                all(RUNNING <= tasks.states[each] <= COMMITTED for each in local_inputs)
-                and all(remote_numbers[each] == number for each, number in remote_attempts)
-                and _are_consistent(entries)
-            ):
-                for remote_vertex, number in remote_attempts:
-                    tasks.adopt_attempt(remote_vertex, make_attempt_id(tasks.get_task(remote_vertex), number), b"")
-                tasks.adopt_attempt(vertex, first.attempt_id, first.hubs)
-                adopted += self._attempts.open_attempts([vertex], now - max([entry.age_s for entry in entries]))
-                self.unchecked[vertex] = adopted[-1], first.input_digest
-        return adopted
+        for vertices in split_slices([vertex for vertex, entries in candidates.items() if entries[0].remote_attempts]):
+            for vertex in vertices:
+                for remote_vertex, number in self._list_remote_attempts(vertex, candidates[vertex][0]):
+                    remote_numbers[remote_vertex] = max(number, remote_numbers.get(remote_vertex, 0))
+            yield
+        for vertices in split_slices(sorted(candidates, key=levels.__getitem__)):
+            for vertex in vertices:
+                if attempt := self._adopt_attempt(vertex, entries := candidates.pop(vertex), remote_numbers, now):
+                    adopted.append(attempt)
+                    ended_count += sum([bool(entry.execution and not entry.cpus) for entry in entries])
+            yield
+        return adopted, ended_count
 
-    def _collect_candidates(self, inventories: list[Inventory]) -> dict[int, list[InventoryEntry]]:
-        """Return, by vertex, the executions of the latest attempt that nothing shows to be superseded."""
+    def _adopt_attempt(
+        self, vertex: int, entries: list[InventoryEntry], remote_numbers: dict[int, int], now: float
+    ) -> Attempt | None:
+        tasks, first = self._tasks, entries[0]
+        for each in tasks.get_inputs(vertex):
+            if each < tasks.task_count and not RUNNING <= tasks.states[each] <= COMMITTED:
+                return None
+        remote_attempts = self._list_remote_attempts(vertex, first) if first.remote_attempts else ()
+        if (remote_attempts and not remote_numbers.items() >= set(remote_attempts)) or not _are_consistent(entries):
+            return None
+        for remote_vertex, number in remote_attempts:
+            tasks.adopt_attempt(remote_vertex, make_attempt_id(tasks.get_task(remote_vertex), number), b"")
+        tasks.adopt_attempt(vertex, first.attempt_id, first.hubs)
+        (attempt,) = self._attempts.open_attempts([vertex], now - max([entry.age_s for entry in entries]))
+        self.unchecked[vertex] = attempt, first.input_digest
+        return attempt
+
+    def _add_candidates(self, candidates: dict[int, list[InventoryEntry]], entries: list[InventoryEntry]) -> None:
+        """Keep, by vertex, the executions of the latest attempt that nothing shows to be superseded."""
         tasks = self._tasks
-        self._superseded_ids.update(*(inventory.revoked for inventory in inventories))
-        candidates: dict[int, list[InventoryEntry]] = {}
-        for entry in chain.from_iterable(inventory.entries for inventory in inventories):
+        for entry in entries:
             attempt_id = entry.attempt_id
             vertex = (attempt_id & TASK_MASK) - tasks.first_task
             is_open = entry.role <= AUDIT and 0 <= vertex < tasks.task_count and tasks.states[vertex] == WAITING
@@ -92,16 +111,18 @@ class Adoption:
                     candidates[vertex] = [entry]
                 elif known[0].attempt_id == attempt_id:
                     known.append(entry)
-        return candidates
 
-    def _add_pending(self, candidates: dict[int, list[InventoryEntry]]) -> None:
+    def _add_pending(self, candidates: dict[int, list[InventoryEntry]]) -> Iterator[None]:
         """Add a placeholder execution for each logged attempt that no inventory shows."""
         tasks, remote_numbers = self._tasks, self._launches.remote_numbers
-        for attempt_id, hubs in self._launches.iterate_attempts():
-            vertex = (attempt_id & TASK_MASK) - tasks.first_task
-            if vertex not in candidates and tasks.states[vertex] == WAITING and not self._is_superseded(attempt_id):
-                numbers = [remote_numbers[tasks.get_task(each)] for each in self._list_remote_inputs(vertex)]
-                candidates[vertex] = [InventoryEntry(0, attempt_id, hubs, PRIMARY, numbers, input_digest=b"", age_s=0)]
+        for hubs, attempt_ids in self._launches.iterate_attempts():
+            for attempt_id in attempt_ids:
+                vertex = (attempt_id & TASK_MASK) - tasks.first_task
+                is_open = vertex not in candidates and tasks.states[vertex] == WAITING
+                if is_open and not self._is_superseded(attempt_id):
+                    numbers = [remote_numbers[tasks.get_task(each)] for each in self._list_remote_inputs(vertex)]
+                    candidates[vertex] = [InventoryEntry(0, attempt_id, hubs, PRIMARY, numbers, b"", age_s=0)]
+            yield
 
     def _is_superseded(self, attempt_id: int) -> bool:
         if get_attempt_epoch(attempt_id) < self._adoption_epoch and attempt_id not in self._adopted_ids:
@@ -162,8 +183,10 @@ class Adoption:
 
 def _are_consistent(entries: list[InventoryEntry]) -> bool:
     first = entries[0]
-    if any(
-        (each.input_digest, each.remote_attempts) != (first.input_digest, first.remote_attempts) for each in entries
-    ):
-        return False
-    return len({compute_output_digest(each.output) for each in entries if each.output is not None}) <= 1
+    for each in entries:
+        if each.input_digest != first.input_digest or each.remote_attempts != first.remote_attempts:
+            return False
+    outputs = [each.output for each in entries if each.output is not None]
+    return (
+        not outputs or outputs.count(outputs[0]) == len(outputs) or len(set(map(compute_output_digest, outputs))) == 1
+    )

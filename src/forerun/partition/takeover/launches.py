@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from forerun.lineage.tags import TASK_BITS, TASK_MASK
 from forerun.lineage.tasks import RUNNING, VERIFIED, WAITING, TaskTable
+from forerun.partition.takeover.slices import split_slices
 from forerun.sink.records import Launches
 
 MAX_LAUNCH_BYTES = 1 << 20  # Of one entry, apart from the remote inputs of its first attempt.
@@ -73,7 +74,7 @@ class LoggedLaunches:
         # An attempt that read an earlier attempt of a remote input is superseded before a later one is logged.
         self.remote_numbers = {each & TASK_MASK: each >> TASK_BITS for entry in entries for each in entry.remote_ids}
 
-    def iterate_attempts(self) -> Iterator[tuple[int, bytes]]:
-        """Yield (attempt id, hubs), the oldest first."""
+    def iterate_attempts(self) -> Iterator[tuple[bytes, list[int]]]:
+        """Yield slices of attempt ids with their hubs, the oldest first."""
         for hubs, attempt_ids in self._attempt_ids:
-            yield from zip(attempt_ids.tolist(), repeat(hubs))
+            yield from zip(repeat(hubs), split_slices(attempt_ids.tolist()))

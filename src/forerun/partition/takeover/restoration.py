@@ -1,6 +1,6 @@
 """Continues the revocable rows of earlier epochs and runs."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from forerun.lineage.tasks import TaskTable
 from forerun.partition.commit.frontier import Frontier
@@ -38,7 +38,7 @@ class Restoration:
             tasks.mark_produced(vertices := [attempt.vertex for attempt in restored])
             tasks.mark_audited(vertices)
 
-    def verify_rows(self, has_trees: Callable[[int], bool]) -> None:
+    def verify_rows(self, has_trees: Callable[[int], bool]) -> Iterator[None]:
         """Verify the rows, except those that ran on deleted pins or omitted inputs, which a retry may now supply."""
         restored, self._restored = self._restored, []
         for batch, attempts in restored:
@@ -46,5 +46,9 @@ class Restoration:
                 is_outdated = batch.run < self._repinned_run and has_trees(attempt.vertex)
                 if attempt.phase != CLOSED and (is_outdated or task in batch.omitted_inputs):
                     self._rollbacks.supersede_attempt(attempt)
+            yield
         live = [each.vertex for _, attempts in restored for each in attempts if each.phase != CLOSED]
         self._frontier.verify_attempts(live)
+        while self._frontier.deferred:
+            yield
+            self._frontier.verify_deferred()
