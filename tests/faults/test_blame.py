@@ -39,8 +39,24 @@ def test_worker_that_misreads_an_in_place_file_fails_no_task(open_cluster, tmp_p
     with open_cluster(worker_count=3) as cluster:
         (bad_worker,) = cluster.add_workers(1, prefix=build_bind_prefix(damaged, reads))
         cluster.wait_until_ready()
-        tasks = [task for name in TASK_IDS for task in create_in_place_readers(reads / name, [name])]
-        job = SubmittedJob(cluster, tasks + create_in_place_readers(reads / "last", ["last"], BARRIER))
+        names = [*TASK_IDS, "last"]
+        job = SubmittedJob(cluster, [create_in_place_readers(reads / name, [name], BARRIER)[0] for name in names])
+
+        def list_blocked_executions(*workers):
+            return [each for each in job.list_blocked_executions(*workers) if each.task_id != "last"]
+
+        def release_until_committed(report):
+            release_executions(list_blocked_executions())
+            return report.committed_count >= len(TASK_IDS) or report.failed_count
+
+        # The healthy workers fill up, so bad_worker gets executions however late it has the job's trees.
+        job.wait_while_running(
+            lambda report: (
+                list_blocked_executions(bad_worker)
+                or bad_worker in " ".join(list_suspected_workers(cluster) + report.wait_reasons)
+            )
+        )
+        job.wait_while_running(release_until_committed)
         job.wait_for_commits(len(TASK_IDS))
         job.wait_while_running(
             lambda report: bad_worker in " ".join(list_suspected_workers(cluster) + report.wait_reasons)
