@@ -118,19 +118,19 @@ class CloseJob(Struct, tag=True):
 
 
 class AddJobFragment(Struct, tag=True):
-    """A part of an encoded CreateJob or ExtendJob that exceeds the size of one command, as with thousands of pins."""
+    """A part of an encoded LargeCommand that exceeds the size of one command, as with thousands of pins."""
 
-    job_id: str
+    key: str  # Of tables.JOB_FRAGMENTS.
     index: int
     data: bytes
     digest: bytes = b""  # Of all parts, in the last one.
 
-    def execute(self, transaction: Transaction) -> JobRecord | None:
+    def execute(self, transaction: Transaction) -> JobRecord | bool | None:
         """The last one returns that command's result, or None if it must be sent again from the first."""
-        fragments = [*(transaction.get_record(tables.JOB_FRAGMENTS, self.job_id) or [])[: self.index], self.data]
-        transaction.put_record(tables.JOB_FRAGMENTS, self.job_id, None if self.digest else fragments)
+        fragments = [*(transaction.get_record(tables.JOB_FRAGMENTS, self.key) or [])[: self.index], self.data]
+        transaction.put_record(tables.JOB_FRAGMENTS, self.key, None if self.digest else fragments)
         if self.digest and sha256(data := b"".join(fragments)).digest() == self.digest:
-            command: CreateJob | ExtendJob = msgpack.decode(data, type=CreateJob | ExtendJob)
+            command: LargeCommand = msgpack.decode(data, type=LargeCommand)
             return command.execute(transaction)
         return None
 
@@ -423,6 +423,7 @@ class PutWorkerRecord(Struct, tag=True):
         return None
 
 
+LargeCommand = CreateJob | ExtendJob | AppendEntry
 _JobCommand = CreateJob | AddJobFragment | CloseUpload | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
 _UserCommand = ChangeJob | RecordRecovery | ExtendJob
 _StoreCommand = SealEntries | RegisterIncarnation | RevokeAcknowledgements

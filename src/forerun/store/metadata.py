@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from hashlib import sha256
-from typing import TypeVar
+from typing import TypeVar, cast
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -30,7 +30,7 @@ from forerun.store import commands, tables
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements, ChangeReader, StoredJob
 from forerun.store.etcd.client import MAX_VALUE_BYTES
 from forerun.store.job_follower import JobFollower
-from forerun.store.ordering.replication import ReplicatedRecords
+from forerun.store.ordering.replication import Command, ReplicatedRecords
 from forerun.store.ordering.table import RecordReader
 from forerun.store.tool_pins import export_pin_sets, select_pin_sets
 
@@ -189,21 +189,22 @@ class Metadata(JobReader):
         )
         return await self._run_large_command(request.job.id, command) is not None
 
-    async def _run_large_command(
-        self, job_id: str, command: commands.CreateJob | commands.ExtendJob
-    ) -> JobRecord | None:
+    async def _run_large_command(self, key: str, command: Command[T], is_grouped: bool = False) -> T | None:
+        """Run a LargeCommand. Also returns None if another command with key has replaced one of its fragments."""
         if len(data := msgpack.encode(command)) <= MAX_VALUE_BYTES:
-            return await self._records.run_command(command)
-        job, offsets = None, range(0, len(data), _FRAGMENT_BYTES)
+            return await (self._records.run_grouped_command if is_grouped else self._records.run_command)(command)
+        result, offsets = None, range(0, len(data), _FRAGMENT_BYTES)
         for index, offset in enumerate(offsets):
             digest = sha256(data).digest() if offset == offsets[-1] else b""
             fragment = data[offset : offset + _FRAGMENT_BYTES]
-            job = await self._records.run_command(commands.AddJobFragment(job_id, index, fragment, digest))
-        return job
+            result = await self._records.run_command(commands.AddJobFragment(key, index, fragment, digest))
+        return cast(T | None, result)
 
     async def append_entry(self, request: AppendBatch, acknowledgements: Acknowledgements) -> bool:
         """Commit a batch. Return False if only an acknowledgement is outdated. Raises FencedError."""
-        is_appended = await self._records.run_command(_build_append_command(request, acknowledgements))
+        key = f"{request.job.id}\n{request.partition}"  # No job id has a line break.
+        command = _build_append_command(request, acknowledgements)
+        is_appended = await self._run_large_command(key, command, is_grouped=True)
         return is_appended or await self.is_entry_appended(request)
 
     async def is_entry_appended(self, request: AppendBatch) -> bool:

@@ -250,6 +250,8 @@ class FenceModel:
         await self.wait_for_turn()
         return result
 
+    run_grouped_command = run_command
+
     def _execute_command(self, command):
         transaction = Transaction(Head(1), self._tables, {})
         transaction.revision = self._revision = self._revision + 1

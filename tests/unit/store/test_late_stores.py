@@ -50,3 +50,21 @@ async def test_quorum_after_a_late_probe(monkeypatch, leaders, is_applying, is_a
     member = supervisor.Supervisor("a", None, etcd, None, Mock(), None, None, records, None)
 
     assert await member._probe_quorum() == expected
+
+
+@pytest.mark.parametrize("is_ordering", [False, True])
+@run_async
+async def test_store_is_late_only_while_etcd_orders_none_of_its_entries(monkeypatch, is_ordering):
+    clock, records = SimpleNamespace(monotonic=lambda: 0), SimpleNamespace(wait_for_entry=AsyncMock(), ordered_at=-1)
+    monkeypatch.setattr(supervisor, "time", clock)
+    observations = []
+
+    async def answer_after_ten_seconds():
+        clock.monotonic, records.ordered_at = lambda: 10, 9.9 if is_ordering else -1
+        observations.append(member.is_late)
+
+    etcd = SimpleNamespace(get_status=AsyncMock(), probe_quorum=answer_after_ten_seconds)
+    member = supervisor.Supervisor("a", None, etcd, None, Mock(), None, None, records, None)
+
+    assert await member._probe_quorum()
+    assert [*observations, member.is_late] == [not is_ordering, False]

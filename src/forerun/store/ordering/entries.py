@@ -1,10 +1,12 @@
-"""The entries that etcd orders: each is one command, written as the next value of a single key."""
+"""The entries that etcd orders: each is a list of commands, written as the next value of a single key."""
 
 import itertools
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from dataclasses import dataclass
 from hashlib import sha256
+
+from msgspec import msgpack
 
 from forerun.errors import ClusterUnavailableError
 from forerun.store.etcd.client import EtcdClient, EtcdError
@@ -13,6 +15,7 @@ from forerun.store.ordering.position import Head
 REQUEST_ID_BYTES = 16
 _KEY = b"command"
 _CHECKSUM_BYTES = 32
+_COMMANDS_DECODER = msgpack.Decoder(list[bytes])
 
 
 class DamagedMemberError(ClusterUnavailableError):
@@ -23,14 +26,14 @@ class DamagedMemberError(ClusterUnavailableError):
 class Entry:
     checksum: bytes  # Unique, because it also covers the index of the request's copy.
     request_id: bytes
-    command: bytes
+    commands: list[bytes]
 
 
-async def append_entry(etcd: EtcdClient, request_id: bytes, command: bytes) -> int:
-    """Have etcd order command at least once, and return the etcd revision of one of its entries."""
+async def append_entry(etcd: EtcdClient, request_id: bytes, *commands: bytes) -> int:
+    """Have etcd order commands at least once, and return the etcd revision of one of their entries."""
 
     def encode_copy(copy_index: int) -> bytes:
-        content = request_id + bytes([copy_index]) + command
+        content = request_id + bytes([copy_index]) + msgpack.encode(commands)
         return sha256(content).digest() + content
 
     return await etcd.put_key(_KEY, encode_copy)
@@ -53,7 +56,8 @@ async def watch_entries(etcd: EtcdClient, head: Head) -> AsyncGenerator[list[Ent
                 if sha256(content).digest() != checksum:
                     raise DamagedMemberError(f"etcd's entry at revision {revision} does not match its checksum")
                 if revision > head.etcd_revision:
-                    entries.append(Entry(checksum, content[:REQUEST_ID_BYTES], content[REQUEST_ID_BYTES + 1 :]))
+                    commands = _COMMANDS_DECODER.decode(content[REQUEST_ID_BYTES + 1 :])
+                    entries.append(Entry(checksum, content[:REQUEST_ID_BYTES], commands))
                 elif checksum != head.entry_checksum:
                     raise DamagedMemberError(f"etcd's entry at revision {revision} differs from the durable one")
             yield entries

@@ -18,6 +18,7 @@ from forerun.store.etcd.client import MAX_VALUE_BYTES, EtcdClient, EtcdError
 from forerun.store.ordering import protocol
 from forerun.store.ordering.damage import RecordDamageLog
 from forerun.store.ordering.entries import REQUEST_ID_BYTES, DamagedMemberError, Entry, append_entry, watch_entries
+from forerun.store.ordering.groups import CommandGrouper
 from forerun.store.ordering.notifier import Notifier
 from forerun.store.ordering.position import HISTORY_LENGTH, Position, PositionTracker
 from forerun.store.ordering.table import (
@@ -70,6 +71,7 @@ class ReplicatedRecords:
         self.last_error = ""  # Why the file does not hold the current records.
         self.loading_revision: int | None = None  # The reply to GetLoadingRevision.
         self.applied_at = -math.inf  # The time.monotonic() at which it last applied entries, after catching up.
+        self.ordered_at = -math.inf  # Likewise, for the last of this store's own entries that etcd has ordered.
         self._name = name
         self._etcd = etcd
         self._pool = pool
@@ -83,13 +85,21 @@ class ReplicatedRecords:
         self._flushed_position: Position | None = None
         self._results: dict[bytes, asyncio.Future[object]] = {}  # By request id.
         self._command_limit = asyncio.Semaphore(_MAX_CONCURRENT_COMMANDS)
+        self._grouper = CommandGrouper(self._run_entry)
         self._copy_notifier = Notifier()
         self._flush_notifier = Notifier()
 
     async def run_command(self, command: Command[T]) -> T:
         """Return or raise the command's result once it is durable. The command may be executed more than once."""
-        if len(data := msgpack.encode(command)) > MAX_VALUE_BYTES:
-            raise InvalidInputError(f"{type(command).__name__} has {len(data)} bytes; the limit is {MAX_VALUE_BYTES}")
+        (result,) = await self._run_entry([_encode_command(command)], asyncio.Event())
+        return cast(T, _raise_if_error(result))
+
+    async def run_grouped_command(self, command: Command[T]) -> T:
+        """Like run_command, for a command that can share Transaction.revision with others: it names nothing by it."""
+        return cast(T, _raise_if_error(await self._grouper.run_command(_encode_command(command))))
+
+    async def _run_entry(self, commands: list[bytes], ordered: asyncio.Event) -> list[object]:
+        """An EntryRunner."""
         request_id = os.urandom(REQUEST_ID_BYTES)
         future = self._results[request_id] = asyncio.get_running_loop().create_future()
         try:
@@ -97,15 +107,15 @@ class ReplicatedRecords:
                 await self._copy_notifier.wait_until(
                     lambda: len(self._get_current_copy().pending_positions) < _MAX_PENDING_COMMANDS
                 )
-                await append_entry(self._etcd, request_id, data)
-                result = await future
+                await append_entry(self._etcd, request_id, *commands)
+                self.ordered_at = time.monotonic()
+                ordered.set()
+                results = await future
         except TimeoutError:
             raise _create_majority_error() from None
         finally:
             self._results.pop(request_id, None)
-        if isinstance(result, Exception):
-            raise result
-        return cast(T, result)
+        return cast(list[object], _raise_if_error(results))
 
     async def read_records(self) -> RecordReader:
         """Return records that include every write acknowledged before the call. They change at the next await."""
@@ -237,19 +247,23 @@ class ReplicatedRecords:
 
     def _execute_entry(self, copy: RecordCopy, entry: Entry) -> AppliedCommand:
         transaction = copy.begin_transaction()
-        try:
-            result = self._execute(transaction, entry.command) if entry.command else None
-            encoded_result = msgpack.encode(result)
-        except DamagedRecordsError:
-            raise
-        except Exception as error:  # Even a bug must not stop every store. The caller gets the exception.
-            result, encoded_result, transaction = error, type(error).__name__.encode(), copy.begin_transaction()
-        head = copy.applied_head.advance(entry.checksum, encoded_result, transaction.records_hash)
-        return AppliedCommand(head, transaction.changes, entry.request_id, result)
+        results, encoded_results = [], []
+        for command in entry.commands:
+            try:
+                with transaction.roll_back_on_error():
+                    encoded_result = msgpack.encode(result := self._execute(transaction, command))
+            except DamagedRecordsError:
+                raise
+            except Exception as error:  # Even a bug must not stop every store. The caller gets the exception.
+                result, encoded_result = error, type(error).__name__.encode()
+            results.append(result)
+            encoded_results.append(encoded_result)
+        head = copy.applied_head.advance(entry.checksum, msgpack.encode(encoded_results), transaction.records_hash)
+        return AppliedCommand(head, transaction.changes, entry.request_id, results)
 
     async def _catch_up_and_flush(self, copy: RecordCopy) -> NoReturn:
-        # The file may hold acknowledged writes that copy lacks. All of them precede this empty command.
-        etcd_revision = await append_entry(self._etcd, os.urandom(REQUEST_ID_BYTES), b"")
+        # The file may hold acknowledged writes that copy lacks. All of them precede this empty entry.
+        etcd_revision = await append_entry(self._etcd, os.urandom(REQUEST_ID_BYTES))
         await self._copy_notifier.wait_until(lambda: copy.applied_head.etcd_revision >= etcd_revision)
         self._is_caught_up, self.loading_revision = True, None
         self._copy_notifier.notify_all()
@@ -333,6 +347,18 @@ class ReplicatedRecords:
         if not self._is_caught_up:
             raise ClusterUnavailableError(f"{self._name} has not caught up with the records")
         return self._get_copy()
+
+
+def _encode_command(command: Command[object]) -> bytes:
+    if len(data := msgpack.encode(command)) > MAX_VALUE_BYTES:
+        raise InvalidInputError(f"{type(command).__name__} has {len(data)} bytes; the limit is {MAX_VALUE_BYTES}")
+    return data
+
+
+def _raise_if_error(result: object) -> object:
+    if isinstance(result, Exception):
+        raise result
+    return result
 
 
 def _create_majority_error() -> ClusterUnavailableError:

@@ -63,14 +63,18 @@ class Supervisor:
         self._watchdog = watchdog
         self._contact_started_at = self._last_contact_at = -math.inf
         self._probe_delay_s = 0.0  # A decaying maximum.
-        self._late_at = math.inf  # When the probe in progress becomes late.
+        self._probed_at = math.inf  # When the probe in progress began.
+        self._late_delay_s = _PROBE_TIMEOUT_S
         self._unflushed_revision = 0  # The oldest that a probe has seen applied, and not yet durable.
         self._flushed_at = -math.inf  # When a probe last saw that become durable.
 
     @property
     def is_late(self) -> bool:
-        """Whether etcd takes much longer than it recently did, so that a caller should also try another store."""
-        return time.monotonic() > self._late_at
+        """Whether etcd takes much longer than it recently did, so that a caller should also try another store.
+
+        A store whose entries are still being ordered is only busy. A second request would add to every store's load.
+        """
+        return time.monotonic() > max(self._probed_at, self._records.ordered_at) + self._late_delay_s
 
     def get_contact_start_time(self) -> float:
         """Return the time.monotonic() since which this store has been neither cut off from a majority nor paused."""
@@ -212,7 +216,8 @@ class Supervisor:
             raise EtcdError("etcd has no leader")
 
         has_quorum, started_at = False, time.monotonic()
-        self._late_at = started_at + min(max(2 * self._probe_delay_s, _PROBE_TIMEOUT_S), _MAX_PROBE_DELAY_S)
+        self._probed_at = started_at
+        self._late_delay_s = min(max(2 * self._probe_delay_s, _PROBE_TIMEOUT_S), _MAX_PROBE_DELAY_S)
         try:
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
                 await run_until_first(pass_entry(), watch_leader())
@@ -222,7 +227,7 @@ class Supervisor:
         except EtcdError:
             pass
         finally:
-            self._late_at = math.inf
+            self._probed_at = math.inf
         self._exchange.update_report(has_quorum=has_quorum)
         return has_quorum
 

@@ -4,7 +4,8 @@ Every stored value starts with a checksum of its table, key and content, which e
 """
 
 from collections import ChainMap, deque
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from hashlib import sha256
 from typing import Any, Generic, TypeVar, cast
@@ -100,7 +101,7 @@ class RecordReader:
 
 
 class Transaction(RecordReader):
-    """Collects the changes of the command that has this revision."""
+    """Collects the changes of the commands that have this revision."""
 
     def __init__(self, head: Head, tables: Tables, earlier_changes: Changes) -> None:
         self.revision = head.position.revision + 1
@@ -123,6 +124,18 @@ class Transaction(RecordReader):
     def delete_records(self, key: str, *tables: Table[Any]) -> None:
         for table in tables:
             self.put_record(table, key, None)
+
+    @contextmanager
+    def roll_back_on_error(self) -> Iterator[None]:
+        """Discard the changes of the context if it raises."""
+        changes, records_hash = self.changes.copy(), self._records_hash
+        try:
+            yield
+        except Exception:
+            self.changes.clear()
+            self.changes.update(changes)
+            self._records_hash = records_hash
+            raise
 
 
 @dataclass(frozen=True)
