@@ -6,13 +6,12 @@ from functools import cached_property
 from typing import Any, Self
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 Array = NDArray[Any]
 
 MIN_MEAN_RUN_LENGTH = 64  # From this many values per run, copying slices is faster than indexing each value.
-MIN_WINDOWED_VALUE_COUNT = 4096
+MIN_RUNS_PER_LENGTH = 64  # From this many runs for each distinct row length, copying by length is faster still.
 COMPARISON_BLOCK_SIZE = 16_384  # Keeps the temporary arrays in the CPU cache.
 
 
@@ -49,14 +48,18 @@ class RaggedArray:
         ends = starts + lengths
         value_count = int(lengths.sum())
         breaks = (starts[1:] != ends[:-1]).nonzero()[0]
+        if len(rows) < 8 * len(breaks) and 8 * len(rows) <= value_count:  # Few rows per run, and many values per row.
+            sorted_lengths, order = sort_pairs(lengths, np.arange(len(rows)))
+            group_starts = mark_run_starts(sorted_lengths).nonzero()[0]
+            if len(group_starts) * MIN_RUNS_PER_LENGTH <= len(breaks):
+                groups = np.split(order, group_starts[1:])
+                return RaggedArray(lengths, _take_by_length(np.ascontiguousarray(self.values), starts, lengths, groups))
         if (len(breaks) + 1) * MIN_MEAN_RUN_LENGTH <= value_count:
             runs = zip([starts[0], *starts[breaks + 1].tolist()], [*ends[breaks].tolist(), ends[-1]], strict=True)
             # np.concatenate would release the GIL for each slice, and threads would spend their time contending for it.
             view = self.values.data
             data = b"".join([view[start:end] for start, end in runs])
             return RaggedArray(lengths, np.frombuffer(data, self.values.dtype))
-        if value_count >= MIN_WINDOWED_VALUE_COUNT and 8 <= lengths.max() <= 3 * value_count / len(rows):
-            return RaggedArray(lengths, _take_windows(self.values, starts, lengths))
         indices = (ends - lengths.cumsum()).repeat(lengths)
         indices += np.arange(value_count)
         return RaggedArray(lengths, self.values.take(indices))
@@ -77,15 +80,19 @@ class RaggedArray:
         return RaggedArray(lengths, sort_pairs(self.values, self.row_indices)[1])
 
 
-def _take_windows(values: Array, starts: Array, lengths: Array) -> Array:
-    """Concatenate slices of similar length: copy a window of the longest length for each, then drop the excess."""
-    columns = np.arange(lengths.max(), dtype=np.int32)
-    window_starts = np.minimum(starts, len(values) - len(columns))
-    shifts = (starts - window_starts).astype(np.int32)  # Nonzero only near the end of values.
-    is_kept = columns < (shifts + lengths)[:, None]
-    is_kept[shifts > 0] &= columns >= shifts[shifts > 0, None]
-    kept: Array = sliding_window_view(values, len(columns))[window_starts][is_kept]
-    return kept
+def _take_by_length(values: Array, starts: Array, lengths: Array, groups: list[Array]) -> Array:
+    """Concatenate slices. Each of groups has the indices of those with one length, which are copied as single items."""
+    offsets = compute_offsets(lengths)
+    result = np.empty(offsets[-1], values.dtype)
+    for group in groups:
+        if length := lengths.item(group[0]):
+            _view_slices(result, length)[offsets[group]] = _view_slices(values, length)[starts[group]]
+    return result
+
+
+def _view_slices(values: Array, length: int) -> Array:
+    """Return a view whose item i is values[i : i + length]."""
+    return np.ndarray(len(values) - length + 1, f"V{length * values.itemsize}", values, strides=values.strides)
 
 
 def compute_offsets(lengths: Array, dtype: type[np.integer[Any]] = np.int64) -> Array:

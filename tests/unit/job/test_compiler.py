@@ -156,7 +156,7 @@ def test_script_without_main_guard_runs_once(tmp_path):
     assert (result.stdout, result.stderr) == ("started\n1000\n", "")
 
 
-@pytest.mark.parametrize("length_range", [(0, 3), (8, 20), (100, 300)])
+@pytest.mark.parametrize("length_range", [(0, 3), (0, 25), (8, 20), (100, 110), (100, 300)])
 def test_take_rows_matches_slicing(length_range):
     rng = np.random.default_rng(1)
     lengths = np.append(rng.integers(*length_range, 2000), length_range[0]).astype(np.int32)
