@@ -32,33 +32,36 @@ def map_in_processes(function: Callable[[T], R], items: Iterable[T], process_cou
     if process_count < 2:
         yield from map(function, items)
         return
-    with closing(_ProcessPool(process_count)) as pool:
+    with closing(ProcessPool(process_count)) as pool:
         pending: deque[Future[R]] = deque()
         for item in items:
-            pending.append(pool.executor.submit(pool.call_function, function, item))
+            pending.append(pool.submit_call(function, item))
             if len(pending) > process_count * _PENDING_ITEMS_PER_PROCESS:
                 yield pending.popleft().result()
         while pending:
             yield pending.popleft().result()
 
 
-class _ProcessPool:
+class ProcessPool:
     """A thread pool in which each thread drives one process."""
 
     def __init__(self, process_count: int) -> None:
-        self.executor = ThreadPoolExecutor(process_count, "forerun-process")
+        self._executor = ThreadPoolExecutor(process_count, "forerun-process")
         self._processes: dict[int, subprocess.Popen[bytes]] = {}  # By thread id.
 
     def close(self) -> None:
         for waits in False, True:  # The first pass ends the calls in progress. A thread may start its process later.
-            self.executor.shutdown(waits, cancel_futures=True)
+            self._executor.shutdown(waits, cancel_futures=True)
             for process in list(self._processes.values()):
                 process.kill()
         for process in self._processes.values():
             with suppress(BrokenPipeError), process:  # Closes the pipes and waits.
                 pass
 
-    def call_function(self, function: Callable[[T], R], item: T) -> R:
+    def submit_call(self, function: Callable[[T], R], item: T) -> Future[R]:
+        return self._executor.submit(self._call_function, function, item)
+
+    def _call_function(self, function: Callable[[T], R], item: T) -> R:
         thread_id = threading.get_ident()
         if thread_id not in self._processes:
             self._processes[thread_id] = _start_process()

@@ -1,7 +1,7 @@
 """Compiles a job to the blobs that the stores hold. Equal input and zlib build always give equal blobs."""
 
 import os
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass, field, replace
@@ -27,17 +27,18 @@ from forerun.job.compile.analysis import (
 from forerun.job.compile.appends import JobGroups, JobTail, Linkage, encode_index
 from forerun.job.compile.early_start import SourceListener, find_first_sources, list_sources
 from forerun.job.compile.encoder import JobAnalysis, PartitionEncoder
-from forerun.job.compile.external_files import DigestLookup, FileListener, FileResolver
+from forerun.job.compile.external_files import DigestLookup, FileListener, FileResolver, SpecStream
 from forerun.job.compile.group_order import compute_positions
 from forerun.job.compile.groups import number_groups
 from forerun.job.compile.images import ImagePinner
-from forerun.job.compile.parser import PUBLISH_UNSET, ToolDeclaration
+from forerun.job.compile.object_lookups import ObjectLookups
+from forerun.job.compile.parser import PUBLISH_UNSET, ParsedChunk, ToolDeclaration
 from forerun.job.compile.parser_pool import parse_chunks
 from forerun.job.compile.partitioning import Layout, choose_partition_count, create_layout, partition_tasks
 from forerun.job.compile.sources import FileContent, ObjectListing
 from forerun.job.compile.table import TaskTable, build_table
 from forerun.job.format.codec import encode_group_names
-from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, NETWORK_FLAG, PUBLISH_FLAG
+from forerun.job.format.graph import COMMAND_FLAG, DOWNLOAD_FLAG, EARLY_FLAG, HUB_FLAG, NETWORK_FLAG, PUBLISH_FLAG
 from forerun.job.format.manifest import MANIFEST_FORMAT, SOURCE_URLS_FORMAT, JobManifest
 from forerun.job.format.paths import is_reserved_mount, normalize_mount
 from forerun.job.format.reader import read_blocks, read_job, split_blocks
@@ -138,10 +139,11 @@ def compile_blocks(
     if scheduler_count < 1:
         raise InvalidInputError(f"scheduler_count must be at least 1; found {scheduler_count}")
     listeners = listeners or Listeners()
-    header, table = load_table(blocks, listeners.on_sources, tail)
-    header.order = order or header.order
-    partition_count = choose_partition_count(len(table), scheduler_count, header.order == "groups")
-    return _compile_table(header, table, base_directory, partition_count, DEFAULT_HUB_REACH, listeners, tail)
+    with closing(ObjectLookups(listeners.object_listings)) as lookups:
+        header, table = load_table(blocks, listeners.on_sources, tail, lookups.add_chunk)
+        header.order = order or header.order
+        count = choose_partition_count(len(table), scheduler_count, header.order == "groups")
+        return _compile_table(header, table, base_directory, count, DEFAULT_HUB_REACH, listeners, lookups, tail)
 
 
 def compile_tasks(
@@ -162,13 +164,28 @@ def compile_tasks(
     lines = [*([] if header is None else [{"job": header}]), *tasks]
     parsed_header, table = load_table(split_blocks(json.Encoder().encode_lines(lines)), None, tail)
     return _compile_table(
-        parsed_header, table, base_directory, partitions or partition_count, hub_reach, Listeners(), tail
+        parsed_header,
+        table,
+        base_directory,
+        partitions or partition_count,
+        hub_reach,
+        Listeners(),
+        ObjectLookups({}),
+        tail,
     )
 
 
 def load_table(
-    blocks: Iterable[bytes], on_sources: SourceListener | None = None, tail: JobTail | None = None
+    blocks: Iterable[bytes],
+    on_sources: SourceListener | None = None,
+    tail: JobTail | None = None,
+    on_chunk: Callable[[ParsedChunk], None] = lambda _: None,
 ) -> tuple[ParsedHeader, TaskTable]:
+    def announce_chunks(parsed_chunks: Iterable[ParsedChunk]) -> Iterator[ParsedChunk]:
+        for chunk in parsed_chunks:
+            on_chunk(chunk)
+            yield chunk
+
     header, chunks = read_job(blocks)
     if tail:
         tail.inherit_header(header)
@@ -179,7 +196,7 @@ def load_table(
         first_parsed = list(islice(parsed_chunks, 1))
         if on_sources and is_large and not tail and (sources := list_sources(first_parsed[0])):
             on_sources(_encode_settings(header, [], None), sources)
-        return header, build_table(chain(first_parsed, parsed_chunks), executor, bool(tail))
+        return header, build_table(announce_chunks(chain(first_parsed, parsed_chunks)), executor, bool(tail))
 
 
 def _compile_table(
@@ -189,6 +206,7 @@ def _compile_table(
     partitions: int | Sequence[int],
     hub_reach: int,
     listeners: Listeners,
+    object_lookups: ObjectLookups,
     tail: JobTail | None,
 ) -> CompiledJob:
     """partitions is either a partition count or the partition of each row."""
@@ -206,14 +224,8 @@ def _compile_table(
         forward = executor.submit(traverse_forward, table)
         backward = executor.submit(traverse_graph, table.inputs)
         flags = executor.submit(lambda: _compute_flags(table, backward.result(), hub_reach, tail))
-        if table.file_declarations:
-            forward.result()  # Report a cycle before the files are read.
-        resolver = FileResolver(table, listeners.object_listings, bool(tail))
-        specs = resolver.resolve_files(base_directory, executor, listeners.on_file, contents)
-        files, directory_blobs = resolver.paths | images.paths, resolver.manifests
         compute_digest = partial(_compute_content_digest, header, settings, table, bool(tail))
-        content_digest = executor.submit(compute_digest, lambda: [specs.values.data])
-        executor.submit(lambda: table.specs.offsets)
+        resolver = FileResolver(table, object_lookups, bool(tail))
         positions: Array = np.empty(0, np.uint16)
         if header.order == "groups":
             forward.result()  # Refuse a cycle.
@@ -224,6 +236,13 @@ def _compile_table(
             layout = partition_tasks(table.inputs, table.groups, forward, backward, partitions, executor, positions)
         else:
             layout = create_layout(np.arange(len(table), dtype=np.int32), np.array(partitions, np.int32))
+        if table.file_declarations:
+            forward.result()  # Report a cycle before the files are read.
+        specs = resolver.resolve_files(base_directory, executor, listeners.on_file, contents)
+        files, directory_blobs = resolver.paths | images.paths, resolver.manifests
+        content_digest = executor.submit(compute_digest, specs)
+        executor.submit(lambda: table.specs.offsets)
+        flags.result()[resolver.list_download_rows()] |= DOWNLOAD_FLAG
         versions = [*images.versions, *resolver.iterate_versions(base_directory)] if tail else []
         urls = dict([_pair_with_digest(SOURCE_URLS_FORMAT.encode(resolver.urls))] if resolver.urls else [])
         group_names_digest, group_names = _pair_with_digest(encode_group_names(table.group_names))
@@ -303,7 +322,7 @@ def _compile_table(
                 bool(table.is_command.any()),
                 int(table.cpus.max(initial=0)),
                 int(table.memory_mb.max(initial=0)),
-                partial(compute_digest, resolver.iterate_expanded_specs) if directory_blobs else None,
+                (lambda: compute_digest(resolver.expand_specs())) if directory_blobs else None,
                 get_source_digests=resolver.create_digest_lookup(),
                 source_urls=resolver.urls,
                 resource_sets=list(table.resource_declarations),
@@ -376,7 +395,7 @@ def _compute_content_digest(
     settings: bytes,
     table: TaskTable,
     is_open: bool,
-    iterate_specs: Callable[[], Iterable[bytes | memoryview]],
+    specs: SpecStream,
 ) -> bytes:
     """Return a digest that depends on neither the JSON formatting nor the partition count."""
     columns: list[Array] = [table.declared_inputs.lengths, table.declared_inputs.values, table.groups]
@@ -394,8 +413,8 @@ def _compute_content_digest(
     if is_open:
         names = table.kept_inputs, header.open_groups, header.complete_groups
         columns += [table.keep, np.frombuffer(msgpack.encode(names), np.uint8)]
-    digest = sha256(msgpack.encode((header.name, settings, [sum(map(len, iterate_specs())), *map(len, columns)])))
-    for part in iterate_specs():
+    digest = sha256(msgpack.encode((header.name, settings, [specs.size, *map(len, columns)])))
+    for part in specs.parts:
         digest.update(part)
     for column in columns:
         digest.update(column.data)

@@ -2,19 +2,19 @@
 
 import os
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, Future
-from contextlib import closing
 from functools import cache, lru_cache, partial
 from hashlib import sha256
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import msgpack, structs
 
 from forerun.errors import ClusterUnavailableError, InvalidInputError
-from forerun.job.arrays import RaggedArray
 from forerun.job.compile.external_versions import ExternalVersion, iterate_source_versions
 from forerun.job.compile.manifest_builder import HashedDirectory, build_file, merge_orders
+from forerun.job.compile.object_lookups import ObjectLookups
 from forerun.job.compile.parser import FileItems
 from forerun.job.compile.sources import (
     FileContent,
@@ -41,18 +41,26 @@ FileListener = Callable[[bytes, Path, int], Future[None]]
 DigestLookup = Callable[[str], dict[str, bytes | str]]
 
 MAX_INLINE_ENTRY_COUNT = 16  # A larger directory has a manifest.
+MIN_DOWNLOAD_BYTES = 1 << 20  # Less is read in about the time that a command takes to start.
 _SOURCE_KEY_BYTES = 16
+
+
+class SpecStream(NamedTuple):
+    """The concatenated specs of all rows."""
+
+    size: int
+    parts: Iterable[bytes | memoryview]
 
 
 class FileResolver:
     """Lists each distinct path of one job once, and hashes the stored files."""
 
-    def __init__(self, table: TaskTable, object_listings: Mapping[str, ObjectListing], is_open: bool = False) -> None:
+    def __init__(self, table: TaskTable, object_lookups: ObjectLookups, is_open: bool = False) -> None:
         self._is_open = is_open  # Another submission may then name any source again.
         self.paths: dict[bytes, Path] = {}  # By SHA-256, for the stores.
         self.manifests: dict[bytes, bytes] = {}  # Likewise.
         self._table = table
-        self._object_listings = object_listings
+        self._object_lookups = object_lookups
         self._declarations = [(items, rows) for (items, _), rows in table.file_declarations.items()]
         self.urls = sorted(
             {source.path for items, _ in self._declarations for _, source in items if is_url(source.path)}
@@ -68,13 +76,13 @@ class FileResolver:
 
     def resolve_files(
         self, base_directory: Path, executor: Executor, listener: FileListener | None, contents: dict[str, FileContent]
-    ) -> RaggedArray:
+    ) -> SpecStream:
         """Write the external files into table.specs. contents are those hashed before, and gets the others.
 
         Return the specs that identify the job: without modification times and paths as submitted.
         """
         if not self._declarations:
-            return self._table.specs
+            return SpecStream(len(self._table.specs.values), [self._table.specs.values.data])
         # Every source is listed before any is hashed, so that a missing file is reported at once.
         self._hash_sources(self._list_sources(base_directory), executor, listener, contents)
         splicer = self._create_splicer()
@@ -90,13 +98,14 @@ class FileResolver:
             spec.files, spec.sources = resolved_spec.files + placeholders, resolved_spec.sources
             identifying.append(splicer.encode_fields(index, spec))
         self._table.specs = splicer.join_specs(complete)
-        return splicer.join_specs(identifying)
+        return SpecStream(int(splicer.compute_lengths(identifying).sum()), splicer.iterate_blocks(identifying))
 
-    def iterate_expanded_specs(self) -> Iterator[bytes]:
-        """Yield the identifying specs in parts, with every directory's files in place of its manifest."""
+    def expand_specs(self) -> SpecStream:
+        """Return the identifying specs, with every directory's files in place of its manifest."""
         splicer = self._create_splicer()
         prefix_directory = cache(lambda name, directory: prefix_names(name, directory.files))
 
+        @lru_cache(maxsize=64)
         def encode_fields(index: int) -> tuple[bytes, bytes]:
             spec, (items, rows) = splicer.decode_spec(index), self._declarations[index]
             spec.files = self._resolve_spec(spec, items, rows[0]).files
@@ -105,7 +114,20 @@ class FileResolver:
             spec.files.sort(key=lambda file: file.name)
             return splicer.encode_fields(index, spec)
 
-        return splicer.iterate_parts(encode_fields)
+        return SpecStream(sum(map(len, splicer.iterate_parts(encode_fields))), splicer.iterate_parts(encode_fields))
+
+    def list_download_rows(self) -> list[int]:
+        """Return the rows that get DOWNLOAD_FLAG. The size of a shared source is divided between its tasks."""
+        shares = {
+            path: sum([entry.size for entry in self._listings[path]]) / self._use_counts[key]
+            for path, key in self._keys.items()
+        }
+        return [
+            row
+            for items, rows in self._declarations
+            if sum([shares[source.path] for _, source in items if source.in_place]) >= MIN_DOWNLOAD_BYTES
+            for row in rows
+        ]
 
     def create_digest_lookup(self) -> DigestLookup:
         """The result keeps no reference to the task table."""
@@ -124,10 +146,7 @@ class FileResolver:
         first_rows: dict[FileSource, int] = {}
         resolve_directory = cache(os.path.realpath)
         total_count = 0
-        listings = {url: self._object_listings[url] for url in self.urls if url in self._object_listings}
-        if urls := [url for url in self.urls if url not in listings]:
-            listings |= self._list_objects(urls)
-        for url, listing in listings.items():
+        for url, listing in self._list_objects().items():
             self._listings[url], self._directory_mtimes[url] = listing
         for items, rows in self._declarations:
             file_count = 0
@@ -153,12 +172,9 @@ class FileResolver:
                 raise self._table.create_error(rows[0], f"files: {reason}; name a directory instead of its files")
         return first_rows
 
-    def _list_objects(self, urls: list[str]) -> dict[str, ObjectListing]:
-        from forerun.job.compile.objects import ObjectLister  # Only a job with URLs pays for importing botocore.
-
+    def _list_objects(self) -> dict[str, ObjectListing]:
         try:
-            with closing(ObjectLister()) as lister:
-                return lister.list_urls(urls)
+            return self._object_lookups.collect_listings(self.urls)
         except UnreadableFileError as error:
             row = min(
                 rows[0] for items, rows in self._declarations if any(each.path == error.path for _, each in items)

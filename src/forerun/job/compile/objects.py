@@ -1,21 +1,21 @@
 """Finds the sizes and versions of the objects and prefixes that a job names."""
 
 from collections.abc import Coroutine, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from functools import cache, partial
 from typing import TypeVar
 
 import uvloop
 
-from forerun.concurrency import call_concurrently, split_batches
+from forerun.concurrency import call_concurrently
 from forerun.errors import ForerunError
 from forerun.job.compile.sources import ObjectListing, SourceEntry, UnreadableFileError
 from forerun.job.format import limits
 from forerun.job.format.paths import find_path_violation, iterate_ancestors
 from forerun.job.format.versions import format_object_version, parse_object_version
 from forerun.machine import get_core_count
-from forerun.process_pool import map_in_processes
+from forerun.process_pool import ProcessPool
 from forerun.s3.client import Credentials, S3Client, open_client, try_repeatedly
 from forerun.s3.errors import ObjectNotFoundError
 from forerun.s3.locations import ObjectInfo, S3Location, parse_location
@@ -47,15 +47,18 @@ class ObjectLister:
 
     def list_urls(self, urls: list[str], is_required: bool = True) -> dict[str, ObjectListing]:
         """Return the listing of each of urls. Unless is_required, one that does not exist is left out."""
-        listings = _run_coroutine(self._list_urls(urls[:1], is_required))  # A wrong endpoint gets one request.
-        process_count = min(len(urls) // _URLS_PER_BATCH, get_core_count(), _MAX_PROCESS_COUNT)
-        if process_count < 2:
-            return listings | _run_coroutine(self._list_urls(urls[1:], is_required)) if urls[1:] else listings
+        with closing(ListingQueue(self, is_required)) as queue:
+            queue.add_urls(urls)
+            return queue.collect_listings()
+
+    def list_batch(self, urls: list[str], is_required: bool) -> dict[str, ObjectListing]:
+        """Like list_urls, in this process."""
+        return _run_coroutine(self._list_urls(urls, is_required)) if urls else {}
+
+    def freeze_credentials(self) -> Credentials:
+        """Call this after a listing."""
         assert self._client
-        list_batch = partial(_list_batch, self._client.freeze_credentials(), is_required)
-        for each in map_in_processes(list_batch, split_batches(urls[1:], _URLS_PER_BATCH), process_count):
-            listings |= each
-        return listings
+        return self._client.freeze_credentials()
 
     def read_object(self, entry: SourceEntry) -> bytes:
         """Return what two reads agree on, because no audit covers a value that the client puts into a command."""
@@ -94,9 +97,62 @@ class ObjectLister:
         return listings
 
 
+class ListingQueue:
+    """Lists URLs in child processes while its caller finds more of them. Few URLs are listed at the end instead."""
+
+    def __init__(self, lister: ObjectLister, is_required: bool = True) -> None:
+        self._lister = lister
+        self._is_required = is_required
+        self._added_urls: set[str] = set()
+        self._unsent_urls: list[str] = []
+        self._listings: dict[str, ObjectListing] = {}
+        self._error: UnreadableFileError | None = None
+        self._pool = ProcessPool(min(get_core_count(), _MAX_PROCESS_COUNT))
+        self._batches: list[Future[dict[str, ObjectListing]]] = []
+
+    def close(self) -> None:
+        self._pool.close()
+
+    def add_urls(self, urls: Iterable[str]) -> None:
+        """An UnreadableFileError is deferred until collect_listings."""
+        self._unsent_urls += [url for url in dict.fromkeys(urls) if url not in self._added_urls]
+        self._added_urls.update(self._unsent_urls)
+        if len(self._added_urls) >= 2 * _URLS_PER_BATCH and get_core_count() > 1 and not self._error:
+            try:
+                self._send_batches(_URLS_PER_BATCH)
+            except UnreadableFileError as error:
+                self._error = error
+
+    def collect_listings(self) -> dict[str, ObjectListing]:
+        """Return the result of ObjectLister.list_urls for all added URLs."""
+        if self._error:
+            raise self._error
+        if self._batches:
+            self._send_batches(1)
+        else:
+            self._unsent_urls.sort()
+            self._list_first_url()
+        listings = self._listings | self._lister.list_batch(self._unsent_urls, self._is_required)
+        for batch in self._batches:
+            listings |= batch.result()
+        return listings
+
+    def _list_first_url(self) -> None:
+        """A wrong endpoint gets one request."""
+        self._listings |= self._lister.list_batch(self._unsent_urls[:1], self._is_required)
+        del self._unsent_urls[:1]
+
+    def _send_batches(self, min_url_count: int) -> None:
+        if not self._batches:
+            self._list_first_url()
+        while len(self._unsent_urls) >= min_url_count:
+            list_batch = partial(_list_batch, self._lister.freeze_credentials(), self._is_required)
+            self._batches.append(self._pool.submit_call(list_batch, self._unsent_urls[:_URLS_PER_BATCH]))
+            del self._unsent_urls[:_URLS_PER_BATCH]
+
+
 def _list_batch(credentials: Credentials, is_required: bool, urls: list[str]) -> dict[str, ObjectListing]:
-    lister = _get_process_lister(credentials)
-    return _run_coroutine(lister._list_urls(urls, is_required))
+    return _get_process_lister(credentials).list_batch(urls, is_required)
 
 
 _get_process_lister = cache(ObjectLister)

@@ -380,8 +380,7 @@ def _create_command_spec(task: TaskLine) -> CommandSpec:
         raise ValueError(f"command {quote_value(command)} is empty or contains a NUL character")
     if (size := len(command.encode())) > limits.MAX_COMMAND_BYTES:
         raise ValueError(f"command has {size:,} bytes; the limit is {limits.MAX_COMMAND_BYTES:,}")
-    outputs = list(map(_parse_output, task.outputs or ()))
-    _validate_working_directory(tuple(outputs), tuple(task.files or ()))
+    outputs = _parse_outputs(tuple(task.outputs or ()), tuple(task.files or ()))
     audit_delay_ms = task.audit_delay_ms or (0.0 if task.files else 0)  # The content digest covers the zero's type.
     spec = CommandSpec(task.id, audit_delay_ms, task.corrupt_attempts, command, outputs, [], task.timeout_s)
     spec.network = task.network
@@ -416,7 +415,9 @@ def _parse_output(entry: str | OutputEntry) -> str | OutputRule:
 
 
 @lru_cache(maxsize=256)
-def _validate_working_directory(outputs: tuple[str | OutputRule, ...], file_names: tuple[str, ...]) -> None:
+def _parse_outputs(entries: tuple[str | OutputEntry, ...], file_names: tuple[str, ...]) -> list[str | OutputRule]:
+    """Also validates file_names, which share the working directory. The caller must not modify the result."""
+    outputs = list(map(_parse_output, entries))
     rules = list_output_rules(outputs)
     for field, paths in (("outputs", [rule.path for rule in rules]), ("files", file_names)):
         for path in paths:
@@ -426,6 +427,7 @@ def _validate_working_directory(outputs: tuple[str | OutputRule, ...], file_name
                 raise ValueError(f"{field}: {quote_value(path)} uses the reserved directory {INPUTS_DIRECTORY!r}")
     if overlap := find_overlap([*(rule.path for rule in rules if not rule.is_pattern), *file_names]):
         raise ValueError(f"{quote_value(overlap[0])} and {quote_value(overlap[1])} overlap in `outputs` and `files`")
+    return outputs
 
 
 def _validate_links(links: dict[str, str], file_names: Collection[str]) -> None:

@@ -18,6 +18,7 @@ HUB_FLAG = 2
 COMMAND_FLAG = 4
 EARLY_FLAG = 8  # The task may have started before the job's size was known.
 NETWORK_FLAG = 16  # A command with the host's network. It starts only on committed inputs, and is never reused.
+DOWNLOAD_FLAG = 32  # Each execution reads large sources. It affects only the order and the rate of launches.
 LAST_POSITION = 0xFFFF
 
 

@@ -164,8 +164,10 @@ def encode_command(spec: CommandSpec) -> bytes:
     """
     fields = structs.astuple(spec)
     has_optional_fields = spec.declared_files or spec.mtime_ranks or spec.mounts or spec.environment or spec.image
-    used_counts = (count for count in range(len(fields), 14, -1) if fields[count - 1])
-    return msgpack.encode((1, *fields[: next(used_counts, 14 if has_optional_fields else 7)]))
+    field_count = 14 if has_optional_fields else 7
+    if any(fields[14:]):
+        field_count = next(count for count in range(len(fields), 14, -1) if fields[count - 1])
+    return msgpack.encode((1, *fields[:field_count]))
 
 
 TaskSpec = SyntheticSpec | CommandSpec
