@@ -1,6 +1,9 @@
 """Run panel or lab on the real state machines in simulated time, with the delays that analyze.py measures.
 
 python -m experiments.slot_trace.simulate panel --workers 6 --slots 16 --seeds 5201 1 2
+python -m experiments.slot_trace.simulate panel --samples 530 --compression 20 --schedulers 1 --source-mb-s 172
+
+The second has the full night's samples and bucket bandwidth for each slot.
 """
 
 import argparse
@@ -9,7 +12,9 @@ import random
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from pathlib import Path
 from statistics import mean
+from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
 import numpy as np
@@ -24,14 +29,17 @@ from forerun.workloads.generate import WORKLOADS, TaskFactory
 from tests.simulation.executor import Executor
 from tests.simulation.jobs import Program, make_command
 from tests.simulation.scenarios import start_cluster, sum_counter
+from tests.simulation.slow_source import SlowSource, create_sparse_source
 from tests.simulation.worker import WorkerOptions, WorkerProcess
 
 INTERVAL_S = 0.25
 MAX_PARTITION_COUNT = 16
 
 
-def build_tasks(arguments, seed):
-    tasks = WORKLOADS[arguments.name][0](TaskFactory(random.Random(seed), 0.01, "sleep_ms"), arguments.samples)
+def build_tasks(arguments, seed, directory):
+    options = {"compression": arguments.compression} if arguments.compression else {}
+    factory = TaskFactory(random.Random(seed), 0.01, "sleep_ms")
+    tasks = WORKLOADS[arguments.name][0](factory, arguments.samples, **options)
     tasks, lines = sort_tasks(list(tasks)), []
     if arguments.sort_by:  # Without joins, this order is topological too.
         assert arguments.independent, "--sort-by requires --independent"
@@ -40,6 +48,10 @@ def build_tasks(arguments, seed):
     for task in tasks:
         work = task.pop("synthetic")
         program = Program(duration_s=(work["sleep_ms"] + arguments.extra_ms) / 1000, output_bytes=work["output_bytes"])
+        if arguments.correct_genome:
+            task.pop("corrupt_attempts", None)
+        if arguments.source_mb_s and task["id"].endswith("/ingest"):
+            task["files"] = {"reads": create_sparse_source(directory / task["group"], work["output_bytes"])}
         if arguments.independent:
             task["inputs"] = [each for each in task["inputs"] if not each.startswith(("batch", "panel"))]
         if not (arguments.independent and task["id"].startswith(("batch", "panel"))):
@@ -60,9 +72,13 @@ def run_night(arguments, seed):
         yield from hold_inputs(executor, request)
         yield arguments.staging_ms / 1000 + (size and 0.01 + size / 100e6)
 
+    source = SlowSource(arguments.source_mb_s * 1e6)
     workers = [WorkerOptions(f"host-{index}", arguments.slots, 100_000) for index in range(arguments.workers)]
     with (
         disable_checks(),
+        TemporaryDirectory() as directory,
+        source.patch_workers(),
+        patch.object(Path, "read_bytes", lambda path: path.name.encode()),  # Hashing the reads would take minutes.
         patch.object(Executor, "hold_inputs", delay_inputs),
         patch.object(WorkerProcess, "take_transferred_bytes", lambda worker, _: transferred.pop(worker.executor, 0)),
         patch("tests.simulation.executor.COLLECTION_DURATION_S", arguments.finishing_ms / 1000),
@@ -71,14 +87,14 @@ def run_night(arguments, seed):
         patch("tests.simulation.jobs.compile_tasks", partial(compile_with_order, arguments.order)),
     ):
         cluster = start_cluster(workers, scheduler_count=arguments.schedulers, step_delay_s=0.002)
-        tasks = build_tasks(arguments, seed)
+        tasks = build_tasks(arguments, seed, Path(directory))
         partition_count = choose_partition_count(len(tasks), arguments.schedulers, arguments.order == "groups")
         job = cluster.submit_job(
             tasks, partition_count=partition_count, audit_failure_rate=arguments.failure_rate, injection_seed=seed
         )
         busy_counts, release_times, peak_bytes = [], {}, 0
         log_lengths = Counter()
-        while job.is_running:
+        while job.is_running and len(busy_counts) * INTERVAL_S < arguments.until_s:
             cluster.run_for(INTERVAL_S)
             busy_counts.append(sum(each.hello.slots - each.slots._free_slots for each in cluster.list_workers()))
             for partition, log in enumerate(job.logs):
@@ -91,13 +107,15 @@ def run_night(arguments, seed):
                 peak_bytes = max(peak_bytes, sum(held))
     if arguments.verbose:
         print("releases", [release_times[task] for task in sorted(release_times, key=lambda each: each.id)][::5])
+        print("busy slots by second", *np.add.reduceat(busy_counts, range(0, len(busy_counts), 4)) // 4)
     metrics = {
         "night_s": len(busy_counts) * INTERVAL_S,
         "busy_s": sum(busy_counts) * INTERVAL_S / arguments.workers / arguments.slots,
         "p99_work_s": np.searchsorted(np.cumsum(busy_counts), 0.99 * sum(busy_counts)) * INTERVAL_S,
-        "p50_release_s": np.median(list(release_times.values())),
+        "p50_release_s": np.median(list(release_times.values()) or [np.inf]),
         "extra_percent": 100 * (sum_counter(job, "attempt_count") / len(tasks) - 1),
         "peak_held_gb": peak_bytes / 1e9,
+        "source_gb": source.sent_bytes / 1e9,
         **totals,
     }
     return metrics, [round(each.mean()) for each in np.array_split(np.array(busy_counts), 24)]
@@ -122,6 +140,10 @@ def main():
         parser.add_argument(f"--{name}", type=int, default=default)
     for name, default in {"extra-ms": 10, "staging-ms": 20, "finishing-ms": 20, "failure-rate": 0.005}.items():
         parser.add_argument(f"--{name}", type=float, default=default)
+    parser.add_argument("--compression", type=float, help="of panel")
+    parser.add_argument("--source-mb-s", type=float, default=0, help="shared by all reads; by default there are none")
+    parser.add_argument("--correct-genome", action="store_true", help="no doomed attempt then supplies step costs")
+    parser.add_argument("--until-s", type=float, default=np.inf, help="simulate only the start of the night")
     parser.add_argument("--seeds", type=int, nargs="+", default=[5201])
     parser.add_argument("--order", choices=["makespan", "groups"])
     parser.add_argument("--independent", action="store_true", help="without the joins of several samples")

@@ -166,6 +166,7 @@ class Grant(Message):
     is_exclusive: bool = False  # No narrower execution may fill it, unless it is urgent or has a higher priority.
     dispatch_count: int = 0  # The connection's Dispatch and StartEarly messages that are already deducted.
     units: dict[str, int] = {}  # The free ones of each counted resource. Nothing is queued behind those.
+    awaits_sources: bool = False  # So many of its executions are reading sources that it prefers other tasks.
 
     @classmethod
     def from_capacity(cls, slots: int, memory_mb: int, units: dict[str, int]) -> "Grant":

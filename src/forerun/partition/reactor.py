@@ -51,6 +51,7 @@ class PartitionReactor:
         self.key = claim.key
         self.parts = Components(claim, stored, replicas, instructions)
         self.costs, self.tools, self.failures = self.parts.costs, self.parts.tools, self.parts.failures
+        self.task_flags = self.parts.tasks.flags  # By vertex.
         self.holdings = Holdings(self.parts)
         self.forecaster = Forecaster(self.parts, claim.job.speculation)
         self.short_executions = ShortExecutionMeter()
@@ -103,10 +104,12 @@ class PartitionReactor:
         """size must have a launchable task. A lower rank launches first."""
         return self.parts.queue.buckets.get_best_rank(size)
 
-    def launch_attempts(self, count: int, now: float, size: Hashable = None) -> list[Attempt]:
+    def launch_attempts(
+        self, count: int, now: float, size: Hashable = None, defers_downloads: bool = False
+    ) -> list[Attempt]:
         """Open up to count attempts of a size class, and return those whose primary execution is due."""
         parts = self.parts
-        vertices = parts.queue.launch_tasks(count, now, size)
+        vertices = parts.queue.launch_tasks(count, now, size, defers_downloads)
         attempts = parts.attempts.open_attempts(vertices, now)
         parts.statistics.add_counts(attempt_count=len(attempts))
         parts.commits.launches.add_launches(vertices, now)

@@ -9,6 +9,7 @@ from operator import itemgetter
 import numpy as np
 from msgspec.structs import replace
 
+from forerun.job.format.graph import DOWNLOAD_FLAG
 from forerun.messages.worker import URGENT_HORIZON_S, DemandKey, Dispatch, Grant
 from forerun.partition.state.attempts import Attempt
 from forerun.placement.loads import MAX_HORIZON_S, MAX_INSTANT_S, WorkerLoad
@@ -130,13 +131,19 @@ class Batcher:
         return min(max(duration_s, self._loads.get_min_duration_s(load, horizon_s)) / horizon_s, 1)
 
     def _estimate_durations_s(self, subqueue: Subqueue, attempts: list[Attempt]) -> list[float]:
-        """At most one execution is queued behind one of an unknown step."""
+        """At most one execution is queued behind one of an unknown step, or one that downloads its sources."""
         unknown_s = max(self._loads.mean_duration_s or inf, self._loads.horizon_s / 2)
         costs, vertices = subqueue.partition.reactor.costs, [each.vertex for each in attempts]
         if len(vertices) >= MIN_BULK_COUNT:
             estimates_s = costs.estimate_durations_s(np.array(vertices))
-            return list(np.where(np.isnan(estimates_s), unknown_s, estimates_s).tolist())
-        return [unknown_s if each is None else each for each in map(costs.estimate_duration_s, vertices)]
+            durations_s: list[float] = np.where(np.isnan(estimates_s), unknown_s, estimates_s).tolist()
+        else:
+            durations_s = [unknown_s if each is None else each for each in map(costs.estimate_duration_s, vertices)]
+        flags = subqueue.partition.reactor.task_flags
+        for index, vertex in enumerate(vertices):
+            if flags[vertex] & DOWNLOAD_FLAG:
+                durations_s[index] = max(durations_s[index], self._loads.horizon_s / 2)
+        return durations_s
 
     def _build_request(self, subqueue: Subqueue, attempt: Attempt, now: float) -> Request:
         tables, costs, requirements = self._tables, subqueue.partition.reactor.costs, attempt.requirements

@@ -170,7 +170,8 @@ class Dispatcher:
             load = self._selector.choose_worker(subqueue.demand, self._exclude_congested(subqueue), request)
             if not load:
                 break
-            keys = self._launch_attempts(subqueue.key, self._batcher.get_batch_size(subqueue, load), now)
+            count = self._batcher.get_batch_size(subqueue, load)
+            keys = self._launch_attempts(subqueue.key, count, now, load.grant.awaits_sources)
             for launched in self._find_subqueues(keys):
                 self._serve_subqueue(launched, now)
             ready_count = self._waiting.count_ready(subqueue.partition.reactor).get(subqueue.key, 0)
@@ -191,8 +192,10 @@ class Dispatcher:
         )
         return 1 if may_end else MAX_UNFIT_COUNT
 
-    def _launch_attempts(self, key: SubqueueKey, count: int, now: float) -> dict[SubqueueKey, None]:
-        attempts = self._partitions[key.partition_key].reactor.launch_attempts(count, now, key)
+    def _launch_attempts(
+        self, key: SubqueueKey, count: int, now: float, defers_downloads: bool = False
+    ) -> dict[SubqueueKey, None]:
+        attempts = self._partitions[key.partition_key].reactor.launch_attempts(count, now, key, defers_downloads)
         return self._waiting.add_executions(attempts, PRIMARY, "")
 
     def _exclude_congested(self, subqueue: Subqueue) -> Candidates:

@@ -7,18 +7,37 @@ from heapq import heappop, heappush
 
 import numpy as np
 
-from forerun.job.format.graph import HUB_FLAG, PartitionGraph
+from forerun.job.format.graph import DOWNLOAD_FLAG, HUB_FLAG, PartitionGraph
 from forerun.lineage.tasks import copy_to_narrow_array
 from forerun.messages.worker import WIDE_INPUT_COUNT
 
 RETRY_RANK = -(1 << 62)
 
 
-class _SizeQueue:
+class _RankHeap:
     def __init__(self) -> None:
         self.task_count = 0
         self.buckets: dict[int, deque[int]] = {}  # By rank.
         self.ranks: list[int] = []  # A heap of the keys of buckets.
+
+
+class _SizeQueue:
+    def __init__(self) -> None:
+        self.downloads = _RankHeap()  # The tasks with DOWNLOAD_FLAG.
+        self.others = _RankHeap()
+
+    @property
+    def task_count(self) -> int:
+        return self.downloads.task_count + self.others.task_count
+
+    def select_heap(self, defers_downloads: bool) -> _RankHeap:
+        """Return the heap with the next task, or an empty one. A retry is never deferred."""
+        if not (download_ranks := self.downloads.ranks):
+            return self.others
+        if not self.others.ranks:
+            return self.downloads
+        is_deferred = defers_downloads and download_ranks[0] != RETRY_RANK
+        return self.others if is_deferred or self.others.ranks[0] <= download_ranks[0] else self.downloads
 
 
 class RankedBuckets:
@@ -34,6 +53,7 @@ class RankedBuckets:
         self.example_vertices: list[int] = starts[examples].tolist()  # By kind.
         self.is_queued = bytearray(graph.task_count)
         self._kinds = copy_to_narrow_array(kinds.repeat(np.diff(starts, append=graph.task_count)))
+        self._has_download = (graph.flags & DOWNLOAD_FLAG).tobytes()
         self._task_ranks = task_ranks
         self._retried: set[int] = set()
         self._queues: dict[Hashable, _SizeQueue] = {}
@@ -67,31 +87,35 @@ class RankedBuckets:
         return {vertex: count for vertex, count in zip(self.example_vertices, counts.tolist(), strict=False) if count}
 
     def get_best_rank(self, size: Hashable) -> int:
-        return self._queues[size].ranks[0]
+        return self._queues[size].select_heap(False).ranks[0]
 
     def add_tasks(self, vertices: Iterable[int]) -> None:
         is_queued, task_ranks, kinds, queues = self.is_queued, self._task_ranks, self._kinds, self._queues_by_kind
-        retried = self._retried
+        retried, has_download = self._retried, self._has_download
         for vertex in vertices:
             if not is_queued[vertex]:
                 is_queued[vertex] = 1
                 queue, rank = queues[kinds[vertex]], RETRY_RANK if vertex in retried else task_ranks[vertex]
-                queue.task_count += 1
-                if rank not in queue.buckets:
-                    queue.buckets[rank] = deque()
-                    heappush(queue.ranks, rank)
-                queue.buckets[rank].append(vertex)
+                heap = queue.downloads if has_download[vertex] else queue.others
+                heap.task_count += 1
+                if rank not in heap.buckets:
+                    heap.buckets[rank] = deque()
+                    heappush(heap.ranks, rank)
+                heap.buckets[rank].append(vertex)
 
-    def take_tasks(self, size: Hashable, count: int) -> list[int]:
-        """Remove up to count of the tasks that have the best rank of their size class."""
-        queue = self._queues[size]
-        if not queue.ranks:
+    def take_tasks(self, size: Hashable, count: int, defers_downloads: bool = False) -> list[int]:
+        """Remove up to count of the tasks that have the best rank of their size class.
+
+        With defers_downloads, the tasks with DOWNLOAD_FLAG come after all others.
+        """
+        heap = self._queues[size].select_heap(defers_downloads)
+        if not heap.ranks:
             return []
-        bucket = queue.buckets[queue.ranks[0]]
+        bucket = heap.buckets[heap.ranks[0]]
         vertices = [bucket.popleft() for _ in range(min(count, len(bucket)))]
         if not bucket:
-            del queue.buckets[heappop(queue.ranks)]
-        queue.task_count -= len(vertices)
+            del heap.buckets[heappop(heap.ranks)]
+        heap.task_count -= len(vertices)
         for vertex in vertices:
             self.is_queued[vertex] = 0
         return vertices

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 
 from msgspec import Struct, structs
 
-from forerun.job.format.spec import SyntheticSpec, TaskSpec
+from forerun.job.format.spec import CommandSpec, SyntheticSpec, TaskSpec
 from forerun.lineage.tags import TASK_BITS, TASK_MASK
 from forerun.messages.worker import AUDIT, Dispatch, DispatchEntry, Failure, InventoryEntry, Result
 from forerun.outputs import SKIPPED_OUTPUT, FileSet, Output, combine_input_digests, compute_output_digest
@@ -59,6 +59,10 @@ class AcceptedExecution(Struct, gc=False, eq=False):
     queued_at: float = 0
     download_started_at: float = inf
     download_progressed_at: float = -inf
+
+    @property
+    def has_sources(self) -> bool:
+        return isinstance(self.spec, CommandSpec) and bool(self.spec.sources)
 
     def matches(self, is_selected: Selector) -> bool:
         return is_selected(self.partition, self.id, self.entry.hubs)

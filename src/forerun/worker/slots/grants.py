@@ -195,7 +195,10 @@ class GrantTable:
     # Capacity
 
     def measure_space(self, now: float, max_horizon_s: float = inf) -> Grant:
-        """Return what the running executions leave. A transfer that has idled a slot for a horizon counts as long."""
+        """Return what the running executions leave. A transfer that has idled a slot for a horizon counts as long.
+
+        The read of a source counts from its last chunk, because other executions do not need that source.
+        """
         grant = Grant.from_capacity(self._slots, self._memory_mb, self._units.free_counts)
         idle_slots, slot_credit, memory_credit = grant.idle_slots, grant.slot_credit, grant.memory_credit
         for execution in self._running:  # Inlined: with calls, this took a fifth of the time at 128 slots.
@@ -211,8 +214,10 @@ class GrantTable:
             slot_credit -= dispatch.cpus * weight
             memory_credit -= dispatch.memory_mb * weight
         grant.idle_slots, grant.slot_credit, grant.memory_credit = idle_slots, slot_credit, memory_credit
+        grant.awaits_sources = self._queue.awaits_sources
         for execution, since in self._queue.list_transfer_waits(grant.idle_slots).items() if grant.idle_slots else ():
-            if now - since >= execution.dispatch.horizon_s > execution.dispatch.duration_s:
+            idle_since = max(since, execution.download_progressed_at) if execution.has_sources else since
+            if now - idle_since >= execution.dispatch.horizon_s > execution.dispatch.duration_s:
                 grant.slots -= execution.dispatch.cpus
         return grant
 

@@ -24,7 +24,8 @@ class ExecutionQueue:
     """An execution is unprepared, then preparing, then prepared. An inline one is prepared from the start.
 
     Preparation begins in queue order, and the first prepared execution starts next. So an execution is overtaken only
-    until it is prepared.
+    until it is prepared. *Readers*, the executions with sources, have their own limit on preparations, so that a slow
+    source does not delay the others.
     """
 
     def __init__(self, slots: int) -> None:
@@ -32,10 +33,19 @@ class ExecutionQueue:
         self._slots = slots
         self.unprepared: set[AcceptedExecution] = set()
         self._preparing: dict[AcceptedExecution, float] = {}  # Since when.
+        self._unprepared_readers: set[AcceptedExecution] = set()
+        self._preparing_readers: set[AcceptedExecution] = set()
+
+    @property
+    def awaits_sources(self) -> bool:
+        """Whether readers for at least half of the slots are preparing."""
+        return 2 * len(self._preparing_readers) >= self._slots
 
     def add_executions(self, executions: list[AcceptedExecution]) -> None:
         """Queue the executions of one Dispatch behind those of the same level."""
-        self.unprepared.update([execution for execution in executions if not execution.is_inline])
+        if unprepared := [execution for execution in executions if not execution.is_inline]:
+            self.unprepared.update(unprepared)
+            self._unprepared_readers.update([execution for execution in unprepared if execution.has_sources])
         overtaken_count = len(self.executions) - self.count_ahead(get_level(executions[0]))
         self.executions.rotate(overtaken_count)
         self.executions.extend(executions)
@@ -52,15 +62,25 @@ class ExecutionQueue:
         unprepared, preparing = self.unprepared, self._preparing
         prepared_capacity = (self._slots + EXTRA_PREPARED_COUNT) * SMALL_EXECUTIONS_PER_UNIT
         preparing_capacity = (self._slots + EXTRA_PREPARING_COUNT) * SMALL_EXECUTIONS_PER_UNIT
+        reader_capacity, readers = self._slots + EXTRA_PREPARING_COUNT, self._unprepared_readers
         for execution in self.executions:
-            if not unprepared or prepared_capacity <= 0 or preparing_capacity <= 0:
+            admits_reader = reader_capacity > 0 and bool(readers)
+            admits_other = preparing_capacity > 0 and len(unprepared) > len(readers)
+            if prepared_capacity <= 0 or not (admits_reader or admits_other):
                 break
             if execution in unprepared:
+                if not (admits_reader if execution in readers else admits_other):
+                    continue
+                if execution in readers:
+                    readers.remove(execution)
+                    self._preparing_readers.add(execution)
                 unprepared.remove(execution)
                 preparing[execution] = now
                 selected.append(execution)
             weight = 1 if execution.is_small else SMALL_EXECUTIONS_PER_UNIT
-            if execution in preparing:
+            if execution in self._preparing_readers:
+                reader_capacity -= 1
+            elif execution in preparing:
                 preparing_capacity -= weight
             else:
                 prepared_capacity -= weight
@@ -68,6 +88,7 @@ class ExecutionQueue:
 
     def mark_prepared(self, execution: AcceptedExecution) -> None:
         self._preparing.pop(execution, None)
+        self._preparing_readers.discard(execution)
 
     def find_next(self) -> AcceptedExecution | None:
         """Return the first prepared execution, unless the head of the queue is about to begin its preparation."""
@@ -105,7 +126,7 @@ class ExecutionQueue:
 
     def remove_execution(self, execution: AcceptedExecution) -> None:
         self.executions.remove(execution)
-        self._preparing.pop(execution, None)
+        self.mark_prepared(execution)
 
     def remove_selected(self, is_selected: Selector) -> list[AcceptedExecution]:
         executions, self.executions = self.executions, deque()
@@ -114,5 +135,6 @@ class ExecutionQueue:
             (selected if execution.matches(is_selected) else self.executions).append(execution)
         for execution in selected:
             self.unprepared.discard(execution)
-            self._preparing.pop(execution, None)
+            self._unprepared_readers.discard(execution)
+            self.mark_prepared(execution)
         return selected
