@@ -4,6 +4,7 @@ from array import array
 from math import inf
 
 from forerun.messages.checkpoints import HeldCheckpoints
+from forerun.store.checkpoints.owners import OwnerEpochs
 from tests.simulation.jobs import list_blobs
 from tests.simulation.storage import SINK_NAME
 from tests.simulation.violations import require
@@ -24,6 +25,7 @@ class CheckpointStore:
         self.entries = {}  # (job key, attempt id) -> the size of each blob, by digest
         self.keys_by_digest = {}
         self._cluster = cluster
+        self._owners = OwnerEpochs(lambda job_key, owner: False)  # Its records lag.
         self._size_bytes = 0
         self._busy_until = 0
 
@@ -40,7 +42,7 @@ class CheckpointStore:
     def sync_checkpoints(self, request):
         if not self.is_available:
             return None
-        self.drop_entries([(request.job_key, attempt_id) for attempt_id in request.dropped])
+        self.drop_entries([(request.job_key, attempt_id) for attempt_id in self._owners.select_dropped(request)])
         for each in request.added:
             key, size = (request.job_key, each.attempt_id), sum(each.sizes.values())
             missing = each.sizes.keys() - self.keys_by_digest.keys()

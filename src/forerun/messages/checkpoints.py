@@ -12,12 +12,21 @@ class Checkpoint(Struct, array_like=True, gc=False):
     objects: list[str] = []  # Only in a store's manifest: those that hold the large blobs, which sizes then omits.
 
 
+class CheckpointOwner(Struct, frozen=True, array_like=True):
+    """The claim under which a scheduler manages the checkpoints of a partition."""
+
+    generation: int
+    partition: int
+    epoch: int
+
+
 class SyncCheckpoints(Struct, tag=True):
     """Answered by HeldCheckpoints, once each of added is copied or has failed."""
 
     job_key: int
     added: list[Checkpoint]
-    dropped: list[int]  # Attempt ids.
+    dropped: list[int]  # Attempt ids. The store ignores them if owner has been replaced.
+    owner: CheckpointOwner | None = None  # None for a job that has ended.
 
 
 class HeldCheckpoints(Struct):

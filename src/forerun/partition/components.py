@@ -81,7 +81,7 @@ class Components:
         }
         self.outputs = outputs = OutputTable(graph, tasks, log, replicas, rules)
         self.redo_costs = redo_costs = RedoCosts(log, claim.job.submitted_at, tasks, attempts, outputs, costs)
-        table = CheckpointTable(claim.job.key, log, tasks, outputs, statistics, instructions)
+        table = CheckpointTable(claim, log, tasks, outputs, statistics, instructions)
         self.exposures = exposures = ExposureEstimator(tasks)
         segments = SegmentTable(graph, tasks)
         self.queue = queue = ReadyQueue(graph, tasks, exposures, costs, segments, claim.job.speculation)

@@ -90,6 +90,7 @@ class BlobService:
             self._storage.window,
             self.space.get_cache_allowance,
             self.space.get_reserve_bytes,
+            catalog.is_owner_replaced,
         )
         self.raw_acceptors = {
             STREAM_MARKER: self.receivers.accept_stream,

@@ -3,6 +3,7 @@
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple, Protocol
 
+from forerun.messages.checkpoints import CheckpointOwner
 from forerun.sink.blob_protocol import Acknowledgement
 from forerun.sink.protocol import LogEntry, Segment
 from forerun.sink.records import JobRecord
@@ -31,6 +32,9 @@ class Catalog(Protocol):
 
     async def revoke_acknowledgements(self, store_name: str, scope: str, last: Acknowledgement) -> None:
         """Keep the store's acknowledgements of scope, up to last, from committing."""
+
+    def is_owner_replaced(self, job_key: int, owner: CheckpointOwner) -> bool:
+        """Consults only this store's records, which may lag."""
 
     async def list_jobs(self) -> list[JobRecord]: ...
 

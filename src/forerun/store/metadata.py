@@ -11,6 +11,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from forerun.errors import InvalidInputError
+from forerun.messages.checkpoints import CheckpointOwner
 from forerun.sink.blob_protocol import Acknowledgement
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.job_ids import check_job_id
@@ -221,6 +222,14 @@ class Metadata(JobReader):
             command.check_writer(current)
             raise command.create_error("another batch has that index")
         return True
+
+    def is_owner_replaced(self, job_key: int, owner: CheckpointOwner) -> bool:
+        """See Catalog.is_owner_replaced."""
+        if owner.generation not in (0, self._records.get_start_revision()):
+            return True
+        current = tables.get_assignment(self._records.get_records(), job_key)
+        owners = current.owners if current else []
+        return owner.partition < len(owners) and owner.epoch < owners[owner.partition].epoch
 
     async def register_incarnation(self, store_name: str) -> int:
         """Return a new incarnation of a store. Its earlier acknowledgements can no longer commit anything."""

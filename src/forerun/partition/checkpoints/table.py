@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 
 from forerun.lineage.tags import TASK_BITS, TASK_MASK
 from forerun.lineage.tasks import COMMITTED, TaskTable
-from forerun.messages.checkpoints import Checkpoint, HeldCheckpoints, SyncCheckpoints
-from forerun.partition.interfaces import Instructions
+from forerun.messages.checkpoints import Checkpoint, CheckpointOwner, HeldCheckpoints, SyncCheckpoints
+from forerun.partition.interfaces import Claim, Instructions
 from forerun.partition.state.durability import Durability
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
@@ -53,7 +53,7 @@ class CheckpointTable:
 
     def __init__(
         self,
-        job_key: int,
+        claim: Claim,
         log: ReplayedLog,
         tasks: TaskTable,
         outputs: OutputTable,
@@ -64,7 +64,8 @@ class CheckpointTable:
         self.failure_counts = np.zeros(tasks.task_count, np.uint8)  # Of copies, since the last one that succeeded.
         self.has_checkpoints = False  # Whether it has ever had one.
         self.store_count = instructions.count_stores()
-        self._job_key = job_key
+        self._job_key = claim.job.key
+        self._owner = CheckpointOwner(claim.generation, claim.partition, claim.ownership.epoch)
         self._tasks = tasks
         self._outputs = outputs
         self._statistics = statistics
@@ -147,7 +148,7 @@ class CheckpointTable:
         for store in sorted(idle, key=lambda each: -each.free_bytes):
             added = self._take_batch(store, max_count) if store.absent_since is None else {}
             if added or now >= store.due_at:
-                request = SyncCheckpoints(self._job_key, list(added.values()), store.dropped)
+                request = SyncCheckpoints(self._job_key, list(added.values()), store.dropped, self._owner)
                 store.in_flight = {vertex: sum(each.sizes.values()) for vertex, each in added.items()}
                 store.dropped, store.sent_at, store.due_at = [], now, now + LISTING_POLL_INTERVAL_S
                 self._instructions.sync_checkpoints(store.number - 1, request)

@@ -20,10 +20,11 @@ from forerun.blobs.reads import list_hanging_paths
 from forerun.blobs.server import BlobSource
 from forerun.concurrency import run_for_each, split_batches
 from forerun.errors import BlobUnavailableError, ForerunError
-from forerun.messages.checkpoints import HeldCheckpoints, SyncCheckpoints
+from forerun.messages.checkpoints import CheckpointOwner, HeldCheckpoints, SyncCheckpoints
 from forerun.sink.objects.names import MIN_OBJECT_BYTES, parse_name
 from forerun.store.catalog import Catalog
 from forerun.store.checkpoints.cache import CheckpointCache
+from forerun.store.checkpoints.owners import OwnerEpochs
 from forerun.store.disk.reader import HANG_TIMEOUT_S
 from forerun.store.disk.window import WriteWindow
 
@@ -67,9 +68,11 @@ class CheckpointService:
         window: WriteWindow,
         get_allowance: Callable[[], int],
         get_reserve_bytes: Callable[[], int] = lambda: 0,
+        is_owner_replaced: Callable[[int, CheckpointOwner], bool] = lambda job_key, owner: False,
     ) -> None:
         self.cache = CheckpointCache(root)
         self.write_object: ObjectWriter | None = None  # Set if the cluster has a bucket.
+        self._owners = OwnerEpochs(is_owner_replaced)
         self._sink_blobs = sink_blobs
         self._worker_client = worker_client
         self._window = window
@@ -90,7 +93,7 @@ class CheckpointService:
             lost_digests, self._lost_digests = self._lost_digests, set()
             if lost_digests:
                 await cache.drop_blobs(lost_digests.copy())
-            await cache.drop_checkpoints(request.job_key, request.dropped)
+            await cache.drop_checkpoints(request.job_key, self._owners.select_dropped(request))
             async with self._move_into_bucket(request) as remainder:
                 await self._add_checkpoints(remainder)
             if self._count_free_entries(request.job_key):
@@ -148,9 +151,10 @@ class CheckpointService:
         while True:
             with suppress(ForerunError, OSError):
                 await cache.restore_checkpoints()
-                if job_keys := list(cache.jobs):
+                if (job_keys := list(cache.jobs)) or self._owners:
                     jobs = {job.key: job for job in await catalog.list_jobs()}
-                    cache.set_running_jobs({key for key, job in jobs.items() if job.state == "running"})
+                    cache.set_running_jobs(running_keys := {key for key, job in jobs.items() if job.state == "running"})
+                    self._owners.keep_jobs(running_keys)
                     deleted_keys = {job.key for job in await catalog.list_tombstones()}
                     for key in job_keys:
                         if key in deleted_keys or (key in jobs and jobs[key].is_final):
