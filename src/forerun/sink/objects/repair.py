@@ -51,7 +51,7 @@ class ObjectRepairer:
         """paths has the content of each name. Content-MD5 keeps a late, damaged write from replacing the object."""
 
         async def repair_object(name: str) -> None:
-            request = SignRepair(name, await run_blocking(_hash_chunks, name, paths[name]))
+            request = SignRepair(name, await run_blocking(hash_chunks, name, paths[name]))
 
             async def sign_repair(signer: RequestSigner) -> SignedWrites:
                 return name, await signer.sign_requests(request, list[PresignedRequest])
@@ -61,7 +61,7 @@ class ObjectRepairer:
         await run_for_each(repair_object, paths, _CONCURRENT_OBJECTS)
 
 
-def _hash_chunks(name: str, path: Path) -> list[str]:
+def hash_chunks(name: str, path: Path) -> list[str]:
     """Return the Content-MD5 of each chunk, from the same read that checks the digest."""
     (_, digest, size), hasher, chunk_md5s = parse_name(name), hashlib.sha256(), []
     for offset, chunk_size in list_chunk_ranges(size):

@@ -23,11 +23,13 @@ from forerun.sink.objects.read_back import ObjectHasher
 from forerun.sink.pool import StorePool
 from forerun.store import tables
 from forerun.store.catalog import Catalog
+from forerun.store.disk.layout import Layout
 from forerun.store.holds import HeldKeys
 from forerun.store.maintenance.retries import DUTY_CYCLE, REPAIR_INTERVAL_S
 from forerun.store.objects.bucket import Bucket
 from forerun.store.objects.garbage import GarbageSelector
 from forerun.store.objects.index import ObjectIndex
+from forerun.store.objects.migration import RestoredFileMigration
 from forerun.store.objects.readers import ReaderTable
 from forerun.store.objects.sweeper import Sweeper
 from forerun.store.objects.writer import ObjectWriter
@@ -81,6 +83,9 @@ class ObjectService:
             node.data_dir, bucket, records, catalog, blobs.read_blobs, blobs.is_checkpoint_needed, blobs.is_job_held
         )
         self._sweeper = Sweeper(bucket, records, pool, self._selector, self._index)
+        self._migration = RestoredFileMigration(
+            Layout(node.data_dir / "blobs"), catalog, self._index, bucket, partial(self._is_intact, can_upload=True)
+        )
         self._readers = ReaderTable()
         self._write_limit = asyncio.Semaphore(_CONCURRENT_WRITES)
         self._recent_names: LruCache[bytes, str] = LruCache(_MAX_RECENT_NAMES)
@@ -111,7 +116,13 @@ class ObjectService:
         register(protocol.SelectGarbage, self._select_garbage, stores)
 
     async def run_maintenance(self, is_leader: Callable[[], Awaitable[bool]]) -> NoReturn:
-        await run_until_first(self._sweeper.sweep_continuously(is_leader), self._update_index_continuously())
+        async def migrate_and_wait() -> NoReturn:
+            await self._migration.rewrite_objects()
+            while True:
+                await asyncio.Event().wait()
+
+        sweeping = self._sweeper.sweep_continuously(is_leader)
+        await run_until_first(sweeping, self._update_index_continuously(), migrate_and_wait())
 
     def describe_problem(self) -> str:
         if lost_count := self._sweeper.count_lost_objects():
