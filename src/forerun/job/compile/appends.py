@@ -12,6 +12,7 @@ from forerun.formats import StoredFormat
 from forerun.job.arrays import Array
 from forerun.job.compile.external_versions import ExternalVersion, VersionTable, select_new_versions
 from forerun.job.compile.groups import MAX_SHARED_GROUP_COUNT, GroupNumbers
+from forerun.job.compile.hash_index import HashIndex
 from forerun.job.compile.step_names import WILDCARD
 from forerun.job.compile.strings import unpack_strings
 from forerun.job.compile.table import Outputs, TaskTable, validate_gates
@@ -85,7 +86,7 @@ class JobTail:
         self.names_with_choice: dict[bytes, str] = {}
         self._indexes: list[SubmissionIndex] = []
         self._versions: VersionTable = {}
-        self._hashes: list[tuple[Array, Array]] = []  # Of each submission's ids and directories.
+        self._id_hashes, self._directory_hashes = HashIndex(), HashIndex()
         self._kept: dict[str, tuple[int, int]] = {}  # Task id -> task index and level.
         self._kept_outputs: dict[str, Outputs] = {}
         self._groups_with_tasks: set[str] = set()
@@ -94,12 +95,11 @@ class JobTail:
 
     def add_manifests(self, manifests: list[JobManifest]) -> None:
         blobs = self.read_blobs([each for item in manifests for each in (item.index_digest, item.group_names_digest)])
-        for manifest, index_blob, names_blob in zip(manifests, blobs[::2], blobs[1::2], strict=True):
-            index = INDEX_FORMAT.decode(index_blob)
-            self._indexes.append(index)
-            self._hashes.append(
-                (unpack_column(index.id_hashes, np.uint32), unpack_column(index.directory_hashes, np.uint32))
-            )
+        indexes = list(map(INDEX_FORMAT.decode, blobs[::2]))
+        self._indexes += indexes
+        self._id_hashes.add_submissions([unpack_column(each.id_hashes, np.uint32) for each in indexes])
+        self._directory_hashes.add_submissions([unpack_column(each.directory_hashes, np.uint32) for each in indexes])
+        for manifest, index, names_blob in zip(manifests, indexes, blobs[1::2], strict=True):
             tasks, levels = unpack_column(index.kept_tasks).tolist(), unpack_column(index.kept_levels).tolist()
             ids, outputs = _unpack_names(index.kept_ids), unpack_column(index.kept_outputs).tolist()
             self._kept.update(zip(ids, zip(tasks, levels, strict=True), strict=True))
@@ -205,11 +205,10 @@ class JobTail:
     def _check_ids(self, table: TaskTable) -> None:
         """Equal hashes select the submissions whose ids are read and compared."""
         ids, directories = _sort_hashes(table)
-        for manifest, (earlier_ids, earlier_directories) in zip(self.manifests, self._hashes, strict=True):
-            pairs = (ids, earlier_ids), (ids, earlier_directories), (directories, earlier_ids)
-            if any(_have_common_value(*pair) for pair in pairs):
-                blobs = self.read_blobs(manifest.names_digests)
-                _compare_ids(table, b"".join(zlib.decompress(NAMES_FORMAT.decode(blob).ids) for blob in blobs))
+        submissions = self._id_hashes.find_submissions(np.concatenate((ids, directories)))
+        for index in sorted(submissions | self._directory_hashes.find_submissions(ids)):
+            blobs = self.read_blobs(self.manifests[index].names_digests)
+            _compare_ids(table, b"".join(zlib.decompress(NAMES_FORMAT.decode(blob).ids) for blob in blobs))
 
     # Groups
 
@@ -299,12 +298,6 @@ def _check_field(header: ParsedHeader, name: str, is_unchanged: bool) -> None:
 def _sort_hashes(table: TaskTable) -> tuple[Array, Array]:
     hashes = table.ids.hashes
     return np.sort(hashes[: len(table)]), np.sort(hashes[len(hashes) - table.directory_count :])
-
-
-def _have_common_value(values: Array, sorted_values: Array) -> bool:
-    return len(sorted_values) > 0 and bool(
-        (sorted_values.take(sorted_values.searchsorted(values), mode="clip") == values).any()
-    )
 
 
 def _compare_ids(table: TaskTable, earlier_ids: bytes) -> None:
