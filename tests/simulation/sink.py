@@ -217,9 +217,7 @@ class Sink:
     def claim_partitions(self, expected, name, incarnation):
         job, epochs = self.jobs[expected[0].job.key], {each.partition: each.ownership.epoch + 1 for each in expected}
         is_spread, previous_owners = self._is_spread_due(expected[0].ownership.scheduler, name), job.owners
-        for index, epoch in epochs.items():
-            command = commands.ClaimPartition(expected[0].job, index, Ownership(name, incarnation, epoch))
-            self._execute_command(job, command)
+        self._execute_command(job, commands.ClaimPartitions(expected[0].job, epochs, name, incarnation))
         for claim in [each for each in expected if job.owners[each.partition] != previous_owners[each.partition]]:
             self._loop.trace_event("partition", claim.key, "goes to", job.owners[claim.partition])
             self.counts["takeovers"] += claim.ownership.scheduler is not None

@@ -20,6 +20,7 @@ from forerun.job.format.spec import decode_settings
 from forerun.messages.status import SchedulerStatus
 from forerun.net.access import User
 from forerun.sink import protocol
+from forerun.sink.assignments import AssignmentWatcher
 from forerun.sink.blob_protocol import BlobSet, MissingUploadError
 from forerun.sink.blobs import SinkBlobs, can_send_inline
 from forerun.sink.command_logs import has_inline_logs, split_logs
@@ -61,7 +62,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         self._pool = StorePool(config, outage_timeout_s)
         self.blobs = SinkBlobs(config.credentials, self._pool, outage_timeout_s, bool(config.bucket))
         self._heartbeats: dict[str, Heartbeat] = {}
-        self._assignment_revision = 0
+        self._assignments = AssignmentWatcher(self._pool)
 
     async def __aexit__(self, *exception_info: object) -> None:
         await self.close()
@@ -323,14 +324,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
 
     async def watch_assignments(self, known_revision: int, generation: int = 0) -> Assignments:
         """Return the first Assignments newer than known_revision. With 0, return the current ones at once."""
-        first, is_last = await self._read_assignment_page(known_revision, 0, generation)
-        jobs = first.jobs
-        while not is_last:
-            page, is_last = await self._read_assignment_page(first.revision - 1, jobs[-1].job.key, first.generation)
-            if page.generation != first.generation:
-                return await self.watch_assignments(0)
-            jobs += page.jobs
-        return replace(first, jobs=[each for each in jobs if each.job.key <= first.revision])
+        return await self._assignments.watch_assignments(known_revision, generation)
 
     async def pin_tools(self, request: protocol.PinTools) -> protocol.Pins:
         """Outlasts outages."""
@@ -339,7 +333,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
 
     async def put_worker_record(self, name: str, value: bytes | None) -> None:
         """Write an entry of Assignments.worker_records, or delete it with None. Outlasts outages."""
-        revision: int | None = self._assignment_revision
+        revision: int | None = self._assignments.revision
         while revision is not None:
             request = protocol.PutWorkerRecord(name, value, revision)
             revision = await retry_write(math.inf, partial(self._pool.call_any, request, int | None))
@@ -432,19 +426,6 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         is_required says that the job cannot continue without them. It then raises OversizedBlobError.
         """
         return await self.blobs.reserve_cut_space(job.key, sizes, is_required)
-
-    async def _read_assignment_page(
-        self, known_revision: int, after_key: int, generation: int
-    ) -> protocol.AssignmentPage:
-        # A later page may be newer than the first. No page is older than an earlier one, so owners never go back.
-        request = protocol.WatchAssignments(
-            known_revision and max(known_revision, self._assignment_revision - 1), after_key, generation
-        )
-        page: protocol.AssignmentPage | None = None
-        while page is None:
-            page = await self._pool.call_any(request, protocol.AssignmentPage | None)
-        self._assignment_revision = page[0].revision
-        return page
 
     async def _create_job(
         self,

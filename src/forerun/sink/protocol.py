@@ -21,7 +21,6 @@ from forerun.sink.records import (
 Index = Annotated[int, Meta(ge=0)]
 JobProgress = tuple[JobRecord, list[PartitionSummary]]
 JobVersion = tuple[JobRecord, list[int]]  # With the lengths of its logs.
-AssignmentPage = tuple[Assignments, bool]  # With some of the jobs, and whether they are the last.
 ProbeResult = Literal["serving", "late", "unavailable"]  # A late store serves, but another may be faster.
 
 MAX_ACTION_PAGE_LENGTH = 4096
@@ -209,6 +208,14 @@ class WatchAssignments(Struct, tag=True):
     known_revision: int
     after_key: int = 0
     generation: int = 0  # Assignments.generation. 0 matches any.
+    base_generation: int = 0  # This and the next are those of the Assignments that the caller has.
+    base_revision: int = 0
+
+
+class AssignmentPage(Struct):
+    header: Assignments  # Without jobs.
+    jobs: list[Assignment | int]  # The key stands for a job that has not changed since base_revision.
+    is_last: bool
 
 
 class FindPreviousJob(Struct, tag=True):

@@ -1,12 +1,11 @@
 """Serves the long polls on jobs and their owners."""
 
-from bisect import bisect_right
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NoReturn
 
 from forerun.sink.protocol import MAX_POLL_S, AssignmentPage, ReadSummaries, WatchAssignments
-from forerun.sink.records import Assignments, JobRecord, PartitionSummary
+from forerun.sink.records import Assignment, Assignments, JobRecord, PartitionSummary
 from forerun.store import tables
 from forerun.store.commands import check_partition
 from forerun.store.metadata import UnknownJobError, take_page
@@ -16,19 +15,43 @@ from forerun.store.ordering.table import RecordReader
 _MAX_RESUMABLE_KEYS = 1000
 
 
-async def wait_for_assignments(records: ReplicatedRecords, request: WatchAssignments) -> AssignmentPage | None:
-    if request.known_revision == 0 or request.generation not in (0, records.get_start_revision()):
-        await records.read_records()  # This store may be behind, or in a generation that the others have left.
-    elif not await records.wait_for_records(partial(_is_newer, request.known_revision), MAX_POLL_S):
-        return None
-    reader = records.get_records()
-    keys = reader.list_keys(tables.RUNNING_JOBS)
-    del keys[: bisect_right(keys, tables.format_job_key(request.after_key))]
-    jobs, is_last = take_page(reader.require_encoded(tables.JOBS, key) for key in keys)
-    worker_records = {name: value for name, (_, value) in reader.read_table(tables.WORKER_RECORDS).items()}
-    resumable_keys = tables.list_job_keys(reader, tables.RESUMABLE_JOBS)[-_MAX_RESUMABLE_KEYS:]
-    generation = records.get_start_revision()
-    return Assignments(_get_revision(reader), jobs, worker_records, resumable_keys, generation), is_last
+class AssignmentService:
+    def __init__(self, records: ReplicatedRecords) -> None:
+        self._records = records
+        self._position = 0, 0  # The generation and the revision of _jobs.
+        # By ascending key, for each running job: its encoded record, and the first revision at which this store saw it.
+        self._jobs: dict[str, tuple[bytes, int]] = {}
+
+    async def wait_for_assignments(self, request: WatchAssignments) -> AssignmentPage | None:
+        records = self._records
+        if request.known_revision == 0 or request.generation not in (0, records.get_start_revision()):
+            await records.read_records()  # This store may be behind, or in a generation that the others have left.
+        elif not await records.wait_for_records(partial(_is_newer, request.known_revision), MAX_POLL_S):
+            return None
+        reader, generation = records.get_records(), records.get_start_revision()
+        self._update_jobs(reader, generation, revision := _get_revision(reader))
+        has_base = request.base_generation == generation and request.base_revision <= revision
+        base_revision, after_key = request.base_revision if has_base else 0, tables.format_job_key(request.after_key)
+        entries: Iterator[Assignment | int] = (
+            reader.require_encoded(tables.JOBS, key) if seen_revision > base_revision else int(key)
+            for key, (_, seen_revision) in self._jobs.items()
+            if key > after_key
+        )
+        worker_records = {name: value for name, (_, value) in reader.read_table(tables.WORKER_RECORDS).items()}
+        resumable_keys = tables.list_job_keys(reader, tables.RESUMABLE_JOBS)[-_MAX_RESUMABLE_KEYS:]
+        header = Assignments(revision, [], worker_records, resumable_keys, generation)
+        return AssignmentPage(header, *take_page(entries))
+
+    def _update_jobs(self, reader: RecordReader, generation: int, revision: int) -> None:
+        """A job's record never returns to an earlier value, so an equal value has not changed meanwhile."""
+        if self._position != (generation, revision):
+            previous = self._jobs if self._position[0] == generation else {}
+            values, self._position = reader.copy_values(tables.JOBS), (generation, revision)
+            self._jobs = {
+                key: known if (known := previous.get(key)) and known[0] == value else (value, revision)
+                for key in reader.list_keys(tables.RUNNING_JOBS)
+                for value in [values.get(key, b"")]
+            }
 
 
 async def read_generation(records: ReplicatedRecords) -> int:

@@ -6,6 +6,7 @@ repetition changes nothing.
 
 from collections.abc import Sequence
 from hashlib import sha256
+from itertools import zip_longest
 from typing import Self
 
 from msgspec import Struct, ValidationError, msgpack
@@ -175,7 +176,9 @@ class RetryJob(Struct, tag=True):
         if current.job.state == "running" and not self.accept_changed_mounts:
             job = replace(job, continued_run_count=job.continued_run_count + 1)
         for partition, log in enumerate(logs):
-            summary = replace(log.summary, settled=False, failed_count=0, blocked_count=0)
+            has_remaining = log.summary.failed_count or log.summary.blocked_count or log.summary.verified_count
+            stays_settled = log.summary.settled and job.append_count > 0 and not has_remaining  # It may be dormant.
+            summary = replace(log.summary, settled=stays_settled, failed_count=0, blocked_count=0)
             put_log_state(transaction, job, partition, replace(log, summary=summary))
         if self.accept_changed_mounts:
             delete_pin_sets(transaction, job.key, keeps_sources=True)
@@ -241,20 +244,25 @@ class RecordRecovery(Struct, tag=True):
             _log_action(transaction, self.action)
 
 
-class ClaimPartition(Struct, tag=True):
+class ClaimPartitions(Struct, tag=True):
     job: JobRecord
-    partition: int
-    ownership: Ownership
+    epochs: dict[int, int]
+    scheduler: str
+    incarnation: int
 
-    def execute(self, transaction: Transaction) -> bool:
+    def execute(self, transaction: Transaction) -> list[int]:
         current = _get_same_run(transaction, self.job)
         if current is None or current.job.state != "running":
-            return False
-        check_partition(current.job, self.partition)
-        if self.ownership.epoch == current.owners[self.partition].epoch + 1:
-            current.owners[self.partition] = self.ownership
-            put_assignment(transaction, current)
-        return current.owners[self.partition] == self.ownership
+            return []
+        check_partition(current.job, max(self.epochs, default=0))
+        owners = current.owners.copy()
+        claimed = {index: Ownership(self.scheduler, self.incarnation, epoch) for index, epoch in self.epochs.items()}
+        for index, ownership in claimed.items():
+            if ownership.epoch == owners[index].epoch + 1:
+                owners[index] = ownership
+        if owners != current.owners:
+            put_assignment(transaction, replace(current, owners=owners))
+        return [index for index, ownership in claimed.items() if owners[index] == ownership]
 
 
 class PinTools(Struct, tag=True):
@@ -318,8 +326,8 @@ class AppendEntry(Struct, tag=True):
         put_log_state(
             transaction, current.job, self.partition, LogState(log.length + 1, log.sealed_length, self.summary)
         )
-        if self.summary.settled:
-            _end_settled_job(transaction, current)
+        if self.summary.settled and not log.summary.settled:
+            _end_settled_job(transaction, current, self.partition)
         return True
 
     def check_fences(self, records: RecordReader) -> tuple[Assignment, LogState]:
@@ -427,7 +435,7 @@ LargeCommand = CreateJob | ExtendJob | AppendEntry
 _JobCommand = CreateJob | AddJobFragment | CloseUpload | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
 _UserCommand = ChangeJob | RecordRecovery | ExtendJob
 _StoreCommand = SealEntries | RegisterIncarnation | RevokeAcknowledgements
-Command = _JobCommand | _UserCommand | _StoreCommand | ClaimPartition | AppendEntry | PutWorkerRecord
+Command = _JobCommand | _UserCommand | _StoreCommand | ClaimPartitions | AppendEntry | PutWorkerRecord
 _COMMAND_DECODER: "msgpack.Decoder[Command]" = msgpack.Decoder(Command)
 
 
@@ -465,10 +473,12 @@ def _has_open_failure(records: RecordReader, job: JobRecord) -> bool:
     return is_open and any(log.summary.failed_count for log in tables.list_log_states(records, job))
 
 
-def _end_settled_job(transaction: Transaction, assignment: Assignment) -> None:
+def _end_settled_job(transaction: Transaction, assignment: Assignment, origin: int = 0) -> None:
+    """Search outwards from the partition origin, so that n partitions settle in O(n log n) reads, in any order."""
     job = assignment.job
-    logs = (tables.get_log_state(transaction, job.key, each) for each in reversed(range(job.partition_count)))
-    if not job.is_open and all(log.summary.settled for log in logs):  # The last append is the likeliest to be running.
+    pairs = zip_longest(range(origin, job.partition_count), reversed(range(origin)))
+    logs = (tables.get_log_state(transaction, job.key, each) for pair in pairs for each in pair if each is not None)
+    if not job.is_open and all(log.summary.settled for log in logs):
         summaries = [each.summary for each in tables.list_log_states(transaction, job)]
         has_failed = any(summary.failed_count or summary.blocked_count for summary in summaries)
         _end_job(transaction, assignment, "failed" if has_failed else "succeeded")

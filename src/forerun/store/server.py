@@ -27,14 +27,14 @@ from forerun.net.tls import Role
 from forerun.sink import protocol
 from forerun.sink.heartbeats import AgedHeartbeats, HeartbeatTable
 from forerun.sink.pool import StorePool
-from forerun.sink.records import JobRecord, Ownership, StoreState, StoreStatus
+from forerun.sink.records import JobRecord, StoreState, StoreStatus
 from forerun.store import commands, tables
 from forerun.store.actions import check_job_owner, create_action, list_actions
 from forerun.store.assignments import (
+    AssignmentService,
     follow_deletions,
     read_generation,
     read_summaries,
-    wait_for_assignments,
     wait_for_job_end,
 )
 from forerun.store.blob_service import BlobService
@@ -227,17 +227,13 @@ class _Store:
         register, run_command, roles = self._register_sink_handler, self._records.run_command, _SCHEDULERS
         register(protocol.ExchangeHeartbeat, self._exchange_heartbeat, roles)
         register(protocol.AppendBatch, self._coordinator.append_batch, roles)
-        register(protocol.WatchAssignments, partial(wait_for_assignments, self._records), roles)
+        register(protocol.WatchAssignments, AssignmentService(self._records).wait_for_assignments, roles)
         register(protocol.ClaimPartitions, self._claim_partitions, roles)
         register(protocol.PinTools, lambda pin: run_command(commands.PinTools(**asdict(pin))), roles)
         register(protocol.PutWorkerRecord, lambda put: run_command(commands.PutWorkerRecord(**asdict(put))), roles)
 
     async def _claim_partitions(self, request: protocol.ClaimPartitions) -> list[int]:
-        claims = [
-            commands.ClaimPartition(request.job, index, Ownership(request.scheduler, request.incarnation, epoch))
-            for index, epoch in request.epochs.items()
-        ]
-        return [claim.partition for claim in claims if await self._records.run_command(claim)]
+        return await self._records.run_grouped_command(commands.ClaimPartitions(**asdict(request)))
 
     def _register_sink_handler(
         self, request_type: type[RequestT], handler: Callable[[RequestT], object], roles: Permission
