@@ -165,7 +165,7 @@ class Sink:
             partition_count=manifest.partitions.stop,
             shared_groups=manifest.shared_groups,
         )
-        command = commands.ExtendJob(extended, job.record.appends_digest, 0, {}, {})
+        command = commands.ExtendJob(extended, job.record.appends_digest, [], {}, {})
         is_extended = self._execute_command(job, command) is not None
         self.counts["appends"] += is_extended
         return is_extended

@@ -8,7 +8,7 @@ from contextlib import AbstractAsyncContextManager, ExitStack, nullcontext, supp
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, NoReturn, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import astuple, replace
@@ -42,6 +42,7 @@ from forerun.sink.records import (
     StoreStatus,
     SubmittedObjects,
 )
+from forerun.sink.uploads import renew_request
 
 if TYPE_CHECKING:
     from forerun.job.compile.compiler import CompiledJob
@@ -50,6 +51,7 @@ T = TypeVar("T")
 
 _STATUS_TIMEOUT_S = 1.0
 _HEARTBEAT_TIMEOUT_S = 2.0
+MAX_REFUSAL_COUNT = 20  # Each takes a restart of a store, or a deletion or loss of what the submission itself needs.
 
 
 class SinkClient(AbstractAsyncContextManager["SinkClient"]):
@@ -97,9 +99,15 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             raise InvalidInputError(f"job id {job_id!r} already belongs to a job with different content")
         return job
 
-    async def prepare_append(self) -> tuple[int, float]:
+    async def prepare_append(self, job: JobRecord, ticket: float = math.inf) -> float:
         """See PrepareAppend."""
-        return await self._pool.call_any(protocol.PrepareAppend(), tuple[int, float])
+        store_time: float = await self._pool.call_any(protocol.PrepareAppend(job.key, ticket), float)
+        return store_time
+
+    async def reserve_append(self, job: JobRecord, ticket: float) -> asyncio.Task[NoReturn]:
+        """Return a task that renews a reservation on every store until it is cancelled. See ReserveAppend."""
+        request = protocol.ReserveAppend(job, ticket)
+        return asyncio.create_task(renew_request(self._pool, request, protocol.APPEND_RESERVATION_S / 5))
 
     async def extend_job(
         self,
@@ -107,7 +115,6 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         extended: JobRecord,
         compiled: "CompiledJob",
         append_list: bytes,
-        deletion_revision: int,
         upload: ObjectUpload | None,
     ) -> bool:
         """Replace job with extended, which has compiled as its last append. Returns False if job is outdated."""
@@ -123,7 +130,8 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         is_inline = can_send_inline(blobs) and not reused_digests
         with nullcontext() if is_inline else self.blobs.hold_uploads(job.id, bucket_key):
             staged = await self.blobs.stage_append(job, bucket_key, blobs, reused_digests)
-            request = protocol.ExtendJob(extended, job.appends_digest, staged, deletion_revision, compiled.pin_sets)
+            shared_job_keys = _list_shared_job_keys(upload)
+            request = protocol.ExtendJob(extended, job.appends_digest, staged, shared_job_keys, compiled.pin_sets)
             try:
                 is_extended: bool = await self._pool.call_any(request, bool)
             except MissingUploadError:
@@ -448,6 +456,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         staged: BlobSet | None = None
         job: JobRecord | None = None
         names: dict[bytes, str] = {}
+        refusal_count = -1
         may_restart = upload is not None and not upload.has_objects
         preparation = protocol.PrepareSubmission(job_id, replaced_key)
         with ExitStack() as stack:
@@ -458,6 +467,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
                 if isinstance(reply, JobRecord):
                     job = reply
                     break
+                check_refusal_count(job_id, refusal_count := refusal_count + 1)
                 if upload:
                     files = {
                         key: each for key, each in (*blobs.items(), *retained.items()) if key not in metadata_digests
@@ -472,8 +482,9 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
                     [each for each in reused_digests if each not in names],
                     {key: each for key, each in retained.items() if key not in names},
                 )
+                request = replace(build_request(staged, reply, objects), shared_job_keys=_list_shared_job_keys(upload))
                 try:
-                    job = await self._pool.call_any(build_request(staged, reply, objects), JobRecord | None)
+                    job = await self._pool.call_any(request, JobRecord | None)
                 except MissingUploadError:
                     staged = None
                 except FencedError:
@@ -490,6 +501,18 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         job, _ = await self.get_job(job_id)
         current: JobRecord | None = await self._pool.call_any(build_request(job), JobRecord | None)
         return current
+
+
+def check_refusal_count(job_id: str, refusal_count: int) -> None:
+    if refusal_count >= MAX_REFUSAL_COUNT:
+        raise ClusterUnavailableError(
+            f"the stores have refused the submission to job {job_id!r} {refusal_count} times, because they restarted "
+            "or its files were lost or deleted; check `status`, and repeat it"
+        )
+
+
+def _list_shared_job_keys(upload: ObjectUpload | None) -> list[int]:
+    return sorted(upload.shared_job_keys) if upload else []
 
 
 def _build_job_record(job_id: str, compiled: "CompiledJob", speculation: bool, submit_s: float) -> JobRecord:

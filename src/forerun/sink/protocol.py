@@ -24,6 +24,7 @@ JobVersion = tuple[JobRecord, list[int]]  # With the lengths of its logs.
 ProbeResult = Literal["serving", "late", "unavailable"]  # A late store serves, but another may be faster.
 
 MAX_ACTION_PAGE_LENGTH = 4096
+APPEND_RESERVATION_S = 10.0  # For this long, a client that was paused delays the appends of others.
 MAX_POLL_S = 5.0
 STATUS_INTERVAL_S = 1.0
 SEGMENT_LENGTH = 1024
@@ -137,6 +138,7 @@ class RestoreJob(Struct, tag=True):
     blobs: BlobSet
     deletion_revision: int
     replaced: JobVersion | None = None  # Deleted in the same transaction, unless it has changed.
+    shared_job_keys: list[int] = []
 
 
 class PrepareSubmission(Struct, tag=True):
@@ -147,16 +149,27 @@ class PrepareSubmission(Struct, tag=True):
 
 
 class SubmitJob(Struct, tag=True):
-    """Answered by the JobRecord that has the id, or None if deletion_revision is outdated."""
+    """Answered by the JobRecord that has the id, or None if a deletion or a restart has voided the request."""
 
     job: JobRecord  # The store sets key and submitted_at, and adds its own time to submit_s.
     blobs: BlobSet
     deletion_revision: int  # Keeps a delayed copy of this request from restoring a deleted job.
     pin_sets: dict[str, PinSet] = {}  # Of the results that the job reuses.
+    shared_job_keys: list[int] = []  # Of the jobs whose objects it names. They must still have their files.
 
 
 class PrepareAppend(Struct, tag=True):
-    """Answered by the deletion_revision for ExtendJob, and by the store's Unix time."""
+    """Answered by the store's Unix time, once the job's present reservations with a lower ticket have ended."""
+
+    job_key: int
+    ticket: float
+
+
+class ReserveAppend(Struct, tag=True):
+    """Makes later appends wait in PrepareAppend, until it is cancelled or answered after APPEND_RESERVATION_S."""
+
+    job: JobRecord
+    ticket: float  # The answer to the append's first PrepareAppend.
 
 
 class ExtendJob(Struct, tag=True):
@@ -165,7 +178,7 @@ class ExtendJob(Struct, tag=True):
     job: JobRecord  # With the new append.
     previous_digest: bytes  # The appends_digest that it continues.
     blobs: BlobSet
-    deletion_revision: int  # Matters only for objects that the append shares with other jobs.
+    shared_job_keys: list[int]  # As in SubmitJob.
     pin_sets: dict[str, PinSet] = {}
 
 

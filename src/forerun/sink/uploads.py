@@ -5,14 +5,15 @@ import itertools
 import logging
 import os
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
+from typing import NoReturn
 
 from msgspec import Struct
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.protocol import CHUNK_BYTES
-from forerun.concurrency import run_until_all
+from forerun.concurrency import BackgroundTasks, run_until_all
 from forerun.errors import ForerunError
 from forerun.sink.blob_protocol import CheckSpace, CopyBlobs, HoldUploads, PrepareUpload, get_submission_bucket
 from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool
@@ -36,6 +37,20 @@ async def hold_request(pool: StorePool, request: Struct) -> None:
             await asyncio.sleep(STORE_RETRY_INTERVAL_S)
 
     await run_until_all(*map(hold_on_store, pool.links.values()))
+
+
+async def renew_request(pool: StorePool, request: Struct, interval_s: float) -> NoReturn:
+    """Send request to every store after each interval_s. Cancelling this cancels those that are not answered yet."""
+
+    async def send_request(link: StoreLink) -> None:
+        with suppress(ForerunError):
+            await link.client.call(request, None, None)
+
+    with closing(BackgroundTasks()) as tasks:
+        while True:
+            for link in pool.links.values():
+                tasks.start_task(send_request(link))
+            await asyncio.sleep(interval_s)
 
 
 class EarlyUploader:

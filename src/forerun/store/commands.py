@@ -38,9 +38,10 @@ class CreateJob(Struct, tag=True):
     acknowledgements: dict[str, Acknowledgement]
     replaced: JobVersion | None = None  # An earlier state of the restored job.
     action: Action | None = None
+    shared_job_keys: list[int] = []
 
     def execute(self, transaction: Transaction) -> JobRecord | None:
-        """Return the job that has the id, or None if deletion_revision or an acknowledgement is outdated."""
+        """Return the job that has the id, or None if a deletion or a restart has voided the command."""
         assignment = self.image.assignment
         if existing := tables.find_assignment(transaction, assignment.job.id):
             log_lengths = [log.length for log in tables.list_log_states(transaction, existing.job)]
@@ -48,9 +49,18 @@ class CreateJob(Struct, tag=True):
                 return existing.job
         if (objects := assignment.job.objects) and transaction.get_record(tables.CLOSED_UPLOADS, objects.owner):
             raise FencedError(f"the stores have given up the uploads of job {assignment.job.id!r}")
-        is_current = self.deletion_revision == tables.get_counter(transaction, tables.JOB_DELETION_REVISION)
+        deleted_revision = transaction.get_record(tables.JOB_DELETIONS, assignment.job.id) or 0
+        # A revision beyond the counter is from a history that the stores have lost.
+        if (
+            not deleted_revision
+            <= self.deletion_revision
+            <= tables.get_counter(transaction, tables.JOB_DELETION_REVISION)
+        ):
+            return None
+        if not _have_files(transaction, self.shared_job_keys):
+            return None
         bucket = get_submission_bucket(assignment.job.id, assignment.job.bucket_key)
-        if not is_current or _is_any_revoked(transaction, self.acknowledgements, bucket, get_staging_bucket(bucket)):
+        if _is_any_revoked(transaction, self.acknowledgements, bucket, get_staging_bucket(bucket)):
             return None
         if existing:
             DeleteJob(CancelJob(existing.job).execute(transaction) or existing.job).execute(transaction)
@@ -76,7 +86,7 @@ class ExtendJob(Struct, tag=True):
 
     job: JobRecord
     previous_digest: bytes
-    deletion_revision: int
+    shared_job_keys: list[int]
     acknowledgements: dict[str, Acknowledgement]
     pin_sets: dict[str, PinSet]
 
@@ -93,8 +103,8 @@ class ExtendJob(Struct, tag=True):
         if _is_any_revoked(transaction, self.acknowledgements, get_submission_bucket(job.id, job.bucket_key)):
             return None
         if new.objects and new.objects != job.objects:
-            is_current = self.deletion_revision == tables.get_counter(transaction, tables.JOB_DELETION_REVISION)
-            if not is_current or transaction.get_record(tables.CLOSED_UPLOADS, new.objects.owner):
+            is_closed = transaction.get_record(tables.CLOSED_UPLOADS, new.objects.owner)
+            if is_closed or not _have_files(transaction, self.shared_job_keys):
                 return None
             if job.objects:
                 transaction.put_record(tables.APPEND_UPLOADS, job.objects.owner, job.key)
@@ -199,6 +209,7 @@ class DeleteJob(Struct, tag=True):
         job = current.job
         if "running" in (job.state, self.job.state):
             raise InvalidInputError(f"job {job.id!r} is running; cancel it before you delete it")
+        transaction.put_record(tables.JOB_DELETIONS, job.id, transaction.revision)
         if self.files_only:
             put_assignment(transaction, replace(current, job=(job := replace(job, has_expired_files=True))))
             _put_revisions(transaction, tables.JOB_DELETION_REVISION)
@@ -498,6 +509,10 @@ def _log_action(transaction: Transaction, action: Action | None) -> None:
 def _get_job(records: RecordReader, job_key: int) -> JobRecord | None:
     current = tables.get_assignment(records, job_key)
     return current.job if current else None
+
+
+def _have_files(records: RecordReader, job_keys: list[int]) -> bool:
+    return all((job := _get_job(records, key)) and not job.has_expired_files for key in job_keys)
 
 
 def _get_same_run(records: RecordReader, job: JobRecord) -> Assignment | None:

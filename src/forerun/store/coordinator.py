@@ -39,7 +39,7 @@ class Coordinator:
             now = math.nextafter(last_job.submitted_at, math.inf)
         actions = (Action("submit", user.name, now, request.job.id),)
         job = replace(request.job, state="running", run=1, submit_s=submit_s, submitted_at=now, actions=actions)
-        return await self._metadata.create_job(job, request.pin_sets, request.deletion_revision, acknowledgements)
+        return await self._metadata.create_job(job, request, acknowledgements)
 
     async def extend_job(self, request: ExtendJob) -> bool:
         """Adds blobs only to a job that can accept the append, because they stay until the job is deleted."""

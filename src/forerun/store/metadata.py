@@ -1,6 +1,5 @@
 """The reads and writes of jobs, logs and incarnations that the rest of a store uses."""
 
-import time
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping
@@ -24,8 +23,9 @@ from forerun.sink.protocol import (
     LogEntry,
     RestoreJob,
     Segment,
+    SubmitJob,
 )
-from forerun.sink.records import Action, Assignment, JobRecord, Ownership, PartitionSummary, PinSet
+from forerun.sink.records import Action, Assignment, JobRecord, Ownership, PartitionSummary
 from forerun.sink.retained import BlobLoader
 from forerun.store import commands, tables
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements, ChangeReader, StoredJob
@@ -159,15 +159,23 @@ class Metadata(JobReader):
         return tables.get_counter(records, tables.JOB_DELETION_REVISION)
 
     async def create_job(
-        self, job: JobRecord, pin_sets: dict[str, PinSet], deletion_revision: int, acknowledgements: Acknowledgements
+        self, job: JobRecord, request: SubmitJob, acknowledgements: Acknowledgements
     ) -> JobRecord | None:
-        """Return the job that has job.id, or None if deletion_revision or an acknowledgement is outdated."""
+        """Return the answer to request. job replaces request.job."""
         check_job_id(job.id)
         count = job.partition_count
         image = JobImage(
-            Assignment(job, [Ownership()] * count), [PartitionSummary()] * count, [0] * count, pin_sets=pin_sets
+            Assignment(job, [Ownership()] * count), [PartitionSummary()] * count, [0] * count, pin_sets=request.pin_sets
         )
-        command = commands.CreateJob(image, [[]] * count, deletion_revision, dict(acknowledgements), None, *job.actions)
+        command = commands.CreateJob(
+            image,
+            [[]] * count,
+            request.deletion_revision,
+            dict(acknowledgements),
+            None,
+            job.actions[0],
+            request.shared_job_keys,
+        )
         return await self._run_large_command(job.id, command)
 
     async def restore_job(
@@ -177,16 +185,19 @@ class Metadata(JobReader):
         check_job_id(request.image.assignment.job.id)
         image = replace(request.image, pin_sets=select_pin_sets(request.image.pin_sets))
         command = commands.CreateJob(
-            image, request.segments, request.deletion_revision, dict(acknowledgements), request.replaced, action
+            image,
+            request.segments,
+            request.deletion_revision,
+            dict(acknowledgements),
+            request.replaced,
+            action,
+            request.shared_job_keys,
         )
         return await self._run_large_command(image.assignment.job.id, command)
 
-    async def prepare_append(self) -> tuple[int, float]:
-        return tables.get_counter(await self._records.read_records(), tables.JOB_DELETION_REVISION), time.time()
-
     async def extend_job(self, request: ExtendJob, acknowledgements: Acknowledgements) -> bool:
         command = commands.ExtendJob(
-            request.job, request.previous_digest, request.deletion_revision, dict(acknowledgements), request.pin_sets
+            request.job, request.previous_digest, request.shared_job_keys, dict(acknowledgements), request.pin_sets
         )
         return await self._run_large_command(request.job.id, command) is not None
 

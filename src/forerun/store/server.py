@@ -30,6 +30,7 @@ from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord, StoreState, StoreStatus
 from forerun.store import commands, tables
 from forerun.store.actions import check_job_owner, create_action, list_actions
+from forerun.store.append_reservations import AppendReservations
 from forerun.store.assignments import (
     AssignmentService,
     follow_deletions,
@@ -116,6 +117,7 @@ class _Store:
         else:
             register_refusals(self.server, node.name)
         self._coordinator = Coordinator(self._blobs, self._metadata)
+        self._reservations = AppendReservations()
         self._heartbeats = HeartbeatTable()
         self.histories = HistoryService(config, ordering.records, self._store_index)
         self._recovery = RecoveryService(node.data_dir, ordering, self._blobs)
@@ -197,13 +199,18 @@ class _Store:
         register(protocol.PrepareSubmission, lambda request: metadata.prepare_submission(**asdict(request)), READERS)
         register(protocol.ListActions, partial(list_actions, self._records), READERS)
         register_with_user(protocol.SubmitJob, self._coordinator.submit_job, SUBMITTERS)
-        register(protocol.PrepareAppend, lambda _: metadata.prepare_append(), SUBMITTERS)
+        register(protocol.PrepareAppend, self._reservations.wait_for_turn, SUBMITTERS)
+        register_with_user(protocol.ReserveAppend, self._reserve_append, SUBMITTERS)
         register_with_user(protocol.ExtendJob, self._extend_job, SUBMITTERS)
         register_with_user(protocol.CloseJob, self._change_job, SUBMITTERS)
         register_with_user(protocol.RestoreJob, self._coordinator.restore_job, ADMINS)
         register_with_user(protocol.CancelJob, self._change_job, SUBMITTERS)
         register_with_user(protocol.RetryJob, self._change_job, SUBMITTERS)
         register_with_user(protocol.DeleteJob, self._change_job, SUBMITTERS)
+
+    async def _reserve_append(self, request: protocol.ReserveAppend, user: User) -> None:
+        await check_job_owner(self._records, user, request.job)
+        await self._reservations.hold_reservation(request)
 
     async def _extend_job(self, request: protocol.ExtendJob, user: User) -> bool:
         await check_job_owner(self._records, user, request.job)

@@ -18,6 +18,7 @@ class LogState(Struct, frozen=True, array_like=True):
 
 
 JOB_KEYS = Table("job-keys", int)  # By job id.
+JOB_DELETIONS = Table("job-deletions", int)  # Likewise: the revision at which a job with that id was last deleted.
 # By format_job_key.
 JOBS = Table("jobs", Assignment)
 RUNNING_JOBS = Table("running-jobs", bool)

@@ -12,7 +12,7 @@ def test_append_that_a_cancelled_job_has_refused_is_not_recorded_after_its_retry
     records = JobRecords()
     job = replace(records.create_job("night"), is_open=True)
     put_assignment(records.transaction, Assignment(job, [Ownership()]))
-    append = ExtendJob(replace(job, appends_digest=b"first", append_count=1, partition_count=2), b"", 0, {}, {})
+    append = ExtendJob(replace(job, appends_digest=b"first", append_count=1, partition_count=2), b"", [], {}, {})
     cancelled = records.run_command(CancelJob(job))
     assert records.run_command(append) is None
 

@@ -14,6 +14,7 @@ from forerun.client.reuse.planner import Selection
 from forerun.client.reuse.sources import SourceJob
 from forerun.client.reuse.trees import TreeComparison
 from forerun.job.arrays import Array, RaggedArray, invert_permutation, sort_indices
+from forerun.job.compile.appends import JobTail
 from forerun.job.compile.compiler import CompiledJob
 from forerun.job.format.codec import Column, pack_column
 from forerun.job.format.graph import PUBLISH_FLAG
@@ -36,7 +37,7 @@ def attach_plans(
     if selection.preview.run_count == selection.preview.task_count:
         return compiled
     pins = {"": trees.file_pins, SOURCE_SET_NAME: selection.source_checks.pins}
-    compiled = replace_fields(compiled, pin_sets={name: PinSet(pack_pins(each)) for name, each in pins.items()})
+    pin_sets = {name: PinSet(pack_pins(each)) for name, each in pins.items()}
 
     def encode_plan(partition: int) -> tuple[bytes, bytes]:
         blob = REUSE_PLAN_FORMAT.encode(_build_plan(job, partition, sources, trees, selection))
@@ -44,7 +45,7 @@ def attach_plans(
 
     with ThreadPoolExecutor(MAX_ENCODER_COUNT) as executor:
         plans = list(executor.map(encode_plan, compiled.manifest.partitions))
-    file_digests = set(compiled.manifest.file_digests)
+    file_digests = set[bytes]()
     # The submission refers to the logs and published files, so that deleting their job at once does not take them away.
     for source, all_rows in zip(sources, selection.rows, strict=True):
         rows = all_rows[selection.is_certain & (job.flags & PUBLISH_FLAG > 0) & (all_rows >= 0)]
@@ -52,8 +53,25 @@ def attach_plans(
             file_digests.update(output.list_blob_digests() if isinstance(output, FileSet) else ())
         indices = np.unique(source.logs_digest_indices[all_rows[all_rows >= 0]])
         file_digests.update(filter(None, map(source.logs_digests.__getitem__, indices.tolist())))
-    return replace_fields(compiled, blobs=compiled.blobs | dict(plans)).replace_manifest(
-        file_digests=sorted(file_digests), reuse_digests=[digest for digest, _ in plans]
+    return _add_plans(compiled, plans, file_digests, pin_sets)
+
+
+def _add_plans(
+    compiled: CompiledJob, plans: list[tuple[bytes, bytes]], file_digests: set[bytes], pin_sets: dict[str, PinSet]
+) -> CompiledJob:
+    """A plan names tasks only by their vertices, so it stays valid when an append is linked to a longer tail."""
+    link_job = compiled.relink
+
+    def relink(tail: JobTail) -> CompiledJob:
+        assert link_job
+        return _add_plans(link_job(tail), plans, file_digests, pin_sets)
+
+    planned = replace_fields(
+        compiled, blobs=compiled.blobs | dict(plans), pin_sets=pin_sets, relink=link_job and relink
+    )
+    return planned.replace_manifest(
+        file_digests=sorted(file_digests.union(compiled.manifest.file_digests)),
+        reuse_digests=[digest for digest, _ in plans],
     )
 
 

@@ -11,12 +11,14 @@ from msgspec.structs import replace
 
 from forerun.client.loop_thread import LoopThread
 from forerun.client.retry import retry_while_stores_reply
+from forerun.concurrency import cancel_tasks
 from forerun.errors import InvalidInputError
 from forerun.job.compile.appends import JobTail
 from forerun.job.compile.compiler import CompiledJob
 from forerun.job.format.manifest import APPEND_LIST_FORMAT, MANIFEST_FORMAT
 from forerun.sink.backup_archive import identify_job
-from forerun.sink.client import SinkClient
+from forerun.sink.client import SinkClient, check_refusal_count
+from forerun.sink.job_ids import check_job_id
 from forerun.sink.manifests import build_append_list, list_manifest_digests
 from forerun.sink.objects.submission import ObjectUpload
 from forerun.sink.records import JobRecord
@@ -39,7 +41,9 @@ class Appender:
     def read_job(self) -> JobRecord:
         """Return the job's record, and bring tail up to it."""
         sink, known = self._sink, self._manifest_digests
-        job, _ = self._call_sink(sink.get_job, self.job_id)
+        check_job_id(self.job_id)
+        if (job := self._call_sink(sink.find_job, self.job_id)) is None:
+            raise InvalidInputError(f"no job has the id {self.job_id!r}")
         digests = self._call_sink(list_manifest_digests, job, sink.read_blobs)
         if digests[: len(known)] != known:  # The job was replaced, or the stores have continued from old disks.
             self.tail, known = JobTail(self.tail.read_blobs), []
@@ -70,20 +74,40 @@ class Appender:
         stack = AsyncExitStack()
         upload = stack.enter_context(self._sink.blobs.open_upload())
         try:
-            while True:
-                compiled = self.link_tasks(job, compiled)
-                if self._try_append(job, add_reuse(compiled), upload):
-                    return
-                previous, job = job, self.read_job()
-                if identify_job(job) != identify_job(previous):
-                    raise InvalidInputError(f"job {job.id!r} was deleted during the append")
-                if upload and job == previous:  # The stores may have given up the upload.
-                    self._call_sink(upload.restart_if_closed)
+            while new_job := self._append_in_run(job, add_reuse(self.link_tasks(job, compiled)), upload):
+                job = new_job
         finally:
             self._loop.run(stack.aclose())
 
-    def _try_append(self, job: JobRecord, compiled: CompiledJob, upload: ObjectUpload | None) -> bool:
-        deletion_revision, store_time = self._call_sink(self._sink.prepare_append)
+    def _append_in_run(self, job: JobRecord, compiled: CompiledJob, upload: ObjectUpload | None) -> JobRecord | None:
+        """Return None after the append, or the job if it was retried or replaced, which outdates a plan for reuse.
+
+        An append that is refused once reserves its turn. A large one would otherwise always lose to small ones.
+        """
+        ticket, tail, refusal_count = self._call_sink(self._sink.prepare_append, job), self.tail, 0
+        if self._try_append(job, compiled, ticket, upload):
+            return None
+        reservation = self._loop.run(self._sink.reserve_append(job, ticket))
+        try:
+            while True:
+                store_time = self._call_sink(self._sink.prepare_append, job, ticket)
+                previous, job = job, self.read_job()
+                if identify_job(job) != identify_job(previous):
+                    raise InvalidInputError(f"job {job.id!r} was deleted during the append")
+                if self.tail is not tail or (job.key, job.run) != (previous.key, previous.run):
+                    return job
+                if job == previous:
+                    check_refusal_count(job.id, refusal_count := refusal_count + 1)
+                    if upload:  # The stores may have given it up.
+                        self._call_sink(upload.restart_if_closed)
+                if self._try_append(job, compiled := self.link_tasks(job, compiled), store_time, upload):
+                    return None
+        finally:
+            self._loop.run(cancel_tasks([reservation]))
+
+    def _try_append(
+        self, job: JobRecord, compiled: CompiledJob, store_time: float, upload: ObjectUpload | None
+    ) -> bool:
         input_time = max(min(time.time(), store_time), self.tail.manifests[-1].input_time, job.input_time)
         compiled = compiled.replace_manifest(input_time=input_time)
         manifest, manifests = compiled.manifest, [*self.tail.manifests, compiled.manifest]
@@ -99,7 +123,7 @@ class Appender:
             group_names_digest=b"",
             shared_groups=manifest.shared_groups,
         )
-        return self._call_sink(self._sink.extend_job, job, extended, compiled, blob, deletion_revision, upload)
+        return self._call_sink(self._sink.extend_job, job, extended, compiled, blob, upload)
 
     def _call_sink(self, function: Callable[[*Arguments], Awaitable[T]], *arguments: *Arguments) -> T:
         """Each request is repeated by itself, because the job file may be a pipe that cannot be read again."""

@@ -71,7 +71,7 @@ class CheckObject(Struct, tag=True):
 
 
 class ShareObjects(Struct, tag=True):
-    """Like FindObjects, for those that a submission may name if no job has been deleted since before this request.
+    """Answered by the objects that a submission may name, each with the key of a job that must still have it then.
 
     Each is hashed first, unless it is in checked_names, or the job with job_key names it and has just had it hashed.
     """

@@ -43,6 +43,7 @@ class ObjectUpload:
     def __init__(self, pool: StorePool, reader: ObjectReader, outage_timeout_s: float) -> None:
         self.owner = create_upload_owner()
         self.cut_digests: Container[bytes] = ()  # Those of its files that a restored job needs only until it succeeds.
+        self.shared_job_keys: set[int] = set()  # Of the jobs whose objects the last stage_objects has named.
         self._pool = pool
         self._reader = reader
         self._outage_timeout_s = outage_timeout_s
@@ -84,11 +85,12 @@ class ObjectUpload:
     async def stage_objects(
         self, files: Mapping[bytes, bytes | Path], reused_digests: Collection[bytes], job_key: int = 0
     ) -> dict[bytes, str]:
-        """Return the names of the objects. Call this again for each deletion_revision, which fences the shared ones.
+        """Return the names of the objects. Call this again after a refusal, because a shared one may be gone.
 
         job_key is that of the job that an append extends.
         """
         sizes = await run_blocking(_measure_large_files, files)
+        self.shared_job_keys = set()
         names = await self._share_objects(reused_digests, False, job_key)
         names |= await self._share_objects(sizes.keys() - self._uploaded_names.keys(), True, job_key)
         await self.upload_files({digest: files[digest] for digest in sizes.keys() - names.keys()})
@@ -117,8 +119,9 @@ class ObjectUpload:
         async def share_batch(batch: list[bytes]) -> None:
             checked_names = [self._shared_names[digest] for digest in batch if digest in self._shared_names]
             request = ShareObjects(batch, can_upload, checked_names, job_key)
-            reply = await self._pool.call_any(request, dict[bytes, str])
-            names.update((parse_name(name).digest, name) for name in reply.values())
+            reply = await self._pool.call_any(request, dict[str, int])
+            names.update((parse_name(name).digest, name) for name in reply)
+            self.shared_job_keys.update(reply.values())
 
         await run_for_each(share_batch, split_batches(digests, MAX_BATCH_BLOBS), _CONCURRENT_SHARE_REQUESTS)
         self._shared_names |= names

@@ -104,7 +104,7 @@ class GarbageSelector:
         return garbage - needed_names, needed_names
 
     async def _list_submitted_names(self, owner: str, jobs: list[JobRecord]) -> set[str]:
-        """A submission that shares an object of a job that is not among jobs has an outdated deletion_revision."""
+        """A submission that shares an object of a job that is not among jobs is refused."""
         names, prefix = set[str](), f"{owner}/"
         for job in jobs:
             names.update(name for name in await read_submitted_names(job, self._read_blobs) if name.startswith(prefix))

@@ -218,7 +218,7 @@ class ObjectService:
                 return True
         return False
 
-    async def _share_objects(self, request: protocol.ShareObjects) -> dict[bytes, str]:
+    async def _share_objects(self, request: protocol.ShareObjects) -> dict[str, int]:
         await self._index.update_index()
         found = await self._index.find_objects(request.digests)
         records = self._records.get_records()
@@ -240,10 +240,12 @@ class ObjectService:
             return is_intact
 
         async def share_object(digest: bytes) -> None:
-            candidates = dict.fromkeys(each.name for each in found[digest] if each.job_key in job_keys)
-            for name in sorted(candidates, key=lambda each: each not in own_names and each not in checked_names):
+            candidates = {each.name: each.job_key for each in reversed(found[digest]) if each.job_key in job_keys}
+            for name in sorted(
+                candidates, key=lambda each: (each not in own_names and each not in checked_names, -candidates[each])
+            ):
                 if not _is_temporary(name) and await is_usable(name):
-                    names[digest] = name
+                    names[name] = candidates[name]
                     return
 
         await run_for_each(share_object, found, _CONCURRENT_CHECKS)
