@@ -417,8 +417,7 @@ class FenceModel:
         return await self._claim_partitions(await self._repeat_write(restore_once))
 
     async def _claim_partitions(self, job):
-        for partition in range(PARTITION_COUNT):
-            self._execute_command(commands.ClaimPartition(job, partition, OWNERSHIP))
+        self._execute_command(commands.ClaimPartitions(job, dict.fromkeys(range(PARTITION_COUNT), 1), "scheduler", 1))
         return job
 
     async def cancel_job(self, job):
