@@ -1,4 +1,4 @@
-"""What a scheduler tells its peers when it stops. The test connects as the second scheduler."""
+"""A scheduler restarts after a cold start of the stores. The test connects to it as the second scheduler."""
 
 import asyncio
 import signal
@@ -42,11 +42,15 @@ def terminate_scheduler(cluster):
     cluster.wait_for_exits("scheduler-0")
 
 
-def test_scheduler_hands_its_partitions_over_at_its_exit_but_not_after_a_cold_start_of_the_stores(open_cluster):
+def test_scheduler_gives_up_its_partitions_and_workers_at_its_exit_but_not_after_a_cold_start(open_cluster):
     with open_cluster(worker_count=2) as cluster:
         cluster.kill_nodes("scheduler-1")
         SubmittedJob(cluster, [create_command("task", BARRIER, "touch output")]).wait_for_blocked_executions(2)
+        pattern = f"no connection to scheduler .*:{cluster.ports['scheduler-0']}"
+        disconnection_count = cluster.count_messages("worker-0", pattern)
 
         assert Leaving not in asyncio.run(collect_peer_messages(cluster, restart_stores))
         wait_until(lambda: cluster.count_messages("scheduler-0", "owns partition 0 .* in epoch [^1]"))
+        assert cluster.count_messages("worker-0", pattern) == disconnection_count
         assert Leaving in asyncio.run(collect_peer_messages(cluster, terminate_scheduler))
+        wait_until(lambda: cluster.count_messages("worker-0", pattern) > disconnection_count)

@@ -1,10 +1,13 @@
 """No event does work in proportion to a partition, so an owner that adopts one keeps sending heartbeats."""
 
 from itertools import pairwise
+from unittest.mock import patch
 
 import pytest
 
 from forerun.lineage.tasks import VERIFIED, WAITING
+from forerun.partition.commit.row_queue import RowQueue
+from forerun.scheduler.routing import PartitionRouter
 from tests.simulation import internals
 from tests.simulation.jobs import BLOB_BYTES, make_synthetic
 from tests.simulation.scenarios import (
@@ -90,3 +93,26 @@ def test_worker_can_leave_and_return_between_two_slices(delay_s, keeps_process):
 
     finish_job(cluster, job)
     assert not keeps_process or set(count_attempts(job).values()) == {1}
+
+
+def test_unlogged_attempts_are_not_listed_again_for_each_inventory(monkeypatch):
+    """Each worker has results whose rows are logged, because its owner died before it could discard them."""
+    cluster, calls = start_cluster(make_workers(12)), []
+    lines = []
+    for group in map("s{}".format, range(GROUP_COUNT)):
+        lines += [
+            make_synthetic(f"{group}/a", output_bytes=BLOB_BYTES, group=group),
+            make_synthetic(f"{group}/b", [f"{group}/a"], sleep_ms=1000, output_bytes=BLOB_BYTES, group=group),
+            make_synthetic(f"{group}/c", [f"{group}/b"], sleep_ms=20_000, group=group),
+        ]
+    with patch.object(PartitionRouter, "discard_results"):
+        job = cluster.submit_job(lines)
+        cluster.run_for(0.9)
+    cluster.kill_node("scheduler-0")
+    cluster.run_for(5)
+    list_attempts = RowQueue.list_unlogged_attempts
+    monkeypatch.setattr(RowQueue, "list_unlogged_attempts", lambda rows: calls.append(rows) or list_attempts(rows))
+    cluster.start_node("scheduler-0")
+
+    finish_job(cluster, job)
+    assert len(calls) == 1

@@ -318,8 +318,12 @@ class Ping(Message):
     sent_at: float
 
 
+class RestartSession(Message):
+    """Has a frame of its own. The worker acts as if the connection had closed and opened again."""
+
+
 class Hello(Message):
-    """A worker's first message."""
+    """A worker's first message, and its answer to RestartSession."""
 
     name: str
     host: str

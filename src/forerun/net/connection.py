@@ -100,9 +100,8 @@ class Connection:
         max_frame_bytes is as in FrameParser.
         """
         self._decode: Callable[[memoryview], Any] = decoder.decode
-        self._on_message: Callable[[Any], object] = on_message
         self._parser = FrameParser(max_frame_bytes)
-        self._on_close = on_close
+        self.set_handlers(on_message, on_close)
         self._readers = readers or self._loop
         if self.is_closed:
             self._loop.call_soon(self._report_close)
@@ -110,6 +109,11 @@ class Connection:
             self._readers.add_reader(self._socket.fileno(), self._receive_segments)
             if self._incoming.pending:  # Frames that arrived together with the end of the handshake.
                 self._loop.call_soon(self._receive_early_frames)
+
+    def set_handlers(self, on_message: Callable[[Any], object], on_close: Callable[[], object] | None) -> None:
+        """Replace those that start() has set."""
+        self._on_message = on_message
+        self._on_close = on_close
 
     def send(self, message: object) -> int:
         """Write message now and return its frame's byte count. On a closed connection the message is dropped."""

@@ -45,13 +45,25 @@ class NamedConnections(Generic[HelloT]):
             self._remove_connection(name, self.by_name[name])
 
     def accept_connection(self, connection: Connection) -> None:
+        on_frame, on_close = self._create_handlers(connection, is_resumed=False)
+        connection.start(self._decoder, on_frame, on_close, max_frame_bytes=None, readers=self._readers)
+
+    def resume_connection(self, connection: Connection) -> None:
+        """Take over a started connection. The frames before its next hello were meant for its previous handlers."""
+        connection.set_handlers(*self._create_handlers(connection, is_resumed=True))
+
+    def _create_handlers(
+        self, connection: Connection, is_resumed: bool
+    ) -> tuple[Callable[[list[Any]], None], Callable[[], None]]:
         name: str | None = None
 
         def receive_frame(messages: list[Any]) -> None:
             nonlocal name
             if name is None:
                 if not (messages and isinstance(hello := messages.pop(0), self._hello_type)):
-                    return connection.close(f"the first message is not a {self._hello_type.__name__}")
+                    if not is_resumed:
+                        connection.close(f"the first message is not a {self._hello_type.__name__}")
+                    return None
                 if self._allowed_names is not None and hello.name not in self._allowed_names:
                     return connection.close(f"unexpected peer name {hello.name!r}")
                 name = hello.name
@@ -68,13 +80,7 @@ class NamedConnections(Generic[HelloT]):
                 self.by_name[name] = connection
             self._on_frame(name, messages)
 
-        connection.start(
-            self._decoder,
-            receive_frame,
-            lambda: self._remove_connection(name, connection),
-            max_frame_bytes=None,
-            readers=self._readers,
-        )
+        return receive_frame, lambda: self._remove_connection(name, connection)
 
     def _remove_connection(self, name: str | None, connection: Connection) -> None:
         if name is not None and self.by_name.get(name) is connection:

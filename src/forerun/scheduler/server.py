@@ -30,9 +30,7 @@ from forerun.net.access import READERS, SUBMITTERS
 from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_scheduler_connections
 from forerun.net.expiry import get_expiry_time
-from forerun.net.listener import Listener
 from forerun.net.membership import Member, Membership
-from forerun.net.reader_set import ReaderSet
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.partition.failures.sink_checks import CHECK_BATCH_ID
@@ -42,6 +40,7 @@ from forerun.placement.tables import Partition
 from forerun.scheduler.connections import NamedConnections
 from forerun.scheduler.core import TICK_INTERVAL_S, Scheduler
 from forerun.scheduler.ended_jobs import EndedJobHandover
+from forerun.scheduler.endpoint import SchedulerEndpoint
 from forerun.scheduler.generations import GenerationConflicts
 from forerun.scheduler.introspection import build_status, describe_waiting_work, encode_committed_tasks, explain_tasks
 from forerun.scheduler.loading import PartitionReader
@@ -75,7 +74,14 @@ class _GenerationEndedError(Exception):
 class SchedulerServer:
     """Implements SchedulerEffects for one incarnation of a scheduler."""
 
-    def __init__(self, config: ClusterConfig, node: NodeConfig, sink: SinkClient, tasks: asyncio.TaskGroup) -> None:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node: NodeConfig,
+        endpoint: SchedulerEndpoint,
+        sink: SinkClient,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
         self._config = config
         self._node = node
         self._sink = sink
@@ -84,14 +90,14 @@ class SchedulerServer:
         self._incarnation = secrets.randbits(62) + 1
         names = [each.name for each in config.get_membership().schedulers]
         self._core = core = Scheduler(node.name, self._incarnation, names, self)
-        self._worker_readers = ReaderSet()
+        self._endpoint = endpoint
         self._workers = NamedConnections(
             msgpack.Decoder(list[FromWorker]),
             Hello,
             on_open=lambda hello: self._deliver_event(self._add_worker, hello),
             on_frame=self._receive_from_worker,
             on_close=lambda name: self._deliver_event(core.remove_worker, name),
-            readers=self._worker_readers,
+            readers=endpoint.worker_readers,
         )
         self._peers = NamedConnections(
             msgpack.Decoder(list[PeerMessage]),
@@ -146,7 +152,7 @@ class SchedulerServer:
             Role.SCHEDULER: self._greet_peer,
             Role.CLIENT: rpc.accept_connection,
         }
-        with closing(self._worker_readers), closing(Listener(node.listen_address, config.credentials, acceptors)):
+        with self._endpoint.attach_incarnation(acceptors, self._workers):
             self._tasks.create_task(
                 maintain_scheduler_connections(
                     self._list_dialed_peers, config.credentials, lambda _, connection: self._greet_peer(connection)
@@ -186,7 +192,7 @@ class SchedulerServer:
         self._generations.record_conflicts(name, messages)
         self._ended_jobs.record_requests(name, messages)
         self._deliver_event(self._core.receive_from_worker, name, messages)
-        self._worker_readers.pause_reading(self._core.report_interval_s)
+        self._endpoint.worker_readers.pause_reading(self._core.report_interval_s)
 
     def _deliver_event(self, handler: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
         """Call handler, and run one step after all the events of this iteration of the event loop."""
@@ -228,11 +234,12 @@ class SchedulerServer:
 
     async def _exchange_heartbeats(self) -> None:
         while True:
+            due_at = self._loop.time() + HEARTBEAT_INTERVAL_S  # Slow replies must not stretch the peers' timeouts.
             with suppress(ForerunError):  # _watch_assignments logs an outage.
                 heartbeats = await self._sink.exchange_heartbeat(self._node.name, self._core.build_heartbeat())
                 self._deliver_event(self._core.apply_heartbeats, heartbeats)
                 self._preloader.set_expected_claims(self._core.predict_claims())
-            await self._sleep_interval(HEARTBEAT_INTERVAL_S)
+            await self._sleep_interval(max(due_at - self._loop.time(), 0))
 
     async def _report_status(self) -> None:
         """Awaiting the reply takes several iterations of the event loop, each up to 0.8 s long at a night's peak."""
@@ -435,17 +442,20 @@ async def run_scheduler(config: ClusterConfig, node: NodeConfig) -> None:
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     fix_mmap_threshold()
     while True:
-        sink = SinkClient(config)
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                await SchedulerServer(config, node, sink, tasks).serve_forever()
-        except ExceptionGroup as group:
-            if isinstance(group.exceptions[0], ForerunError):
-                raise group.exceptions[0] from None
-            if errors := group.split(_GenerationEndedError)[1]:
-                logger.critical("internal error; restarting", exc_info=errors)
-            else:
+        with closing(SchedulerEndpoint(node.listen_address, config.credentials)) as endpoint:
+            while not (errors := await _run_incarnation(config, node, endpoint)):
                 logger.info("the stores have started another generation; restarting")
-            await asyncio.sleep(SINK_RETRY_INTERVAL_S)
-        finally:
-            await sink.close()
+        logger.critical("internal error; restarting", exc_info=errors)
+        await asyncio.sleep(SINK_RETRY_INTERVAL_S)
+
+
+async def _run_incarnation(config: ClusterConfig, node: NodeConfig, endpoint: SchedulerEndpoint) -> Exception | None:
+    """Returns the internal errors, or None if the generation has ended."""
+    try:
+        async with SinkClient(config) as sink, asyncio.TaskGroup() as tasks:
+            await SchedulerServer(config, node, endpoint, sink, tasks).serve_forever()
+    except ExceptionGroup as group:
+        if isinstance(group.exceptions[0], ForerunError):
+            raise group.exceptions[0] from None
+        return group.split(_GenerationEndedError)[1]
+    raise AssertionError("serve_forever has returned")

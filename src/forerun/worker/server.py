@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from functools import partial
 from random import Random
+from typing import Any
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -35,6 +36,7 @@ from forerun.messages.worker import (
     Hello,
     Idle,
     PartitionKey,
+    RestartSession,
     ToWorker,
     TransferSpeeds,
 )
@@ -61,7 +63,7 @@ TRIAL_RETRY_INTERVAL_S = 30.0
 DRAIN_POLL_INTERVAL_S = 0.05
 IDLE_POLL_INTERVAL_S = 0.5
 
-_DECODER = msgpack.Decoder(list[ToWorker])
+_DECODER = msgpack.Decoder(list[ToWorker | RestartSession])
 
 
 class _QueuedSlot(Slot):
@@ -241,7 +243,12 @@ class WorkerServer:
         self._slots.remove_scheduler(scheduler)
         self._run_step()
 
-    def _receive_frame(self, scheduler: str, messages: list[ToWorker]) -> None:
+    def _receive_frame(self, scheduler: str, messages: list[Any]) -> None:
+        if messages and type(messages[0]) is RestartSession:
+            self._slots.remove_scheduler(scheduler)
+            self._slots.add_scheduler(scheduler)
+            self._connections[scheduler].send(self._greeting)
+            return self._run_step()
         self._has_had_work = self._has_had_work or not {Dispatch, ExecutionsWaiting}.isdisjoint(map(type, messages))
         self._slots.receive_messages(scheduler, messages)
         self._run_step()

@@ -112,12 +112,12 @@ class CommitPipeline:
     def add_irrevocable(self, attempts: list[Attempt], is_atomic: bool = False) -> None:
         """Queue attempts for their commit. Their inputs must be irrevocable, and their cut on the stores."""
         self.rows.add_irrevocable(attempts, is_atomic)
-        self._uncommitted_executions = None
+        self._add_uncommitted_executions(attempts)
         self.uncommitted_count += len(attempts)
 
     def add_revocable(self, attempts: list[Attempt]) -> None:
         self.rows.add_revocable(attempts)
-        self._uncommitted_executions = None
+        self._add_uncommitted_executions(attempts)
 
     def abandon_revocable(self) -> None:
         self.has_abandoned_revocable = self._is_urgent = True
@@ -153,10 +153,13 @@ class CommitPipeline:
         """Return whether an execution of a verified attempt supplied one of its two results, and no row has it yet."""
         if self._uncommitted_executions is None:
             attempts = self.rows.list_unlogged_attempts() + self._logged_attempts
-            self._uncommitted_executions = {
-                id for each in attempts for id in (each.primary_execution, each.audit_execution)
-            }
+            self._uncommitted_executions = _collect_executions(attempts)
         return execution in self._uncommitted_executions
+
+    def _add_uncommitted_executions(self, attempts: list[Attempt]) -> None:
+        """Computing the set anew after each inventory would take the product of the workers and the attempts."""
+        if self._uncommitted_executions is not None:
+            self._uncommitted_executions |= _collect_executions([each for each in attempts if not each.is_logged])
 
     def count_unsettled(self) -> int:
         settled_count = self.committed_count + self.failed_count + self._omissions.blocked_count
@@ -299,6 +302,10 @@ class CommitPipeline:
         losses = {self._tasks.get_vertex(task): is_omissible for task, is_omissible in lost_tasks.items()}
         for failure in self._omissions.propagate_losses(losses):
             self.fail_task(failure)
+
+
+def _collect_executions(attempts: list[Attempt]) -> set[int]:
+    return {id for each in attempts for id in (each.primary_execution, each.audit_execution)}
 
 
 def _count_fitting_failures(failures: list[TaskFailure]) -> int:
