@@ -323,6 +323,7 @@ class Heartbeat(Struct, frozen=True):
 
 StoreState = Literal["unreachable", "waiting", "catching up", "no quorum", "faulty", "full", "ready"]
 LOW_SPACE_FRACTION = 0.2
+MISSING_DISKS_PREFIX = "missing-"  # Begins the name of a set-aside path for the disks that `recover` did without.
 
 
 class DiskUsage(Struct, frozen=True):

@@ -120,7 +120,7 @@ class _Store:
         self._reservations = AppendReservations()
         self._heartbeats = HeartbeatTable()
         self.histories = HistoryService(config, ordering.records, self._store_index)
-        self._recovery = RecoveryService(node.data_dir, ordering, self._blobs)
+        self._recovery = RecoveryService(node.data_dir, ordering, self._blobs, bool(bucket))
         self._is_serving = False
         ordering.register_handlers(self.server)
         self._recovery.register_handlers(self.server)

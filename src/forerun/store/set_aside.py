@@ -1,7 +1,8 @@
 """The copies that a store has set aside because its history no longer contains them. Every function blocks.
 
 Each is a directory DATA_DIR/set-aside/NAME with the layout of a data directory, made of hard links. For a copy on
-the former machine of a moved store, that directory has only a file with the copy's location.
+the former machine of a moved store, that directory has only a file with the copy's location. So has the one for
+the disks that `recover` has continued without, which may hold another history.
 """
 
 import logging
@@ -47,8 +48,8 @@ def set_copy_aside(data_dir: Path, position: Position, add_records: Callable[[Pa
     return destination
 
 
-def write_copy_location(data_dir: Path, location: str) -> None:
-    directory = data_dir / _DIRECTORY_NAME / f"moved-{sha256(location.encode()).hexdigest()[:12]}"
+def write_copy_location(data_dir: Path, location: str, prefix: str = "moved-") -> None:
+    directory = data_dir / _DIRECTORY_NAME / f"{prefix}{sha256(location.encode()).hexdigest()[:12]}"
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with open_atomically(directory / _LOCATION_FILE_NAME) as file:
         file.write(location.encode())

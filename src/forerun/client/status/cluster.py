@@ -3,6 +3,7 @@
 import shlex
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
 from typing import Literal
 
 from msgspec import Struct
@@ -13,7 +14,7 @@ from forerun.client.status.report import Report
 from forerun.config import ClusterConfig
 from forerun.messages.status import SchedulerStatus, WorkerState, WorkerStatus, describe_confinement_errors
 from forerun.monitoring.incidents import Incident, assess_health, update_incidents
-from forerun.sink.records import Action, StoreStatus
+from forerun.sink.records import MISSING_DISKS_PREFIX, Action, StoreStatus
 from forerun.text import format_bytes, format_quantity
 
 JOB_NOTICE_DURATION_S = 12 * 3600.0  # After the job's last commit.
@@ -151,7 +152,11 @@ def _list_space_notices(stores: Sequence[StoreStatus]) -> Iterator[Notice]:
 def _list_set_aside_notices(stores: Sequence[StoreStatus]) -> Iterator[Notice]:
     for store in stores:
         for path in store.set_aside_paths:
-            if location := store.set_aside_locations.get(path):
+            location = store.set_aside_locations.get(path)
+            if location and Path(path).name.startswith(MISSING_DISKS_PREFIX):
+                text = f"the bucket keeps all objects from before `recover`, because the missing disks of {location} "
+                text += f"may need them; once those are salvaged or lost, on the machine of {store.name}: rm -r"
+            elif location:
                 text = f"a store that has moved has set aside writes that this history lacks in {location}; "
                 text += f"run forerun salvage there, and then, on the machine of {store.name}: rm -r"
             else:

@@ -34,7 +34,8 @@ async def plan_override(
     except InvalidInputError as error:
         raise InvalidInputError("\n".join([str(error), *lines])) from None
     lines += _describe_effects(summaries, excluded, head, pool.majority)
-    return OverrideStart(list(excluded), head if needs_consent else None), lines
+    missing_stores = _list_missing_stores(summaries, excluded) if head else []
+    return OverrideStart(list(excluded), head if needs_consent else None, missing_stores), lines
 
 
 async def send_override(pool: StorePool, request: OverrideStart) -> None:
@@ -76,6 +77,11 @@ def _choose_head(reports: startup.Reports, source: str | None) -> tuple[Head | N
     return branches[source], True
 
 
+def _list_missing_stores(summaries: _Summaries, excluded: Collection[str]) -> list[str]:
+    reports = {name: summary.report for name, summary in summaries.items()}
+    return sorted([*excluded, *(name for name, report in reports.items() if not report.head or report.is_damaged)])
+
+
 def _describe_copy(summary: CopySummary) -> str:
     return f"damaged; the readable part has {summary.content}" if summary.report.is_damaged else summary.content
 
@@ -90,8 +96,8 @@ def _describe_effects(
     yield f"The history of {next(name for name in heads if heads[name] == head)} continues."
     for name in (name for name in heads if not head.contains_changes(heads[name])):
         yield f"{name} will set its copy aside. Writes that only it holds are absent until you use `forerun salvage`."
-    unknown = [*excluded, *(name for name, each in summaries.items() if name not in heads or each.report.is_damaged)]
+    unknown = _list_missing_stores(summaries, excluded)
     if len(unknown) >= majority:
-        yield f"Acknowledged jobs and results that only {', '.join(sorted(unknown))} held may be lost."
+        yield f"Acknowledged jobs and results that only {', '.join(unknown)} held may be lost."
     elif unknown:
-        yield f"If a remaining disk is old, writes that only it and {', '.join(sorted(unknown))} held may be lost."
+        yield f"If a remaining disk is old, writes that only it and {', '.join(unknown)} held may be lost."

@@ -22,6 +22,7 @@ class OverrideStart(Struct, tag=True):
 
     excluded_stores: list[str]
     chosen_head: Head | None = None
+    missing_stores: list[str] = []  # Those whose disks are absent, empty or damaged.
     request_id: str = field(default_factory=lambda: os.urandom(16).hex())
 
 

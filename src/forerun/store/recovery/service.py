@@ -10,6 +10,7 @@ from forerun.errors import ClusterUnavailableError
 from forerun.net.access import ADMINS, User
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
+from forerun.sink.records import MISSING_DISKS_PREFIX
 from forerun.store import tables
 from forerun.store.actions import create_action
 from forerun.store.blob_service import BlobService
@@ -24,12 +25,13 @@ _LISTING_INTERVAL_S = 2.0
 
 
 class RecoveryService:
-    def __init__(self, data_dir: Path, ordering: OrderingService, blobs: BlobService) -> None:
+    def __init__(self, data_dir: Path, ordering: OrderingService, blobs: BlobService, has_bucket: bool) -> None:
         self.set_aside_paths: list[str] = []
         self.set_aside_locations: dict[str, str] = {}
         self._data_dir = data_dir
         self._ordering = ordering
         self._blobs = blobs
+        self._has_bucket = has_bucket
         self._unrecorded: list[RecordRecovery] = []
 
     def register_handlers(self, server: RpcServer) -> None:
@@ -71,7 +73,11 @@ class RecoveryService:
         report, snapshot = await self._ordering.inspect_copy()
         return CopySummary(report, await asyncio.to_thread(_describe_content, snapshot) if snapshot else "no records")
 
-    def _override_start(self, request: OverrideStart, user: User) -> None:
+    async def _override_start(self, request: OverrideStart, user: User) -> None:
+        if self._has_bucket and request.missing_stores and not self._ordering.has_majority:
+            names = ", ".join(request.missing_stores)
+            with suppress(OSError):  # One store's note suffices, and a store that cannot write does not serve.
+                await asyncio.to_thread(write_copy_location, self._data_dir, names, MISSING_DISKS_PREFIX)
         self._unrecorded.append(RecordRecovery(request.request_id, create_action("recover", user)))
         if not (self._ordering.has_majority and self._blobs.has_caught_up):
             self._ordering.exchange.excluded_stores.update(request.excluded_stores)
