@@ -28,7 +28,7 @@ Thirty nights are 120 TB, so a backup cannot hash everything. It hashes each blo
 The others are read in turn. A time for each blob would be a record of 3.6 million entries, and whole jobs as units would make an hourly backup read 4 TB. So each job has a time and a
 position in its sorted digests. The budget is what the backup adds, and at least 8 GiB. A series that adds a night each night thus reads all of thirty nights within about thirty.
 
-Only `BlobChecker` knows that a blob is one object. Packs of small blobs would change its unit and its search for missing ones, and not the record or `back_up_sink`.
+[Packs](backup-packs.md) later became the unit of this check, which then also replaced the search for missing blobs, and the hashing of a whole directory.
 
 ## The cluster's own objects
 

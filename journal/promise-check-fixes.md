@@ -35,8 +35,8 @@ Each of the last four checks also read the existing tests that its fixes had cha
 
 None of these has been reproduced, unless it says so. The possible losses come first.
 
-- After `recover`, a routine `delete` may remove objects that a job on the missing disks shares. `restore` once called an idle open job "continued differently", and advised deleting it.
-- Objects that the `restore` of 0.5.0 put on the stores may still be lost when their disks are replaced. After `recover`, `backup` may record a job with fewer results than before.
+- Four were reproduced and fixed later: [`delete` after `recover`](bugs/delete-after-recover-removes-shared-objects.md), [an idle job that had "continued differently"](bugs/restore-refuses-idle-job.md),
+  [objects that 0.5.0 had restored](bugs/restored-object-is-lost-with-replaced-stores.md), and [a backup with fewer results](bugs/backup-records-fewer-results.md).
 - `SyncCheckpoints` has no epoch, so a replaced owner could drop its successor's checkpoints.
 - Reuse may take two trees for equal while one host still has an earlier large file of the same size.
 - An offline change from a backup, with no scheduler running, probes only the backup's addresses, and its `store.json` may lack the bucket. `renew` completes a pending move without asking whether a majority serves.

@@ -123,9 +123,9 @@ def test_blob_is_named_only_after_its_own_fsync(client, shared_cluster, tmp_path
     monkeypatch.setattr(os, "fsync", fail_fsync)
     with pytest.raises(OSError, match="page cache"):
         create_backup(backup, shared_cluster.directory)
-    assert list(backup.glob("blobs/*/[!.]*")) == []
+    assert list(backup.glob("*/*/[!.]*")) == []
 
     monkeypatch.setattr(os, "fsync", fsync)
     create_backup(backup, shared_cluster.directory)
-    blobs = list(backup.glob("blobs/*/*"))
+    blobs = list(backup.glob("*/*/*"))
     assert blobs and all(path.stat().st_ino in flushed_inodes for path in [*blobs, *(each.parent for each in blobs)])

@@ -51,8 +51,9 @@ def test_backup_is_complete_and_restores_with_and_without_a_bucket(
         assert client.backup(url).copied_blob_count == 0
         client.backup(tmp_path / "local")
     digests = {digest for _, _, each in asyncio.run(load_saved_jobs(tmp_path / "local")) for digest in each}
-    paths = ["indexes/1", "indexes/2", *map(get_blob_path, digests)]
-    assert {f"back up/{path}" for path in paths} <= set(s3_server.list_keys(s3_bucket))
+    large_paths = [path for path in map(get_blob_path, digests) if (tmp_path / "local" / path).exists()]
+    paths = ["indexes/1", "indexes/2", *large_paths]
+    assert len(large_paths) == 5 and {f"back up/{path}" for path in paths} <= set(s3_server.list_keys(s3_bucket))
     source.stop()
     s3_server.client.delete_bucket(Bucket=view.name)
 

@@ -70,7 +70,7 @@ def test_damage_at_rest_is_repaired_or_reported(start_cluster, s3_server, s3_buc
         for key in backup_keys.values():
             flip_stored_bit(s3_server, s3_bucket, key)
         monkeypatch.setattr("forerun.sink.backup_checks.MIN_REREAD_BYTES", SIZE)
-        monkeypatch.setattr("forerun.sink.backup_checks.CONCURRENT_REQUESTS", 1)
+        monkeypatch.setattr("forerun.sink.backup_checks.CONCURRENT_READS", 1)
         summaries = [client.backup(f"{url}/backup")]
         assert (summaries[0].copied_blob_count, summaries[0].oldest_check_time) == (1, 0)
         while summaries[-1].oldest_check_time == 0:
@@ -103,14 +103,17 @@ def test_backup_replaces_objects_that_the_server_cannot_serve(
 
     with Client(start_cluster(workers=2, schedulers=1).directory) as client:
         run_job(client, tmp_path, "job", "a")
-        client.backup(url := f"s3://{s3_bucket}")
-        keys = ["checks", get_blob_path(client._get_job("job").manifest_digest)]
+        packed_count = client.backup(url := f"s3://{s3_bucket}").copied_blob_count - 1
+        keys = ["checks", *s3_server.list_keys(s3_bucket, "packs/")]
         faults, original_match_faults = (
             {key: s3_proxy.add_fault("throttle", "GET", key) for key in keys},
             s3_proxy.match_faults,
         )
         monkeypatch.setattr(s3_proxy, "match_faults", match_faults)
-        for module in "s3.prefix", "sink.backup_checks":
+        for module in "s3.prefix", "sink.backup_prefix":
             monkeypatch.setattr(f"forerun.{module}.UNREADABLE_TIMEOUT_S", 0.01)
-        assert client.backup(url).copied_blob_count == 1
-        assert all(fault.removed.is_set() for fault in faults.values())
+        assert client.backup(url).copied_blob_count == packed_count
+        assert faults["checks"].removed.is_set() and client.backup(url).copied_blob_count == 0
+        client.delete("job")
+        client.restore(url, job_ids="job")
+        assert [each.read_bytes() for each in client.iterate_results("job")] == [create_content("a")]

@@ -24,7 +24,7 @@ from forerun.sink.blob_protocol import (
 from forerun.sink.restore import restore_sink
 from forerun.store.maintenance.retries import REPAIR_INTERVAL_S
 from forerun.store.recovery.salvage import SalvagedSink
-from tests.harness.backups import has_intact_blobs, load_saved_jobs
+from tests.harness.backups import has_intact_blobs, load_saved_jobs, unpack_blobs
 from tests.harness.blob_files import corrupt_blobs, find_blob_path, make_reads_fail
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import LogWriter, run_stores, serve_worker_blobs
@@ -137,7 +137,7 @@ async def test_backup_waits_for_no_other_file_system(tmp_path, monkeypatch):
 
 
 @run_async
-async def test_restore_sends_each_blob_once(tmp_path, monkeypatch):
+async def test_restore_sends_each_large_blob_once(tmp_path, monkeypatch):
     sent_digests, upload_blobs = [], BlobClient.upload_blobs
 
     async def record_upload(client, address, bucket, blobs):
@@ -146,7 +146,7 @@ async def test_restore_sends_each_blob_once(tmp_path, monkeypatch):
 
     async with run_stores(tmp_path) as cluster:
         writer = await cluster.claim_partition(await cluster.submit_job("job"))
-        for output_bytes in (16, 3 << 20, 16):
+        for output_bytes in (2 << 20, 3 << 20, 2 << 20):
             await writer.append_batch(output_bytes=output_bytes)
         await cluster.client.cancel_job("job")
         await back_up_sink(cluster.client, tmp_path / "backup")
@@ -312,9 +312,12 @@ async def test_restore_writes_nothing_to_an_intact_job(tmp_path):
 @run_async
 async def test_backup_keeps_the_finished_downloads_of_a_killed_one(tmp_path):
     async with run_stores(tmp_path) as cluster:
-        job, directory = await cluster.submit_job("job"), BackupDirectory(tmp_path / "backup")
-        await back_up_sink(cluster.client, directory.root)
-        directory.get_path(job.manifest_digest).rename(directory.get_staging_path(job.manifest_digest))
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        await writer.append_batch(output_bytes=2 << 20)
+        await back_up_sink(cluster.client, (directory := BackupDirectory(tmp_path / "backup")).root)
+        (digest,) = await writer.read_digests()
+        directory.get_path(digest).rename(directory.get_staging_path(digest))
+        (directory.root / "indexes/1").unlink()
         assert (await back_up_sink(cluster.client, directory.root)).copied_blob_count == 0
 
 
@@ -382,7 +385,7 @@ async def test_uploads_of_an_abandoned_replacement_are_deleted_when_their_space_
     async with run_stores(tmp_path) as cluster:
         writer = await cluster.claim_partition(await cluster.submit_job("job"))
         for is_last in (False, True):
-            await writer.append_batch(settled=is_last)
+            await writer.append_batch(settled=is_last, output_bytes=2 << 20)  # Too large to be sent inline.
             await back_up_sink(cluster.client, tmp_path / "backup")
         _, last_digest = await writer.read_digests()
 
@@ -502,6 +505,7 @@ async def test_restore_uploads_a_retained_output_again_after_the_replacement_of_
 async def test_restore_names_a_read_error_of_the_backup_during_its_uploads(tmp_path):
     async with run_stores(tmp_path) as cluster:
         await back_up_and_delete_job(cluster, tmp_path / "backup", b"retained")
+        await unpack_blobs(tmp_path / "backup")  # Packed blobs are read before the upload.
         stage_submission = cluster.client.blobs.stage_submission
 
         async def fail_reads_and_stage(job_id, bucket_key, blobs, *arguments):

@@ -1,5 +1,6 @@
 """A store whose S3 key the server refuses, and restores after the loss of disks."""
 
+import asyncio
 import shutil
 from hashlib import sha256
 
@@ -7,6 +8,7 @@ from forerun import Client
 from forerun.sink.backup_archive import get_blob_path
 from tests.faults.jobs import SubmittedJob, create_command
 from tests.faults.test_bucket import wait_for_sweeps
+from tests.harness.backups import unpack_blobs
 from tests.harness.objects import BucketView, create_content, create_producer
 from tests.harness.support import TIMEOUT_S, wait_until, write_job_file
 
@@ -75,6 +77,7 @@ def test_restore_supplies_a_lost_list_of_objects(open_cluster, s3_server, s3_buc
         for is_in_backup in True, False:  # Earlier releases did not copy it.
             list_digest = client._get_job(job.id).objects.list_digest
             if not is_in_backup:
+                asyncio.run(unpack_blobs(tmp_path / "backup"))
                 (tmp_path / "backup" / get_blob_path(list_digest)).unlink()
             with cluster.keep_killed(*cluster.stores):
                 for name in cluster.stores:

@@ -1,5 +1,6 @@
 """Lost, old, corrupt and full disks. run_cluster checks each history against P1 to P5."""
 
+import asyncio
 import shutil
 import subprocess
 
@@ -10,6 +11,7 @@ from forerun.partition.failures.retries import ATTEMPT_LIMITS
 from tests.faults.cluster import SLOT_COUNT
 from tests.faults.load import create_task, generate_tasks
 from tests.faults.recorder import retry_operation
+from tests.harness.backups import list_saved_digests
 from tests.harness.blob_files import corrupt_blobs, list_blobs
 from tests.harness.support import run_forerun, wait_until
 
@@ -51,7 +53,7 @@ def test_store_returns_with_a_damaged_disk(run_cluster, tmp_path, disk):
 def list_referenced_blobs(cluster, backup_directory):
     """A store also holds the blobs of refused commits, which nothing refers to and no store repairs."""
     run_forerun("backup", backup_directory, "--cluster", cluster.config_directory)
-    return {bytes.fromhex(path.name) for path in backup_directory.glob("blobs/*/*")}
+    return asyncio.run(list_saved_digests(backup_directory))
 
 
 @pytest.mark.usefixtures("require_mount_namespaces")

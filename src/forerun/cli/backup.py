@@ -1,5 +1,6 @@
 """forerun backup and restore."""
 
+import sys
 import time
 from typing import Annotated
 
@@ -8,6 +9,8 @@ import typer
 from forerun.cli.options import ClusterOption
 from forerun.client.api import Client
 from forerun.s3.locations import parse_path_or_location
+from forerun.sink.backup import BackupProgress
+from forerun.text import format_bytes
 
 DirectoryArgument = Annotated[str, typer.Argument(metavar="DIR", help="The backup directory. May be s3://.")]
 
@@ -19,7 +22,7 @@ def create_backup(directory: DirectoryArgument, cluster: ClusterOption) -> None:
     """
     parse_path_or_location("directory", directory)
     with Client(cluster) as client:
-        summary = client.backup(directory)
+        summary = client.backup(directory, on_progress=_print_progress)
     print(
         f"wrote backup {summary.number} with {summary.job_count:,} jobs; "
         f"copied {summary.copied_blob_count:,} blobs, {summary.copied_bytes:,} bytes"
@@ -28,6 +31,14 @@ def create_backup(directory: DirectoryArgument, cluster: ClusterOption) -> None:
         print("some blobs have never been read back; each backup reads the least recently checked ones")
     elif summary.oldest_check_time:
         print(f"every blob has been read back within {(time.time() - summary.oldest_check_time) / 86400:.1f} days")
+
+
+def _print_progress(progress: BackupProgress) -> None:
+    print(
+        f"saved {progress.saved_job_count:,} of {progress.job_count:,} jobs; copied {progress.copied_blob_count:,} "
+        f"blobs, {format_bytes(progress.copied_bytes)}; reread {format_bytes(progress.reread_bytes)}",
+        file=sys.stderr,
+    )
 
 
 def restore_backup(

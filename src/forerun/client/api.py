@@ -43,7 +43,7 @@ from forerun.messages.early_start import StartSources
 from forerun.outputs import FileSet, OutputFile, create_directory_entry
 from forerun.paths import parse_local_path
 from forerun.s3.locations import parse_path_or_location
-from forerun.sink.backup import BackupSummary, back_up_sink
+from forerun.sink.backup import BackupProgress, BackupSummary, back_up_sink
 from forerun.sink.backup_archive import BackupArchive
 from forerun.sink.job_ids import check_job_id
 from forerun.sink.records import JobRecord, JobState
@@ -552,9 +552,14 @@ class Client:
             on_deleted(job)
         return jobs
 
-    def backup(self, directory: StrPath) -> BackupSummary:
-        """Add a backup of every job to a directory or an s3:// prefix. Copies only the blobs that it lacks."""
-        return self._loop.run(back_up_sink(self._sink, self._open_archive(directory)))
+    def backup(
+        self, directory: StrPath, *, on_progress: Callable[[BackupProgress], object] | None = None
+    ) -> BackupSummary:
+        """Add a backup of every job to a directory or an s3:// prefix. Copies only the blobs that it lacks.
+
+        on_progress is called every 10 s, and must not block or use this client.
+        """
+        return self._loop.run(back_up_sink(self._sink, self._open_archive(directory), on_progress))
 
     def restore(self, directory: StrPath, *, number: int | None = None, job_ids: Sequence[str] = ()) -> RestoreSummary:
         """Load backup number, by default the last, or only job_ids, each from the last backup that has it."""

@@ -1,129 +1,118 @@
-"""Decides which blobs a backup in a bucket hashes. Rereading all of them would take longer than a night."""
+"""Decides which blobs of earlier backups a backup hashes. Rereading all of them would take longer than a night."""
 
-import io
 import time
-from collections.abc import Collection, Set
-from contextlib import suppress
+from collections.abc import Set
 
 from msgspec import Struct
 
-from forerun.concurrency import run_for_each, run_until_all
-from forerun.errors import InvalidInputError
+from forerun.concurrency import run_until_all
 from forerun.formats import StoredFormat
-from forerun.s3.errors import TransientS3Error
-from forerun.s3.prefix import CONCURRENT_REQUESTS, UNREADABLE_TIMEOUT_S, S3Prefix
 from forerun.sink.backup_archive import (
     BackupArchive,
     DamagedBackupError,
     Index,
     JobIdentity,
-    RereadResult,
-    get_blob_path,
+    add_checksum,
     identify_job,
+    remove_checksum,
 )
+from forerun.sink.backup_job import JobArchive, read_saved_job
 
 MIN_REREAD_BYTES = 8 << 30  # For each backup. One that adds more rereads as much as it adds.
+CONCURRENT_READS = 16
 _RECORD_PATH = "checks"
 
 
 class _JobCheck(Struct, array_like=True):
-    """A pass hashes a job's blobs in the order of their digests, and can span several backups."""
+    """A pass hashes a job's packs and loose blobs in the order of their digests, and can span several backups."""
 
     checked_at: float = 0.0  # The start of the last complete pass.
     pass_started_at: float = 0.0
     last_digest: bytes = b""  # Of the current pass, if there is one.
+    damaged_digests: set[bytes] = set()  # Until a backup has saved the job again.
 
 
-class _CheckRecord(Struct):
-    jobs: list[tuple[JobIdentity, _JobCheck]] = []
-    damaged_digests: set[bytes] = set()  # Later backups hash them until they are intact.
-
-
-_RECORD_FORMAT = StoredFormat("backup-checks", 1, _CheckRecord)
+_RECORD_FORMAT = StoredFormat("backup-checks", 1, list[tuple[JobIdentity, _JobCheck]])
 
 
 class BlobChecker:
-    def __init__(self, prefix: S3Prefix, archive: BackupArchive) -> None:
-        self._prefix = prefix
+    def __init__(self, archive: BackupArchive) -> None:
         self._archive = archive
         self._started_at = time.time()
-        self._record = _CheckRecord()
-        self._remaining_bytes = 0
-        # As this backup has found them.
-        self._intact_digests: set[bytes] = set()
-        self._damaged_digests: set[bytes] = set()
+        self._checks: dict[JobIdentity, _JobCheck] = {}
+        self._max_hashed_bytes = 0
 
     async def load_record(self) -> None:
         """Without a readable record, every blob counts as never hashed."""
-        if info := await self._prefix.find_file(_RECORD_PATH):
-            with suppress(InvalidInputError, TransientS3Error):
-                digest = await self._prefix.read_file(info, buffer := io.BytesIO(), UNREADABLE_TIMEOUT_S)
-                self._record = _RECORD_FORMAT.decode(buffer.getvalue()) if digest.hex() == info.sha256 else self._record
+        if data := remove_checksum(await self._archive.read_file(_RECORD_PATH)):
+            self._checks = dict(_RECORD_FORMAT.decode(data))
 
-    def mark_intact(self, digest: bytes) -> None:
-        self._intact_digests.add(digest)
-        self._damaged_digests.discard(digest)
+    async def save_record(self) -> None:
+        await self._archive.write_file(_RECORD_PATH, add_checksum(_RECORD_FORMAT.encode(list(self._checks.items()))))
 
-    async def select_damaged(self, digests: Collection[bytes]) -> set[bytes]:
-        await run_for_each(self._hash_blob, set(digests) - self._intact_digests, CONCURRENT_REQUESTS)
-        return set(digests) - self._intact_digests
+    def get_damaged_digests(self, identity: JobIdentity) -> set[bytes]:
+        """The caller clears the set once it has repaired them."""
+        return self._checks.get(identity, _JobCheck()).damaged_digests
 
-    async def select_missing(self, digests: Collection[bytes]) -> set[bytes]:
-        """Hashes only the blobs that are known to have been damaged, or lack their metadata."""
-        unknown = set(digests) - self._intact_digests
-        suspects = (unknown & self._record.damaged_digests) | (unknown & self._damaged_digests)
-        missing = set[bytes]()
+    def get_oldest_check_time(self) -> float | None:
+        """See BackupSummary."""
+        oldest_time = min((each.checked_at for each in self._checks.values()), default=self._started_at)
+        return None if oldest_time == self._started_at else oldest_time
 
-        async def find_blob(digest: bytes) -> None:
-            if (info := await self._prefix.find_file(get_blob_path(digest))) is None:
-                missing.add(digest)
-            elif info.sha256 != digest.hex():
-                suspects.add(digest)
+    async def reread_blobs(self, index: Index, new_jobs: Set[JobIdentity], added_bytes: int) -> set[JobIdentity]:
+        """Continue with the jobs whose last pass is the oldest, and return those in which this has found damage.
 
-        await run_for_each(find_blob, unknown - suspects, CONCURRENT_REQUESTS)
-        return missing | await self.select_damaged(suspects)
-
-    async def reread_blobs(self, index: Index, new_jobs: Set[JobIdentity], added_bytes: int) -> RereadResult:
-        """Continue with the jobs whose last pass is the oldest, and save the progress."""
+        Every blob of new_jobs has just been hashed.
+        """
         saved_digests = {identify_job(job): digest for job, digest in index}
-        earlier = dict(self._record.jobs) | {each: _JobCheck(self._started_at) for each in new_jobs}
-        checks = {each: earlier.get(each) or _JobCheck() for each in saved_digests}
-        self._remaining_bytes, damaged_jobs = max(added_bytes, MIN_REREAD_BYTES), set()
+        earlier = self._checks | {each: _JobCheck(self._started_at) for each in new_jobs}
+        self._checks = checks = {each: earlier.get(each) or _JobCheck() for each in saved_digests}
+        self._max_hashed_bytes = self._archive.hashed_bytes + max(added_bytes, MIN_REREAD_BYTES)
+        damaged_jobs = set()
         for identity in sorted(checks.keys() - new_jobs, key=lambda each: checks[each].checked_at):
-            if self._remaining_bytes <= 0:
+            if not self._has_budget():
                 break
             try:
-                digests = (await self._archive.load_job_blobs(saved_digests[identity]))[1].list_digests()
+                damaged = await self._reread_job(checks[identity], saved_digests[identity])
             except DamagedBackupError:
+                damaged = {saved_digests[identity]}
+            if damaged:
+                checks[identity].damaged_digests |= damaged
                 damaged_jobs.add(identity)
-                continue
-            while self._remaining_bytes > 0 and checks[identity].checked_at != self._started_at:
-                await self._continue_pass(checks[identity], digests)
-            if not self._damaged_digests.isdisjoint(digests):
-                damaged_jobs.add(identity)
-        record = _CheckRecord(list(checks.items()), self._damaged_digests)
-        await self._prefix.write_bytes(_RECORD_PATH, _RECORD_FORMAT.encode(record))
-        oldest_time = min((each.checked_at for each in checks.values()), default=self._started_at)
-        return RereadResult(damaged_jobs, None if oldest_time == self._started_at else oldest_time)
+        return damaged_jobs
 
-    async def _continue_pass(self, check: _JobCheck, digests: Set[bytes]) -> None:
+    def _has_budget(self) -> bool:
+        return self._archive.hashed_bytes < self._max_hashed_bytes
+
+    async def _reread_job(self, check: _JobCheck, saved_digest: bytes) -> set[bytes]:
+        """Return the damaged blobs. The budget excludes the lists that name them, so that each backup advances."""
+        start_bytes = self._archive.hashed_bytes
+        saved = await read_saved_job(self._archive, saved_digest)
+        blobs = await JobArchive.open(self._archive, saved.job)
+        digests = (await blobs.list_job_blobs(saved.job, await blobs.load_logs(saved))).list_digests()
+        digests.update([saved.job.objects.list_digest] if saved.job.objects else ())
+        groups = blobs.packs.group_digests(digests)
+        groups |= {digest: {digest} for digest in digests.difference(*groups.values())}
+        listing_bytes = self._archive.hashed_bytes - start_bytes
+        self._max_hashed_bytes += listing_bytes
+        damaged = set[bytes]()
+        while self._has_budget() and check.checked_at != self._started_at:
+            damaged |= await self._continue_pass(check, blobs, groups)
+        self._max_hashed_bytes -= listing_bytes
+        return damaged
+
+    async def _continue_pass(self, check: _JobCheck, blobs: JobArchive, groups: dict[bytes, set[bytes]]) -> set[bytes]:
+        """groups has the job's blobs by the digest of their file."""
         if not check.last_digest:
             check.pass_started_at = self._started_at
-        pending = sorted((each for each in digests - self._intact_digests if each > check.last_digest), reverse=True)
+        pending, damaged = sorted((each for each in groups if each > check.last_digest), reverse=True), set()
 
-        async def hash_pending_blobs() -> None:
-            while pending and self._remaining_bytes > 0:
+        async def hash_pending_files() -> None:
+            while pending and self._has_budget():
                 check.last_digest = pending.pop()
-                await self._hash_blob(check.last_digest)
+                damaged.update(await blobs.select_damaged(groups[check.last_digest]))
 
-        await run_until_all(*(hash_pending_blobs() for _ in range(CONCURRENT_REQUESTS)))
+        await run_until_all(*(hash_pending_files() for _ in range(CONCURRENT_READS)))
         if not pending:
             check.checked_at, check.last_digest = check.pass_started_at, b""
-
-    async def _hash_blob(self, digest: bytes) -> None:
-        if info := await self._prefix.find_file(get_blob_path(digest)):
-            self._remaining_bytes -= info.size
-            if await self._prefix.has_content(info, digest):
-                self.mark_intact(digest)
-            else:
-                self._damaged_digests.add(digest)
+        return damaged

@@ -2,8 +2,7 @@
 
 import os
 from collections.abc import AsyncIterator, Collection, Mapping
-from contextlib import asynccontextmanager
-from hashlib import sha256
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from forerun.atomic import open_atomically, sync_paths
@@ -21,9 +20,9 @@ _BLOBS_PER_FLUSH = 1000
 
 class BackupDirectory(BackupArchive):
     def __init__(self, root: Path) -> None:
-        self.name = str(root)
+        super().__init__(str(root))
         self.root = root
-        self._checked_digests: set[bytes] = set()
+        self._counted_paths: set[Path] = set()  # Of the files that a killed backup may have left unflushed.
 
     @asynccontextmanager
     async def open_for_writing(self) -> AsyncIterator[None]:
@@ -31,15 +30,16 @@ class BackupDirectory(BackupArchive):
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
         if not (self.root / "indexes").is_dir() and set(os.listdir(self.root)) - {"lost+found"}:
             raise InvalidInputError(f"{self.root} is neither empty nor a backup directory")
-        for name in ("indexes", "blobs"):
+        for name in ("indexes", "blobs", "packs"):
             (self.root / name).mkdir(mode=0o700, exist_ok=True)
         with hold_lock_file(self.root / "lock", f"another backup is writing to {self.root}"):
             for prefix in range(256):
                 self.get_path(bytes([prefix])).parent.mkdir(exist_ok=True)
-            for path in [*self.root.glob("blobs/*/.partial-*"), *self.root.glob("indexes/.forerun-*.partial")]:
+            for path in [*self.root.glob("blobs/*/.partial-*"), *self._list_partial_files()]:
                 path.unlink()  # Left by a backup that was killed.
             staged_paths = self.root.glob(f"blobs/*/{_STAGING_PREFIX}*")  # That backup's finished downloads.
             self._install_blobs({path: bytes.fromhex(path.name.removeprefix(_STAGING_PREFIX)) for path in staged_paths})
+            self.is_writing = True
             yield
 
     async def list_numbers(self) -> list[int]:
@@ -51,21 +51,42 @@ class BackupDirectory(BackupArchive):
     def get_staging_path(self, digest: bytes) -> Path:
         return self.get_path(digest).with_name(f"{_STAGING_PREFIX}{digest.hex()}")
 
-    async def select_damaged(self, digests: Collection[bytes]) -> set[bytes]:
-        """Hashes the files."""
-        self._checked_digests.update(digests)
-        expected_digests = {f"{self.root}/{get_blob_path(digest)}": digest for digest in digests}
-        return {expected_digests[path] for path in await select_damaged_files(expected_digests)}
+    async def list_files(self, directory: str) -> list[str]:
+        paths = sorted(self.root.glob(f"{directory}/*"), key=lambda path: -path.lstat().st_mtime_ns)
+        return [path.name for path in paths]
 
-    async def select_present(self, digests: Collection[bytes]) -> set[bytes]:
-        return {digest for digest in digests if self.get_path(digest).exists()}
+    async def read_file(self, path: str) -> bytes:
+        try:
+            data = await run_blocking((self.root / path).read_bytes)
+        except OSError:
+            return b""
+        self.hashed_bytes += len(data)
+        self._counted_paths.add(self.root / path)
+        return data
+
+    async def write_file(self, path: str, data: bytes) -> None:
+        def write_data() -> None:
+            (self.root / path).parent.mkdir(mode=0o700, exist_ok=True)
+            with open_atomically(self.root / path) as file:
+                file.write(data)
+
+        await run_blocking(write_data)
+
+    async def measure_blobs(self, digests: Collection[bytes]) -> dict[bytes, int]:
+        sizes = {}
+        for digest in digests:
+            with suppress(OSError):
+                sizes[digest] = os.stat(f"{self.root}/{get_blob_path(digest)}").st_size
+        return sizes
 
     async def copy_blobs(
         self, digests: Collection[bytes], download_blobs: BlobDownloader, record: CopyRecorder
     ) -> None:
         async def install_blobs(paths: dict[Path, bytes]) -> None:
             await run_blocking(self._install_blobs, paths)
+            self.intact_digests.update(paths.values())
             for digest in paths.values():
+                self._counted_paths.add(self.get_path(digest).parent)
                 record(digest, self.get_path(digest).stat().st_size)
 
         for batch in split_batches(digests, _BLOBS_PER_FLUSH):
@@ -77,12 +98,6 @@ class BackupDirectory(BackupArchive):
                 raise
             await install_blobs(paths)
 
-    async def write_blob(self, data: bytes) -> bytes:
-        if await self.select_damaged([digest := sha256(data).digest()]):
-            self.get_staging_path(digest).write_bytes(data)
-            await run_blocking(self._install_blobs, {self.get_staging_path(digest): digest})
-        return digest
-
     async def read_blobs(self, digests: Collection[bytes]) -> list[bytes]:
         async with self.open_blobs(digests) as paths:
             return await run_blocking(lambda: [paths[digest].read_bytes() for digest in digests])
@@ -93,8 +108,20 @@ class BackupDirectory(BackupArchive):
     @asynccontextmanager
     async def open_blobs(self, digests: Collection[bytes]) -> AsyncIterator[dict[bytes, Path]]:
         if damaged := await self.select_damaged(digests):
-            raise DamagedBackupError(f"{self.get_path(min(damaged))} is missing or damaged")
+            raise self._create_damage_error(min(damaged))
         yield {digest: self.get_path(digest) for digest in digests}
+
+    async def _hash_blobs(self, digests: Collection[bytes]) -> set[bytes]:
+        sizes = await self.measure_blobs(digests)
+        self.hashed_bytes += sum(sizes.values())
+        paths = {f"{self.root}/{get_blob_path(digest)}": digest for digest in sizes}
+        intact_paths = paths.keys() - await select_damaged_files(paths)
+        self._counted_paths.update(map(Path, intact_paths) if self.is_writing else ())
+        return {paths[path] for path in intact_paths}
+
+    def _list_partial_files(self) -> list[Path]:
+        directories = ".", "indexes", "blobs/*", "packs/*"
+        return [path for each in directories for path in self.root.glob(f"{each}/.forerun-*.partial")]
 
     async def _read_index_file(self, path: str) -> bytes:
         try:
@@ -104,9 +131,8 @@ class BackupDirectory(BackupArchive):
 
     async def _write_index_file(self, path: str, data: bytes) -> None:
         def write_file() -> None:
-            # These include the blobs that a killed backup of an earlier release left unflushed.
-            paths = list(filter(Path.is_file, map(self.get_path, self._checked_digests)))
-            sync_paths({*paths, *(path.parent for path in paths), self.root / "blobs", self.root})
+            paths = self._counted_paths
+            sync_paths({*paths, *(path.parent for path in paths), self.root / "blobs", self.root / "packs", self.root})
             with open_atomically(self.root / path) as file:
                 file.write(data)
 

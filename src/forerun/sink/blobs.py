@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Container, Iterable, Iterator, Mapping, Sequence
@@ -103,12 +104,21 @@ class SinkBlobs:
 
     async def read_small_blobs(self, digests: Sequence[bytes], save: SmallBlobSaver) -> None:
         """Pass those of digests that are small and on a store to save, at least once. Skips large and lost blobs."""
+        batch_indices = itertools.count()
 
         async def read_batch(batch: list[bytes]) -> None:
             objects = await self.objects.find_objects(batch) if self._has_bucket else {}
             stored = [digest for digest in batch if digest not in objects]
+            index = next(batch_indices)
+
+            async def read_once() -> None:
+                links = self._pool.rank_links()  # The batches take turns, because one store's core would be the limit.
+                first = index % (sum(not link.is_suspected for link in links) or 1)
+                sources = [link.address for link in (links.pop(first), *links)]
+                await self._blob_client.read_small_blobs(stored, sources, save)
+
             try:
-                await self._retry_read(lambda: self._blob_client.read_small_blobs(stored, self._list_sources(), save))
+                await self._retry_read(read_once)
             except BlobUnavailableError as error:
                 if self._lacks_majority(error):
                     raise

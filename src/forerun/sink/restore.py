@@ -6,6 +6,8 @@ from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from hashlib import sha256
+from itertools import takewhile, zip_longest
+from operator import eq
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,24 +17,26 @@ from forerun.concurrency import split_batches
 from forerun.errors import AccessDeniedError, BlobUnavailableError, InvalidInputError
 from forerun.job.format.manifest import APPEND_LIST_FORMAT, MANIFEST_FORMAT
 from forerun.sink.backup import copy_job
-from forerun.sink.backup_archive import BackupArchive, DamagedBackupError, Index, JobBlobs, SavedJob, identify_job
+from forerun.sink.backup_archive import BackupArchive, DamagedBackupError, Index, identify_job
 from forerun.sink.backup_directory import BackupDirectory
+from forerun.sink.backup_job import JobArchive, JobBlobs, Logs, SavedJob, read_saved_job
 from forerun.sink.blob_protocol import StoreFullError
 from forerun.sink.client import SinkClient
-from forerun.sink.formats import SEGMENT_FORMAT
+from forerun.sink.formats import BATCH_FORMAT, SEGMENT_FORMAT
 from forerun.sink.manifests import build_append_list, list_manifest_digests
 from forerun.sink.objects.names import parse_digests, parse_name
 from forerun.sink.protocol import JobVersion, LogEntry, Segment
 from forerun.sink.records import JobRecord
-from forerun.sink.retained import RetainedBlobFollower
+from forerun.sink.retained import BlobLoader, RetainedBlobFollower
 
+_BATCHES_PER_READ = 64
 _OBJECTS_PER_CHECK = 128  # In an outage of the bucket, the first repair ends the restore.
 
 
 class _JobVersion(NamedTuple):
     job: JobRecord
     manifest_digests: list[bytes]
-    logs: list[list[LogEntry]]
+    logs: Logs
 
 
 @dataclass
@@ -66,7 +70,8 @@ async def restore_sink(
     error_type: type[Exception] = InvalidInputError
     for job, digest in (item for each in summary.numbers for item in indexes[each]):
         try:
-            summary.unchanged_count += not await _restore_job(sink, archive, digest)
+            saved = await read_saved_job(archive, digest)
+            summary.unchanged_count += not await _restore_job(sink, await JobArchive.open(archive, job), saved)
             summary.job_count += 1
         except AccessDeniedError:
             raise
@@ -113,14 +118,13 @@ async def _refuse_other_jobs(archive: BackupArchive, numbers: list[int], jobs: I
             others -= {identify_job(job) for job, _ in await archive.read_index(numbers.pop())}
 
 
-async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) -> bool:
+async def _restore_job(sink: SinkClient, archive: JobArchive, saved: SavedJob) -> bool:
     """Make the cluster's job extend the saved one, and return whether that needed a write."""
-    saved, logs = await archive.load_logs(digest)
-    job, is_written = saved.image.assignment.job, False
+    job, logs, is_written = saved.job, await archive.load_logs(saved), False
     metadata, files, cuts = await _select_blobs(archive, await archive.list_job_blobs(job, logs))
-    saved_segments = {segment.digest for log in saved.segments for segment in log}
+    saved_segments = saved.list_segment_digests()
     restorer = _JobRestorer(sink, archive, saved, metadata | saved_segments, files, cuts)
-    saved_version = _JobVersion(job, await list_manifest_digests(job, archive.read_blobs), logs)
+    manifest_digests = await list_manifest_digests(job, archive.read_blobs)
     while True:  # The write has no effect if the cluster's job changes meanwhile.
         replaced: JobVersion | None = None
         if existing := await sink.find_job(job.id):
@@ -131,8 +135,12 @@ async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) 
                 is_written |= await sink.blobs.restore_lost_blobs(existing, segments)
             start_indices = dict.fromkeys(range(existing.partition_count), 0)
             existing_logs = list((await sink.read_log_entries(existing, start_indices)).values())
+            saved_version = _JobVersion(job, manifest_digests, logs)
             digests = await _list_existing_manifests(sink, archive, existing, saved_version)
             existing_version = _JobVersion(existing, digests, existing_logs)
+            if not (_is_extension(existing_version, saved_version) or _is_extension(saved_version, existing_version)):
+                existing_version = await _remove_idle_tails(existing_version, logs, sink.read_blobs)
+                saved_version = await _remove_idle_tails(saved_version, existing_logs, archive.read_blobs)
             if existing.objects and await archive.select_present([existing.objects.list_digest]):
                 is_written |= await restorer.restore_lost_blobs(existing, [existing.objects.list_digest])
             elif await _has_lost_object_list(sink, existing):
@@ -145,6 +153,9 @@ async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) 
                 is_written = True
                 continue
             if _is_extension(existing_version, saved_version):
+                if saved_version.logs != logs:
+                    shared = (await archive.list_job_blobs(job, saved_version.logs)).list_digests()
+                    metadata, files, cuts = metadata & shared, files & shared, cuts & shared
                 # Its log is readable, so it needs none of the saved segments.
                 is_written |= await restorer.restore_lost_blobs(existing, metadata)  # It names the objects.
                 is_written |= await restorer.restore_lost_files(existing, files)
@@ -159,7 +170,7 @@ async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) 
                 if not _is_extension(unexpired_version, saved_version):
                     raise InvalidInputError(
                         f"it has continued differently in this cluster, where its state is {existing.state!r}; "
-                        "to replace it with the backup's, delete it and restore again"
+                        "to give up what only the cluster has, delete it and restore again"
                     )
                 await _restore_deleted_files(sink, archive, replaced)
                 is_written = True
@@ -169,7 +180,7 @@ async def _restore_job(sink: SinkClient, archive: BackupArchive, digest: bytes) 
 
 
 async def _list_existing_manifests(
-    sink: SinkClient, archive: BackupArchive, job: JobRecord, saved: _JobVersion
+    sink: SinkClient, archive: JobArchive, job: JobRecord, saved: _JobVersion
 ) -> list[bytes]:
     """Needs no blob of the cluster, which may have lost it, if job has the first appends of saved."""
     digests = saved.manifest_digests[: job.append_count + 1]
@@ -185,30 +196,32 @@ async def _has_lost_object_list(sink: SinkClient, job: JobRecord) -> bool:
     return bool(job.objects and (await sink.blobs.find_incomplete_blobs(job, {job.objects.list_digest: None}))[1])
 
 
-async def _select_blobs(archive: BackupArchive, blobs: JobBlobs) -> tuple[set[bytes], set[bytes], set[bytes]]:
+async def _select_blobs(archive: JobArchive, blobs: JobBlobs) -> tuple[set[bytes], set[bytes], set[bytes]]:
     """Return the metadata, the files and the cuts to restore from archive."""
     # Only what the job refers to even after its success may enter the submission bucket, which outlasts that.
     cuts = blobs.retained.partitions.keys() - blobs.metadata - blobs.files
     optional = set(filter(blobs.retained.is_optional, cuts))
-    return blobs.metadata, blobs.files, cuts - optional | await archive.select_present(optional)
+    return blobs.metadata, set(blobs.files), cuts - optional | await archive.select_present(optional)
 
 
-async def _restore_deleted_files(sink: SinkClient, archive: BackupArchive, existing: JobVersion) -> None:
+async def _restore_deleted_files(sink: SinkClient, archive: JobArchive, existing: JobVersion) -> None:
     """Replace a job that keeps only its logs, and is newer than its backup, by itself with the files of archive."""
     with tempfile.TemporaryDirectory(prefix="forerun-") as directory:
-        copy = BackupDirectory(Path(directory))
-        saved, logs = await copy.load_logs(await copy_job(sink, copy, existing[0]))
-        job = replace(saved.image.assignment.job, has_expired_files=False)
-        metadata, files, cuts = await _select_blobs(archive, await copy.list_job_blobs(job, logs))
-        kept = await copy.select_present(metadata.union(segment.digest for log in saved.segments for segment in log))
+        root = BackupDirectory(Path(directory))
+        saved = await read_saved_job(root, await copy_job(sink, root, existing[0]))
+        job, copy = replace(saved.job, has_expired_files=False), await JobArchive.open(root, saved.job)
+        metadata, files, cuts = await _select_blobs(
+            archive, await copy.list_job_blobs(job, await copy.load_logs(saved))
+        )
+        kept = await copy.select_present(metadata | saved.list_segment_digests())
         needed = (metadata - kept) | files | cuts
         if missing := needed - await archive.select_present(needed):
             raise InvalidInputError(
                 f"its files were deleted, and {archive.name} lacks {len(missing):,} that it got after this backup; "
                 "to replace it with the backup's earlier state, delete it and restore again"
             )
-        paths = {each: copy.get_path(each) for each in kept}
-        await _JobRestorer(sink, archive, saved, metadata - kept, files, cuts, paths).create_job(job, existing)
+        async with copy.open_blobs(kept) as blobs:
+            await _JobRestorer(sink, archive, saved, metadata - kept, files, cuts, blobs).create_job(job, existing)
 
 
 @dataclass
@@ -216,12 +229,12 @@ class _JobRestorer:
     """Opens the files of a saved job in batches, because those of a bucket need not fit this machine's disk."""
 
     sink: SinkClient
-    archive: BackupArchive
+    archive: JobArchive
     saved: SavedJob
     metadata: set[bytes]
     files: set[bytes]
     cuts: set[bytes]
-    local_metadata: Mapping[bytes, Path] = field(default_factory=dict)  # Further blobs, which archive may lack.
+    local_metadata: Mapping[bytes, bytes | Path] = field(default_factory=dict)  # Further ones, which archive may lack.
 
     async def restore_lost_files(self, job: JobRecord, digests: Collection[bytes], are_retained: bool = False) -> bool:
         """Repair each file where job refers to it, in the bucket or on the stores. Return whether one was lost."""
@@ -230,7 +243,8 @@ class _JobRestorer:
         for checked_names in split_batches(names, _OBJECTS_PER_CHECK):
             damaged = {name: parse_name(name).digest for name in await repairer.select_damaged(checked_names)}
             for batch in await self.archive.split_blobs(set(damaged.values())):
-                async with self.archive.open_blobs(batch) as paths:
+                async with self.archive.open_blobs(batch) as blobs:
+                    paths = {digest: each for digest, each in blobs.items() if isinstance(each, Path)}  # All are large.
                     await repairer.repair_objects({name: paths[key] for name, key in damaged.items() if key in paths})
             is_written |= bool(damaged)
         return await self.restore_lost_blobs(job, set(digests) - parse_digests(names), are_retained) or is_written
@@ -274,7 +288,7 @@ async def _select_unfreed(sink: SinkClient, job: JobRecord, digests: Collection[
 
 
 def _encode_segments(
-    segments: list[list[Segment]], logs: list[list[LogEntry]], saved_blobs: Mapping[bytes, Path]
+    segments: list[list[Segment]], logs: Logs, saved_blobs: Mapping[bytes, bytes | Path]
 ) -> dict[bytes, bytes | Path]:
     """Return the blobs of those segments that logs cover. Unlike a backup, the stores end a segment with each run."""
     blobs: dict[bytes, bytes | Path] = {}
@@ -285,6 +299,24 @@ def _encode_segments(
             if segment.digest in saved_blobs or sha256(data).digest() == segment.digest:
                 blobs[segment.digest] = saved_blobs.get(segment.digest, data)  # A saved one may have an older format.
     return blobs
+
+
+async def _remove_idle_tails(version: _JobVersion, other_logs: Logs, read_blobs: BlobLoader) -> _JobVersion:
+    """Cut each log where it leaves other_logs, unless a result or a failure follows. Each new owner writes an entry."""
+
+    async def has_outcome(entries: list[LogEntry]) -> bool:
+        with suppress(BlobUnavailableError):
+            for digests in split_batches((entry.batch_digest for entry in entries), _BATCHES_PER_READ):
+                if any(batch.tasks or batch.failures for batch in map(BATCH_FORMAT.decode, await read_blobs(digests))):
+                    return True
+            return False
+        return True
+
+    logs = []
+    for log, other_log in zip_longest(version.logs, other_logs[: len(version.logs)], fillvalue=list[LogEntry]()):
+        length = sum(1 for _ in takewhile(bool, map(eq, log, other_log)))
+        logs.append(log if await has_outcome(log[length:]) else log[:length])
+    return version._replace(logs=logs)
 
 
 def _is_extension(later: _JobVersion, earlier: _JobVersion) -> bool:

@@ -7,6 +7,7 @@ from functools import partial
 from hashlib import file_digest, sha256
 from pathlib import Path
 
+from forerun.blobs.client import SmallBlobSaver
 from forerun.blobs.files import PartialFile
 from forerun.concurrency import run_for_each
 from forerun.errors import BlobUnavailableError, InvalidInputError
@@ -54,6 +55,11 @@ class _BlobFiles:
     async def read_blobs(self, digests: list[bytes]) -> list[bytes]:
         return [blob if isinstance(blob, bytes) else blob.read_bytes() for blob in map(self._find_blob, digests)]
 
+    async def read_small_blobs(self, digests: Sequence[bytes], save: SmallBlobSaver) -> None:
+        for digest in digests:
+            if (content := self._read_packed_blob(digest)) is not None:
+                await save({digest: content})
+
     async def download_blobs(self, digests: Mapping[Path, bytes]) -> None:
         """Copy every intact blob. A BlobUnavailableError lists the others."""
         errors = {}
@@ -97,14 +103,19 @@ class _BlobFiles:
     def _list_directories(self) -> Iterator[Path]:
         return (layout.get_directory(bucket) for layout in self._layouts for bucket in self._buckets)
 
-    def _find_blob(self, digest: bytes) -> bytes | Path:
-        """Return the content of a packed blob, or the path of another, after checking it."""
+    def _read_packed_blob(self, digest: bytes) -> bytes | None:
         with suppress(KeyError, OSError):
             path, offset, size = self._extents[digest]
             with open(path, "rb") as file:
                 file.seek(offset)
                 if sha256(content := file.read(size)).digest() == digest:
                     return content
+        return None
+
+    def _find_blob(self, digest: bytes) -> bytes | Path:
+        """Return the content of a packed blob, or the path of another, after checking it."""
+        if (content := self._read_packed_blob(digest)) is not None:
+            return content
         for directory in self._list_directories():
             with suppress(OSError), open(directory / digest.hex(), "rb") as file:
                 if file_digest(file, sha256).digest() == digest:
@@ -143,8 +154,8 @@ class SalvagedSink:
     async def count_results(self, job: JobRecord) -> int:
         return sum(summary.committed_count for summary in (await self._reader.get_job_image(job.id)).summaries)
 
-    async def get_job_image(self, job_id: str) -> JobImage:
-        return await self._reader.get_job_image(job_id, True)
+    async def get_job_image(self, job_id: str, has_pin_sets: bool = True) -> JobImage:
+        return await self._reader.get_job_image(job_id, has_pin_sets)
 
     async def read_log_entries(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[LogEntry]]:
         self.blobs.select_job(job)
