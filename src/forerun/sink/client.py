@@ -29,6 +29,7 @@ from forerun.sink.heartbeats import AgedHeartbeats, merge_heartbeats
 from forerun.sink.job_ids import check_job_id
 from forerun.sink.objects.protocol import OBJECT_LIST_FORMAT
 from forerun.sink.objects.submission import ObjectUpload
+from forerun.sink.pin_pages import read_pin_sets, stage_pin_sets
 from forerun.sink.pool import OUTAGE_TIMEOUT_S, StoreLink, StorePool, retry_write
 from forerun.sink.protocol import JobImage, JobProgress, LogEntry, Segment
 from forerun.sink.records import (
@@ -161,10 +162,12 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         blobs may omit staged_digests, which restore_lost_blobs has uploaded.
         """
         job, replaced_key = image.assignment.job, replaced[0].key if replaced else 0
+        pin_sets, pin_upload = await stage_pin_sets(self._pool, job.id, image.pin_sets)
 
         def build_request(staged: BlobSet, revision: int, objects: SubmittedObjects | None) -> protocol.RestoreJob:
             assignment = replace(image.assignment, job=replace(job, objects=objects))
-            return protocol.RestoreJob(replace(image, assignment=assignment), segments, staged, revision, replaced)
+            draft = replace(image, assignment=assignment, pin_sets=pin_sets)
+            return protocol.RestoreJob(draft, segments, staged, revision, replaced, pin_upload=pin_upload)
 
         with nullcontext(upload) if upload else self.blobs.open_upload() as upload:
             metadata_digests = await asyncio.to_thread(_list_metadata_digests, job, segments, blobs) if upload else ()
@@ -234,7 +237,12 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         return await self._pool.call_any(protocol.GetUser(), User)
 
     async def get_job_image(self, job_id: str, has_pin_sets: bool = True) -> JobImage:
-        return await self._pool.call_any(protocol.GetJobImage(job_id, has_pin_sets), JobImage)
+        """A job that is running may have taken some of the pins after the image's revision."""
+        while True:
+            image = await self._pool.call_any(protocol.GetJobImage(job_id), JobImage)
+            pin_sets = await read_pin_sets(self._pool, image.assignment.job) if has_pin_sets else {}
+            if pin_sets is not None:
+                return replace(image, pin_sets=pin_sets)
 
     async def list_segments(self, job: JobRecord) -> list[list[Segment]]:
         return await self._pool.call_any(protocol.ListSegments(job), list[list[Segment]])

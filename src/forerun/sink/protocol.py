@@ -21,6 +21,7 @@ from forerun.sink.records import (
 Index = Annotated[int, Meta(ge=0)]
 JobProgress = tuple[JobRecord, list[PartitionSummary]]
 JobVersion = tuple[JobRecord, list[int]]  # With the lengths of its logs.
+PinPage = tuple[dict[str, PinSet], int]  # With the start_index of the next page, which is 0 after the last.
 ProbeResult = Literal["serving", "late", "unavailable"]  # A late store serves, but another may be faster.
 
 MAX_ACTION_PAGE_LENGTH = 4096
@@ -114,8 +115,32 @@ class JobImage(Struct, frozen=True):
 
 
 class GetJobImage(Struct, tag=True):
+    """Answered by a JobImage without pin_sets."""
+
     job_id: str
-    has_pin_sets: bool
+
+
+class ReadPins(Struct, tag=True):
+    """Answered by a PinPage, or by None if the job was deleted or has cleared its pins since this record."""
+
+    job: JobRecord
+    start_index: Index
+
+
+class PinUpload(Struct, frozen=True):
+    """The pages that one restore has sent ahead of its job."""
+
+    id: bytes
+    page_count: int = 0
+
+
+class StagePins(Struct, tag=True):
+    """Adds the next page to upload. The first one discards any other upload for job_id."""
+
+    job_id: str
+    upload: PinUpload
+    set_name: str
+    pins: bytes
 
 
 class ListSegments(Struct, tag=True):
@@ -139,6 +164,7 @@ class RestoreJob(Struct, tag=True):
     deletion_revision: int
     replaced: JobVersion | None = None  # Deleted in the same transaction, unless it has changed.
     shared_job_keys: list[int] = []
+    pin_upload: PinUpload | None = None  # In addition to image.pin_sets.
 
 
 class PrepareSubmission(Struct, tag=True):

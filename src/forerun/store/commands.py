@@ -13,13 +13,21 @@ from msgspec import Struct, ValidationError, msgpack
 from msgspec.structs import replace
 
 from forerun.errors import FencedError, InvalidInputError
+from forerun.sink import protocol
 from forerun.sink.blob_protocol import Acknowledgement, get_result_bucket, get_staging_bucket, get_submission_bucket
 from forerun.sink.protocol import MAX_WORKER_RECORD_BYTES, SEGMENT_LENGTH, JobImage, JobVersion, LogEntry, Pins, Segment
 from forerun.sink.records import Action, Assignment, JobRecord, JobState, Ownership, PartitionSummary, PinSet, TreePin
 from forerun.store import tables
 from forerun.store.ordering.table import RecordReader, Transaction
 from forerun.store.tables import LogState, format_entry_key, format_job_key, format_log_key
-from forerun.store.tool_pins import FilePins, delete_pin_sets, extend_pin_sets, import_pin_sets
+from forerun.store.tool_pins import (
+    FilePins,
+    adopt_pin_upload,
+    delete_pin_sets,
+    extend_pin_sets,
+    import_pin_sets,
+    stage_pins,
+)
 
 MAX_WORKER_RECORDS = 4096
 _MIN_FINAL_SEGMENT_LENGTH = 4  # Fewer entries take about as much space as the record of their segment.
@@ -39,6 +47,7 @@ class CreateJob(Struct, tag=True):
     replaced: JobVersion | None = None  # An earlier state of the restored job.
     action: Action | None = None
     shared_job_keys: list[int] = []
+    pin_upload: protocol.PinUpload | None = None
 
     def execute(self, transaction: Transaction) -> JobRecord | None:
         """Return the job that has the id, or None if a deletion or a restart has voided the command."""
@@ -76,6 +85,8 @@ class CreateJob(Struct, tag=True):
             put_log_state(transaction, job, partition, LogState(length, length, summary))
         transaction.put_record(tables.HISTORIES, format_job_key(job.key), self.image.history or None)
         import_pin_sets(transaction, job.key, self.image.pin_sets)
+        if self.pin_upload:
+            adopt_pin_upload(transaction, job, self.pin_upload)
         _log_action(transaction, self.action)
         put_assignment(transaction, replace(assignment, job=job, owners=_clear_owners(assignment.owners)))
         return job
@@ -144,6 +155,11 @@ class AddJobFragment(Struct, tag=True):
             command: LargeCommand = msgpack.decode(data, type=LargeCommand)
             return command.execute(transaction)
         return None
+
+
+class StagePins(protocol.StagePins, tag=True):
+    def execute(self, transaction: Transaction) -> None:
+        stage_pins(transaction, self)
 
 
 class CloseUpload(Struct, tag=True):
@@ -444,7 +460,7 @@ class PutWorkerRecord(Struct, tag=True):
 
 LargeCommand = CreateJob | ExtendJob | AppendEntry
 _JobCommand = CreateJob | AddJobFragment | CloseUpload | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
-_UserCommand = ChangeJob | RecordRecovery | ExtendJob
+_UserCommand = ChangeJob | RecordRecovery | ExtendJob | StagePins
 _StoreCommand = SealEntries | RegisterIncarnation | RevokeAcknowledgements
 Command = _JobCommand | _UserCommand | _StoreCommand | ClaimPartitions | AppendEntry | PutWorkerRecord
 _COMMAND_DECODER: "msgpack.Decoder[Command]" = msgpack.Decoder(Command)

@@ -21,6 +21,8 @@ from forerun.sink.protocol import (
     JobImage,
     JobProgress,
     LogEntry,
+    PinPage,
+    ReadPins,
     RestoreJob,
     Segment,
     SubmitJob,
@@ -33,7 +35,7 @@ from forerun.store.etcd.client import MAX_VALUE_BYTES
 from forerun.store.job_follower import JobFollower
 from forerun.store.ordering.replication import Command, ReplicatedRecords
 from forerun.store.ordering.table import RecordReader
-from forerun.store.tool_pins import export_pin_sets, select_pin_sets
+from forerun.store.tool_pins import export_pin_sets, read_pin_page, select_pin_sets
 
 T = TypeVar("T")
 
@@ -103,6 +105,9 @@ class JobReader:
         history = tables.get_history(records, assignment.job.key)
         pin_sets = export_pin_sets(records, assignment.job.key) if has_pin_sets else {}
         return JobImage(assignment, [log.summary for log in logs], [log.length for log in logs], history, pin_sets)
+
+    async def read_pin_page(self, request: ReadPins) -> PinPage | None:
+        return read_pin_page(await self._read_records(), request)
 
     async def list_segments(self, job: JobRecord) -> list[list[Segment]]:
         records = await self._read_records()
@@ -192,6 +197,7 @@ class Metadata(JobReader):
             request.replaced,
             action,
             request.shared_job_keys,
+            request.pin_upload,
         )
         return await self._run_large_command(image.assignment.job.id, command)
 

@@ -190,9 +190,9 @@ class _Store:
         register(protocol.ReadSummaries, partial(read_summaries, self._records), _SINK_USERS)
         register(protocol.FindPreviousJob, metadata.find_previous_job, _SINK_USERS)
         register(protocol.GetGeneration, lambda _: read_generation(self._records), READERS)
-        register(
-            protocol.GetJobImage, lambda request: metadata.get_job_image(request.job_id, request.has_pin_sets), READERS
-        )
+        register(protocol.GetJobImage, lambda request: metadata.get_job_image(request.job_id), READERS)
+        register(protocol.ReadPins, metadata.read_pin_page, READERS)
+        register(protocol.StagePins, lambda page: self._records.run_command(commands.StagePins(**asdict(page))), ADMINS)
         register(protocol.ListSegments, lambda request: metadata.list_segments(request.job), READERS)
         register(protocol.GetHistory, self.histories.get_history, READERS)
         register(GetForgottenWorkers, self.histories.list_forgotten_workers, READERS)

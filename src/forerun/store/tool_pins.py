@@ -12,9 +12,11 @@ from itertools import chain, count
 
 from forerun.errors import InvalidInputError
 from forerun.job.format.spec import SOURCE_PIN_PREFIX
+from forerun.sink.pin_pages import PIN_PAGE_BYTES
+from forerun.sink.protocol import PinPage, PinUpload, ReadPins, StagePins
 from forerun.sink.records import Assignment, JobRecord, PinSet
 from forerun.store.ordering.table import RecordReader, Table, Transaction
-from forerun.store.tables import format_job_key
+from forerun.store.tables import format_job_key, get_assignment
 from forerun.tools.names import ABSENT, EARLIER_FILE, PIN_KEY_BYTES, SOURCE_SET_NAME, compute_pin_key
 from forerun.tools.sets import pack_pins, unpack_pins
 from forerun.trees.versions import SYSTEM
@@ -28,6 +30,7 @@ _LOST_NAMES = "list of the job's pinned files"  # No worker has this tool.
 _JOB_PIN_SETS = Table("job-pin-sets", dict[str, bytes])  # By format_job_key: the id of each pin set.
 _REFERENCE_COUNTS = Table("pin-set-references", int)  # By the id in hexadecimal. A missing record stands for 1.
 _BUCKETS = Table("pin-set-buckets", dict[bytes, bytes | list[object]])  # Lists are an earlier release's open votes.
+_UPLOADS = Table("pin-uploads", PinUpload)  # By job id. The ids of its two sets begin with its own.
 
 
 class FilePins:
@@ -72,16 +75,56 @@ class FilePins:
         return self._buckets[key[0]].get(key, _LOST if is_lost else None)
 
 
-def export_pin_sets(records: RecordReader, job_key: int) -> dict[str, PinSet]:
+def export_pin_sets(
+    records: RecordReader, job_key: int, indices: range = range(_PIN_BUCKET_COUNT)
+) -> dict[str, PinSet]:
     ids_by_name = defaultdict[str, list[bytes]](list)
     for name, set_id in _get_set_ids(records, job_key).items():
         if name != _WORKER_SET_NAME:
-            ids_by_name[name if name == SOURCE_SET_NAME else _OWN_SET_NAME].append(set_id)
+            ids_by_name[_get_own_name(name)].append(set_id)
 
     def pack_sets(set_ids: list[bytes]) -> bytes:
-        return b"".join(pack_pins(_read_pins(records, set_ids, index)) for index in range(_PIN_BUCKET_COUNT))
+        return b"".join(pack_pins(_read_pins(records, set_ids, index)) for index in indices)
 
     return {name: PinSet(None if _LOST in set_ids else pack_sets(set_ids)) for name, set_ids in ids_by_name.items()}
+
+
+def read_pin_page(records: RecordReader, request: ReadPins) -> PinPage | None:
+    """Keys are hashes, so the first bucket tells the size of the others."""
+    current, start = get_assignment(records, request.job.key), request.start_index
+    if current is None or current.job.repinned_run != request.job.repinned_run:
+        return None
+    first = export_pin_sets(records, current.job.key, range(start, start + 1))
+    bucket_bytes = sum(len(each.pins or b"") for each in first.values())
+    end = min(start + 1 + PIN_PAGE_BYTES // (bucket_bytes + 1), _PIN_BUCKET_COUNT)
+    return export_pin_sets(records, current.job.key, range(start, end)), end % _PIN_BUCKET_COUNT
+
+
+def stage_pins(transaction: Transaction, request: StagePins) -> None:
+    """A page that is repeated or out of order changes nothing, and adopt_pin_upload notices a missing one."""
+    upload, current = request.upload, transaction.get_record(_UPLOADS, request.job_id)
+    if not upload.page_count and not (current and current.id == upload.id):
+        for set_id in _list_upload_sets(current).values() if current else ():
+            _delete_buckets(transaction, set_id)
+        current = upload
+    if current == upload:
+        if request.set_name != _WORKER_SET_NAME:
+            set_id = _list_upload_sets(upload)[_get_own_name(request.set_name)]
+            _put_pins(transaction, set_id, unpack_pins([request.pins]))
+        transaction.put_record(_UPLOADS, request.job_id, PinUpload(upload.id, upload.page_count + 1))
+
+
+def adopt_pin_upload(transaction: Transaction, job: JobRecord, upload: PinUpload) -> None:
+    """Make the sets of upload those of a job that is being created."""
+    if transaction.get_record(_UPLOADS, job.id) != upload:
+        raise InvalidInputError(f"another restore of job {job.id!r} has replaced the pins of this one; run it again")
+    transaction.delete_records(job.id, _UPLOADS)
+    set_ids = {
+        name: set_id
+        for name, set_id in _list_upload_sets(upload).items()
+        if any(_read_pins(transaction, [set_id], index) for index in range(_PIN_BUCKET_COUNT))
+    }
+    transaction.put_record(_JOB_PIN_SETS, format_job_key(job.key), _get_set_ids(transaction, job.key) | set_ids or None)
 
 
 def select_pin_sets(pin_sets: dict[str, PinSet]) -> dict[str, PinSet]:
@@ -93,7 +136,7 @@ def import_pin_sets(transaction: Transaction, job_key: int, pin_sets: dict[str, 
     if any(each.pins is None for each in pin_sets.values()):
         transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), {_LOST.decode(): _LOST})
     for name, each in pin_sets.items():
-        _add_pins(transaction, job_key, name if name == SOURCE_SET_NAME else _OWN_SET_NAME, unpack_pins([each.pins]))
+        _add_pins(transaction, job_key, _get_own_name(name), unpack_pins([each.pins]))
 
 
 def extend_pin_sets(transaction: Transaction, job: JobRecord, pin_sets: dict[str, PinSet]) -> None:
@@ -114,23 +157,40 @@ def delete_pin_sets(transaction: Transaction, job_key: int, keeps_sources: bool 
     for set_id in set_ids.values():
         reference_count = (transaction.get_record(_REFERENCE_COUNTS, set_id.hex()) or 1) - 1
         transaction.put_record(_REFERENCE_COUNTS, set_id.hex(), reference_count or None)
-        for index in () if reference_count else range(_PIN_BUCKET_COUNT):
-            if transaction.get_record(_BUCKETS, bucket_key := _format_bucket_key(set_id, index)) is not None:
-                transaction.delete_records(bucket_key, _BUCKETS)
+        if not reference_count:
+            _delete_buckets(transaction, set_id)
     transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), kept_ids)
 
 
 def _add_pins(transaction: Transaction, job_key: int, set_name: str, pins: dict[bytes, bytes]) -> None:
-    set_id, buckets = job_key.to_bytes(PIN_KEY_BYTES) + set_name.encode(), {}
+    if pins:
+        set_ids = _get_set_ids(transaction, job_key)
+        set_id = set_ids.setdefault(set_name, job_key.to_bytes(PIN_KEY_BYTES) + set_name.encode())
+        _put_pins(transaction, set_id, pins)
+        transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), set_ids)
+
+
+def _put_pins(transaction: Transaction, set_id: bytes, pins: dict[bytes, bytes]) -> None:
+    buckets = {}
     for key, version in pins.items():
         if (bucket_key := _format_bucket_key(set_id, key[0])) not in buckets:
             buckets[bucket_key] = transaction.get_record(_BUCKETS, bucket_key) or {}
         buckets[bucket_key][key] = version
     for bucket_key, bucket in buckets.items():
         transaction.put_record(_BUCKETS, bucket_key, bucket)
-    if pins:
-        set_ids = _get_set_ids(transaction, job_key) | {set_name: set_id}
-        transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), set_ids)
+
+
+def _delete_buckets(transaction: Transaction, set_id: bytes) -> None:
+    for index in range(_PIN_BUCKET_COUNT):
+        transaction.delete_records(_format_bucket_key(set_id, index), _BUCKETS)
+
+
+def _get_own_name(set_name: str) -> str:
+    return set_name if set_name == SOURCE_SET_NAME else _OWN_SET_NAME
+
+
+def _list_upload_sets(upload: PinUpload) -> dict[str, bytes]:
+    return {name: upload.id + name.encode() for name in (_OWN_SET_NAME, SOURCE_SET_NAME)}
 
 
 def _read_pins(records: RecordReader, set_ids: Collection[bytes], index: int) -> dict[bytes, bytes]:
