@@ -49,7 +49,8 @@ class HoldTable:
 
     def hold_file_set(self, key: HoldKey, file_set: FileSet) -> Collection[bytes]:
         """Hold blobs, present or not, and return their digests. The hold survives a kill after WRITE_DELAY_S."""
-        return (self._find_hold(key) or self._add_hold(_build_entry(key, file_set))).blobs
+        holds = self._holds.get((key.job_key, key.partition))
+        return ((holds.get(key) if holds else None) or self._add_hold(_build_entry(key, file_set))).blobs
 
     def hold_external_files(self, job_key: int, files: Iterable[ExternalFile]) -> None:
         for file in files:

@@ -21,7 +21,7 @@ from msgspec import Struct
 
 from forerun.atomic import sync_path
 from forerun.blocking import run_blocking
-from forerun.worker.cache.page_cache import read_cached_range
+from forerun.worker.cache.page_cache import CachedReader
 
 logger = logging.getLogger(__name__)
 
@@ -71,6 +71,7 @@ class PackStore:
         self._packs: set[_Pack] = set()  # Those with a live blob.
         self._empty_packs: list[_Pack] = []
         self._descriptors: dict[_Pack, int] = {}  # For reads on the event loop, the oldest first.
+        self._reader = CachedReader(MAX_PACKED_BLOB_BYTES)
         self._live_bytes = 0  # This and the next are over _packs.
         self._total_bytes = 0
         self._allowed_dead_bytes = 0
@@ -201,7 +202,7 @@ class PackStore:
                 if len(descriptors) >= _MAX_OPEN_PACKS:
                     os.close(descriptors.pop(next(iter(descriptors))))
                 descriptors[extent.pack] = os.open(extent.pack.path, os.O_RDONLY | os.O_NONBLOCK)
-            data = read_cached_range(descriptors[extent.pack], extent.size, extent.offset)
+            data = bytes(self._reader.read_range(descriptors[extent.pack], extent.size, extent.offset))
         except OSError:
             return None
         return data if len(data) == extent.size else None

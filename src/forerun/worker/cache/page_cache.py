@@ -23,9 +23,28 @@ class _IoVector(ctypes.Structure):
     _fields_ = (("address", ctypes.c_void_p), ("size", ctypes.c_size_t))
 
 
-def read_cached_range(descriptor: int, size: int, offset: int) -> bytes:
-    """Like os.pread, but ends before the first page that is not cached. Raises BlockingIOError if that is the first."""
-    return bytes(_read_cached_view(descriptor, size, offset))
+class CachedReader:
+    """Reads up to max_bytes at a time through one buffer, so only one thread may use it."""
+
+    def __init__(self, max_bytes: int) -> None:
+        buffer = bytearray(max_bytes or 1)
+        self._view = memoryview(buffer)[:max_bytes]
+        self._vector = _IoVector(ctypes.addressof(ctypes.c_char.from_buffer(buffer)))
+        self._vector_pointer = ctypes.byref(self._vector)
+
+    def read_range(self, descriptor: int, size: int, offset: int) -> memoryview:
+        """Like os.pread, but ends before the first page that is not cached. The next call overwrites the result.
+
+        Raises BlockingIOError if no byte is cached.
+        """
+        if _preadv2 is None:
+            raise BlockingIOError(errno.EAGAIN, "libc has no preadv2")
+        self._vector.size = min(size, len(self._view))
+        if (byte_count := _preadv2(descriptor, self._vector_pointer, 1, ctypes.c_int64(offset), _NO_WAIT_FLAG)) >= 0:
+            return self._view[:byte_count]
+        if (code := ctypes.get_errno()) == errno.EOPNOTSUPP:  # tmpfs does not support RWF_NOWAIT, and does not need it.
+            return memoryview(os.pread(descriptor, size, offset))
+        raise OSError(code, os.strerror(code))
 
 
 def read_cached_file(path: Path | str, size: int, offset: int = 0) -> memoryview | None:
@@ -33,22 +52,10 @@ def read_cached_file(path: Path | str, size: int, offset: int = 0) -> memoryview
     with suppress(OSError):
         descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
         try:
-            return _read_cached_view(descriptor, size, offset)
+            return CachedReader(size).read_range(descriptor, size, offset)
         finally:
             os.close(descriptor)
     return None
-
-
-def _read_cached_view(descriptor: int, size: int, offset: int) -> memoryview:
-    if _preadv2 is None:
-        raise BlockingIOError(errno.EAGAIN, "libc has no preadv2")
-    buffer = bytearray(size or 1)
-    vector = _IoVector(ctypes.addressof(ctypes.c_char.from_buffer(buffer)), size)
-    if (byte_count := _preadv2(descriptor, ctypes.byref(vector), 1, ctypes.c_int64(offset), _NO_WAIT_FLAG)) < 0:
-        if (code := ctypes.get_errno()) == errno.EOPNOTSUPP:  # tmpfs does not support RWF_NOWAIT, and does not need it.
-            return memoryview(os.pread(descriptor, size, offset))
-        raise OSError(code, os.strerror(code))
-    return memoryview(buffer)[:byte_count]
 
 
 def write_back_file(path: Path) -> None:

@@ -51,8 +51,9 @@ class SmallTaskRunner:
         for task, value in zip(request.input_tasks, request.inputs, strict=False):
             if isinstance(value, FileSet):
                 key = HoldKey(request.job_key, request.partition, task, compute_output_digest(value))
-                for digest in self._cache.blobs.select_missing(self._holds.hold_file_set(key, value)):
-                    missing[digest] = value
+                for digest in self._holds.hold_file_set(key, value):
+                    if digest not in self._cache.packs and self._cache.blobs.select_missing([digest]):
+                        missing[digest] = value
         if not missing:
             return True
         waiter = _Waiter(request, on_fetched, list(missing), len(missing))
