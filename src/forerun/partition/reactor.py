@@ -218,18 +218,22 @@ class PartitionReactor:
 
     def _add_holds(self, worker: str, executions: Sequence[EndedExecution | None], results: list[Result]) -> None:
         """Record the blobs that worker has written and read."""
+        live, add_hold = self.parts.attempts.live, self.parts.replicas.add_hold
         for execution, result in zip(executions, results, strict=True):
             output = result.output
             if type(output) is FileSet and output.list_blob_digests():
-                self.add_replica(result.attempt_id & TASK_MASK, compute_output_digest(output), worker, True)
-            if execution and execution.role != HASH:
+                is_live = execution and execution.attempt.vertex in live  # Its output is then needed.
+                (add_hold if is_live else self.add_replica)(
+                    result.attempt_id & TASK_MASK, compute_output_digest(output), worker, True
+                )
+            # The inputs of a delayed result were recorded when its execution ended.
+            if execution and execution.role != HASH and execution.cpus:
                 self.add_input_holds(worker, execution.attempt)
 
     def add_input_holds(self, worker: str, attempt: Attempt) -> None:
         """An execution of attempt has ended on worker, although its result may not be due yet."""
-        for blob in self.list_blob_inputs(attempt):
-            task, digest, _ = blob.unpack_fields()
-            self.parts.replicas.add_hold(task, digest, worker, is_complete=True)
+        for blob in self.parts.outputs.list_blob_inputs(attempt.vertex):
+            self.parts.replicas.add_hold(blob.task, blob.digest, worker, True)
 
     def _name_output(self, attempt: Attempt, output: Output) -> Output:
         """Return output with every field that the audit does not compare taken from the job."""

@@ -13,7 +13,14 @@ from forerun.job.format.graph import DOWNLOAD_FLAG
 from forerun.messages.worker import URGENT_HORIZON_S, DemandKey, Dispatch, Grant
 from forerun.partition.state.attempts import Attempt
 from forerun.placement.loads import MAX_HORIZON_S, MAX_INSTANT_S, WorkerLoad
-from forerun.placement.selection import TRANSFER_BYTES_PER_S, Candidates, InputLocation, Request, SpreadLimit
+from forerun.placement.selection import (
+    MAX_OVERDRAFT_HORIZONS,
+    TRANSFER_BYTES_PER_S,
+    Candidates,
+    InputLocation,
+    Request,
+    SpreadLimit,
+)
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.placement.waiting import NEW, SubqueueKey
 
@@ -75,6 +82,8 @@ class Batcher:
         attempts = self._waiting.get_subqueue(subqueue.key)
         requirements = next(iter(attempts)).requirements
         for attempt in takewhile(lambda each: each.requirements is requirements, attempts):
+            if batches and self._join_batch(subqueue, attempt, batches):
+                continue
             request = self._build_request(subqueue, attempt, now)
             is_local = request.inputs and request.is_short and not subqueue.has_resources
             load = self._tables.selector.choose_worker(subqueue.demand, candidates, request)
@@ -93,6 +102,29 @@ class Batcher:
         if batches:
             self._waiting.take_attempts(subqueue.key, sum(map(len, batches.values())))
         return batches
+
+    def _join_batch(self, subqueue: Subqueue, attempt: Attempt, batches: dict[WorkerLoad, Batch]) -> bool:
+        """Add a short attempt to a batch whose worker has all its inputs and credit left. Returns whether it did.
+
+        While a backlog fills every slot, no other worker is better, and a search would cost more than the dispatch.
+        """
+        tables, loads, requirements = self._tables, self._loads, attempt.requirements
+        if loads.backlog_s <= loads.mean_duration_s or requirements.urgent or tables.speeds.slow or loads.full:
+            return False
+        if (reactor := subqueue.partition.reactor).task_flags[attempt.vertex] & DOWNLOAD_FLAG:
+            return False
+        for load in tables.select_holders(subqueue.partition, attempt, batches):
+            grant, cpus, memory_mb = load.grant, requirements.cpus, requirements.memory_mb
+            may_overdraw = len(loads.spare) > (load in loads.spare)
+            min_credit = -MAX_OVERDRAFT_HORIZONS * grant.slots / cpus if may_overdraw else 0
+            if grant.max_duration_s == inf and grant.compute_credit(cpus, memory_mb) > min_credit:
+                duration_s = reactor.costs.estimate_duration_s(attempt.vertex)
+                if duration_s is None or (weight := self._get_weight(subqueue, load, duration_s)) >= 1:
+                    return False
+                batches[load][attempt] = duration_s
+                grant.deduct_executions(cpus, memory_mb, weight)
+                return True
+        return False
 
     def send_batch(self, subqueue: Subqueue, load: WorkerLoad, batch: Batch, now: float) -> list[Attempt]:
         """Returns the attempts that were sent. The others are obsolete, or wait for an input."""

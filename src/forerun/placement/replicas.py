@@ -3,6 +3,7 @@
 from array import array
 from collections.abc import Callable, Collection, Iterable
 from math import inf
+from operator import attrgetter
 
 from forerun.messages.worker import DropHolds, PartitionKey
 from forerun.net.handshake import LINK_TIMEOUT_S
@@ -21,6 +22,8 @@ _COMPLETE = 2  # The worker can serve it.
 
 _MIN_TASK_LIST_LIMIT = 1024
 
+_get_blob_address = attrgetter("hello.blob_address")
+
 
 class ReplicaIndex:
     """A replica is named by task index and output digest. That of an absent worker is kept, but not offered."""
@@ -33,7 +36,7 @@ class ReplicaIndex:
         self._outbox = outbox
         self._get_time = get_time
         self._rows = ReplicaRows()
-        self._find_states = self._rows.find_states
+        self._find_states, self._find_row, self._states = self._rows.find_states, self._rows.find_row, self._rows.states
         # By worker, the task of each hold. Dropped ones stay until the array reaches its limit.
         self._held_tasks: dict[str, array[int]] = {}
         self._task_list_limits: dict[str, int] = {}
@@ -72,8 +75,8 @@ class ReplicaIndex:
             self._fleet = Fleet(len(responsive), sum(worker.size.slots for worker in responsive))
 
     def add_hold(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None:
-        row = self._rows.get_row(task, digest)
-        state = self._rows.states[row].get(worker, 0)
+        row = self._find_row(task, digest) or self._rows.add_row(task, digest)
+        state = self._states[row].get(worker, 0)
         if (new_state := state | _HELD | _COMPLETE * is_complete) == state:
             return
         if not state & _HELD:
@@ -132,7 +135,7 @@ class ReplicaIndex:
     def list_sources(self, task: int, digest: bytes) -> list[str]:
         """Return the blob addresses of list_holders, or else the relayed ones."""
         holders = self._select_holders(task, digest, MAX_LISTED_SOURCES)
-        return [worker.hello.blob_address for worker in holders] or list(self._get_relayed_sources(task, digest))
+        return list(map(_get_blob_address, holders) if holders else self._get_relayed_sources(task, digest))
 
     def locate_holders(self, task: int, digest: bytes) -> dict[str, str]:
         """Return list_holders with their blob addresses."""
@@ -143,7 +146,7 @@ class ReplicaIndex:
         return sources if relayed_digest == digest else {}
 
     def _select_holders(self, task: int, digest: bytes, limit: int | None) -> list[Worker]:
-        states, workers = self._find_states(task, digest), self._registry.workers
+        states, workers = self._states[row := self._find_row(task, digest)], self._registry.workers
         holders = []
         for name, state in states.items():
             if state & _COMPLETE and (worker := workers.get(name)) and worker.is_responsive:
@@ -151,12 +154,12 @@ class ReplicaIndex:
                 if len(holders) == limit:
                     break
         if holders and len(states) > MAX_LISTED_SOURCES:
-            self._rows.move_to_end(self._rows.get_row(task, digest), holders[0].name)
+            self._rows.move_to_end(row, holders[0].name)
         return holders
 
     def get_workers(self, task: int, digest: bytes) -> Collection[str]:
         """Return the workers that hold the output or have been sent an execution that fetches it."""
-        return self._find_states(task, digest).keys()
+        return self._states[self._find_row(task, digest)].keys()
 
     def get_absent_since(self, task: int, digest: bytes) -> float:
         """Return since when the last holder of an output could have reconnected, or -inf if it has no holder."""
@@ -237,11 +240,12 @@ class ReplicaIndex:
     def drop_holds(self, tasks: Iterable[int]) -> None:
         """Forget every replica of tasks, and tell the workers."""
         dropped: dict[str, list[tuple[int, bytes]]] = {}
-        for task in tasks if self._rows.has_rows else ():
+        present = self._rows.select_present(tasks) if self._rows.has_rows else []
+        for table in self._failed_readers, self._failed_holders, self._relayed:
+            for task in present if table else ():
+                table.pop(task, None)
+        for task in present:
             for digest, states in self._rows.pop_outputs(task):
-                self._failed_readers.pop(task, None)
-                self._failed_holders.pop(task, None)
-                self._relayed.pop(task, None)
                 for worker, state in states.items():
                     if state & _HELD:
                         dropped.setdefault(worker, []).append((task, digest))

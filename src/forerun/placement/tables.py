@@ -1,8 +1,8 @@
 """The placement tables of one scheduler, and the partitions that they serve."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from heapq import nlargest
-from operator import itemgetter
+from operator import attrgetter
 from typing import NamedTuple, TypeGuard
 
 from msgspec.structs import replace
@@ -13,7 +13,6 @@ from forerun.outputs import FileSet
 from forerun.partition.introspection import find_live_attempt
 from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import Attempt
-from forerun.partition.state.outputs import BlobOutput
 from forerun.placement.demands import DemandTable
 from forerun.placement.executions import ExecutionTable
 from forerun.placement.limits import LimitTable
@@ -24,6 +23,8 @@ from forerun.placement.registry import WorkerRegistry
 from forerun.placement.replicas import ReplicaIndex
 from forerun.placement.selection import SAMPLE_SIZE, InputLocation, WorkerSelector
 from forerun.placement.speeds import WorkerSpeeds
+
+_get_size = attrgetter("size")
 
 
 class Partition(NamedTuple):
@@ -104,10 +105,23 @@ class PlacementTables:
         reactor = partition.reactor
         if not (reactor.has_blobs and (blobs := reactor.list_blob_inputs(attempt))):
             return []
-        fields = list(map(BlobOutput.unpack_fields, blobs))
-        if len(fields) > SAMPLE_SIZE:
-            fields = nlargest(SAMPLE_SIZE, fields, key=itemgetter(2))
-        return [InputLocation(size, self.locate_output(partition, task, digest)) for task, digest, size in fields]
+        if len(blobs) > SAMPLE_SIZE:
+            blobs = nlargest(SAMPLE_SIZE, blobs, key=_get_size)
+        return [InputLocation(each.size, self.locate_output(partition, each.task, each.digest)) for each in blobs]
+
+    def select_holders(
+        self, partition: Partition, attempt: Attempt, loads: Iterable[WorkerLoad]
+    ) -> Iterator[WorkerLoad]:
+        """Yield those of loads that locate_output lists for each of the attempt's blob inputs, if it has any."""
+        blobs, get_workers = partition.reactor.list_blob_inputs(attempt), partition.replicas.get_workers
+        for load in loads if 0 < len(blobs) <= SAMPLE_SIZE else ():
+            name = load.worker.name
+            for blob in blobs:
+                task = blob.task
+                if name not in get_workers(task, blob.digest) and name != self._find_auditor(partition.reactor, task):
+                    break
+            else:
+                yield load
 
     def locate_output(self, partition: Partition, task: int, digest: bytes) -> Collection[str]:
         workers = partition.replicas.get_workers(task, digest)
@@ -116,4 +130,4 @@ class PlacementTables:
 
 
 def _is_large(value: object) -> TypeGuard[FileSet]:
-    return type(value) is FileSet and any(file.size > CHUNK_BYTES for file in value.files)
+    return type(value) is FileSet and max(map(_get_size, value.files), default=0) > CHUNK_BYTES

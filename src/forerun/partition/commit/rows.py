@@ -27,8 +27,10 @@ def count_row_files(attempt: Attempt) -> int:
 
 def add_domains(domains: dict[str, str], attempt: Any) -> bool:
     """Returns False if one of the attempt's workers has another domain in domains. An entry has one for each."""
-    return all(
-        domains.setdefault(site.worker, site.domain) == site.domain for site in (attempt.worker, attempt.auditor)
+    worker, auditor = attempt.worker, attempt.auditor
+    return bool(
+        domains.setdefault(worker.worker, worker.domain) == worker.domain
+        and domains.setdefault(auditor.worker, auditor.domain) == auditor.domain
     )
 
 

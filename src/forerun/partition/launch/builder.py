@@ -154,16 +154,15 @@ class DispatchBuilder:
         unavailable, holds = [], []
         for index, value in enumerate(inputs):
             if type(value) is BlobOutput:
-                task, digest, _ = value.unpack_fields()
-                sources = self._replicas.list_sources(task, digest)
+                sources = self._replicas.list_sources(value.task, value.digest)
                 if not (sources or self._outputs.is_stored(input_vertices[index])):
                     unavailable.append(input_vertices[index])
                 inputs[index] = replace(value.decode_files(), sources=sources)
-                holds.append((task, digest))
+                holds.append(value)
             elif value is None:
                 unavailable.append(input_vertices[index])
-        for task, digest in () if unavailable else holds:
-            self._replicas.add_hold(task, digest, worker, False)
+        for blob in () if unavailable else holds:
+            self._replicas.add_hold(blob.task, blob.digest, worker, False)
         return unavailable
 
     def _locate_compared_outputs(self, vertex: int, worker: str) -> list[Any]:

@@ -111,6 +111,7 @@ class EndedExecution(Protocol):
 
     attempt: Attempt
     role: int
+    cpus: int  # 0 if it was reported to have ended before its result was due.
 
 
 class RecordedResults(NamedTuple):

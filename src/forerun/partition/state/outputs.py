@@ -1,9 +1,8 @@
 """The outputs that a partition's tasks can still need, with their reference counts and durability."""
 
-import struct
 from collections import Counter
 from collections.abc import Iterable
-from typing import Self
+from itertools import filterfalse
 
 import numpy as np
 from msgspec import Struct, msgpack
@@ -33,42 +32,18 @@ _REMAINING_COPY_COUNTS = {Need.SURPLUS: 2, Need.SPACE: 1, Need.LAST: 1}
 
 _encode_listing = msgpack.Encoder().encode
 _decode_listing = msgpack.Decoder(FileSet).decode
-_HEADER = struct.Struct("<IIf")  # Task index, offset of the digest, and approximate size.
-_unpack_header = _HEADER.unpack_from
 
 
 class BlobOutput(Struct, frozen=True, eq=False, gc=False):
-    """An output whose content is on workers. A large job has 500,000 at once, so it is one byte string."""
+    """An output whose content is on workers. A large job has 900,000 at once, so its FileSet stays encoded."""
 
-    packed: bytes  # _HEADER, the encoded FileSet, and the output's digest unless the FileSet contains it.
-    has_appended_digest: bool
-
-    @classmethod
-    def pack_output(cls, task: int, size: int, output: FileSet) -> Self:
-        body, digest = _encode_listing(output), compute_output_digest(output)
-        if is_appended := digest not in body:
-            body += digest
-        return cls(_HEADER.pack(task, _HEADER.size + body.rindex(digest), size) + body, is_appended)
-
-    @property
-    def task(self) -> int:
-        return self.unpack_fields()[0]
-
-    @property
-    def digest(self) -> bytes:
-        return self.unpack_fields()[1]
-
-    @property
-    def size(self) -> int:
-        return self.unpack_fields()[2]
-
-    def unpack_fields(self) -> tuple[int, bytes, int]:
-        """Return task, digest and size."""
-        task, offset, size = _unpack_header(self.packed)
-        return task, self.packed[offset : offset + DIGEST_BYTES], int(size)
+    task: int
+    digest: bytes
+    size: int
+    listing: bytes
 
     def decode_files(self) -> FileSet:
-        return _decode_listing(self.packed[_HEADER.size : -DIGEST_BYTES if self.has_appended_digest else None])
+        return _decode_listing(self.listing)
 
 
 class OutputTable:
@@ -135,7 +110,7 @@ class OutputTable:
 
     def get_output(self, vertex: int) -> Output | None:
         value = self.values[vertex]
-        return value.decode_files() if isinstance(value, BlobOutput) else value
+        return _decode_listing(value.listing) if isinstance(value, BlobOutput) else value
 
     def find_blob(self, vertex: int) -> BlobOutput | None:
         value = self.values[vertex]
@@ -174,7 +149,8 @@ class OutputTable:
     def _store_file_set(self, vertex: int, output: FileSet) -> None:
         self._layouts[vertex] = compute_layout(output)
         if sizes := [file.size for file in output.files if file.data is None]:
-            self.values[vertex] = BlobOutput.pack_output(self._tasks.get_task(vertex), sum(sizes), output)
+            task, digest = self._tasks.get_task(vertex), compute_output_digest(output)
+            self.values[vertex] = BlobOutput(task, digest, sum(sizes), _encode_listing(output))
             self.has_blobs = True
         self.volatile_bytes[vertex] = sum(sizes)
 
@@ -224,7 +200,8 @@ class OutputTable:
 
     def is_needed(self, vertex: int) -> bool:
         """Return whether workers should hold the output."""
-        return bool(self.reference_counts[vertex]) and (not self._is_consumed[vertex] or vertex in self._read_counts)
+        is_read = not self._is_consumed.item(vertex) or vertex in self._read_counts
+        return is_read and self.reference_counts.item(vertex) != 0
 
     def find_needed(self, vertices: NDArray[np.integer]) -> NDArray[np.bool_]:
         """Return is_needed of each of vertices."""
@@ -246,7 +223,7 @@ class OutputTable:
 
     def mark_consumed(self, vertices: list[int]) -> None:
         self._is_consumed[vertices] = True
-        self._drop_consumed(vertices)
+        self._replicas.drop_holds(map(self._tasks.get_task, filterfalse(self._read_counts.__contains__, vertices)))
 
     def unmark_consumed(self, vertices: list[int]) -> None:
         self._is_consumed[vertices] = False
@@ -266,10 +243,13 @@ class OutputTable:
 
     def list_blob_inputs(self, vertex: int) -> list[BlobOutput]:
         """Return the blobs that an execution reads."""
-        values = list(map(self.values.__getitem__, self._tasks.get_inputs(vertex)))
-        if vertex in self.input_rules or SKIPPED_OUTPUT in values:
-            values = list(map(self.values.__getitem__, self.select_read_inputs(vertex) or ()))
-        return [value for value in values if type(value) is BlobOutput]
+        values, blobs, reads_all = self.values, [], vertex not in self.input_rules
+        for each in self._tasks.get_inputs(vertex):
+            if type(value := values[each]) is BlobOutput:
+                blobs.append(value)
+            elif value == SKIPPED_OUTPUT:
+                reads_all = False
+        return blobs if reads_all else list(filter(None, map(self.find_blob, self.select_read_inputs(vertex) or ())))
 
     def select_read_inputs(self, vertex: int) -> list[int] | None:
         """Return None if the present values of the task's inputs skip it."""
