@@ -19,18 +19,13 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _preadv2 = getattr(_libc, "preadv2", None)  # Since glibc 2.26.
 
 
-class _IoVector(ctypes.Structure):
-    _fields_ = (("address", ctypes.c_void_p), ("size", ctypes.c_size_t))
-
-
 class CachedReader:
     """Reads up to max_bytes at a time through one buffer, so only one thread may use it."""
 
     def __init__(self, max_bytes: int) -> None:
         buffer = bytearray(max_bytes or 1)
         self._view = memoryview(buffer)[:max_bytes]
-        self._vector = _IoVector(ctypes.addressof(ctypes.c_char.from_buffer(buffer)))
-        self._vector_pointer = ctypes.byref(self._vector)
+        self._vector = (ctypes.c_size_t * 2)(ctypes.addressof(ctypes.c_char.from_buffer(buffer)))  # struct iovec
 
     def read_range(self, descriptor: int, size: int, offset: int) -> memoryview:
         """Like os.pread, but ends before the first page that is not cached. The next call overwrites the result.
@@ -39,8 +34,8 @@ class CachedReader:
         """
         if _preadv2 is None:
             raise BlockingIOError(errno.EAGAIN, "libc has no preadv2")
-        self._vector.size = min(size, len(self._view))
-        if (byte_count := _preadv2(descriptor, self._vector_pointer, 1, ctypes.c_int64(offset), _NO_WAIT_FLAG)) >= 0:
+        self._vector[1] = min(size, len(self._view))
+        if (byte_count := _preadv2(descriptor, self._vector, 1, ctypes.c_int64(offset), _NO_WAIT_FLAG)) >= 0:
             return self._view[:byte_count]
         if (code := ctypes.get_errno()) == errno.EOPNOTSUPP:  # tmpfs does not support RWF_NOWAIT, and does not need it.
             return memoryview(os.pread(descriptor, size, offset))
