@@ -84,7 +84,7 @@ class CommitPlanner:
         self._roots: set[int] = set()  # The revocable ones.
         self._overdue_results: set[int] = set()  # Those of them that are published, and past their deadline.
         self._root_deadlines: deque[tuple[float, Attempt]] = deque()
-        self._open_deadlines: deque[tuple[float, Attempt]] = deque()
+        self._open_deadlines: deque[tuple[float, list[Attempt]]] = deque()  # Some attempts were never open.
         self._urgent_roots: list[Attempt] = []
         self._settlement_deadline = inf
         self._next_review_at = 0.0
@@ -104,18 +104,25 @@ class CommitPlanner:
         if not (revocable or outputs.has_blobs or outputs.has_reused_results or attempts[0].is_logged):
             return self._commits.add_irrevocable(attempts)
         is_revocable, get_inputs, irrevocable, added = revocable.__contains__, self._tasks.get_inputs, [], []
+        consumed: list[int] = []
         for attempt in attempts:
-            if outputs.needs_copy(attempt) or attempt.is_logged or any(map(is_revocable, get_inputs(attempt.vertex))):
-                self._add_revocable(attempt)
+            needs_copy = outputs.needs_copy(attempt)
+            if needs_copy or attempt.is_logged or any(map(is_revocable, get_inputs(attempt.vertex))):
+                self._add_revocable(attempt, needs_copy, consumed)
                 added.append(attempt)
             else:
                 irrevocable.append(attempt)
+        if added:
+            outputs.mark_consumed(consumed)
+            self._open_deadlines.append((self._instructions.get_time() + MAX_PLACEMENT_WAIT_S, added))
         self._commits.add_irrevocable(irrevocable)
         self._commits.add_revocable(added)
         self._checkpoints.add_verified([attempt.vertex for attempt in added])
 
-    def _add_revocable(self, attempt: Attempt) -> None:
+    def _add_revocable(self, attempt: Attempt, needs_copy: bool, consumed: list[int]) -> None:
+        """Appends the outputs that are no longer open to consumed."""
         tasks, vertex, number = self._tasks, attempt.vertex, self._table.numbers[attempt.vertex]
+        consumer_count, may_be_open = tasks.count_consumers(vertex), needs_copy and not self._table.is_boundary[vertex]
         self._attempts.add_verified(attempt)
         if self._table.is_awaited[vertex] or vertex in self._omissions.omitted:
             self._roots.add(vertex)
@@ -123,7 +130,7 @@ class CommitPlanner:
         elif tasks.flags[vertex] & PUBLISH_FLAG or not tasks.count_consumers(vertex):
             self._roots.add(vertex)
             self._root_deadlines.append((self._instructions.get_time() + MAX_ROOT_WAIT_S, attempt))
-        is_open = self._may_be_open(attempt) and tasks.count_consumers(vertex) > 0
+        is_open = may_be_open and consumer_count > 0
         segment = self._segments.get(number)
         if not is_open and (segment is None or segment.attempts.keys().isdisjoint(tasks.get_inputs(vertex))):
             return self._pending.add_commit([attempt])
@@ -132,15 +139,15 @@ class CommitPlanner:
             _add_to_segment(segment := self._segments.setdefault(number, _Segment()), attempt)
         open_outputs = segment.open_outputs
         if is_open:
-            open_outputs[vertex] = tasks.count_consumers(vertex)
-            self._open_deadlines.append((self._instructions.get_time() + MAX_PLACEMENT_WAIT_S, attempt))
-        elif self._may_be_open(attempt):
-            self._outputs.mark_consumed([vertex])
-        for each in filter(open_outputs.__contains__, tasks.get_inputs(vertex)):
-            open_outputs[each] -= 1
-            if not open_outputs[each]:
+            open_outputs[vertex] = consumer_count
+        elif may_be_open:
+            consumed.append(vertex)
+        for each in tasks.get_inputs(vertex):
+            if (count := open_outputs.get(each)) == 1:
                 del open_outputs[each]
-                self._outputs.mark_consumed([each])
+                consumed.append(each)
+            elif count:
+                open_outputs[each] = count - 1
         if not open_outputs:
             self._end_segment(number)
 
@@ -262,13 +269,14 @@ class CommitPlanner:
             return not fits_two_domains(requirements.cpus, requirements.memory_mb) and fits_two_domains()
 
         while deadlines and deadlines[0][0] <= now:
-            vertex = (attempt := deadlines.popleft()[1]).vertex
-            segment = self._segments.get(self._table.numbers[vertex])
-            if segment and vertex in segment.open_outputs and segment.attempts[vertex] is attempt:
-                if any(map(is_unplaceable, tasks.get_consumers(vertex))):
-                    self._urgent_roots.append(attempt)
-                else:
-                    deadlines.append((now + MAX_PLACEMENT_WAIT_S, attempt))
+            still_open: list[Attempt] = []
+            for attempt in deadlines.popleft()[1]:
+                segment = self._segments.get(self._table.numbers[vertex := attempt.vertex])
+                if segment and vertex in segment.open_outputs and segment.attempts[vertex] is attempt:
+                    is_stuck = any(map(is_unplaceable, tasks.get_consumers(vertex)))
+                    (self._urgent_roots if is_stuck else still_open).append(attempt)
+            if still_open:
+                deadlines.append((now + MAX_PLACEMENT_WAIT_S, still_open))
 
     def _is_settling(self) -> bool:
         """Return whether every revocable task is needed only by tasks that are failed or blocked."""
